@@ -1,0 +1,11 @@
+//! The vocabulary that every other crate shares: names, time, sets of ranges, and their encoding.
+
+mod codec;
+mod ids;
+mod ranges;
+mod time;
+
+pub use codec::{Malformed, Reader, Wire};
+pub use ids::{BadName, Class, Epoch, FlowId, MessageId, NodeId, Role, Seq};
+pub use ranges::Ranges;
+pub use time::{Instant, Now};

@@ -1,0 +1,163 @@
+//! Sets of sequence numbers. Offers, custody signals, notices and duplicate records are all one of these.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use crate::{Malformed, Reader, Seq, Wire};
+
+/// Sorted ranges that neither overlap nor touch. The usual set is a single range, which needs no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Ranges(SmallVec<[(Seq, Seq); 1]>);
+
+impl Ranges {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// How many numbers the set holds.
+    pub fn count(&self) -> u64 {
+        self.iter().map(|range| range.end - range.start).sum()
+    }
+
+    pub fn first(&self) -> Option<Seq> {
+        self.0.first().map(|&(start, _)| start)
+    }
+
+    pub fn last(&self) -> Option<Seq> {
+        self.0.last().map(|&(_, end)| end - 1)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Range<Seq>> + ExactSizeIterator + '_ {
+        self.0.iter().map(|&(start, end)| start..end)
+    }
+
+    pub fn contains(&self, seq: Seq) -> bool {
+        self.0.get(self.index_after(seq)).is_some_and(|&(start, _)| start <= seq)
+    }
+
+    pub fn covers(&self, range: Range<Seq>) -> bool {
+        let holds_it = |&(start, end): &(Seq, Seq)| start <= range.start && range.end <= end;
+        range.is_empty() || self.0.get(self.index_after(range.start)).is_some_and(holds_it)
+    }
+
+    pub fn insert(&mut self, range: Range<Seq>) {
+        if range.is_empty() {
+            return;
+        }
+        let from = self.0.partition_point(|&(_, end)| end < range.start);
+        let to = self.0.partition_point(|&(start, _)| start <= range.end);
+        if from == to {
+            self.0.insert(from, (range.start, range.end));
+        } else {
+            self.0[from] = (range.start.min(self.0[from].0), range.end.max(self.0[to - 1].1));
+            self.0.drain(from + 1..to);
+        }
+    }
+
+    pub fn insert_one(&mut self, seq: Seq) {
+        self.insert(seq..seq + 1);
+    }
+
+    pub fn remove(&mut self, range: Range<Seq>) {
+        let from = self.index_after(range.start);
+        let to = self.0.partition_point(|&(start, _)| start < range.end);
+        if range.is_empty() || from >= to {
+            return;
+        }
+        let edges = [(self.0[from].0, range.start), (range.end, self.0[to - 1].1)];
+        self.0.drain(from..to);
+        self.0.insert_many(from, edges.into_iter().filter(|(start, end)| start < end));
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        other.iter().for_each(|range| self.insert(range));
+    }
+
+    pub fn subtract(&mut self, other: &Self) {
+        if !self.is_empty() {
+            other.iter().for_each(|range| self.remove(range));
+        }
+    }
+
+    #[must_use]
+    pub fn union(&self, other: &Self) -> Self {
+        let mut either = self.clone();
+        either.add(other);
+        either
+    }
+
+    #[must_use]
+    pub fn without(&self, other: &Self) -> Self {
+        let mut left = self.clone();
+        left.subtract(other);
+        left
+    }
+
+    #[must_use]
+    pub fn intersection(&self, other: &Self) -> Self {
+        let mut both = SmallVec::new();
+        for range in self.iter() {
+            let overlapping = other.0[other.index_after(range.start)..].iter().take_while(|one| one.0 < range.end);
+            both.extend(overlapping.map(|&(start, end)| (start.max(range.start), end.min(range.end))));
+        }
+        Self(both)
+    }
+
+    /// Removes whatever is also in `other`, and returns it.
+    pub fn extract(&mut self, other: &Self) -> Self {
+        let both = self.intersection(other);
+        self.subtract(&both);
+        both
+    }
+
+    /// Keeps only the lowest `most` ranges, to bound an encoding's size.
+    pub fn truncate(&mut self, most: usize) {
+        self.0.truncate(most);
+    }
+
+    /// The index of the first range that ends after `seq`.
+    fn index_after(&self, seq: Seq) -> usize {
+        self.0.partition_point(|&(_, end)| end <= seq)
+    }
+}
+
+impl From<Range<Seq>> for Ranges {
+    fn from(range: Range<Seq>) -> Self {
+        let mut set = Self::default();
+        set.insert(range);
+        set
+    }
+}
+
+impl FromIterator<Seq> for Ranges {
+    fn from_iter<I: IntoIterator<Item = Seq>>(numbers: I) -> Self {
+        let mut set = Self::default();
+        numbers.into_iter().for_each(|seq| set.insert_one(seq));
+        set
+    }
+}
+
+/// A count, then for each range the gap before it and its length, as in CCSDS 734.6 custody signals.
+impl Wire for Ranges {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.len().encode(out);
+        let mut reached = 0;
+        for range in self.iter() {
+            (range.start - reached, range.end - range.start).encode(out);
+            reached = range.end;
+        }
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let mut set = Self::default();
+        let mut reached: Seq = 0;
+        for _ in 0..input.get::<usize>()? {
+            let (gap, len): (u64, u64) = input.get()?;
+            let start = reached.checked_add(gap).ok_or(Malformed("range too large"))?;
+            reached = start.checked_add(len).ok_or(Malformed("range too large"))?;
+            set.insert(start..reached);
+        }
+        Ok(set)
+    }
+}

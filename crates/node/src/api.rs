@@ -1,0 +1,230 @@
+//! What an application asks of its node, and what it gets back.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use embermesh_bundle::{BadName, Class, Epoch, MessageId, NodeId, wire_enum, wire_struct};
+use serde::{Deserialize, Serialize};
+
+use crate::status::{Status, Trace};
+
+/// The largest task, alert or submitted-in-one-call body that an inbox entry carries inline.
+pub const MAX_INLINE_BYTES: u64 = 64 << 10;
+pub const MAX_MESSAGE_BYTES: u64 = 256 << 20;
+pub const MAX_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
+pub const MAX_RESULT_BYTES: usize = 512;
+
+/// Chosen by the caller, to match a reply with its request. Every request gets exactly one reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Replies `Submitted` once the accepted ones are synced. After a refusal, the later messages of the batch
+    /// that share its destination and class are refused too, so that a retry keeps their order.
+    Submit(Vec<Submission>),
+    /// Starts a message that is too large to hold in memory. Replies `Uploading`, or `Submitted` at once.
+    BeginUpload { envelope: Envelope, len: u64 },
+    /// Replies `Uploading` until the last byte is in or the upload fails, and then `Submitted`.
+    ContinueUpload { upload: MessageId, bytes: Vec<u8> },
+    /// Replies `Done`.
+    AbortUpload(MessageId),
+    /// Acknowledges everything before `from`, and replies `Inbox` with what follows.
+    ReadInbox(Read),
+    /// Part of an unacknowledged inbox entry's body, or of one in doubt. Replies `Body`.
+    ReadBody { id: MessageId, offset: u64, max_bytes: usize },
+    /// Acknowledges everything before `from`, and replies `Reports` with what follows.
+    ReadReports(Read),
+    /// Ends the lifetime of a message from this node now. Replies `Done`; the outcome comes as a report.
+    Cancel(MessageId),
+    /// Tells a task's issuer how it went. Replies `Done` once that is synced.
+    Finish { task: MessageId, result: TaskResult },
+    /// Replies `InDoubt`.
+    ListInDoubt { max_entries: usize },
+    /// Settles messages in doubt from the application's own record: those that it `had` count as delivered, and
+    /// those that it `lacks` join the inbox. Replies `Done`.
+    SettleDoubt { had: Vec<MessageId>, lacks: Vec<MessageId> },
+    /// Replies `Trace`.
+    Trace(MessageId),
+    /// Replies `Status`.
+    Status,
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// One result for each submission, in order.
+    Submitted(Vec<Result<MessageId, Refusal>>),
+    Uploading(MessageId),
+    Inbox(Page<Entry>),
+    Body(Vec<u8>),
+    Reports(Page<Report>),
+    InDoubt(Vec<MessageId>),
+    Trace(Trace),
+    Status(Box<Status>),
+    Done,
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub to: NodeId,
+    pub class: Class,
+    pub lifetime: Duration,
+    /// A retry under the same key yields the same message.
+    pub key: Option<String>,
+    /// Whether to raise a `Delivered` report. Tasks always do, and every class reports expiry.
+    pub receipt: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Submission {
+    pub envelope: Envelope,
+    pub body: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("the store is at its cap")]
+    StoreFull,
+    #[error("the disk is full")]
+    DiskFull,
+    #[error("too many tasks for this device still have no outcome")]
+    TooManyUnsettled,
+    #[error("this node is sending alerts faster than its limit")]
+    RateLimited,
+    #[error("the message is larger than the {limit_bytes} bytes that its class and this store allow")]
+    TooLarge { limit_bytes: u64 },
+    #[error("a lifetime must be from 1 second to 30 days")]
+    BadLifetime,
+    #[error("this node is not certified to issue tasks")]
+    NotAnIssuer,
+    #[error("applications cannot send control messages")]
+    ReservedClass,
+    #[error("this node does not hold that message")]
+    UnknownMessage,
+    #[error("more bytes were sent than were announced")]
+    UploadOverrun,
+}
+
+impl Refusal {
+    /// Whether the same request can succeed later.
+    pub fn is_temporary(&self) -> bool {
+        matches!(self, Self::StoreFull | Self::DiskFull | Self::TooManyUnsettled | Self::RateLimited)
+    }
+}
+
+/// A read of the inbox or of the reports. Each has one reader: a new read ends a waiting one with an empty page.
+#[derive(Clone, Copy, Debug)]
+pub struct Read {
+    /// The `next` of the last item that the application has; `None` says that it has no position.
+    pub from: Option<Position>,
+    /// Zero only acknowledges.
+    pub max_entries: usize,
+    /// How long to wait if there is nothing yet.
+    pub wait: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Page<T> {
+    /// Each item with the position that follows it.
+    pub items: Vec<(T, Position)>,
+    /// Where to read from next, even if the page is empty.
+    pub next: Position,
+}
+
+/// A place in the inbox or the reports. It names the start that wrote it, which is how an old disk shows.
+///
+/// Applications treat its text form as opaque.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Position {
+    pub(crate) epoch: Epoch,
+    pub(crate) index: u64,
+    /// How many times the log had been changed when this position was handed out.
+    pub(crate) revision: u64,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}.{}.{}", self.epoch, self.revision, self.index)
+    }
+}
+
+impl FromStr for Position {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let parse = || {
+            let mut parts = text.splitn(3, '.');
+            let epoch = parts.next()?.parse().ok()?;
+            Some(Self { epoch, revision: parts.next()?.parse().ok()?, index: parts.next()?.parse().ok()? })
+        };
+        parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
+    }
+}
+
+impl From<Position> for String {
+    fn from(position: Position) -> Self {
+        position.to_string()
+    }
+}
+
+impl TryFrom<String> for Position {
+    type Error = BadName;
+
+    fn try_from(text: String) -> Result<Self, BadName> {
+        text.parse()
+    }
+}
+
+/// One item of the inbox.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    Message(Delivery),
+    /// This message will never be handed over.
+    Skipped(MessageId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub id: MessageId,
+    pub len: u64,
+    /// `None` above [`MAX_INLINE_BYTES`]; fetch it with [`Request::ReadBody`] before acknowledging.
+    pub body: Option<Vec<u8>>,
+    /// Links crossed by the copy that arrived.
+    pub hops: u8,
+    /// At least this long has passed since its source accepted it.
+    pub age: Duration,
+}
+
+/// News of a message that this node accepted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub id: MessageId,
+    pub outcome: Outcome,
+}
+wire_struct!(Report { id, outcome });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Final: the destination's application has it.
+    Delivered,
+    /// Its lifetime is over and no receipt has come. One of the others follows when a path allows.
+    Overdue,
+    /// Final: it was not delivered and never will be.
+    Expired,
+    /// The destination lost its disk and cannot tell whether it had delivered this.
+    InDoubt,
+    /// The device's application has finished this task.
+    Finished(TaskResult),
+}
+wire_enum!(Outcome { 0 => Delivered, 1 => Overdue, 2 => Expired, 3 => InDoubt, 4 => Finished(result) });
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskResult {
+    pub succeeded: bool,
+    pub text: String,
+}
+wire_struct!(TaskResult { succeeded, text });

@@ -1,0 +1,109 @@
+//! What a node can tell an operator, or a checker, about itself.
+
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Role};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub node: NodeId,
+    pub role: Role,
+    pub uptime_s: f64,
+    pub store_capacity_bytes: u64,
+    pub store_free_bytes: u64,
+    /// Stored records that failed their checksum since this start.
+    pub damaged_records: u64,
+    /// What this node must keep, by class.
+    pub owed: Vec<Backlog>,
+    pub oldest_owed_s: Option<f64>,
+    /// This node's own messages that no neighbour is known to hold.
+    pub on_one_disk: u64,
+    pub in_doubt: u64,
+    pub tasks_behind_a_gap: u64,
+    pub inbox_unread: u64,
+    pub reports_unread: u64,
+    /// It has had a live path for more than 30 s and still has not cleared what was queued for it.
+    pub over_capacity: bool,
+    /// It restarted, and no neighbour has yet confirmed how long it was off.
+    pub time_is_guessed: bool,
+    pub reachable_posts: Vec<NodeId>,
+    pub neighbours: Vec<NeighbourStatus>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    pub class: Class,
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NeighbourStatus {
+    pub node: NodeId,
+    pub role: Role,
+    pub met_s_ago: f64,
+    /// Since it last took custody of something or brought a delivery notice.
+    pub last_progress_s_ago: Option<f64>,
+    /// It takes custody, claims a live route, and no delivery notice ever comes back through it.
+    pub suspect: bool,
+}
+
+/// Totals since this start. A piece is a whole message, or 2 KiB of a larger one.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    pub accepted: u64,
+    pub delivered: u64,
+    pub expired: u64,
+    pub submissions_refused: u64,
+    pub custody_refused: u64,
+    pub custody_refused_by_neighbours: u64,
+    pub pieces_sent: u64,
+    pub pieces_received: u64,
+    pub duplicates_received: u64,
+    pub spares_evicted: u64,
+    /// Pieces, notices and records that were malformed or failed authentication.
+    pub rejected: u64,
+}
+
+/// Where one message is, as far as this node knows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    pub id: MessageId,
+    pub state: State,
+    pub age_s: Option<f64>,
+    /// Neighbours that have confirmed a copy.
+    pub copies_on: Vec<NodeId>,
+    /// Why it waits, in words.
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// On this node's disk, and no other node has taken custody.
+    Accepted,
+    HandedOn,
+    /// At its destination, and not yet acknowledged by the application.
+    Arrived,
+    Delivered,
+    Overdue,
+    Expired,
+    InDoubt,
+    /// This node never held it, or no longer remembers.
+    Unknown,
+}
+
+/// What a node holds of one flow, for checkers that look inside. The ranges number pieces.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub flow: FlowId,
+    /// Every piece in the store.
+    pub held: Ranges,
+    /// The pieces that it has promised to keep: as source, mirror, custodian or destination.
+    pub owed: Ranges,
+    /// The pieces that it holds as one of the bounded routing copies.
+    pub copies: Ranges,
+}
+
+/// A message is stored and sent in pieces of this many bytes, each with its own sequence number.
+pub const PIECE_BYTES: usize = 2048;
