@@ -1,0 +1,38 @@
+//! Changes to the fleet that the authority signs and the mesh spreads.
+
+use embermesh_bundle::{NodeId, Wire, wire_enum, wire_struct};
+
+use crate::Certificate;
+use crate::keys::{Signature, derive};
+
+/// Rulings only ever raise a node's generation, so they can arrive in any order, any number of times.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    /// No key of this node up to and including this generation is to be trusted.
+    Revoke { node: NodeId, up_to_generation: u16 },
+    /// A node has joined, or has a new key.
+    Announce(Certificate),
+}
+wire_enum!(Ruling { 0 => Revoke { node, up_to_generation }, 1 => Announce(certificate) });
+
+impl Ruling {
+    /// The node that the ruling is about.
+    pub fn node(&self) -> NodeId {
+        match self {
+            Self::Revoke { node, .. } => *node,
+            Self::Announce(certificate) => certificate.node,
+        }
+    }
+
+    pub(crate) fn digest(&self) -> [u8; 32] {
+        derive("embermesh 1 decree", &self.to_bytes())
+    }
+}
+
+/// A signed ruling. It counts only once [`crate::Credentials::obeys`] it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Decree {
+    pub ruling: Ruling,
+    pub(crate) signature: Signature,
+}
+wire_struct!(Decree { ruling, signature });

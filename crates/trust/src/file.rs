@@ -1,0 +1,148 @@
+//! The files that hold an authority, a roster, credentials or a decree.
+//!
+//! Each is text, so that it survives pasting: a line such as `embermesh roster 1`, which gives its kind and the
+//! version of its format, and then its content and a checksum in base64.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use embermesh_bundle::{NodeId, Wire};
+use tempfile::NamedTempFile;
+
+use crate::keys::{Secret, derive};
+use crate::{Authority, Credentials, Decree, Roster};
+
+const VERSION: &str = "1";
+const CHECKSUM_BYTES: usize = 8;
+/// Encodes to lines of 76 characters.
+const BYTES_PER_LINE: usize = 57;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub problem: FileProblem,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileProblem {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("line 1 should begin \"embermesh {0}\"; this is some other kind of file")]
+    WrongKind(&'static str),
+    #[error("line 1 gives format {0}, but this program reads format {VERSION}; use a newer embermesh")]
+    UnknownVersion(u32),
+    #[error("the content is damaged or cut short; copy the file again")]
+    Damaged,
+    #[error("the certificate of node {0} is from another authority")]
+    Foreign(NodeId),
+}
+
+#[derive(Clone, Copy)]
+struct Kind {
+    name: &'static str,
+    mode: u32,
+    replaceable: bool,
+}
+
+const AUTHORITY: Kind = Kind { name: "authority", mode: 0o600, replaceable: false };
+const CREDENTIALS: Kind = Kind { name: "credentials", mode: 0o600, replaceable: true };
+const ROSTER: Kind = Kind { name: "roster", mode: 0o644, replaceable: true };
+const DECREE: Kind = Kind { name: "decree", mode: 0o644, replaceable: true };
+
+impl Authority {
+    /// Refuses to replace a file, because a lost authority means enrolling the whole fleet again.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        AUTHORITY.save(path, &self.seed)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        AUTHORITY.load(path).map(|Secret(seed)| Self::from_seed(seed))
+    }
+}
+
+impl Credentials {
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        CREDENTIALS.save(path, self.issued())
+    }
+
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        CREDENTIALS.load(path).map(Self::new)
+    }
+}
+
+impl Roster {
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        ROSTER.save(path, self)
+    }
+
+    /// Checks every certificate, because [`Authority::enrol`] passes them on as trusted.
+    pub fn load(path: &Path, authority: &Authority) -> Result<Self, FileError> {
+        let roster: Self = ROSTER.load(path)?;
+        if let Some(foreign) = roster.iter().find(|certificate| !authority.issued(certificate)) {
+            return Err(FileError { path: path.to_owned(), problem: FileProblem::Foreign(foreign.node) });
+        }
+        Ok(roster)
+    }
+}
+
+impl Decree {
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        DECREE.save(path, self)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        DECREE.load(path)
+    }
+}
+
+impl Kind {
+    fn save(self, path: &Path, value: &impl Wire) -> Result<(), FileError> {
+        self.write(path, &self.to_text(value)).map_err(|io| FileError { path: path.to_owned(), problem: io.into() })
+    }
+
+    fn load<T: Wire>(self, path: &Path) -> Result<T, FileError> {
+        let read = || self.parse(&fs::read_to_string(path)?);
+        read().map_err(|problem| FileError { path: path.to_owned(), problem })
+    }
+
+    /// A crash leaves the old file or the new one, and a secret is never readable by others, even briefly.
+    fn write(self, path: &Path, text: &str) -> io::Result<()> {
+        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let mut file = NamedTempFile::new_in(folder)?;
+        file.as_file().set_permissions(Permissions::from_mode(self.mode))?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        if self.replaceable { file.persist(path) } else { file.persist_noclobber(path) }?;
+        File::open(folder)?.sync_all()
+    }
+
+    fn to_text(self, value: &impl Wire) -> String {
+        let mut bytes = value.to_bytes();
+        bytes.extend(checksum(&bytes));
+        let body: String = bytes.chunks(BYTES_PER_LINE).map(|line| BASE64_STANDARD.encode(line) + "\n").collect();
+        format!("embermesh {} {VERSION}\n{body}", self.name)
+    }
+
+    fn parse<T: Wire>(self, text: &str) -> Result<T, FileProblem> {
+        let mut words = text.trim_start_matches('\u{feff}').split_whitespace();
+        if (words.next(), words.next()) != (Some("embermesh"), Some(self.name)) {
+            return Err(FileProblem::WrongKind(self.name));
+        }
+        let version = words.next().unwrap_or_default();
+        if version != VERSION {
+            return Err(version.parse().map_or(FileProblem::Damaged, FileProblem::UnknownVersion));
+        }
+        let bytes = BASE64_STANDARD.decode(words.collect::<String>()).map_err(|_| FileProblem::Damaged)?;
+        let intact = bytes.split_last_chunk().filter(|(content, sum)| checksum(content) == **sum);
+        intact.and_then(|(content, _)| T::from_bytes(content).ok()).ok_or(FileProblem::Damaged)
+    }
+}
+
+fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = derive("embermesh 1 file checksum", bytes);
+    std::array::from_fn(|index| hash[index])
+}

@@ -1,0 +1,20 @@
+//! Who is in the fleet, and how nodes prove it to each other.
+//!
+//! An offline [`Authority`] signs a [`Certificate`] for each node and hands it [`Credentials`]. Each node has one
+//! Ed25519 key, which it also uses in X25519 form for key exchange. Later changes travel as [`Decree`]s.
+
+mod authority;
+mod certificate;
+mod credentials;
+mod decree;
+mod file;
+mod keys;
+mod roster;
+
+pub use authority::Authority;
+pub use certificate::Certificate;
+pub use credentials::Credentials;
+pub use decree::{Decree, Ruling};
+pub use file::{FileError, FileProblem};
+pub use keys::{PairKey, Signature, Tag};
+pub use roster::Roster;

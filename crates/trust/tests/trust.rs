@@ -1,0 +1,131 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use embermesh_bundle::{NodeId, Role, Wire};
+use embermesh_trust::{Authority, Certificate, Credentials, Decree, FileProblem, Roster, Ruling};
+
+const POST: NodeId = NodeId(1);
+const SENSOR: NodeId = NodeId(20);
+const DRONE: NodeId = NodeId(4_000_000_000);
+
+struct Fleet {
+    authority: Authority,
+    roster: Roster,
+    post: Credentials,
+    sensor: Credentials,
+    drone: Credentials,
+}
+
+fn fleet(seed: u8) -> Fleet {
+    let authority = Authority::from_seed([seed; 32]);
+    let members = [(POST, Role::Post), (SENSOR, Role::Sensor), (DRONE, Role::Drone)];
+    let roster = members.iter().map(|&(node, role)| authority.certify(node, role, node == POST, 0)).collect();
+    let [post, sensor, drone] = members.map(|(node, role)| authority.enrol(node, role, node == POST, 0, &roster));
+    Fleet { authority, roster, post, sensor, drone }
+}
+
+#[test]
+fn only_posts_hold_the_roster() {
+    let Fleet { post, sensor, drone, .. } = fleet(1);
+    assert_eq!(post.known(DRONE), Some(drone.certificate()));
+    assert_eq!(sensor.known(DRONE), None);
+    assert_eq!(sensor.known(POST), Some(post.certificate()));
+    assert_eq!(sensor.posts().collect::<Vec<_>>(), [POST]);
+    assert!(sensor.is_post(POST) && !post.is_post(SENSOR));
+}
+
+#[test]
+fn a_certificate_changed_in_any_bit_or_from_another_fleet_is_not_vouched_for() {
+    let Fleet { sensor, drone, .. } = fleet(1);
+    assert!(sensor.vouches_for(drone.certificate()));
+    assert!(!sensor.vouches_for(fleet(2).post.certificate()));
+    let bytes = drone.certificate().to_bytes();
+    for bit in 0..bytes.len() * 8 {
+        let mut changed = bytes.clone();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert!(!Certificate::from_bytes(&changed).is_ok_and(|forged| sensor.vouches_for(&forged)), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_remembered_signature_holds_for_one_signer_and_one_digest() {
+    let Fleet { post, sensor, .. } = fleet(1);
+    let signature = post.sign(&[7; 32]);
+    for _ in 0..2 {
+        assert!(post.certificate().verifies(&[7; 32], &signature));
+        assert!(!post.certificate().verifies(&[8; 32], &signature));
+        assert!(!sensor.certificate().verifies(&[7; 32], &signature));
+    }
+}
+
+#[test]
+fn only_the_two_ends_share_a_pair_key() {
+    let Fleet { post, sensor, drone, .. } = fleet(1);
+    let tag = sensor.pair_key(post.certificate()).tag(b"reading");
+    assert_eq!(post.pair_key(sensor.certificate()).tag(b"reading"), tag);
+    assert_ne!(post.pair_key(sensor.certificate()).tag(b"Reading"), tag);
+    assert_ne!(drone.pair_key(post.certificate()).tag(b"reading"), tag);
+}
+
+#[test]
+fn a_rotated_post_verifies_what_was_tagged_for_its_old_key() {
+    let Fleet { authority, roster, post, sensor, .. } = fleet(1);
+    let tag = sensor.pair_key(post.certificate()).tag(b"reading");
+    let rotated = authority.enrol(POST, Role::Post, true, 2, &roster);
+    let matches: Vec<_> = rotated.pair_keys(sensor.certificate()).map(|key| key.tag(b"reading") == tag).collect();
+    assert_eq!(matches, [false, false, true]);
+    assert!(sensor.vouches_for(rotated.certificate()));
+}
+
+#[test]
+fn only_our_authority_can_decree() {
+    let Fleet { authority, sensor, .. } = fleet(1);
+    let revoke = |node| Ruling::Revoke { node, up_to_generation: 0 };
+    let mut decree = Decree::from_bytes(&authority.decree(revoke(DRONE)).to_bytes()).unwrap();
+    assert!(sensor.obeys(&decree));
+    decree.ruling = revoke(POST);
+    assert!(!sensor.obeys(&decree));
+    assert!(!sensor.obeys(&fleet(2).authority.decree(revoke(DRONE))));
+}
+
+#[test]
+fn saved_secrets_are_private_and_load_as_they_were() {
+    let Fleet { authority, roster, post, .. } = fleet(1);
+    let folder = tempfile::tempdir().unwrap();
+    let [authority_file, roster_file, post_file] = ["a", "r", "p"].map(|name| folder.path().join(name));
+    authority.save(&authority_file).unwrap();
+    roster.save(&roster_file).unwrap();
+    post.save(&post_file).unwrap();
+    for secret in [&authority_file, &post_file] {
+        assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert!(fleet(2).authority.save(&authority_file).is_err(), "an authority is never replaced");
+    assert_eq!(Roster::load(&roster_file, &Authority::load(&authority_file).unwrap()).unwrap(), roster);
+    let foreign = Roster::load(&roster_file, &fleet(2).authority).unwrap_err();
+    assert!(matches!(foreign.problem, FileProblem::Foreign(POST)));
+    let loaded = Credentials::load(&post_file).unwrap();
+    assert_eq!((loaded.sign(&[1; 32]), loaded.fleet_key()), (post.sign(&[1; 32]), post.fleet_key()));
+}
+
+#[test]
+fn a_file_survives_an_editor_and_says_what_else_is_wrong() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("sensor");
+    fleet(1).sensor.save(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    let load = |text: String| {
+        fs::write(&path, text).unwrap();
+        Credentials::load(&path).map_err(|error| error.problem)
+    };
+    assert!(load(format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))).is_ok());
+    assert!(matches!(load(text.replace("credentials 1", "credentials 2")), Err(FileProblem::UnknownVersion(2))));
+    assert!(matches!(load(text.replace("credentials", "roster")), Err(FileProblem::WrongKind(_))));
+    assert!(matches!(load(text[..text.len() - 9].to_owned()), Err(FileProblem::Damaged)));
+}
+
+#[test]
+fn debug_output_shows_no_secret() {
+    let Fleet { authority, post, sensor, .. } = fleet(171);
+    let shown = format!("{authority:?} {post:?} {:?}", post.pair_key(sensor.certificate()));
+    assert!(!shown.contains('['), "no array of bytes in {shown}");
+}
