@@ -1,0 +1,292 @@
+//! Queues, turns on air, and datagrams in flight.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::contacts::Contacts;
+use crate::meter::Meter;
+use crate::{Contact, Nanos, Profile, RadioId, Usage, instant, nanos};
+
+const QUEUE_AIRTIME: Nanos = 200_000_000;
+const QUEUE_DATAGRAMS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a datagram of {len} bytes exceeds the radio's MTU of {mtu}")]
+pub struct TooLarge {
+    pub len: usize,
+    pub mtu: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// When it was due. A caller in real time can tell from this how far it lags.
+    pub at: Instant,
+    pub from: RadioId,
+    pub to: RadioId,
+}
+
+/// Misbehaviour beyond the model, for fault searches. There is none by default.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Mischief {
+    /// The chance that a datagram arrives a second time, late.
+    pub duplicate: f64,
+    /// The chance that a datagram arrives late, so that others can pass it.
+    pub reorder: f64,
+    pub most_lateness: Duration,
+}
+
+/// Every radio of a mesh. The times passed to it must never go back.
+pub struct Air {
+    radios: Vec<Radio>,
+    contacts: Contacts,
+    /// For each radio with a queue: when its first datagram may next try, and that datagram's ticket.
+    turns: BinaryHeap<Reverse<(Nanos, Ticket, RadioId)>>,
+    flights: Flights,
+    tickets: Ticket,
+    closed: Vec<Usage>,
+    dice: SmallRng,
+    mischief: Option<Mischief>,
+}
+
+/// Orders datagrams by how long they have waited.
+type Ticket = u64;
+
+struct Radio {
+    profile: Profile,
+    idle_at: Nanos,
+    queue: VecDeque<Queued>,
+    queued_airtime: Nanos,
+    meter: Meter,
+}
+
+#[derive(Clone, Copy)]
+struct Queued {
+    ticket: Ticket,
+    to: Option<RadioId>,
+    airtime: Nanos,
+    slot: usize,
+}
+
+impl Air {
+    /// `seed` decides which datagrams are lost.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            radios: Vec::new(),
+            contacts: Contacts::default(),
+            turns: BinaryHeap::new(),
+            flights: Flights::default(),
+            tickets: 0,
+            closed: Vec::new(),
+            dice: SmallRng::seed_from_u64(seed),
+            mischief: None,
+        }
+    }
+
+    pub fn add_radio(&mut self, profile: Profile) -> RadioId {
+        self.radios.push(Radio {
+            profile,
+            idle_at: 0,
+            queue: VecDeque::new(),
+            queued_airtime: 0,
+            meter: Meter::default(),
+        });
+        self.contacts.add_radio();
+        RadioId(self.radios.len() as u32 - 1)
+    }
+
+    /// Contacts may be added in any order, at any time.
+    pub fn add_contact(&mut self, contact: Contact) {
+        self.contacts.add(contact);
+    }
+
+    /// Ends the contacts that are up between two radios. Datagrams already on air still arrive.
+    pub fn cut(&mut self, now: Instant, a: RadioId, b: RadioId) {
+        self.take_turns(nanos(now));
+        self.contacts.cut(nanos(now), a, b);
+    }
+
+    pub fn set_mischief(&mut self, mischief: Mischief) {
+        self.mischief = Some(mischief).filter(|mischief| *mischief != Mischief::default());
+    }
+
+    /// Queues a datagram for one radio, or broadcasts it if `to` is `None`. `to` need not exist.
+    pub fn send(&mut self, now: Instant, from: RadioId, to: Option<RadioId>, datagram: &[u8]) -> Result<(), TooLarge> {
+        let now = nanos(now);
+        self.take_turns(now);
+        let radio = &mut self.radios[from.index()];
+        if datagram.len() > radio.profile.mtu {
+            return Err(TooLarge { len: datagram.len(), mtu: radio.profile.mtu });
+        }
+        let airtime = radio.profile.airtime_ns(datagram.len());
+        if radio.queue.len() >= QUEUE_DATAGRAMS && radio.queued_airtime + airtime > QUEUE_AIRTIME {
+            radio.meter.close(now, from, &mut self.closed);
+            radio.meter.window(now).dropped += 1;
+            return Ok(());
+        }
+        self.tickets += 1;
+        radio.queue.push_back(Queued { ticket: self.tickets, to, airtime, slot: self.flights.load(from, datagram) });
+        radio.queued_airtime += airtime;
+        if radio.queue.len() == 1 {
+            self.take_turn(now, from);
+        }
+        Ok(())
+    }
+
+    /// When [`Self::poll_arrival`] should next be called. It may then have nothing.
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        let turn = self.turns.peek().map(|Reverse((at, ..))| *at);
+        let landing = self.flights.landings.peek().map(|Reverse((at, ..))| *at);
+        turn.into_iter().chain(landing).min().map(instant)
+    }
+
+    /// The next datagram that has arrived by `now`. Its bytes replace `datagram`.
+    pub fn poll_arrival(&mut self, now: Instant, datagram: &mut Vec<u8>) -> Option<Arrival> {
+        self.take_turns(nanos(now));
+        self.flights.land(nanos(now), datagram)
+    }
+
+    /// The windows that were over by `now` and have not been taken yet, by start and radio. Visits every radio.
+    pub fn take_usage(&mut self, now: Instant) -> Vec<Usage> {
+        self.take_turns(nanos(now));
+        self.close_windows(nanos(now))
+    }
+
+    /// Ends the run at `now`, and returns every window that has not been taken yet.
+    pub fn finish(mut self, now: Instant) -> Vec<Usage> {
+        self.take_turns(nanos(now));
+        self.close_windows(Nanos::MAX)
+    }
+
+    fn close_windows(&mut self, until: Nanos) -> Vec<Usage> {
+        for (radio, id) in self.radios.iter_mut().zip(0..) {
+            radio.meter.close(until, RadioId(id), &mut self.closed);
+        }
+        self.closed.sort_unstable_by_key(|usage| (usage.start_s, usage.radio));
+        std::mem::take(&mut self.closed)
+    }
+
+    fn take_turns(&mut self, now: Nanos) {
+        while let Some(&Reverse((at, _, radio))) = self.turns.peek()
+            && at <= now
+        {
+            self.turns.pop();
+            self.take_turn(at, radio);
+        }
+    }
+
+    /// Puts the first datagram of a queue on air, or sets a turn for when both of its ends will be idle.
+    fn take_turn(&mut self, now: Nanos, from: RadioId) {
+        let first = self.radios[from.index()].queue[0];
+        let receiver = first.to.and_then(|to| self.contacts.hearer(now, from, to));
+        let receiver_idle_at = receiver.map_or(0, |hearer| self.radios[hearer.radio.index()].idle_at);
+        let sender = &mut self.radios[from.index()];
+        let both_idle_at = sender.idle_at.max(receiver_idle_at);
+        if both_idle_at > now {
+            self.turns.push(Reverse((both_idle_at, first.ticket, from)));
+            return;
+        }
+
+        sender.queue.pop_front();
+        sender.queued_airtime -= first.airtime;
+        sender.occupy(now, first.airtime, from, &mut self.closed);
+        let window = sender.meter.window(now);
+        window.sent_bytes += self.flights.slots[first.slot].bytes.len() as u64;
+        window.sent_datagrams += 1;
+        if let Some(next) = sender.queue.front() {
+            self.turns.push(Reverse((sender.idle_at, next.ticket, from)));
+        }
+
+        let last_bit_at = sender.idle_at;
+        let lands_at = last_bit_at + sender.profile.delay.as_nanos() as Nanos;
+        let everyone = first.to.is_none().then(|| self.contacts.hearers(now, from));
+        for hearer in everyone.into_iter().flatten().chain(receiver) {
+            self.radios[hearer.radio.index()].occupy(now, first.airtime, hearer.radio, &mut self.closed);
+            if hearer.receives(last_bit_at, self.dice.random()) {
+                self.flights.slots[first.slot].receivers.push(hearer.radio);
+            }
+        }
+        self.launch(lands_at, first);
+    }
+
+    fn launch(&mut self, mut lands_at: Nanos, datagram: Queued) {
+        if let Some(mischief) = self.mischief {
+            let late = lands_at + self.dice.random_range(0..=mischief.most_lateness.as_nanos() as Nanos);
+            if self.dice.random_bool(mischief.duplicate) {
+                let echo = self.flights.duplicate(datagram.slot);
+                self.flights.launch(late, datagram.ticket, echo);
+            } else if self.dice.random_bool(mischief.reorder) {
+                lands_at = late;
+            }
+        }
+        self.flights.launch(lands_at, datagram.ticket, datagram.slot);
+    }
+}
+
+impl Radio {
+    fn occupy(&mut self, now: Nanos, airtime: Nanos, id: RadioId, closed: &mut Vec<Usage>) {
+        let from = self.idle_at.max(now);
+        self.idle_at = from + airtime;
+        self.meter.close(now, id, closed);
+        self.meter.book(from, self.idle_at);
+    }
+}
+
+/// The bytes of every datagram that is queued or in flight. Slots are reused, so the steady state does not allocate.
+#[derive(Default)]
+struct Flights {
+    slots: Vec<Slot>,
+    vacant: Vec<usize>,
+    landings: BinaryHeap<Reverse<(Nanos, Ticket, usize)>>,
+}
+
+#[derive(Clone)]
+struct Slot {
+    from: RadioId,
+    bytes: Vec<u8>,
+    /// Those who have yet to be handed it.
+    receivers: Vec<RadioId>,
+}
+
+impl Flights {
+    fn load(&mut self, from: RadioId, datagram: &[u8]) -> usize {
+        let index = self.vacant.pop().unwrap_or_else(|| {
+            self.slots.push(Slot { from, bytes: Vec::new(), receivers: Vec::new() });
+            self.slots.len() - 1
+        });
+        self.slots[index].from = from;
+        datagram.clone_into(&mut self.slots[index].bytes);
+        index
+    }
+
+    fn duplicate(&mut self, index: usize) -> usize {
+        let original = self.slots[index].clone();
+        let copy = self.load(original.from, &[]);
+        self.slots[copy] = original;
+        copy
+    }
+
+    fn launch(&mut self, lands_at: Nanos, ticket: Ticket, index: usize) {
+        if self.slots[index].receivers.is_empty() {
+            self.vacant.push(index);
+        } else {
+            self.landings.push(Reverse((lands_at, ticket, index)));
+        }
+    }
+
+    fn land(&mut self, now: Nanos, datagram: &mut Vec<u8>) -> Option<Arrival> {
+        let &Reverse((at, _, index)) = self.landings.peek().filter(|Reverse((at, ..))| *at <= now)?;
+        let slot = &mut self.slots[index];
+        let to = slot.receivers.pop().expect("only a datagram with receivers is launched");
+        datagram.clone_from(&slot.bytes);
+        if slot.receivers.is_empty() {
+            self.landings.pop();
+            self.vacant.push(index);
+        }
+        Some(Arrival { at: instant(at), from: slot.from, to })
+    }
+}

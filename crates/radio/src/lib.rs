@@ -1,0 +1,78 @@
+//! The radio model, free of I/O: contacts and datagrams go in; arrivals and airtime figures come out.
+//!
+//! - A datagram of `n` bytes takes `(n + 16) * 8 / rate` seconds of airtime, and arrives `delay` later.
+//! - A radio is half duplex. A datagram occupies both ends, and goes on air once both are idle, longest-waiting first.
+//! - A broadcast occupies the sender, and adds its airtime to every radio in contact with it.
+//! - Each radio queues 200 ms of airtime or four datagrams, whichever is more, and drops the rest.
+//! - A datagram with no contact, or cut by the end of one, uses the sender's airtime and is lost.
+//!
+//! ```
+//! # use std::time::Duration;
+//! # use embermesh_bundle::Instant;
+//! # use embermesh_radio::{Air, Contact, Profile};
+//! let mut air = Air::new(1);
+//! let profile = Profile { rate_bps: 1_000_000, delay: Duration::from_millis(5), mtu: 1200 };
+//! let (a, b) = (air.add_radio(profile), air.add_radio(profile));
+//! air.add_contact(Contact::lasting(a, b, Instant::ZERO));
+//! air.send(Instant::ZERO, a, Some(b), b"hello").unwrap();
+//!
+//! let mut datagram = Vec::new();
+//! while let Some(now) = air.poll_deadline() {
+//!     while let Some(arrival) = air.poll_arrival(now, &mut datagram) {
+//!         assert_eq!((arrival.to, &datagram[..]), (b, &b"hello"[..]));
+//!     }
+//! }
+//! ```
+
+mod air;
+mod contacts;
+mod meter;
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+
+pub use air::{Air, Arrival, Mischief, TooLarge};
+pub use contacts::Contact;
+pub use meter::{Usage, WINDOW};
+
+/// One radio of one node. [`Air::add_radio`] counts them from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RadioId(pub u32);
+
+impl RadioId {
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A kind of radio.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Profile {
+    pub rate_bps: u64,
+    pub delay: Duration,
+    pub mtu: usize,
+}
+
+impl Profile {
+    const FRAMING_BYTES: u64 = 16;
+
+    pub fn airtime(&self, len: usize) -> Duration {
+        Duration::from_nanos(self.airtime_ns(len))
+    }
+
+    fn airtime_ns(&self, len: usize) -> Nanos {
+        ((len as u64 + Self::FRAMING_BYTES) * 8 * 1_000_000_000).div_ceil(self.rate_bps)
+    }
+}
+
+/// The model's own clock. Microseconds would round a short frame at 100 Mbit/s by a fifth.
+type Nanos = u64;
+
+fn nanos(at: Instant) -> Nanos {
+    at.as_micros().saturating_mul(1000)
+}
+
+fn instant(at: Nanos) -> Instant {
+    Instant::from_micros(at.div_ceil(1000))
+}
