@@ -1,0 +1,18 @@
+//! A workload as a folder of five files, with an optional sixth for the replay.
+
+mod read;
+mod write;
+
+const SETTINGS: &str = "workload.toml";
+const SCENE: &str = "scene.json";
+
+struct Sheet {
+    file: &'static str,
+    columns: &'static [&'static str],
+}
+
+const NODES: Sheet = Sheet { file: "nodes.csv", columns: &["node", "role", "radios", "storage_bytes"] };
+const CONTACTS: Sheet = Sheet { file: "contacts.csv", columns: &["start_s", "end_s", "a", "b", "radio", "loss"] };
+const TRAFFIC: Sheet =
+    Sheet { file: "traffic.csv", columns: &["at_s", "from", "to", "kind", "bytes", "lifetime_s", "count", "every_s"] };
+const FAULTS: Sheet = Sheet { file: "faults.csv", columns: &["at_s", "node", "fault", "for_s", "value"] };

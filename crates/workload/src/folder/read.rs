@@ -1,0 +1,158 @@
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+
+use embermesh_bundle::NodeId;
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::{CONTACTS, FAULTS, NODES, SCENE, SETTINGS, Sheet, TRAFFIC};
+use crate::model::{radio_index, within};
+use crate::source::Source;
+use crate::{Contact, Error, Fault, FaultKind, Node, Radio, Row, Scene, Table, Traffic, Workload, limits};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    duration_s: Spanned<f64>,
+    #[serde(default)]
+    seed: u64,
+    #[serde(default)]
+    capacity_bound: bool,
+    radios: BTreeMap<String, Spanned<RadioSettings>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RadioSettings {
+    rate_bps: u64,
+    delay_ms: f64,
+    mtu: usize,
+}
+
+impl Workload {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        Self::read_folder(path)
+    }
+
+    pub(crate) fn read_folder(folder: &Path) -> Result<Self, Error> {
+        let open = |sheet: Sheet| Table::open(&folder.join(sheet.file), sheet.columns);
+        let settings = read_settings(&Source::read(&folder.join(SETTINGS))?)?;
+        let nodes = read_nodes(&open(NODES)?, &settings.radios)?;
+        if nodes.is_empty() {
+            return Err(Error::in_file(&folder.join(NODES.file), "lists no nodes"));
+        }
+        let roster = Roster { radios: &settings.radios, nodes: nodes.iter().map(|node| (node.id, node)).collect() };
+        let contacts = open(CONTACTS)?.rows(|row| roster.contact(row))?;
+        let mut messages = 0;
+        let traffic = open(TRAFFIC)?.rows(|row| {
+            let traffic = roster.traffic(row)?;
+            messages += traffic.count;
+            if messages > limits::MESSAGES {
+                return Err(row.error(format!("the traffic passes the limit of {} messages", limits::MESSAGES)));
+            }
+            Ok(traffic)
+        })?;
+        let faults = open(FAULTS)?.rows(|row| roster.fault(row))?;
+        let scene = read_scene(&folder.join(SCENE))?;
+        Ok(Self { nodes, contacts, traffic, faults, scene, ..settings })
+    }
+}
+
+fn read_settings(source: &Source) -> Result<Workload, Error> {
+    let Settings { duration_s, seed, capacity_bound, radios } = source.parse_toml()?;
+    within("duration_s", *duration_s.get_ref(), 0.001, limits::SECONDS)
+        .map_err(|cause| source.error_at(duration_s.span().start, cause))?;
+    let radios = radios.into_iter().map(|(name, settings)| {
+        let &RadioSettings { rate_bps, delay_ms, mtu } = settings.get_ref();
+        let radio = Radio { name, rate_bps, delay_ms, mtu };
+        radio.check().map_err(|cause| source.error_at(settings.span().start, cause))?;
+        Ok(radio)
+    });
+    let radios = radios.collect::<Result<_, Error>>()?;
+    Ok(Workload { duration_s: duration_s.into_inner(), seed, capacity_bound, radios, ..Workload::default() })
+}
+
+fn read_nodes(table: &Table, known_radios: &[Radio]) -> Result<Vec<Node>, Error> {
+    let mut seen = HashSet::new();
+    table.rows(|row| {
+        let id = row.node("node")?;
+        if !seen.insert(id) {
+            return Err(row.error(format!("node {id} is listed twice")));
+        }
+        let mut radios = Vec::new();
+        let names = row.text("radios")?.split(|c: char| c.is_whitespace() || c == ',' || c == ';');
+        for name in names.filter(|name| !name.is_empty()) {
+            let radio = radio_index(known_radios, name).map_err(|cause| row.error(cause))?;
+            if !radios.contains(&radio) {
+                radios.push(radio);
+            }
+        }
+        Ok(Node { id, role: row.parse("role")?, radios, storage_bytes: row.whole("storage_bytes")? })
+    })
+}
+
+fn read_scene(path: &Path) -> Result<Option<Scene>, Error> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    serde_json::from_str(&Source::read(path)?.text).map_err(|cause| Error::at_line(path, cause.line(), cause))
+}
+
+/// What the rows of the other tables may refer to.
+struct Roster<'a> {
+    radios: &'a [Radio],
+    nodes: HashMap<NodeId, &'a Node>,
+}
+
+impl Roster<'_> {
+    fn node(&self, row: &Row, column: &str) -> Result<&Node, Error> {
+        let id = row.node(column)?;
+        self.nodes.get(&id).copied().ok_or_else(|| row.error(format!("`{column}`: node {id} is not in {}", NODES.file)))
+    }
+
+    fn contact(&self, row: &Row) -> Result<Contact, Error> {
+        let (a, b) = (self.node(row, "a")?, self.node(row, "b")?);
+        let radio = radio_index(self.radios, row.text("radio")?).map_err(|cause| row.error(cause))?;
+        if let Some(deaf) = [a, b].into_iter().find(|node| !node.radios.contains(&radio)) {
+            return Err(row.error(format!("node {} has no {:?} radio", deaf.id, self.radios[radio].name)));
+        }
+        let (start_s, end_s, loss) = (row.number("start_s")?, row.number("end_s")?, row.number("loss")?);
+        let contact = Contact { start_s, end_s, a: a.id, b: b.id, radio, loss };
+        contact.check().map_err(|cause| row.error(cause))?;
+        Ok(contact)
+    }
+
+    fn traffic(&self, row: &Row) -> Result<Traffic, Error> {
+        let count = row.whole("count")?;
+        let traffic = Traffic {
+            at_s: row.number("at_s")?,
+            from: self.node(row, "from")?.id,
+            to: self.node(row, "to")?.id,
+            kind: row.parse("kind")?,
+            bytes: row.whole("bytes")?,
+            lifetime_s: row.number("lifetime_s")?,
+            count,
+            every_s: number_if_needed(row, "every_s", count > 1)?,
+        };
+        traffic.check().map_err(|cause| row.error(cause))?;
+        Ok(traffic)
+    }
+
+    fn fault(&self, row: &Row) -> Result<Fault, Error> {
+        let kind = row.parse("fault")?;
+        let fault = Fault {
+            at_s: row.number("at_s")?,
+            node: self.node(row, "node")?.id,
+            kind,
+            for_s: number_if_needed(row, "for_s", kind != FaultKind::Destroy)?,
+            value: number_if_needed(row, "value", matches!(kind, FaultKind::Rollback | FaultKind::Clock))?,
+        };
+        fault.check().map_err(|cause| row.error(cause))?;
+        Ok(fault)
+    }
+}
+
+/// People leave a cell empty where it means nothing.
+fn number_if_needed(row: &Row, column: &str, needed: bool) -> Result<f64, Error> {
+    if needed || row.optional(column).is_some() { row.number(column) } else { Ok(0.0) }
+}

@@ -1,0 +1,62 @@
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+
+use super::{CONTACTS, FAULTS, NODES, SCENE, SETTINGS, Sheet, TRAFFIC};
+use crate::{Contact, Error, Fault, Node, Radio, Traffic, Workload};
+
+type Out = BufWriter<File>;
+
+impl Workload {
+    /// Writes the workload's files into the folder, which is made if need be. Loading it gives the same workload.
+    pub fn save(&self, folder: &Path) -> Result<(), Error> {
+        fs::create_dir_all(folder).map_err(|cause| Error::in_file(folder, format!("cannot be created: {cause}")))?;
+        write_file(&folder.join(SETTINGS), |out| self.write_settings(out))?;
+        write_sheet(folder, NODES, &self.nodes, |out, Node { id, role, radios, storage_bytes }| {
+            let names: Vec<&str> = radios.iter().map(|&radio| self.radios[radio].name.as_str()).collect();
+            writeln!(out, "{id},{role},{},{storage_bytes}", names.join(" "))
+        })?;
+        write_sheet(folder, CONTACTS, &self.contacts, |out, Contact { start_s, end_s, a, b, radio, loss }| {
+            writeln!(out, "{start_s},{end_s},{a},{b},{},{loss}", self.radios[*radio].name)
+        })?;
+        write_sheet(folder, TRAFFIC, &self.traffic, |out, row| {
+            let Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s } = row;
+            writeln!(out, "{at_s},{from},{to},{kind},{bytes},{lifetime_s},{count},{every_s}")
+        })?;
+        write_sheet(folder, FAULTS, &self.faults, |out, Fault { at_s, node, kind, for_s, value }| {
+            writeln!(out, "{at_s},{node},{kind},{for_s},{value}")
+        })?;
+        let path = folder.join(SCENE);
+        match &self.scene {
+            Some(scene) => write_file(&path, |out| Ok(serde_json::to_writer(out, scene)?)),
+            // An earlier workload's scene would be replayed as this one's.
+            None if path.exists() => fs::remove_file(&path).map_err(|cause| Error::in_file(&path, cause)),
+            None => Ok(()),
+        }
+    }
+
+    fn write_settings(&self, out: &mut Out) -> io::Result<()> {
+        writeln!(out, "duration_s = {}\nseed = {}", self.duration_s, self.seed)?;
+        writeln!(out, "capacity_bound = {}", self.capacity_bound)?;
+        self.radios.iter().try_for_each(|Radio { name, rate_bps, delay_ms, mtu }| {
+            writeln!(out, "\n[radios.\"{name}\"]\nrate_bps = {rate_bps}\ndelay_ms = {delay_ms}\nmtu = {mtu}")
+        })
+    }
+}
+
+fn write_sheet<T>(
+    folder: &Path,
+    sheet: Sheet,
+    rows: &[T],
+    write_row: impl Fn(&mut Out, &T) -> io::Result<()>,
+) -> Result<(), Error> {
+    write_file(&folder.join(sheet.file), |out| {
+        writeln!(out, "{}", sheet.columns.join(","))?;
+        rows.iter().try_for_each(|row| write_row(out, row))
+    })
+}
+
+fn write_file(path: &Path, fill: impl FnOnce(&mut Out) -> io::Result<()>) -> Result<(), Error> {
+    let written = File::create(path).map(BufWriter::new).and_then(|mut out| fill(&mut out).and_then(|()| out.flush()));
+    written.map_err(|cause| Error::in_file(path, format!("cannot be written: {cause}")))
+}

@@ -1,0 +1,227 @@
+//! The workload in memory. Times are seconds from the start of the run.
+
+use std::fmt;
+use std::str::FromStr;
+
+use embermesh_bundle::{BadName, Class, NodeId, Role};
+
+use crate::{Scene, limits};
+
+/// As loaded, every node and radio that a row names exists, and both ends of a contact have its radio.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Workload {
+    pub duration_s: f64,
+    /// For payload bytes and datagram loss.
+    pub seed: u64,
+    /// The links cannot carry the readings within the 30 s promise.
+    pub capacity_bound: bool,
+    /// In order of name. Nodes and contacts refer to them by index.
+    pub radios: Vec<Radio>,
+    pub nodes: Vec<Node>,
+    /// In no particular order. Rows for one pair and radio may touch or overlap.
+    pub contacts: Vec<Contact>,
+    pub traffic: Vec<Traffic>,
+    pub faults: Vec<Fault>,
+    pub scene: Option<Scene>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Radio {
+    pub name: String,
+    pub rate_bps: u64,
+    pub delay_ms: f64,
+    pub mtu: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Node {
+    pub id: NodeId,
+    pub role: Role,
+    /// Indices into [`Workload::radios`].
+    pub radios: Vec<usize>,
+    pub storage_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Contact {
+    pub start_s: f64,
+    pub end_s: f64,
+    pub a: NodeId,
+    pub b: NodeId,
+    /// An index into [`Workload::radios`].
+    pub radio: usize,
+    pub loss: f64,
+}
+
+/// `count` messages, the first at `at_s` and then one each `every_s`. Those before time 0 are the backlog.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Traffic {
+    pub at_s: f64,
+    pub from: NodeId,
+    pub to: NodeId,
+    /// Task, reading or bulk.
+    pub kind: Class,
+    pub bytes: u64,
+    pub lifetime_s: f64,
+    pub count: u64,
+    pub every_s: f64,
+}
+
+/// One message of a [`Traffic`] row.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Message {
+    pub at_s: f64,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub kind: Class,
+    pub bytes: u64,
+    pub lifetime_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fault {
+    pub at_s: f64,
+    pub node: NodeId,
+    pub kind: FaultKind,
+    pub for_s: f64,
+    /// Seconds: how old the disk of a rollback is, or how far a clock jumps.
+    pub value: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FaultKind {
+    Kill,
+    PowerLoss,
+    Pause,
+    Destroy,
+    Wipe,
+    Rollback,
+    Clock,
+    AppDown,
+}
+
+impl Workload {
+    /// Every message, in the order that numbers them from 0 in a run's record.
+    pub fn messages(&self) -> impl Iterator<Item = Message> + '_ {
+        self.traffic.iter().flat_map(|row| (0..row.count).map(|index| row.message(index)))
+    }
+
+    pub fn message_count(&self) -> u64 {
+        self.traffic.iter().map(|row| row.count).sum()
+    }
+}
+
+impl Radio {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        let plain = |c: char| c.is_alphanumeric() || "_-.".contains(c);
+        if self.name.is_empty() || !self.name.chars().all(plain) {
+            return Err(format!("the radio name {:?} may hold only letters, digits, `_`, `-` and `.`", self.name));
+        }
+        within("rate_bps", self.rate_bps as f64, 1.0, 1e12)?;
+        within("delay_ms", self.delay_ms, 0.0, 1e7)?;
+        within("mtu", self.mtu as f64, 240.0, 1400.0)
+    }
+}
+
+impl Contact {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        if self.a == self.b {
+            return Err(format!("node {} is in contact with itself", self.a));
+        }
+        within("start_s", self.start_s, -limits::SECONDS, limits::SECONDS)?;
+        if self.end_s.is_nan() || self.end_s < self.start_s {
+            return Err(format!("the contact ends at {} s, before it starts at {} s", self.end_s, self.start_s));
+        }
+        within("loss", self.loss, 0.0, 1.0)
+    }
+}
+
+impl Traffic {
+    /// The row's message of this index, from 0.
+    pub fn message(&self, index: u64) -> Message {
+        let &Self { from, to, kind, bytes, lifetime_s, .. } = self;
+        Message { at_s: self.at_s + index as f64 * self.every_s, from, to, kind, bytes, lifetime_s }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), String> {
+        if !matches!(self.kind, Class::Task | Class::Reading | Class::Bulk) {
+            return Err(format!("`kind` is {}; a workload sends task, reading or bulk", self.kind));
+        }
+        within("at_s", self.at_s, -limits::SECONDS, limits::SECONDS)?;
+        within("bytes", self.bytes as f64, 0.0, limits::MESSAGE_BYTES as f64)?;
+        within("lifetime_s", self.lifetime_s, 0.001, limits::SECONDS)?;
+        within("count", self.count as f64, 0.0, limits::MESSAGES as f64)?;
+        within("every_s", self.every_s, 0.0, limits::SECONDS)
+    }
+}
+
+impl Fault {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        within("at_s", self.at_s, 0.0, limits::SECONDS)?;
+        within("for_s", self.for_s, 0.0, limits::SECONDS)?;
+        match self.kind {
+            FaultKind::Rollback => within("value", self.value, 0.0, limits::SECONDS),
+            // A receiver that has lost GPS can be wrong by decades.
+            _ => within("value", self.value, -1e10, 1e10),
+        }
+    }
+}
+
+impl FaultKind {
+    pub const ALL: [Self; 8] = [
+        Self::Kill,
+        Self::PowerLoss,
+        Self::Pause,
+        Self::Destroy,
+        Self::Wipe,
+        Self::Rollback,
+        Self::Clock,
+        Self::AppDown,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Kill => "kill",
+            Self::PowerLoss => "power_loss",
+            Self::Pause => "pause",
+            Self::Destroy => "destroy",
+            Self::Wipe => "wipe",
+            Self::Rollback => "rollback",
+            Self::Clock => "clock",
+            Self::AppDown => "app_down",
+        }
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for FaultKind {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let name = text.to_lowercase().replace([' ', '-'], "_");
+        let expected = "kill, power_loss, pause, destroy, wipe, rollback, clock or app_down";
+        Self::ALL.into_iter().find(|kind| kind.name() == name).ok_or_else(|| BadName { found: text.into(), expected })
+    }
+}
+
+/// Also refuses NaN.
+pub(crate) fn within(name: &str, value: f64, least: f64, most: f64) -> Result<(), String> {
+    if (least..=most).contains(&value) {
+        return Ok(());
+    }
+    Err(format!("`{name}` is {value}; it must be from {least} to {most}"))
+}
+
+/// Finds a radio by name, in any letter case if none matches exactly.
+pub(crate) fn radio_index(radios: &[Radio], name: &str) -> Result<usize, String> {
+    let exact = radios.iter().position(|radio| radio.name == name);
+    exact.or_else(|| radios.iter().position(|radio| radio.name.eq_ignore_ascii_case(name))).ok_or_else(|| {
+        let known: Vec<&str> = radios.iter().map(|radio| radio.name.as_str()).collect();
+        format!("there is no radio {name:?}; the radios are: {}", known.join(", "))
+    })
+}

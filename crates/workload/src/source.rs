@@ -1,0 +1,58 @@
+//! A text file in memory, which can say on which line something is wrong.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+
+use crate::{Error, limits};
+
+pub(crate) struct Source {
+    pub path: PathBuf,
+    pub text: String,
+}
+
+impl Source {
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(limits::FILE_BYTES + 1).read_to_end(&mut bytes))
+            .map_err(|cause| Error::in_file(path, format!("cannot be read: {cause}")))?;
+        if bytes.len() as u64 > limits::FILE_BYTES {
+            return Err(Error::in_file(path, format!("is over the limit of {} GiB", limits::FILE_BYTES >> 30)));
+        }
+        match String::from_utf8(bytes) {
+            Ok(text) => Ok(Self::new(path, text)),
+            Err(bad) => {
+                let line = line_of(bad.as_bytes(), bad.utf8_error().valid_up_to());
+                Err(Error::at_line(path, line, "this is not UTF-8 text; save the file as UTF-8"))
+            }
+        }
+    }
+
+    pub fn new(path: &Path, mut text: String) -> Self {
+        if text.starts_with('\u{feff}') {
+            text.remove(0);
+        }
+        Self { path: path.to_owned(), text }
+    }
+
+    pub fn error_at(&self, offset: usize, cause: impl Display) -> Error {
+        Error::at_line(&self.path, line_of(self.text.as_bytes(), offset), cause)
+    }
+
+    pub fn parse_toml<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        toml::from_str(&self.text).map_err(|bad| match bad.span() {
+            Some(span) => self.error_at(span.start, bad.message()),
+            None => Error::in_file(&self.path, bad.message()),
+        })
+    }
+}
+
+/// Lines end in LF, CRLF or, from old spreadsheets, a lone CR.
+fn line_of(text: &[u8], offset: usize) -> usize {
+    let ends_line = |&at: &usize| text[at] == b'\n' || (text[at] == b'\r' && text.get(at + 1) != Some(&b'\n'));
+    1 + (0..offset.min(text.len())).filter(ends_line).count()
+}

@@ -1,0 +1,184 @@
+//! CSV tables as people really save them.
+//!
+//! The header is the first row that names every required column, in any order and letter case, and
+//! the separator is whichever of comma, semicolon and tab makes it so. Titles above it, blank rows,
+//! `#` comments, repeated headers and other columns are passed over.
+
+use std::fmt::Display;
+use std::path::Path;
+use std::str::FromStr;
+
+use csv::{ReaderBuilder, StringRecord};
+use embermesh_bundle::NodeId;
+
+use crate::Error;
+use crate::source::Source;
+
+const SEPARATORS: [u8; 3] = [b',', b';', b'\t'];
+const MOST_ROWS_ABOVE_HEADER: usize = 20;
+
+/// A CSV file whose header has been found.
+pub struct Table {
+    source: Source,
+    separator: u8,
+    columns: Vec<String>,
+    body_offset: usize,
+}
+
+/// One row of a [`Table`]. Its errors name the file, the line and the column.
+pub struct Row<'a> {
+    table: &'a Table,
+    cells: &'a StringRecord,
+    offset: usize,
+}
+
+impl Table {
+    /// Column names are given in lower case, with underscores.
+    pub fn open(path: &Path, required: &[&str]) -> Result<Self, Error> {
+        let source = Source::read(path)?;
+        let mut nearest = (required.to_vec(), 0);
+        for separator in SEPARATORS {
+            let mut rows = reader(&source.text, separator);
+            let mut cells = StringRecord::new();
+            for _ in 0..=MOST_ROWS_ABOVE_HEADER {
+                let offset = rows.position().byte() as usize;
+                if !rows.read_record(&mut cells).unwrap_or(false) {
+                    break;
+                }
+                let columns: Vec<String> = cells.iter().map(column_name).collect();
+                let times_named = |name: &str| columns.iter().filter(|column| *column == name).count();
+                if let Some(twice) = required.iter().find(|name| times_named(name) > 1) {
+                    return Err(error_in_row(&source, offset, format!("the header names `{twice}` twice")));
+                }
+                let missing: Vec<&str> = required.iter().copied().filter(|name| times_named(name) == 0).collect();
+                if missing.is_empty() {
+                    let body_offset = rows.position().byte() as usize;
+                    drop(rows);
+                    return Ok(Self { source, separator, columns, body_offset });
+                }
+                if missing.len() < nearest.0.len() {
+                    nearest = (missing, offset);
+                }
+            }
+        }
+        let cause = format!("the header lacks `{}`; it should be {}", nearest.0.join("`, `"), required.join(","));
+        Err(error_in_row(&source, nearest.1, cause))
+    }
+
+    /// Converts every row that holds data, in file order, and stops at the first error.
+    pub fn rows<T>(&self, mut convert: impl FnMut(&Row) -> Result<T, Error>) -> Result<Vec<T>, Error> {
+        let mut rows = reader(&self.source.text[self.body_offset..], self.separator);
+        let mut cells = StringRecord::new();
+        let mut converted = Vec::new();
+        loop {
+            let offset = self.body_offset + rows.position().byte() as usize;
+            if !rows.read_record(&mut cells).map_err(|cause| error_in_row(&self.source, offset, cause))? {
+                return Ok(converted);
+            }
+            let row = Row { table: self, cells: &cells, offset };
+            if row.is_filler() {
+                continue;
+            }
+            if cells.iter().skip(self.columns.len()).any(|cell| !cell.trim().is_empty()) {
+                let (found, named) = (cells.len(), self.columns.len());
+                return Err(row.error(format!("{found} cells under {named} columns; is there a comma in a number?")));
+            }
+            converted.push(convert(&row)?);
+        }
+    }
+}
+
+impl Row<'_> {
+    /// The cell without surrounding space, or `None` if it is empty or there is no such column.
+    pub fn optional(&self, column: &str) -> Option<&str> {
+        let index = self.table.columns.iter().position(|name| name == column)?;
+        self.cells.get(index).map(str::trim).filter(|cell| !cell.is_empty())
+    }
+
+    pub fn text(&self, column: &str) -> Result<&str, Error> {
+        self.optional(column).ok_or_else(|| self.error(format!("`{column}` is empty")))
+    }
+
+    pub fn parse<T: FromStr<Err: Display>>(&self, column: &str) -> Result<T, Error> {
+        self.text(column)?.parse().map_err(|cause| self.error(format!("`{column}`: {cause}")))
+    }
+
+    /// A finite number, with a decimal point or, unless it could be grouping thousands, a decimal comma.
+    pub fn number(&self, column: &str) -> Result<f64, Error> {
+        let text = self.text(column)?;
+        let number = match text.parse::<f64>() {
+            Ok(number) => Some(number),
+            Err(_) if may_group_thousands(text, ',') => return Err(self.ambiguous(column, text)),
+            Err(_) => text.replacen(',', ".", 1).parse().ok(),
+        };
+        number.filter(|n| n.is_finite()).ok_or_else(|| self.error(format!("`{column}`: {text:?} is not a number")))
+    }
+
+    /// A whole number from 0, which a spreadsheet may have written as `300.0` or `4E+09`.
+    pub fn whole(&self, column: &str) -> Result<u64, Error> {
+        let text = self.text(column)?;
+        if let Ok(whole) = text.parse() {
+            return Ok(whole);
+        }
+        if may_group_thousands(text, '.') {
+            return Err(self.ambiguous(column, text));
+        }
+        let number = self.number(column)?;
+        if number < 0.0 || number.fract() != 0.0 || number >= u64::MAX as f64 {
+            return Err(self.error(format!("`{column}`: {text:?} is not a whole number from 0")));
+        }
+        Ok(number as u64)
+    }
+
+    pub fn node(&self, column: &str) -> Result<NodeId, Error> {
+        let text = self.text(column)?;
+        // A spreadsheet that writes 4.29E+09 has thrown away digits of the name.
+        let number = u32::try_from(self.whole(column)?).ok().filter(|&n| n > 0 && !text.contains(['e', 'E']));
+        let cause = || format!("`{column}`: {text:?} is not a node number from 1 to {}, written in full", u32::MAX);
+        number.map(NodeId).ok_or_else(|| self.error(cause()))
+    }
+
+    /// `yes`, `true` or `1`; `no`, `false`, `0` or nothing.
+    pub fn flag(&self, column: &str) -> Result<bool, Error> {
+        match self.optional(column).unwrap_or("no").to_lowercase().as_str() {
+            "yes" | "true" | "1" => Ok(true),
+            "no" | "false" | "0" => Ok(false),
+            other => Err(self.error(format!("`{column}`: {other:?} is not yes or no"))),
+        }
+    }
+
+    pub fn error(&self, cause: impl Display) -> Error {
+        error_in_row(&self.table.source, self.offset, cause)
+    }
+
+    fn ambiguous(&self, column: &str, text: &str) -> Error {
+        self.error(format!("`{column}`: {text:?} is ambiguous; use a decimal point and no thousands separator"))
+    }
+
+    fn is_filler(&self) -> bool {
+        let Some(first) = self.cells.iter().map(str::trim).find(|cell| !cell.is_empty()) else { return true };
+        let repeats_header = || self.cells.iter().map(column_name).eq(self.table.columns.iter().map(String::as_str));
+        first.starts_with('#') || (!first.starts_with(|c: char| c.is_ascii_digit()) && repeats_header())
+    }
+}
+
+fn reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
+    ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes())
+}
+
+fn column_name(cell: &str) -> String {
+    cell.trim().to_lowercase().replace([' ', '-'], "_")
+}
+
+/// The reader's offset for a row lies before the empty lines that it passed over.
+fn error_in_row(source: &Source, offset: usize, cause: impl Display) -> Error {
+    let line_ends = source.text.as_bytes()[offset..].iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
+    source.error_at(offset + line_ends, cause)
+}
+
+/// Whether the text is like `1,234`, which is one thing in Berlin and another in Boston.
+fn may_group_thousands(text: &str, mark: char) -> bool {
+    let Some((head, tail)) = text.trim_start_matches(['-', '+']).split_once(mark) else { return false };
+    let digits = |part: &str| part.bytes().all(|byte| byte.is_ascii_digit());
+    (1..=3).contains(&head.len()) && !head.starts_with('0') && tail.len() == 3 && digits(head) && digits(tail)
+}
