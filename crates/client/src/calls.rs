@@ -1,0 +1,125 @@
+//! One method for each call that takes and returns JSON.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use embermesh_bundle::MessageId;
+use embermesh_node::api::{Entry, Page, Read, Refusal, Reply, Report, Request, Submission, TaskResult};
+use embermesh_node::status::{Status, Trace};
+
+use crate::transport::Transport;
+use crate::{Address, Error, json};
+
+/// Clones share their connections. Calls may overlap, and each takes a connection of its own.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Transport>);
+
+impl Client {
+    /// Does not connect until the first call, and connects again after the node restarts.
+    pub fn new(address: Address) -> Self {
+        Self(Arc::new(Transport::new(address)))
+    }
+
+    pub fn unix(socket: impl Into<PathBuf>) -> Self {
+        Self::new(Address::Unix(socket.into()))
+    }
+
+    /// Returns once the message is synced to the node's disk. A large body is streamed.
+    pub async fn submit(&self, submission: Submission) -> Result<MessageId, Error> {
+        if submission.body.len() > json::limits::SMALL_JSON_BYTES / 2 {
+            let len = submission.body.len() as u64;
+            return self.upload(submission.envelope, len, std::io::Cursor::new(submission.body)).await;
+        }
+        let accepted: json::Accepted = self.0.post("/v1/messages", &json::Message::from(submission)).await?;
+        Ok(accepted.id)
+    }
+
+    /// One result for each message, in order. The batch must keep within [`json::limits`].
+    pub async fn submit_batch(&self, batch: Vec<Submission>) -> Result<Vec<Result<MessageId, Refusal>>, Error> {
+        let batch = json::Batch { messages: batch.into_iter().map(Into::into).collect() };
+        let reply: json::BatchResults = self.0.post("/v1/batches", &batch).await?;
+        let convert = |result| match result {
+            json::BatchResult::Id(id) => Ok(Ok(id)),
+            json::BatchResult::Refused(problem) => problem.refusal().map(Err).ok_or(Error::Rejected(problem)),
+        };
+        reply.results.into_iter().map(convert).collect()
+    }
+
+    /// Acknowledges everything before `read.from`, and returns what follows.
+    pub async fn inbox(&self, read: Read) -> Result<Page<Entry>, Error> {
+        Ok(self.0.get::<json::Inbox>("/v1/inbox", &json::ReadQuery::from(read)).await?.into())
+    }
+
+    /// Acknowledges everything before `read.from`, and returns what follows.
+    pub async fn reports(&self, read: Read) -> Result<Page<Report>, Error> {
+        Ok(self.0.get::<json::Reports>("/v1/reports", &json::ReadQuery::from(read)).await?.into())
+    }
+
+    /// Ends a message's lifetime now. Whether it had already been delivered comes as a report.
+    pub async fn cancel(&self, id: MessageId) -> Result<(), Error> {
+        self.post_for_done(&format!("/v1/messages/{id}/cancel"), &json::Done {}).await
+    }
+
+    /// Tells a task's issuer how it went.
+    pub async fn finish(&self, task: MessageId, result: TaskResult) -> Result<(), Error> {
+        self.post_for_done(&format!("/v1/messages/{task}/result"), &json::TaskResult::from(result)).await
+    }
+
+    pub async fn in_doubt(&self, max_entries: usize) -> Result<Vec<MessageId>, Error> {
+        let query = json::DoubtQuery { max: Some(max_entries) };
+        Ok(self.0.get::<json::Doubts>("/v1/doubts", &query).await?.ids)
+    }
+
+    /// Those that the application `had` count as delivered, and those that it `lacks` join the inbox.
+    pub async fn settle_doubt(&self, had: Vec<MessageId>, lacks: Vec<MessageId>) -> Result<(), Error> {
+        self.post_for_done("/v1/doubts", &json::Settlement { had, lacks }).await
+    }
+
+    pub async fn trace(&self, id: MessageId) -> Result<Trace, Error> {
+        self.0.get(&format!("/v1/messages/{id}"), &()).await
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.0.get("/v1/status", &()).await
+    }
+
+    /// Makes a request as if to the node's state machine, for applications that also run in the simulator.
+    ///
+    /// An upload is one HTTP request, so its steps are not available here: use [`Client::upload`], or submit the
+    /// large message alone.
+    pub async fn call(&self, request: Request) -> Result<Reply, Error> {
+        match self.dispatch(request).await {
+            Err(Error::Refused(refusal)) => Ok(Reply::Refused(refusal)),
+            other => other,
+        }
+    }
+
+    async fn dispatch(&self, request: Request) -> Result<Reply, Error> {
+        match request {
+            Request::Submit(mut batch) if batch.len() == 1 => match self.submit(batch.remove(0)).await {
+                Err(Error::Refused(refusal)) => Ok(Reply::Submitted(vec![Err(refusal)])),
+                other => other.map(|id| Reply::Submitted(vec![Ok(id)])),
+            },
+            Request::Submit(batch) => self.submit_batch(batch).await.map(Reply::Submitted),
+            Request::ReadInbox(read) => self.inbox(read).await.map(Reply::Inbox),
+            Request::ReadBody { id, offset, max_bytes } => {
+                let mut bytes = Vec::new();
+                let part = json::BodyQuery { offset, max_bytes: Some(max_bytes as u64) };
+                self.download_part(id, part, &mut bytes).await?;
+                Ok(Reply::Body(bytes))
+            }
+            Request::ReadReports(read) => self.reports(read).await.map(Reply::Reports),
+            Request::Cancel(id) => self.cancel(id).await.map(|()| Reply::Done),
+            Request::Finish { task, result } => self.finish(task, result).await.map(|()| Reply::Done),
+            Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),
+            Request::SettleDoubt { had, lacks } => self.settle_doubt(had, lacks).await.map(|()| Reply::Done),
+            Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
+            Request::Status => self.status().await.map(|status| Reply::Status(Box::new(status))),
+            _ => Err(Error::bad_request("it has no HTTP call of its own")),
+        }
+    }
+
+    async fn post_for_done(&self, path: &str, json: &impl serde::Serialize) -> Result<(), Error> {
+        self.0.post(path, json).await.map(|json::Done {}| ())
+    }
+}

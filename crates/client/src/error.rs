@@ -1,0 +1,55 @@
+use std::io;
+
+use embermesh_node::api::Refusal;
+
+use crate::json::Problem;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The node considered the request and said no.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The interface turned the request away, or the node was reopening its store.
+    #[error("{}", .0.message)]
+    Rejected(Problem),
+    /// Nothing was sent.
+    #[error("cannot reach a node at {address}")]
+    Unreachable { address: String, source: io::Error },
+    /// The request may have taken effect. Repeat a submission under the same key.
+    #[error("the connection to the node broke")]
+    Interrupted(#[from] hyper::Error),
+    #[error("the reply is not from a node of this version: {0}")]
+    BadReply(String),
+    #[error("the request cannot be sent: {0}")]
+    BadRequest(String),
+    /// The caller's own file or pipe failed.
+    #[error(transparent)]
+    Local(io::Error),
+}
+
+impl Error {
+    /// Whether the same request can succeed later.
+    pub fn is_temporary(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => refusal.is_temporary(),
+            Self::Rejected(problem) => problem.retry,
+            Self::Unreachable { source, .. } => source.kind() != io::ErrorKind::PermissionDenied,
+            Self::Interrupted(error) => !error.is_user(),
+            Self::BadReply(_) | Self::BadRequest(_) | Self::Local(_) => false,
+        }
+    }
+
+    pub(crate) fn bad_reply(cause: impl ToString) -> Self {
+        Self::BadReply(cause.to_string())
+    }
+
+    pub(crate) fn bad_request(cause: impl ToString) -> Self {
+        Self::BadRequest(cause.to_string())
+    }
+}
+
+impl From<Problem> for Error {
+    fn from(problem: Problem) -> Self {
+        problem.refusal().map_or(Self::Rejected(problem), Self::Refused)
+    }
+}

@@ -1,0 +1,73 @@
+//! Streams large messages, without holding them in memory.
+
+use std::sync::Arc;
+
+use embermesh_bundle::MessageId;
+use embermesh_node::api::Envelope;
+use futures_util::{FutureExt, TryStreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper::{Method, StatusCode, header};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio_util::io::ReaderStream;
+
+use crate::transport::{Body, read_json};
+use crate::{Client, Error, json};
+
+const CHUNK_BYTES: usize = 128 << 10;
+
+impl Client {
+    /// Submits the next `len` bytes of `source` as one message. If they stop short, nothing is accepted.
+    pub async fn upload(
+        &self,
+        envelope: Envelope,
+        len: u64,
+        source: impl AsyncRead + Send + 'static,
+    ) -> Result<MessageId, Error> {
+        // Wait for "100 Continue", so that a refusal or a repeat costs no more than its headers.
+        let wanted = Arc::new(Notify::new());
+        let chunks = ReaderStream::with_capacity(source.take(len), CHUNK_BYTES).map_ok(Frame::data);
+        let chunks = Arc::clone(&wanted).notified_owned().map(|()| chunks).flatten_stream();
+
+        let mut request = (self.0.request(Method::POST, "/v1/files", &json::FileQuery::from(envelope))?)
+            .header(header::CONTENT_LENGTH, len)
+            .header(header::EXPECT, "100-continue")
+            .header(header::CONNECTION, "close")
+            .body(StreamBody::new(chunks).boxed_unsync())
+            .map_err(Error::bad_request)?;
+        hyper::ext::on_informational(&mut request, move |reply| {
+            if reply.status() == StatusCode::CONTINUE {
+                wanted.notify_one();
+            }
+        });
+        Ok(self.0.exchange(request, read_json::<json::Accepted>).await?.id)
+    }
+
+    /// Writes the body of an unacknowledged inbox entry, or of a message in doubt. Returns its length.
+    pub async fn download(&self, id: MessageId, sink: &mut (impl AsyncWrite + Unpin)) -> Result<u64, Error> {
+        self.download_part(id, json::BodyQuery::default(), sink).await
+    }
+
+    pub async fn download_part(
+        &self,
+        id: MessageId,
+        part: json::BodyQuery,
+        sink: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<u64, Error> {
+        let request = self.0.request(Method::GET, &format!("/v1/messages/{id}/body"), &part)?;
+        let request = request.body(Body::default()).map_err(Error::bad_request)?;
+        self.0.exchange(request, |body| copy(body, sink)).await
+    }
+}
+
+async fn copy(body: Incoming, sink: &mut (impl AsyncWrite + Unpin)) -> Result<u64, Error> {
+    let mut chunks = body.into_data_stream();
+    let mut len = 0;
+    while let Some(chunk) = chunks.try_next().await? {
+        sink.write_all(&chunk).await.map_err(Error::Local)?;
+        len += chunk.len() as u64;
+    }
+    sink.flush().await.map_err(Error::Local)?;
+    Ok(len)
+}

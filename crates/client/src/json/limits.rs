@@ -1,0 +1,17 @@
+//! What the HTTP interface allows. Together they bound the memory that clients can make a node use.
+
+use std::time::Duration;
+
+pub const MAX_JSON_BYTES: usize = 4 << 20;
+/// Requests above this size take turns, [`MAX_LARGE_REQUESTS`] at a time. Smaller ones never wait behind them.
+pub const SMALL_JSON_BYTES: usize = 128 << 10;
+pub const MAX_LARGE_REQUESTS: usize = 4;
+pub const MAX_BATCH_MESSAGES: usize = 10_000;
+pub const MAX_KEY_BYTES: usize = 256;
+pub const DEFAULT_PAGE_ENTRIES: usize = 1_000;
+pub const MAX_PAGE_ENTRIES: usize = 10_000;
+pub const MAX_WAIT: Duration = Duration::from_secs(3600);
+/// For each of the Unix socket and TCP, so that strangers on the network cannot shut out local applications.
+pub const MAX_CONNECTIONS: usize = 128;
+/// How long a connection may take to send a request's headers or JSON, or the next part of a file.
+pub const IDLE_CONNECTION: Duration = Duration::from_secs(60);

@@ -1,0 +1,16 @@
+//! The JSON of the HTTP interface. The node and this client share it, and the OpenAPI document is made from it.
+
+mod fields;
+pub mod limits;
+mod problem;
+mod receiving;
+mod sending;
+
+pub use fields::{Base64, Seconds};
+pub use problem::Problem;
+pub use receiving::*;
+pub use sending::*;
+
+/// The reply of a call that has nothing to return.
+#[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+pub struct Done {}

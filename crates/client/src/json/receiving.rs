@@ -1,0 +1,248 @@
+//! The inbox, the reports, and messages in doubt.
+
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_node::api::{self, Delivery, Page, Position, Read};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::limits::{DEFAULT_PAGE_ENTRIES, MAX_PAGE_ENTRIES, MAX_WAIT};
+use super::{Base64, Seconds, TaskResult};
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReadQuery {
+    /// The `next` of the last item that the application has. It acknowledges that item and all before it.
+    #[param(value_type = Option<String>)]
+    pub from: Option<Position>,
+    /// At most this many items: 1,000 by default, and never more than 10,000. Zero only acknowledges.
+    pub max: Option<usize>,
+    /// How long to wait if there is nothing yet, up to an hour.
+    #[serde(default)]
+    #[param(value_type = f64)]
+    pub wait_s: Seconds,
+}
+
+impl From<Read> for ReadQuery {
+    fn from(read: Read) -> Self {
+        Self { from: read.from, max: Some(read.max_entries), wait_s: Seconds(read.wait) }
+    }
+}
+
+impl From<ReadQuery> for Read {
+    fn from(query: ReadQuery) -> Self {
+        Self { from: query.from, max_entries: page_entries(query.max), wait: query.wait_s.0.min(MAX_WAIT) }
+    }
+}
+
+fn page_entries(asked: Option<usize>) -> usize {
+    asked.unwrap_or(DEFAULT_PAGE_ENTRIES).min(MAX_PAGE_ENTRIES)
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Inbox {
+    pub entries: Vec<Entry>,
+    /// Where to read from next, even if there are no entries.
+    #[schema(value_type = String)]
+    pub next: Position,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Entry {
+    pub kind: EntryKind,
+    #[schema(value_type = String)]
+    pub id: MessageId,
+    #[schema(value_type = u32)]
+    pub source: NodeId,
+    #[schema(value_type = String)]
+    pub class: Class,
+    /// The length of the body. This and the next three fields are absent from a skipped entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<u64>,
+    /// Links crossed by the copy that arrived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hops: Option<u8>,
+    /// At least this long has passed since its source accepted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_s: Option<Seconds>,
+    /// The body. Above 64 KiB it is absent: fetch it before acknowledging the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base64: Option<Base64>,
+    /// The position that follows this entry.
+    #[schema(value_type = String)]
+    pub next: Position,
+}
+
+/// A `skipped` message expired, and will never be handed over.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    Message,
+    Skipped,
+}
+
+impl From<(api::Entry, Position)> for Entry {
+    fn from((entry, next): (api::Entry, Position)) -> Self {
+        let bare = |kind, id: MessageId| {
+            let (source, class) = (id.flow.source, id.flow.class);
+            Self { kind, id, source, class, bytes: None, hops: None, age_s: None, base64: None, next }
+        };
+        match entry {
+            api::Entry::Skipped(id) => bare(EntryKind::Skipped, id),
+            api::Entry::Message(Delivery { id, len, body, hops, age }) => Self {
+                bytes: Some(len),
+                hops: Some(hops),
+                age_s: Some(Seconds(age)),
+                base64: body.map(Base64),
+                ..bare(EntryKind::Message, id)
+            },
+        }
+    }
+}
+
+impl From<Entry> for (api::Entry, Position) {
+    fn from(json: Entry) -> Self {
+        let entry = match json.kind {
+            EntryKind::Skipped => api::Entry::Skipped(json.id),
+            EntryKind::Message => api::Entry::Message(Delivery {
+                id: json.id,
+                len: json.bytes.unwrap_or_default(),
+                body: json.base64.map(|body| body.0),
+                hops: json.hops.unwrap_or_default(),
+                age: json.age_s.unwrap_or_default().0,
+            }),
+        };
+        (entry, json.next)
+    }
+}
+
+impl From<Page<api::Entry>> for Inbox {
+    fn from(page: Page<api::Entry>) -> Self {
+        Self { entries: page.items.into_iter().map(Into::into).collect(), next: page.next }
+    }
+}
+
+impl From<Inbox> for Page<api::Entry> {
+    fn from(inbox: Inbox) -> Self {
+        Self { items: inbox.entries.into_iter().map(Into::into).collect(), next: inbox.next }
+    }
+}
+
+/// Which part of a body to read.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct BodyQuery {
+    #[serde(default)]
+    pub offset: u64,
+    /// By default, all that is left.
+    pub max_bytes: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Reports {
+    pub reports: Vec<Report>,
+    /// Where to read from next, even if there are no reports.
+    #[schema(value_type = String)]
+    pub next: Position,
+}
+
+/// News of a message that this node accepted.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    #[schema(value_type = String)]
+    pub id: MessageId,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+    /// The position that follows this report.
+    #[schema(value_type = String)]
+    pub next: Position,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "outcome", content = "result", rename_all = "snake_case")]
+pub enum Outcome {
+    /// Final: the destination's application has it.
+    Delivered,
+    /// Its lifetime is over and no receipt has come. One of the others follows when a path allows.
+    Overdue,
+    /// Final: it was not delivered and never will be.
+    Expired,
+    /// The destination lost its disk and cannot tell whether it had delivered this.
+    InDoubt,
+    /// The device's application has finished this task.
+    Finished(TaskResult),
+}
+
+impl From<(api::Report, Position)> for Report {
+    fn from((report, next): (api::Report, Position)) -> Self {
+        let outcome = match report.outcome {
+            api::Outcome::Delivered => Outcome::Delivered,
+            api::Outcome::Overdue => Outcome::Overdue,
+            api::Outcome::Expired => Outcome::Expired,
+            api::Outcome::InDoubt => Outcome::InDoubt,
+            api::Outcome::Finished(result) => Outcome::Finished(result.into()),
+        };
+        Self { id: report.id, outcome, next }
+    }
+}
+
+impl From<Report> for (api::Report, Position) {
+    fn from(json: Report) -> Self {
+        let outcome = match json.outcome {
+            Outcome::Delivered => api::Outcome::Delivered,
+            Outcome::Overdue => api::Outcome::Overdue,
+            Outcome::Expired => api::Outcome::Expired,
+            Outcome::InDoubt => api::Outcome::InDoubt,
+            Outcome::Finished(result) => api::Outcome::Finished(result.into()),
+        };
+        (api::Report { id: json.id, outcome }, json.next)
+    }
+}
+
+impl From<Page<api::Report>> for Reports {
+    fn from(page: Page<api::Report>) -> Self {
+        Self { reports: page.items.into_iter().map(Into::into).collect(), next: page.next }
+    }
+}
+
+impl From<Reports> for Page<api::Report> {
+    fn from(json: Reports) -> Self {
+        Self { items: json.reports.into_iter().map(Into::into).collect(), next: json.next }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DoubtQuery {
+    /// At most this many ids: 1,000 by default, and never more than 10,000.
+    pub max: Option<usize>,
+}
+
+impl DoubtQuery {
+    pub fn max_entries(&self) -> usize {
+        page_entries(self.max)
+    }
+}
+
+/// Messages that this node may have delivered before it lost its disk.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Doubts {
+    #[schema(value_type = Vec<String>)]
+    pub ids: Vec<MessageId>,
+}
+
+/// What the application's own record says of messages in doubt.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Settlement {
+    /// These count as delivered.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub had: Vec<MessageId>,
+    /// These join the inbox.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub lacks: Vec<MessageId>,
+}
