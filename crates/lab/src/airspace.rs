@@ -1,0 +1,115 @@
+//! A workload's radios and contacts in the radio model, addressed by node.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_radio::{Air, Contact, Mischief, Profile, RadioId, TooLarge, Usage};
+use embermesh_workload::{self as workload, Workload};
+use rustc_hash::FxHashMap;
+
+use crate::{AirRow, after};
+
+/// A `channel` is an index into [`Workload::radios`]. Times count from the start of the run's clock.
+pub struct Airspace {
+    air: Air,
+    radios: FxHashMap<(NodeId, usize), RadioId>,
+    owners: Vec<(NodeId, usize)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Landing {
+    /// When it was due.
+    pub at: Instant,
+    pub channel: usize,
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+impl Airspace {
+    pub fn new(workload: &Workload) -> Self {
+        let mut airspace = Self { air: Air::new(workload.seed), radios: FxHashMap::default(), owners: Vec::new() };
+        for node in &workload.nodes {
+            for &channel in &node.radios {
+                let workload::Radio { rate_bps, delay_ms, mtu, .. } = workload.radios[channel];
+                let profile = Profile { rate_bps, delay: Duration::from_secs_f64(delay_ms / 1000.0), mtu };
+                airspace.radios.insert((node.id, channel), airspace.air.add_radio(profile));
+                airspace.owners.push((node.id, channel));
+            }
+        }
+        workload.contacts.iter().for_each(|contact| airspace.add_contact(contact, false));
+        airspace
+    }
+
+    /// If `one_way`, only `b` hears `a`.
+    pub fn add_contact(&mut self, contact: &workload::Contact, one_way: bool) {
+        self.air.add_contact(Contact {
+            start: after(Instant::ZERO, contact.start_s),
+            end: after(Instant::ZERO, contact.end_s),
+            a: self.radios[&(contact.a, contact.radio)],
+            b: self.radios[&(contact.b, contact.radio)],
+            loss: contact.loss,
+            one_way,
+        });
+    }
+
+    pub fn cut(&mut self, now: Instant, channel: usize, a: NodeId, b: NodeId) {
+        self.air.cut(now, self.radios[&(a, channel)], self.radios[&(b, channel)]);
+    }
+
+    pub fn set_mischief(&mut self, mischief: Mischief) {
+        self.air.set_mischief(mischief);
+    }
+
+    pub fn has_radio(&self, node: NodeId, channel: usize) -> bool {
+        self.radios.contains_key(&(node, channel))
+    }
+
+    /// `from` must have the radio. `to` need not exist, and `None` broadcasts.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        channel: usize,
+        from: NodeId,
+        to: Option<NodeId>,
+        datagram: &[u8],
+    ) -> Result<(), TooLarge> {
+        let to = to.map(|to| self.radios.get(&(to, channel)).copied().unwrap_or(RadioId(u32::MAX)));
+        self.air.send(now, self.radios[&(from, channel)], to, datagram)
+    }
+
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        self.air.poll_deadline()
+    }
+
+    /// The next datagram that has arrived by `now`. Its bytes replace `datagram`.
+    pub fn poll_landing(&mut self, now: Instant, datagram: &mut Vec<u8>) -> Option<Landing> {
+        let arrival = self.air.poll_arrival(now, datagram)?;
+        let ((from, channel), (to, _)) = (self.owners[arrival.from.index()], self.owners[arrival.to.index()]);
+        Some(Landing { at: arrival.at, channel, from, to })
+    }
+
+    /// The windows that were over by `now` and have not been taken yet.
+    pub fn take_rows(&mut self, now: Instant) -> Vec<AirRow> {
+        rows(&self.owners, self.air.take_usage(now))
+    }
+
+    /// Ends the run at `now`, and returns every window that has not been taken yet.
+    pub fn finish(self, now: Instant) -> Vec<AirRow> {
+        rows(&self.owners, self.air.finish(now))
+    }
+}
+
+fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {
+    let row = |usage: Usage| {
+        let (node, channel) = owners[usage.radio.index()];
+        AirRow {
+            start_s: usage.start_s as u32,
+            node,
+            radio: channel as u32,
+            busy_s: usage.busy.as_secs_f64(),
+            sent_bytes: usage.sent_bytes,
+            dropped: usage.dropped as u32,
+        }
+    };
+    usage.into_iter().map(row).collect()
+}

@@ -1,0 +1,106 @@
+//! The application on one node, free of I/O: it makes requests of the node's client interface and logs the replies.
+//!
+//! It is as simple as a real one may be. It outlives its node's faults, retries a submit under the same key,
+//! remembers only its two positions, and never filters duplicates.
+
+mod reader;
+mod sender;
+
+use std::sync::Arc;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_node::api::{Reply, Request, RequestId};
+
+use self::reader::{Inbox, Reports};
+use self::sender::Sender;
+use crate::{Log, Script};
+
+/// Why a request got no reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// It cannot have reached the node.
+    Unsent,
+    /// The node may have acted on it.
+    Unanswered,
+}
+
+/// After any call, take requests from [`Self::poll_request`] until there are none, and then sleep until
+/// [`Self::poll_deadline`]. Several requests may be out at once; each must get a reply or a failure.
+pub struct Application {
+    sender: Sender,
+    inbox: Inbox,
+    reports: Reports,
+    requests_made: u64,
+    down: bool,
+}
+
+impl Application {
+    /// It sends only the backlog until its clock is started.
+    pub fn new(script: &Arc<Script>, node: NodeId) -> Self {
+        Self {
+            sender: Sender::new(Arc::clone(script), node),
+            inbox: Inbox::new(Arc::clone(script), node),
+            reports: Reports::new(node),
+            requests_made: 0,
+            down: false,
+        }
+    }
+
+    /// Whether the node has taken as much of the backlog as it will.
+    pub fn backlog_is_loaded(&self) -> bool {
+        self.sender.backlog_is_loaded()
+    }
+
+    /// `zero` is the workload's time 0.
+    pub fn start_clock(&mut self, zero: Instant) {
+        self.sender.start_clock(zero);
+    }
+
+    /// While down it makes no requests, and the replies to its reads are lost.
+    pub fn set_down(&mut self, down: bool) {
+        self.down = down;
+        if down {
+            self.inbox.hang_up();
+            self.reports.hang_up();
+        }
+    }
+
+    pub fn poll_request(&mut self, now: Instant) -> Option<(RequestId, Request)> {
+        if self.down {
+            return None;
+        }
+        let id = RequestId(self.requests_made);
+        let read = self.inbox.poll(now, id).or_else(|| self.reports.poll(now, id));
+        let request = read.or_else(|| self.sender.poll(now, id))?;
+        self.requests_made += 1;
+        Some((id, request))
+    }
+
+    pub fn handle_reply(&mut self, now: Instant, id: RequestId, reply: Reply, log: &mut Log) {
+        if self.inbox.awaits(id) {
+            self.inbox.handle_reply(now, reply, log);
+        } else if self.reports.awaits(id) {
+            self.reports.handle_reply(now, reply, log);
+        } else {
+            self.sender.handle_reply(now, id, reply, log);
+        }
+    }
+
+    pub fn handle_failure(&mut self, now: Instant, id: RequestId, failure: Failure) {
+        if self.inbox.awaits(id) {
+            self.inbox.retry_later(now);
+        } else if self.reports.awaits(id) {
+            self.reports.retry_later(now);
+        } else {
+            self.sender.handle_failure(now, id, failure);
+        }
+    }
+
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        let deadlines = [self.sender.deadline(), self.inbox.deadline(), self.reports.deadline()];
+        deadlines.into_iter().flatten().min().filter(|_| !self.down)
+    }
+}
+
+/// How much of a large body goes in one request.
+const CHUNK_BYTES: u64 = 256 << 10;

@@ -1,0 +1,193 @@
+//! Follows the inbox and the reports by position, with a read always waiting on each.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_node::api::{Delivery, Entry, Outcome, Position, Read, Reply, Request, RequestId};
+
+use super::CHUNK_BYTES;
+use crate::payload::{LABEL_BYTES, Payload};
+use crate::{EventKind, Log, Msg, Script};
+
+const PAGE_ENTRIES: usize = 1024;
+const WAIT: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// One reader's position, and its one call.
+#[derive(Default)]
+struct Cursor {
+    position: Option<Position>,
+    call: Option<RequestId>,
+    retry_at: Option<Instant>,
+}
+
+impl Cursor {
+    /// Takes `id` for the next call, if one may be made.
+    fn begin_call(&mut self, now: Instant, id: RequestId) -> Option<Read> {
+        if self.call.is_some() || self.retry_at.is_some_and(|at| now < at) {
+            return None;
+        }
+        (self.call, self.retry_at) = (Some(id), None);
+        Some(Read { from: self.position, max_entries: PAGE_ENTRIES, wait: WAIT })
+    }
+
+    fn retry_later(&mut self, now: Instant) {
+        (self.call, self.retry_at) = (None, Some(now + RETRY_AFTER));
+    }
+}
+
+pub struct Reports {
+    node: NodeId,
+    cursor: Cursor,
+}
+
+impl Reports {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, cursor: Cursor::default() }
+    }
+
+    pub fn poll(&mut self, now: Instant, id: RequestId) -> Option<Request> {
+        self.cursor.begin_call(now, id).map(Request::ReadReports)
+    }
+
+    pub fn awaits(&self, id: RequestId) -> bool {
+        self.cursor.call == Some(id)
+    }
+
+    pub fn handle_reply(&mut self, now: Instant, reply: Reply, log: &mut Log) {
+        let Reply::Reports(page) = reply else { return self.retry_later(now) };
+        (self.cursor.call, self.cursor.position) = (None, Some(page.next));
+        for (report, _) in page.items {
+            let kind = match report.outcome {
+                Outcome::Delivered => EventKind::ReportDelivered,
+                Outcome::Overdue => EventKind::ReportOverdue,
+                Outcome::Expired => EventKind::ReportExpired,
+                Outcome::InDoubt => EventKind::ReportInDoubt,
+                Outcome::Finished(_) => continue,
+            };
+            log.note_by_id(now, kind, self.node, report.id);
+        }
+    }
+
+    pub fn retry_later(&mut self, now: Instant) {
+        self.cursor.retry_later(now);
+    }
+
+    pub fn hang_up(&mut self) {
+        self.cursor.call = None;
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.cursor.retry_at
+    }
+}
+
+pub struct Inbox {
+    script: Arc<Script>,
+    node: NodeId,
+    cursor: Cursor,
+    /// What is left of a page. It is empty unless the first entry's body is being fetched.
+    entries: VecDeque<(Entry, Position)>,
+    after_page: Option<Position>,
+    download: Download,
+}
+
+#[derive(Default)]
+struct Download {
+    offset: u64,
+    /// The message that the bytes so far belong to.
+    msg: Option<Msg>,
+}
+
+impl Inbox {
+    pub fn new(script: Arc<Script>, node: NodeId) -> Self {
+        let (cursor, entries, download) = Default::default();
+        Self { script, node, cursor, entries, after_page: None, download }
+    }
+
+    pub fn poll(&mut self, now: Instant, id: RequestId) -> Option<Request> {
+        let read = self.cursor.begin_call(now, id)?;
+        Some(match self.entries.front() {
+            Some((Entry::Message(delivery), _)) => {
+                Request::ReadBody { id: delivery.id, offset: self.download.offset, max_bytes: CHUNK_BYTES as usize }
+            }
+            _ => Request::ReadInbox(read),
+        })
+    }
+
+    pub fn awaits(&self, id: RequestId) -> bool {
+        self.cursor.call == Some(id)
+    }
+
+    pub fn handle_reply(&mut self, now: Instant, reply: Reply, log: &mut Log) {
+        self.cursor.call = None;
+        match (reply, self.entries.front()) {
+            (Reply::Inbox(page), None) => (self.entries, self.after_page) = (page.items.into(), Some(page.next)),
+            (Reply::Body(bytes), Some((Entry::Message(delivery), _))) if !bytes.is_empty() => {
+                self.download.extend(&self.script, delivery, &bytes);
+            }
+            _ => return self.retry_later(now),
+        }
+        self.take_entries(now, log);
+    }
+
+    /// The rest of the page will be served again.
+    pub fn retry_later(&mut self, now: Instant) {
+        self.hang_up();
+        self.cursor.retry_later(now);
+    }
+
+    pub fn hang_up(&mut self) {
+        (self.cursor.call, self.entries, self.download) = Default::default();
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.cursor.retry_at
+    }
+
+    fn take_entries(&mut self, now: Instant, log: &mut Log) {
+        while let Some((entry, position)) = self.entries.front() {
+            match entry {
+                Entry::Skipped(id) => log.note_by_id(now, EventKind::Skipped, self.node, *id),
+                Entry::Message(Delivery { id, body: Some(body), hops, .. }) if body.len() < LABEL_BYTES => {
+                    log.note_unlabelled(now, self.node, body.clone(), *id, *hops);
+                }
+                Entry::Message(delivery) => {
+                    match &delivery.body {
+                        Some(body) => self.download.extend(&self.script, delivery, body),
+                        None if self.download.offset < delivery.len => return,
+                        None => {}
+                    }
+                    let Download { offset, msg } = std::mem::take(&mut self.download);
+                    log.note_delivered(
+                        now,
+                        self.node,
+                        msg.filter(|_| offset == delivery.len),
+                        delivery.id,
+                        delivery.hops,
+                    );
+                }
+            }
+            self.cursor.position = Some(*position);
+            self.entries.pop_front();
+        }
+        self.cursor.position = self.after_page;
+    }
+}
+
+impl Download {
+    fn extend(&mut self, script: &Script, delivery: &Delivery, bytes: &[u8]) {
+        let seed = script.workload.seed;
+        if self.offset == 0 {
+            self.msg =
+                Payload::label(seed, bytes).filter(|&msg| (msg as usize) < script.message_count()).filter(|&msg| {
+                    let (sent, flow) = (script.message(msg), delivery.id.flow);
+                    (sent.bytes, sent.from, sent.kind) == (delivery.len, flow.source, flow.class)
+                });
+        }
+        self.msg = self.msg.filter(|&msg| Payload::of(seed, msg).matches(self.offset, bytes));
+        self.offset += bytes.len() as u64;
+    }
+}

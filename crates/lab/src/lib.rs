@@ -1,0 +1,21 @@
+//! Plays a workload against a mesh and judges what happened.
+//!
+//! A [`Script`] indexes the workload. One [`Application`] a node sends and reads as it says, and writes what it sees
+//! in a [`Log`], which becomes the run's [`Record`]. None of these does I/O with nodes, so simulated and real runs
+//! share them.
+
+mod airspace;
+mod application;
+pub mod faults;
+mod log;
+mod payload;
+mod progress;
+mod record;
+mod script;
+
+pub use airspace::{Airspace, Landing};
+pub use application::{Application, Failure};
+pub use log::Log;
+pub use progress::Progress;
+pub use record::{AirRow, Event, EventKind, Record};
+pub use script::{Msg, Script, after};
