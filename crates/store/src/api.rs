@@ -1,0 +1,142 @@
+//! What the node asks of its storage.
+
+use std::any::Any;
+use std::path::PathBuf;
+use std::{fmt, io};
+
+use crate::{FORMAT_VERSION, MIN_CAP_BYTES};
+
+/// What a record costs beyond its own bytes: its header, and the room to record its removal.
+pub const RECORD_OVERHEAD: u64 = 16;
+
+/// The longest record. A longer one is refused as `Full::Cap`.
+pub const MAX_RECORD_BYTES: usize = (1 << 20) - 1;
+
+/// Names a record until it is removed or the store is closed. The number may then be given to another record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RecordId(pub(crate) u32);
+
+impl RecordId {
+    /// A small number, below the most records that were ever live at once, so it can index a table.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Why there is no room. Both pass once records are removed and committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Full {
+    #[error("the store has reached its size cap")]
+    Cap,
+    #[error("the disk under the store is full")]
+    Disk,
+}
+
+/// The record's bytes are lost. Remove it, and fetch another copy if there is one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the record is damaged on disk")]
+pub struct Damaged;
+
+/// A write or a sync failed, so what is on disk is unknown. Drop the store and open it again.
+#[derive(Debug, thiserror::Error)]
+#[error("the store could not commit, and must be opened again: {0}")]
+pub struct Failed(#[from] pub io::Error);
+
+/// Why a store did not open. Nothing in it was lost.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("another process has the store in {0} open; stop it, or use another folder")]
+    Locked(PathBuf),
+    #[error(
+        "{path} is in store format {found}, and this build reads format {FORMAT_VERSION}; use the build that wrote it"
+    )]
+    Version { path: PathBuf, found: u32 },
+    #[error("a storage cap of {0} bytes is too small; allow at least {MIN_CAP_BYTES}")]
+    CapTooSmall(u64),
+    #[error("cannot use {path} for the store: {cause}")]
+    Folder { path: PathBuf, cause: io::Error },
+    #[error("cannot recover the store: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A bag of immutable records, changed in atomic commits.
+///
+/// A crash leaves the store as it was at some `begin_commit`, no earlier than the last that ended well.
+pub trait Store: Send {
+    /// Always succeeds if `record.len() + RECORD_OVERHEAD <= free_bytes()`.
+    fn put(&mut self, record: &[u8]) -> Result<RecordId, Full>;
+
+    /// Replaces the contents of `out` with the record, committed or not.
+    fn get(&mut self, id: RecordId, out: &mut Vec<u8>) -> Result<(), Damaged>;
+
+    /// Never fails, even when the store is full. Each record may be removed once.
+    fn remove(&mut self, id: RecordId);
+
+    /// Visits every live record, in any order.
+    fn scan(&mut self, each: &mut dyn FnMut(RecordId, &[u8]));
+
+    /// The part of the cap that records can use. It never changes.
+    fn capacity_bytes(&self) -> u64;
+
+    /// What `put` can take now. Removed space comes back through the commits that `wants_commit` asks for.
+    fn free_bytes(&self) -> u64;
+
+    /// The live records, with their overhead.
+    fn used_bytes(&self) -> u64;
+
+    /// Which bound decides `free_bytes` now.
+    fn limit(&self) -> Full;
+
+    /// How many damaged records were met since opening.
+    fn damaged_records(&self) -> u64;
+
+    /// Whether the store needs a commit for its own sake: to reclaim space, or to empty a large buffer.
+    fn wants_commit(&self) -> bool;
+
+    /// Gathers every change so far. One commit runs at a time; `put`, `get` and `remove` go on meanwhile.
+    fn begin_commit(&mut self) -> Commit;
+
+    /// Once this returns `Ok`, the commit's changes are durable.
+    fn end_commit(&mut self, done: Committed) -> Result<(), Failed>;
+}
+
+type Outcome = io::Result<Box<dyn Any + Send>>;
+
+/// The blocking half of a commit, to be run away from the node's thread.
+#[must_use = "run it, and pass the result to `end_commit`"]
+pub struct Commit(Box<dyn FnOnce() -> Outcome + Send>);
+
+/// The result of `Commit::run`, for `Store::end_commit`.
+#[must_use = "pass it to `end_commit`"]
+pub struct Committed(Outcome);
+
+impl Commit {
+    /// For implementers of `Store`: `work`'s result comes back from `Committed::outcome`.
+    pub fn new<T: Any + Send>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Self {
+        Self(Box::new(|| Ok(Box::new(work()?) as Box<dyn Any + Send>)))
+    }
+
+    /// Writes and syncs.
+    pub fn run(self) -> Committed {
+        Committed((self.0)())
+    }
+}
+
+impl Committed {
+    /// For implementers of `Store`: what the work given to `Commit::new` returned.
+    pub fn outcome<T: Any>(self) -> Result<T, Failed> {
+        Ok(*self.0?.downcast().expect("a commit ends in the store that began it"))
+    }
+}
+
+impl fmt::Debug for Commit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Commit")
+    }
+}
+
+impl fmt::Debug for Committed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Committed").field(&self.0.as_ref().map(|_| ())).finish()
+    }
+}

@@ -1,0 +1,266 @@
+//! The disk of a real node: one folder, which one process holds at a time.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use super::journal::UndoJournal;
+use super::unsynced::{self, Change};
+use super::{Disk, Loss, lock};
+use crate::{FORMAT_VERSION, OpenError};
+
+const RESERVE_NAME: &str = "reserve";
+const MAX_OPEN_FILES: usize = 8;
+/// The node asks for its free space far more often than the file system should be asked.
+const AVAILABLE_FRESH_FOR: Duration = Duration::from_millis(20);
+const SEGMENT_FLOOR_BYTES: u64 = 128 << 10;
+
+/// A locked folder. Files that are not the store's are left alone, and do not count towards its cap.
+#[derive(Debug)]
+pub struct FolderDisk {
+    path: PathBuf,
+    /// Holds the lock, which the kernel releases however the process ends.
+    folder: File,
+    /// The most recently used comes last.
+    open_files: Mutex<Vec<(u64, Arc<File>)>>,
+    available: Mutex<Option<(Instant, u64)>>,
+    reserve_bytes: AtomicU64,
+    journal: Option<Mutex<UndoJournal>>,
+}
+
+impl FolderDisk {
+    /// Creates the folder if need be, and locks it.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, OpenError> {
+        let path = path.as_ref();
+        let unusable = |cause| OpenError::Folder { path: path.into(), cause };
+        create_durably(path).map_err(unusable)?;
+        let folder = File::open(path).map_err(unusable)?;
+        folder.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::Locked(path.into()),
+            TryLockError::Error(cause) => unusable(cause),
+        })?;
+        if let Some(&(found, _)) = segments_in(path).map_err(unusable)?.iter().find(|name| name.0 != FORMAT_VERSION) {
+            return Err(OpenError::Version { path: path.into(), found });
+        }
+        Ok(Self {
+            path: path.into(),
+            folder,
+            open_files: Mutex::default(),
+            available: Mutex::default(),
+            reserve_bytes: fs::metadata(path.join(RESERVE_NAME)).map_or(0, |reserve| reserve.len()).into(),
+            journal: None,
+        })
+    }
+
+    /// For fault tests: keeps what [`FolderDisk::power_loss`] needs in the file `journal`, outside the folder.
+    pub fn with_undo_journal(mut self, journal: impl AsRef<Path>) -> Result<Self, OpenError> {
+        self.journal = Some(Mutex::new(open_journal(journal.as_ref())?));
+        Ok(self)
+    }
+
+    /// Loses and tears what a killed process had not synced, going by the undo journal that it kept.
+    pub fn power_loss(path: impl AsRef<Path>, journal: impl AsRef<Path>, seed: u64) -> Result<Loss, OpenError> {
+        let disk = Self::open(path)?;
+        Ok(open_journal(journal.as_ref())?.into_unsynced()?.lose(&mut &disk, seed)?)
+    }
+
+    fn path_of(&self, file: u64) -> PathBuf {
+        self.path.join(segment_name(FORMAT_VERSION, file))
+    }
+
+    fn handle(&self, file: u64) -> io::Result<Arc<File>> {
+        let mut open_files = lock(&self.open_files);
+        let handle = match open_files.iter().position(|open| open.0 == file) {
+            Some(position) => open_files.remove(position).1,
+            None => Arc::new(File::options().read(true).write(true).open(self.path_of(file))?),
+        };
+        if open_files.len() == MAX_OPEN_FILES {
+            open_files.remove(0);
+        }
+        open_files.push((file, handle.clone()));
+        Ok(handle)
+    }
+
+    fn note(&self, change: impl FnOnce() -> io::Result<Change>) -> io::Result<()> {
+        self.journal.as_ref().map_or(Ok(()), |journal| lock(journal).note(change()?))
+    }
+
+    fn forget_available(&self) {
+        *lock(&self.available) = None;
+    }
+}
+
+impl Disk for FolderDisk {
+    fn list(&self) -> io::Result<Vec<u64>> {
+        Ok(segments_in(&self.path)?.into_iter().map(|(_, file)| file).collect())
+    }
+
+    fn length(&self, file: u64) -> io::Result<u64> {
+        Ok(self.handle(file)?.metadata()?.len())
+    }
+
+    fn read(&self, file: u64, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        let handle = self.handle(file)?;
+        match handle.read_exact_at(out, offset) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                let present = handle.metadata()?.len().saturating_sub(offset).min(out.len() as u64) as usize;
+                out[present..].fill(0);
+                handle.read_exact_at(&mut out[..present], offset)
+            }
+            result => result,
+        }
+    }
+
+    fn create(&self, file: u64) -> io::Result<()> {
+        self.note(|| Ok(Change::Created { file }))?;
+        create_private(&self.path_of(file)).map(drop)
+    }
+
+    fn write(&self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.note(|| Change::before_write(&self, file, offset, bytes.len() as u64))?;
+        self.handle(file)?.write_all_at(bytes, offset)
+    }
+
+    fn resize(&self, file: u64, length: u64) -> io::Result<()> {
+        self.note(|| Change::before_resize(&self, file, length))?;
+        resize(&*self.handle(file)?, length)
+    }
+
+    fn sync(&self, file: u64) -> io::Result<()> {
+        self.handle(file)?.sync_data()?;
+        self.forget_available();
+        self.note(|| Ok(Change::Synced { file }))
+    }
+
+    fn remove(&self, file: u64) -> io::Result<()> {
+        self.note(|| Change::before_remove(&self, file))?;
+        lock(&self.open_files).retain(|open| open.0 != file);
+        fs::remove_file(self.path_of(file))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.folder.sync_all()?;
+        self.forget_available();
+        self.note(|| Ok(Change::SyncedFolder))
+    }
+
+    fn available_bytes(&self) -> u64 {
+        let mut available = lock(&self.available);
+        match *available {
+            Some((measured, bytes)) if measured.elapsed() < AVAILABLE_FRESH_FOR => bytes,
+            _ => {
+                // A file system that reports no size gets the benefit of the doubt: its writes can still fail.
+                let space = rustix::fs::fstatvfs(&self.folder).ok().filter(|space| space.f_blocks > 0);
+                let bytes = space.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize));
+                *available = Some((Instant::now(), bytes));
+                bytes
+            }
+        }
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        self.reserve_bytes.load(Ordering::Relaxed)
+    }
+
+    fn set_reserve(&self, bytes: u64) -> io::Result<()> {
+        let reserve = create_private(&self.path.join(RESERVE_NAME))?;
+        // Where it is supported, fallocate takes the space without wearing the flash.
+        let allocated = bytes > self.reserve_bytes()
+            && rustix::fs::fallocate(&reserve, rustix::fs::FallocateFlags::empty(), 0, bytes).is_ok();
+        let result = if allocated { Ok(()) } else { resize(&reserve, bytes) };
+        self.reserve_bytes.store(reserve.metadata()?.len(), Ordering::Relaxed);
+        self.forget_available();
+        result
+    }
+
+    fn segment_floor_bytes(&self) -> u64 {
+        SEGMENT_FLOOR_BYTES
+    }
+
+    fn salt(&self) -> u64 {
+        RandomState::new().hash_one(&self.path)
+    }
+}
+
+impl unsynced::Files for &FolderDisk {
+    fn length(&self, file: u64) -> io::Result<u64> {
+        Disk::length(*self, file)
+    }
+
+    fn read(&self, file: u64, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        Disk::read(*self, file, offset, out)
+    }
+
+    fn create(&mut self, file: u64) -> io::Result<()> {
+        Disk::create(*self, file)
+    }
+
+    fn write(&mut self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        Disk::write(*self, file, offset, bytes)
+    }
+
+    fn resize(&mut self, file: u64, length: u64) -> io::Result<()> {
+        Disk::resize(*self, file, length)
+    }
+
+    fn remove(&mut self, file: u64) -> io::Result<()> {
+        Disk::remove(*self, file)
+    }
+}
+
+/// The format version is in the name, where no flipped bit in the file can change it.
+fn segment_name(version: u32, file: u64) -> String {
+    format!("v{version}-{file:010x}.log")
+}
+
+fn parse_segment_name(name: &str) -> Option<(u32, u64)> {
+    let (version, file) = name.strip_prefix('v')?.strip_suffix(".log")?.split_once('-')?;
+    let (version, file) = (version.parse().ok()?, u64::from_str_radix(file, 16).ok()?);
+    (segment_name(version, file) == name).then_some((version, file))
+}
+
+fn segments_in(path: &Path) -> io::Result<Vec<(u32, u64)>> {
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(path)? {
+        segments.extend(entry?.file_name().to_str().and_then(parse_segment_name));
+    }
+    segments.sort_unstable();
+    Ok(segments)
+}
+
+/// A folder that a power cut could take away would take its synced files with it.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    File::open(parent)?.sync_all()
+}
+
+fn create_private(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn resize(file: &File, length: u64) -> io::Result<()> {
+    const BLOCK_BYTES: u64 = 4096;
+    let mut end = file.metadata()?.len();
+    if length <= end {
+        return file.set_len(length);
+    }
+    // A block at a time: one large write would be cached as one large page, all of which each later commit would dirty.
+    while end < length {
+        let step = (BLOCK_BYTES - end % BLOCK_BYTES).min(length - end);
+        file.write_all_at(&[0; BLOCK_BYTES as usize][..step as usize], end)?;
+        end += step;
+    }
+    Ok(())
+}
+
+fn open_journal(path: &Path) -> Result<UndoJournal, OpenError> {
+    UndoJournal::open(path).map_err(|cause| OpenError::Folder { path: path.into(), cause })
+}

@@ -1,0 +1,60 @@
+//! The few things that the log needs from a file system.
+
+mod folder;
+mod journal;
+mod memory;
+mod sim;
+mod unsynced;
+
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub use folder::FolderDisk;
+pub use sim::{DiskStats, SimDisk};
+pub use unsynced::Loss;
+
+/// A folder of numbered files. Reads come from the node's thread while a commit writes from another.
+///
+/// A file's bytes and length are durable after `sync`; its creation and removal, after `sync_folder`.
+pub trait Disk: Send + Sync + 'static {
+    /// Every file's number, in ascending order.
+    fn list(&self) -> io::Result<Vec<u64>>;
+
+    fn length(&self, file: u64) -> io::Result<u64>;
+
+    /// Fills `out`, with zeros where the file has ended: to the log, a cut file is a damaged one.
+    fn read(&self, file: u64, offset: u64, out: &mut [u8]) -> io::Result<()>;
+
+    /// Creates an empty file, unless it exists.
+    fn create(&self, file: u64) -> io::Result<()>;
+
+    fn write(&self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Cuts the file, or extends it with zeros that really take space.
+    fn resize(&self, file: u64, length: u64) -> io::Result<()>;
+
+    fn sync(&self, file: u64) -> io::Result<()>;
+
+    fn remove(&self, file: u64) -> io::Result<()>;
+
+    fn sync_folder(&self) -> io::Result<()>;
+
+    /// How much more the disk would take. It must be cheap, and may be a moment old.
+    fn available_bytes(&self) -> u64;
+
+    /// The space that is held back from other programs, to be given up when the disk is full.
+    fn reserve_bytes(&self) -> u64;
+
+    fn set_reserve(&self, bytes: u64) -> io::Result<()>;
+
+    /// The size below which a file is not worth what it costs to create and remove.
+    fn segment_floor_bytes(&self) -> u64;
+
+    /// A number that other nodes cannot guess.
+    fn salt(&self) -> u64;
+}
+
+/// No update under the disks' locks can be left half done.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

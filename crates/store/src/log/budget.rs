@@ -1,0 +1,72 @@
+//! How the cap is shared out, so that the store can always remove and compact without passing it.
+//!
+//! | share | for |
+//! | --- | --- |
+//! | 80% | live records, with their headers and their future tombstones |
+//! | up to 1/16 | the copies that one commit makes before it deletes their originals |
+//! | up to 1/32 | the reserve against a full disk |
+//! | 1/64 | the marks of the commit in flight |
+//! | 9% or more | garbage: removed records, tombstones and old marks |
+
+/// Below this, the fixed costs of a commit outweigh what compaction can gain.
+pub const MIN_CAP_BYTES: u64 = 96 << 10;
+
+/// Bounds the work of one compaction, and the memory that recovery needs.
+const MAX_SEGMENT_BYTES: u64 = 8 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    cap_bytes: u64,
+    /// The smallest that a segment is meant to be.
+    pub floor_bytes: u64,
+}
+
+impl Budget {
+    pub fn new(cap_bytes: u64, floor_bytes: u64) -> Self {
+        let budget = Self { cap_bytes, floor_bytes };
+        Self { floor_bytes: floor_bytes.min(budget.roll_bytes()), ..budget }
+    }
+
+    pub fn capacity_bytes(self) -> u64 {
+        self.cap_bytes - self.cap_bytes / 5
+    }
+
+    /// No segment is longer, unless it holds a single record.
+    pub fn max_segment_bytes(self) -> u64 {
+        (self.cap_bytes / 16).min(MAX_SEGMENT_BYTES)
+    }
+
+    /// The length at which a commit ends its segment. It grows with use, to keep both files and garbage few.
+    pub fn segment_bytes(self, used_bytes: u64) -> u64 {
+        (used_bytes / 32).clamp(self.floor_bytes, self.roll_bytes())
+    }
+
+    /// Enough to compact a segment on a full disk. It moves in steps, so that most commits leave it alone.
+    pub fn reserve_bytes(self, used_bytes: u64) -> u64 {
+        self.segment_bytes(used_bytes).next_power_of_two().min(self.max_reserve_bytes())
+    }
+
+    /// What the segments may add up to, at any moment.
+    pub fn files_bytes(self) -> u64 {
+        self.cap_bytes - self.max_reserve_bytes()
+    }
+
+    /// What the log may hold between commits, counting the pending records and a tombstone for every record.
+    pub fn log_bytes(self) -> u64 {
+        self.files_bytes() - self.max_segment_bytes() - self.cap_bytes / 64
+    }
+
+    /// The garbage that may stay. It never takes from the records' share, and it shrinks as the store empties.
+    pub fn garbage_bytes(self, used_bytes: u64) -> u64 {
+        (used_bytes / 2).max(self.floor_bytes * 2).min(self.log_bytes() - self.capacity_bytes())
+    }
+
+    /// Short of the limit, so that a small commit is never split over two files.
+    fn roll_bytes(self) -> u64 {
+        self.max_segment_bytes() / 8 * 7
+    }
+
+    fn max_reserve_bytes(self) -> u64 {
+        (self.cap_bytes / 32).min(MAX_SEGMENT_BYTES)
+    }
+}

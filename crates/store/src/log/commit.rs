@@ -1,0 +1,101 @@
+//! Lays out a commit: the survivors of the segments that it retires, the new records, the tombstones, and a mark.
+
+use std::mem;
+
+use super::LogStore;
+use super::batch::Batch;
+use super::entry::{self, Address, Kind, Tombstone};
+use super::index::Place;
+use super::reader::Reader;
+use super::segments::merge_tombstones;
+use crate::RecordId;
+
+/// Few enough to fit the smallest segment, and to bound what comes back if one entry is destroyed.
+const TOMBSTONES_PER_ENTRY: usize = 128;
+/// Room for a mark and a few tombstones, so that the usual batch is allocated once.
+const FRAMING_BYTES: usize = 64;
+
+impl LogStore {
+    pub(super) fn lay_out_commit(&mut self) -> Batch {
+        let expected_bytes = self.pending.entry_bytes as usize + FRAMING_BYTES;
+        let mut batch = Batch::new(self.head, self.budget.max_segment_bytes(), expected_bytes);
+        batch.reserve_bytes = self.budget.reserve_bytes(self.used_bytes);
+        if self.failure.is_some() {
+            return batch;
+        }
+
+        let retired = self.segments.choose(self.compaction_goal());
+        if retired.contains(&self.head.address.segment()) {
+            batch.end_segment();
+        }
+        let mut placed = self.copy_survivors(&retired, &mut batch);
+        if self.failure.is_some() {
+            return Batch::new(self.head, 0, 0);
+        }
+        let pending = mem::take(&mut self.pending);
+        for (id, offset) in pending.puts {
+            if let Some(slot) = self.index.find(id).filter(|slot| slot.place() == Place::Pending(offset)) {
+                let address = batch.append(Kind::Record, &pending.bytes[offset..][..slot.length()]);
+                // At once: an empty record can share both its id and its offset with an earlier put.
+                self.index.set_place(id, Place::Logged(address));
+                placed.push((id, address));
+            }
+        }
+        let tombstones = self.tombstones_for(&retired, pending.tombstones);
+        let holders = append_tombstones(&tombstones, &mut batch);
+        if batch.bytes() == 0 {
+            return batch;
+        }
+        let room = self.budget.files_bytes().saturating_sub(self.segments.total_bytes());
+        let spare_bytes = room.min(self.disk.available_bytes() / 2).saturating_sub(batch.bytes());
+        batch.finish(self.budget.segment_bytes(self.used_bytes), spare_bytes);
+
+        batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));
+        self.segments.retire(&retired);
+        for (id, address) in placed {
+            self.index.set_place(id, Place::Logged(address));
+            self.segments.add_live(address, self.index.get(id).entry_bytes());
+        }
+        for (address, group) in holders.into_iter().zip(tombstones.chunks(TOMBSTONES_PER_ENTRY)) {
+            group.iter().for_each(|tombstone| self.segments.add_tombstone(address, tombstone.clone()));
+        }
+        self.index.shrink();
+        self.head = batch.head();
+        batch.retired = retired;
+        batch
+    }
+
+    /// Appends the live records of the retiring segments, in their old order, and returns their new addresses.
+    fn copy_survivors(&mut self, retired: &[u64], batch: &mut Batch) -> Vec<(RecordId, Address)> {
+        if !retired.iter().any(|&segment| self.segments.has_live_records(segment)) {
+            return Vec::new();
+        }
+        let logged = self.index.ids().filter_map(|id| Some((self.index.find(id)?.address()?, id)));
+        let mut survivors: Vec<_> = logged.filter(|(old, _)| retired.binary_search(&old.segment()).is_ok()).collect();
+        survivors.sort_unstable();
+
+        let mut reader = Reader::new(self.budget.floor_bytes);
+        let copy = |(_, id)| Some((id, self.read(id, &mut reader, |record| batch.append(Kind::Record, record)).ok()?));
+        survivors.into_iter().filter_map(copy).collect()
+    }
+
+    fn tombstones_for(&self, retired: &[u64], mut tombstones: Vec<Tombstone>) -> Vec<Tombstone> {
+        tombstones.extend(self.segments.tombstones_in(retired));
+        // The power may fail between the commit and the deletions, and the originals must not come back as well.
+        let whole = |&segment: &u64| Address::start_of(segment)..Address::start_of(segment).plus(Address::MAX_OFFSET);
+        tombstones.extend(retired.iter().map(whole));
+        merge_tombstones(&mut tombstones);
+        tombstones
+    }
+}
+
+/// Returns the address of each entry.
+fn append_tombstones(tombstones: &[Tombstone], batch: &mut Batch) -> Vec<Address> {
+    let mut body = Vec::new();
+    let append = |group| {
+        body.clear();
+        entry::encode_tombstones(group, &mut body);
+        batch.append(Kind::Tombstones, &body)
+    };
+    tombstones.chunks(TOMBSTONES_PER_ENTRY).map(append).collect()
+}

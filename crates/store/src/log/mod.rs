@@ -1,0 +1,223 @@
+//! The store: an append-only log of records, tombstones and commit marks, cut into segment files.
+//!
+//! Changes wait in memory. `begin_commit` gives them their addresses and updates every table at once, as if the commit
+//! had already ended; until it does, its records are read from the batch. A commit that fails ends the store's life,
+//! so nothing is ever rolled back in memory.
+
+mod batch;
+mod budget;
+mod commit;
+mod entry;
+mod index;
+mod reader;
+mod recovery;
+mod segments;
+mod space;
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use batch::{Batch, Head};
+use budget::Budget;
+pub use budget::MIN_CAP_BYTES;
+pub use entry::FORMAT_VERSION;
+use entry::{Address, Tombstone};
+use index::{Index, Place, Slot};
+use reader::{Found, Reader};
+use segments::{Segments, push_tombstone};
+
+use crate::{
+    Commit, Committed, Damaged, Disk, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Store,
+};
+
+/// With this much waiting, the store asks for a commit.
+const LARGE_BUFFER_BYTES: usize = 1 << 20;
+
+/// The changes since the last `begin_commit`.
+#[derive(Debug, Default)]
+struct Pending {
+    bytes: Vec<u8>,
+    /// Each put, with its offset in `bytes`. One whose slot no longer points there was removed, and is never written.
+    puts: Vec<(RecordId, usize)>,
+    /// What the remaining puts will take in the log.
+    entry_bytes: u64,
+    tombstones: Vec<Tombstone>,
+    removed_records: u64,
+}
+
+/// The [`Store`] that nodes run on.
+pub struct LogStore {
+    disk: Arc<dyn Disk>,
+    budget: Budget,
+    index: Index,
+    segments: Segments,
+    head: Head,
+    used_bytes: u64,
+    pending: Pending,
+    in_flight: Option<Arc<Batch>>,
+    /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
+    promised_available_bytes: Cell<u64>,
+    lost: u64,
+    /// Kept so that a record which is repaired at every read is counted once.
+    repaired: BTreeSet<Address>,
+    /// Once set, every commit fails.
+    failure: Option<io::Error>,
+}
+
+impl LogStore {
+    /// Recovers what is on the disk, and syncs it. The store's files will never add up to more than `cap_bytes`.
+    ///
+    /// A store that is already larger, because its cap was lowered, refuses records until it has shrunk.
+    pub fn open(disk: impl Disk, cap_bytes: u64) -> Result<Self, OpenError> {
+        if cap_bytes < MIN_CAP_BYTES {
+            return Err(OpenError::CapTooSmall(cap_bytes));
+        }
+        let budget = Budget::new(cap_bytes, disk.segment_floor_bytes());
+        let recovered = recovery::recover(&disk)?;
+        let used_bytes = recovered.slots.iter().map(|slot| cost_bytes(slot.length())).sum();
+        batch::keep_reserve(&disk, budget.reserve_bytes(used_bytes))?;
+        Ok(Self {
+            disk: Arc::new(disk),
+            budget,
+            index: Index::new(recovered.slots),
+            segments: recovered.segments,
+            head: recovered.head,
+            used_bytes,
+            pending: Pending::default(),
+            in_flight: None,
+            promised_available_bytes: Cell::new(0),
+            lost: recovered.gaps,
+            repaired: recovered.repairs.into_iter().collect(),
+            failure: None,
+        })
+    }
+
+    /// Hands a record to `take`, from wherever it is.
+    fn read<T>(&mut self, id: RecordId, reader: &mut Reader, take: impl FnOnce(&[u8]) -> T) -> Result<T, Damaged> {
+        let slot = self.index.get(id);
+        let address = match slot.place() {
+            Place::Logged(address) => address,
+            Place::Pending(offset) => return Ok(take(&self.pending.bytes[offset..][..slot.length()])),
+            Place::Lost => return Err(Damaged),
+        };
+        if let Some(body) = self.in_flight.as_ref().and_then(|batch| batch.body(address, slot.length())) {
+            return Ok(take(body));
+        }
+        match reader.read(&*self.disk, address, slot.length()) {
+            Ok(Found::Intact(body)) => return Ok(take(body)),
+            Ok(Found::Repaired(body)) => {
+                self.repaired.insert(address);
+                return Ok(take(body));
+            }
+            Ok(Found::Lost) => {
+                self.lost += 1;
+                self.bury(address, slot);
+                self.index.set_place(id, Place::Lost);
+            }
+            // The error may pass, so the removal that the caller will now ask for must not reach the disk.
+            Err(error) => self.failure = Some(error),
+        }
+        Err(Damaged)
+    }
+
+    fn bury(&mut self, address: Address, slot: Slot) {
+        self.segments.remove_live(address, slot.entry_bytes());
+        self.pending.removed_records += 1;
+        push_tombstone(&mut self.pending.tombstones, address..address.plus(slot.entry_bytes()));
+    }
+}
+
+impl Store for LogStore {
+    fn put(&mut self, record: &[u8]) -> Result<RecordId, Full> {
+        if record.len() > MAX_RECORD_BYTES {
+            return Err(Full::Cap);
+        }
+        let cost = cost_bytes(record.len());
+        self.admit(cost)?;
+        let offset = self.pending.bytes.len();
+        let slot = Slot::new(Place::Pending(offset), record.len());
+        let id = self.index.insert(slot);
+        self.used_bytes += cost;
+        self.pending.bytes.extend_from_slice(record);
+        self.pending.puts.push((id, offset));
+        self.pending.entry_bytes += slot.entry_bytes();
+        Ok(id)
+    }
+
+    fn get(&mut self, id: RecordId, out: &mut Vec<u8>) -> Result<(), Damaged> {
+        out.clear();
+        self.read(id, &mut Reader::new(0), |record| out.extend_from_slice(record))
+    }
+
+    fn remove(&mut self, id: RecordId) {
+        let slot = self.index.remove(id);
+        self.used_bytes -= cost_bytes(slot.length());
+        match slot.place() {
+            Place::Logged(address) => self.bury(address, slot),
+            Place::Pending(_) => self.pending.entry_bytes -= slot.entry_bytes(),
+            Place::Lost => {}
+        }
+    }
+
+    fn scan(&mut self, each: &mut dyn FnMut(RecordId, &[u8])) {
+        // Ids are in the log's order after opening.
+        let mut reader = Reader::new(self.budget.floor_bytes);
+        for id in self.index.ids() {
+            if self.index.find(id).is_some() {
+                // A damaged record is counted and left out.
+                let _ = self.read(id, &mut reader, |record| each(id, record));
+            }
+        }
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.budget.capacity_bytes()
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.free_under_cap().min(self.free_on_disk(self.look_at_disk()))
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    fn limit(&self) -> Full {
+        if self.free_on_disk(self.disk.available_bytes()) < self.free_under_cap() { Full::Disk } else { Full::Cap }
+    }
+
+    fn damaged_records(&self) -> u64 {
+        self.lost + self.repaired.len() as u64
+    }
+
+    fn wants_commit(&self) -> bool {
+        self.in_flight.is_none()
+            && (self.failure.is_some() || self.pending.bytes.len() >= LARGE_BUFFER_BYTES || self.must_compact())
+    }
+
+    fn begin_commit(&mut self) -> Commit {
+        assert!(self.in_flight.is_none(), "one commit runs at a time");
+        let batch = Arc::new(self.lay_out_commit());
+        self.in_flight = Some(batch.clone());
+        self.promised_available_bytes.set(0);
+        let disk = self.disk.clone();
+        let failure = self.failure.as_ref().map(copy_of);
+        Commit::new(move || failure.map_or_else(|| batch.write(&*disk), Err))
+    }
+
+    fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {
+        self.in_flight = None;
+        self.promised_available_bytes.set(0);
+        done.outcome().inspect_err(|Failed(error)| self.failure = Some(copy_of(error)))
+    }
+}
+
+fn cost_bytes(record_length: usize) -> u64 {
+    record_length as u64 + RECORD_OVERHEAD
+}
+
+fn copy_of(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
+}

@@ -1,0 +1,187 @@
+//! Opening: reads the whole log, finds its last complete commit, and erases what follows.
+
+use std::io;
+
+use super::batch::{Head, drawing_on_reserve};
+use super::entry::{self, Address, HEADER_BYTES, Kind, Mark, Tombstone};
+use super::index::{Place, Slot};
+use super::segments::{Segments, merge_tombstones};
+use crate::Disk;
+
+#[derive(Debug)]
+pub struct Recovered {
+    /// The live records, in the log's order.
+    pub slots: Vec<Slot>,
+    pub segments: Segments,
+    pub head: Head,
+    /// How many stretches were illegible.
+    pub gaps: u64,
+    /// The entries that had a flipped bit.
+    pub repairs: Vec<Address>,
+}
+
+/// Everything that is legible in the log, committed or not.
+#[derive(Default)]
+struct Survey {
+    /// Each segment's number and length.
+    files: Vec<(u64, u64)>,
+    records: Vec<Slot>,
+    /// With the address of the entry that holds each.
+    tombstones: Vec<(Address, Tombstone)>,
+    /// Where each illegible stretch starts. The last is usually just the end of the log.
+    gaps: Vec<Address>,
+    repairs: Vec<Address>,
+    /// The last mark that ends a commit, and the address after it.
+    last_commit: Option<(Mark, Address)>,
+    /// Whether there are entries after `last_commit`.
+    has_tail: bool,
+}
+
+pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
+    let mut survey = Survey::default();
+    let mut bytes = Vec::new();
+    for file in disk.list()?.into_iter().filter(|&file| file < Address::MAX_SEGMENT) {
+        let length = disk.length(file)?;
+        bytes.resize(length.min(Address::MAX_OFFSET - 1) as usize, 0);
+        disk.read(file, 0, &mut bytes)?;
+        survey.files.push((file, length));
+        survey.read_segment(Address::start_of(file), &mut bytes);
+    }
+    drop(bytes);
+
+    // Addresses salt the checksums. A secret start keeps a record's contents from passing for entries after a tear.
+    let end = survey.committed_end().unwrap_or_else(|| Address::start_of(disk.salt() % (Address::MAX_SEGMENT / 8)));
+    let end = survey.erase_after(disk, end)?;
+    survey.rewrite_last_commit(disk, end)?;
+    disk.sync_folder()?;
+    Ok(survey.replay(end))
+}
+
+impl Survey {
+    fn read_segment(&mut self, start: Address, bytes: &mut [u8]) {
+        let mut offset = 0;
+        loop {
+            let address = start.plus(offset as u64);
+            let rest = &mut bytes[offset..];
+            let found = entry::read(address, rest)
+                .or_else(|| entry::repair(address, rest).inspect(|_| self.repairs.push(address)));
+            let Some(found) = found else {
+                self.gaps.push(address);
+                let is_entry = |&at: &usize| entry::read(start.plus(at as u64), &bytes[at..]).is_some();
+                let Some(next) = (offset + 1..bytes.len()).find(is_entry) else { return };
+                offset = next;
+                continue;
+            };
+            offset += found.body().end;
+            if self.note(address, found.kind, &rest[found.body()]).is_some_and(|mark| mark.ends_segment) {
+                return;
+            }
+        }
+    }
+
+    /// Returns the entry if it is a mark.
+    fn note(&mut self, address: Address, kind: Kind, body: &[u8]) -> Option<Mark> {
+        self.has_tail = true;
+        match kind {
+            Kind::Record => self.records.push(Slot::new(Place::Logged(address), body.len())),
+            Kind::Tombstones => self.tombstones.extend(entry::decode_tombstones(body).map(|dead| (address, dead))),
+            Kind::Mark => {
+                let mark = Mark::decode(body).filter(|mark| mark.commit_start <= address)?;
+                if mark.ends_commit {
+                    self.last_commit = Some((mark, address.plus((HEADER_BYTES + body.len()) as u64)));
+                    self.has_tail = false;
+                }
+                return Some(mark);
+            }
+        }
+        None
+    }
+
+    /// Where the next commit starts, if any ever ended.
+    ///
+    /// A gap in the last commit is a tear, unless something shows that the commit was synced. Then it is damage.
+    fn committed_end(&self) -> Option<Address> {
+        let (mark, end) = self.last_commit?;
+        let has_gap = self.gaps.iter().any(|gap| (last_chunk_start(mark, end)..end).contains(gap));
+        let retired_a_segment = || {
+            let mut own = self.tombstones.iter().filter(|(address, _)| *address >= mark.commit_start);
+            own.any(|(_, dead)| self.length_of(dead.start.segment()).is_none())
+        };
+        Some(if has_gap && !self.has_tail && !retired_a_segment() {
+            mark.commit_start
+        } else if mark.ends_segment {
+            Address::start_of(end.segment() + 1)
+        } else {
+            end
+        })
+    }
+
+    /// The next commit will reuse the addresses after `end`, so nothing that is valid there may remain.
+    fn erase_after(&mut self, disk: &dyn Disk, end: Address) -> io::Result<Address> {
+        // Only the last file can be torn. Gaps in the others are damage, even where they are discarded.
+        let last_file = self.files.last().map(|file| file.0);
+        let kept = if self.last_commit.is_some() { end } else { Address(0) };
+        self.gaps.retain(|&gap| gap < kept || Some(gap.segment()) != last_file);
+        self.repairs.retain(|&repair| repair < kept);
+        self.tombstones.retain(|(address, _)| *address < kept);
+        self.records.retain(|record| record.address() < Some(kept));
+        while let Some((file, _)) = self.files.pop_if(|file| Address::start_of(file.0) >= kept) {
+            disk.remove(file)?;
+            // One at a time, so that a crash cannot leave a later file without an earlier one.
+            disk.sync_folder()?;
+        }
+
+        let last_end = self.last_commit.map(|(_, after)| after).filter(|&after| after <= end).unwrap_or(end);
+        if let Some((file, length)) = self.files.last_mut().filter(|file| file.0 == last_end.segment()) {
+            *length = last_end.offset();
+            disk.resize(*file, *length)?;
+        }
+        let is_orphaned = end.offset() > 0 && self.length_of(end.segment()).is_none();
+        Ok(if is_orphaned { Address::start_of(end.segment() + 1) } else { end })
+    }
+
+    /// After a failed sync Linux goes on serving the bytes but will never write them, so syncing again is not enough.
+    fn rewrite_last_commit(&self, disk: &dyn Disk, end: Address) -> io::Result<()> {
+        if let Some((mark, after)) = self.last_commit.filter(|&(_, after)| after <= end) {
+            let start = last_chunk_start(mark, after);
+            let mut bytes = vec![0; (after.0 - start.0) as usize];
+            disk.read(start.segment(), start.offset(), &mut bytes)?;
+            drawing_on_reserve(disk, || disk.write(start.segment(), start.offset(), &bytes))?;
+        }
+        self.files.last().map_or(Ok(()), |&(file, _)| disk.sync(file))
+    }
+
+    fn replay(mut self, end: Address) -> Recovered {
+        let mut segments = Segments::default();
+        self.files.iter().for_each(|&(file, length)| segments.grow(file, length));
+        let mut dead = Vec::with_capacity(self.tombstones.len());
+        for (address, tombstone) in self.tombstones {
+            segments.add_tombstone(address, tombstone.clone());
+            dead.push(tombstone);
+        }
+        merge_tombstones(&mut dead);
+
+        let mut dead = dead.into_iter().peekable();
+        self.records.retain(|record| {
+            let address = record.address().expect("surveyed records are in the log");
+            while dead.next_if(|tombstone| tombstone.end <= address).is_some() {}
+            let is_live = dead.peek().is_none_or(|tombstone| address < tombstone.start);
+            if is_live {
+                segments.add_live(address, record.entry_bytes());
+            }
+            is_live
+        });
+        self.records.shrink_to_fit();
+        let head = Head { address: end, file_bytes: end.offset() };
+        Recovered { slots: self.records, segments, head, gaps: self.gaps.len() as u64, repairs: self.repairs }
+    }
+
+    fn length_of(&self, segment: u64) -> Option<u64> {
+        self.files.binary_search_by_key(&segment, |file| file.0).ok().map(|position| self.files[position].1)
+    }
+}
+
+/// The start of the part of a commit that is in the same file as its mark.
+fn last_chunk_start(mark: Mark, after_mark: Address) -> Address {
+    mark.commit_start.max(Address::start_of(after_mark.segment()))
+}

@@ -1,0 +1,68 @@
+//! How much room there is, under the cap and on the disk, and when garbage has to go.
+
+use super::LogStore;
+use super::entry::HEADER_BYTES;
+use super::segments::Goal;
+use crate::{Full, RECORD_OVERHEAD};
+
+/// Each record pays for its tombstone when it is put, so that it can always be removed.
+const PREPAID_BYTES: u64 = RECORD_OVERHEAD - HEADER_BYTES as u64;
+/// For the file system's own blocks, and its rounding of ours.
+const DISK_MARGIN_BYTES: u64 = 8 << 10;
+
+impl LogStore {
+    pub(super) fn admit(&self, cost_bytes: u64) -> Result<(), Full> {
+        if cost_bytes > self.free_under_cap() {
+            return Err(Full::Cap);
+        }
+        let fits = |available| cost_bytes <= self.free_on_disk(available);
+        if fits(self.promised_available_bytes.get()) || fits(self.look_at_disk()) { Ok(()) } else { Err(Full::Disk) }
+    }
+
+    pub(super) fn look_at_disk(&self) -> u64 {
+        self.promised_available_bytes.set(self.disk.available_bytes());
+        self.promised_available_bytes.get()
+    }
+
+    pub(super) fn free_under_cap(&self) -> u64 {
+        if self.index.is_full() {
+            return 0;
+        }
+        let prepaid = (self.index.live() as u64 + self.pending.removed_records) * PREPAID_BYTES;
+        let in_log = self.segments.total_bytes() + self.pending.entry_bytes + prepaid;
+        let for_records = self.budget.capacity_bytes().saturating_sub(self.used_bytes);
+        for_records.min(self.budget.log_bytes().saturating_sub(in_log))
+    }
+
+    /// Stops a segment short of filling the disk, so that the reserve is needed only when someone else fills it.
+    pub(super) fn free_on_disk(&self, available_bytes: u64) -> u64 {
+        let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes());
+        // Going by the log rather than by what is used, a put takes no more from this than its own cost.
+        let margin = self.budget.reserve_bytes(self.segments.total_bytes()) + DISK_MARGIN_BYTES;
+        available_bytes.saturating_sub(in_flight + self.pending.entry_bytes + margin)
+    }
+
+    /// Whether there is garbage that is worth a commit of its own.
+    pub(super) fn must_compact(&self) -> bool {
+        let goal = self.compaction_goal();
+        self.segments.garbage_bytes() > goal.garbage_bytes / 3 * 4 && !self.segments.choose(goal).is_empty()
+    }
+
+    /// Aims below the garbage that may stay, so that compaction mostly rides on commits that are made anyway.
+    pub(super) fn compaction_goal(&self) -> Goal {
+        let available = self.disk.available_bytes();
+        let mut allowed = self.budget.garbage_bytes(self.used_bytes);
+        if self.free_on_disk(available) < self.budget.segment_bytes(self.used_bytes) {
+            allowed = allowed.min((self.used_bytes / 16).max(self.budget.floor_bytes / 4));
+        }
+        Goal {
+            garbage_bytes: allowed / 4 * 3,
+            copy_bytes: self.budget.max_segment_bytes(),
+            disk_bytes: available
+                .saturating_add(self.disk.reserve_bytes() / 4 * 3)
+                .saturating_sub(self.pending.entry_bytes + self.pending.removed_records * PREPAID_BYTES),
+            floor_bytes: self.budget.floor_bytes,
+            head: self.head.address.segment(),
+        }
+    }
+}
