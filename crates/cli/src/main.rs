@@ -1,6 +1,8 @@
 //! The `embermesh` command. Each subcommand is one file, with its `Args` and its `run`.
 
+mod compile;
 mod completions;
+mod import;
 
 use std::process::ExitCode;
 
@@ -16,12 +18,18 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Turn a scenario into a workload folder, or just check it
+    Compile(compile::Args),
+    /// Turn recorded contacts or GPX tracks into a workload folder
+    Import(import::Args),
     /// Print completions for a shell
     Completions(completions::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
+        Command::Compile(args) => compile::run(args),
+        Command::Import(args) => import::run(args),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {

@@ -3,7 +3,7 @@
 mod read;
 mod write;
 
-const SETTINGS: &str = "workload.toml";
+pub(crate) const SETTINGS: &str = "workload.toml";
 const SCENE: &str = "scene.json";
 
 struct Sheet {

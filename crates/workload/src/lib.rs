@@ -1,16 +1,37 @@
 //! What happens to a mesh: who exists, who can hear whom and when, what is sent, and what breaks.
 //!
-//! A [`Workload`] says nothing about how the mesh works. It is read from a folder of five files.
+//! A [`Workload`] says nothing about how the mesh works. It is read from a folder of five files,
+//! compiled from a hand-written scenario, or [imported](import) from recorded contacts.
 
 mod error;
 mod folder;
+mod geometry;
+mod gpx;
+pub mod import;
 mod limits;
 mod model;
+mod scenario;
 mod scene;
 mod source;
+mod span;
 mod table;
+
+use std::path::Path;
 
 pub use error::Error;
 pub use model::{Contact, Fault, FaultKind, Message, Node, Radio, Traffic, Workload};
 pub use scene::{Fix, Jammer, Point, Scene, Track};
 pub use table::{Row, Table};
+
+impl Workload {
+    /// Reads a workload folder, or compiles a scenario file.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        if path.is_dir() {
+            Self::read_folder(path)
+        } else if path.file_name().is_some_and(|name| name == folder::SETTINGS) {
+            Err(Error::in_file(path, "is one part of a workload; give the folder that holds it"))
+        } else {
+            Self::compile(path, None)
+        }
+    }
+}

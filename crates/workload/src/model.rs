@@ -111,6 +111,11 @@ impl Workload {
     }
 }
 
+/// The order in which contacts are written: by start, then by pair.
+pub(crate) fn sort_contacts(contacts: &mut [Contact]) {
+    contacts.sort_by(|x, y| x.start_s.total_cmp(&y.start_s).then((x.a, x.b, x.radio).cmp(&(y.a, y.b, y.radio))));
+}
+
 impl Radio {
     pub(crate) fn check(&self) -> Result<(), String> {
         let plain = |c: char| c.is_alphanumeric() || "_-.".contains(c);
@@ -120,6 +125,18 @@ impl Radio {
         within("rate_bps", self.rate_bps as f64, 1.0, 1e12)?;
         within("delay_ms", self.delay_ms, 0.0, 1e7)?;
         within("mtu", self.mtu as f64, 240.0, 1400.0)
+    }
+}
+
+impl Node {
+    /// A sensor's store holds more than a day of its readings.
+    pub(crate) fn usual_storage_bytes(role: Role) -> u64 {
+        match role {
+            Role::Sensor => 4_000_000,
+            Role::Drone => 256_000_000,
+            Role::Truck => 1_000_000_000,
+            Role::Post => 4_000_000_000,
+        }
     }
 }
 
@@ -150,7 +167,6 @@ impl Traffic {
         within("at_s", self.at_s, -limits::SECONDS, limits::SECONDS)?;
         within("bytes", self.bytes as f64, 0.0, limits::MESSAGE_BYTES as f64)?;
         within("lifetime_s", self.lifetime_s, 0.001, limits::SECONDS)?;
-        within("count", self.count as f64, 0.0, limits::MESSAGES as f64)?;
         within("every_s", self.every_s, 0.0, limits::SECONDS)
     }
 }
@@ -178,6 +194,15 @@ impl FaultKind {
         Self::Clock,
         Self::AppDown,
     ];
+
+    /// Whether the node recovers after `for_s`.
+    pub fn ends(self) -> bool {
+        self != Self::Destroy
+    }
+
+    pub(crate) fn has_value(self) -> bool {
+        matches!(self, Self::Rollback | Self::Clock)
+    }
 
     pub fn name(self) -> &'static str {
         match self {

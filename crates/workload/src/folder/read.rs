@@ -30,10 +30,6 @@ struct RadioSettings {
 }
 
 impl Workload {
-    pub fn load(path: &Path) -> Result<Self, Error> {
-        Self::read_folder(path)
-    }
-
     pub(crate) fn read_folder(folder: &Path) -> Result<Self, Error> {
         let open = |sheet: Sheet| Table::open(&folder.join(sheet.file), sheet.columns);
         let settings = read_settings(&Source::read(&folder.join(SETTINGS))?)?;
@@ -43,13 +39,10 @@ impl Workload {
         }
         let roster = Roster { radios: &settings.radios, nodes: nodes.iter().map(|node| (node.id, node)).collect() };
         let contacts = open(CONTACTS)?.rows(|row| roster.contact(row))?;
-        let mut messages = 0;
+        let mut messages = limits::MESSAGES;
         let traffic = open(TRAFFIC)?.rows(|row| {
             let traffic = roster.traffic(row)?;
-            messages += traffic.count;
-            if messages > limits::MESSAGES {
-                return Err(row.error(format!("the traffic passes the limit of {} messages", limits::MESSAGES)));
-            }
+            messages.spend(traffic.count as usize).map_err(|cause| row.error(cause))?;
             Ok(traffic)
         })?;
         let faults = open(FAULTS)?.rows(|row| roster.fault(row))?;
@@ -139,13 +132,13 @@ impl Roster<'_> {
     }
 
     fn fault(&self, row: &Row) -> Result<Fault, Error> {
-        let kind = row.parse("fault")?;
+        let kind: FaultKind = row.parse("fault")?;
         let fault = Fault {
             at_s: row.number("at_s")?,
             node: self.node(row, "node")?.id,
             kind,
-            for_s: number_if_needed(row, "for_s", kind != FaultKind::Destroy)?,
-            value: number_if_needed(row, "value", matches!(kind, FaultKind::Rollback | FaultKind::Clock))?,
+            for_s: number_if_needed(row, "for_s", kind.ends())?,
+            value: number_if_needed(row, "value", kind.has_value())?,
         };
         fault.check().map_err(|cause| row.error(cause))?;
         Ok(fault)

@@ -1,0 +1,106 @@
+//! Scenarios: what a planner writes by hand, compiled to a workload.
+
+mod activity;
+mod fleet;
+mod links;
+mod mobility;
+mod placement;
+mod spec;
+mod values;
+
+use std::fmt::Display;
+use std::path::Path;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use toml::Spanned;
+
+use self::fleet::Fleet;
+use self::spec::Spec;
+use crate::source::Source;
+use crate::{Error, Radio, Scene, Workload};
+
+const DEMO: &str = include_str!("../../../scenarios/demo.toml");
+
+impl Workload {
+    /// Compiles a scenario file, with its own seed unless another is given.
+    pub fn compile(path: &Path, seed: Option<u64>) -> Result<Self, Error> {
+        compile(&Source::read(path)?, seed)
+    }
+
+    /// The built-in demonstration: readings and tasks cross a jammed valley.
+    pub fn demo() -> Self {
+        compile(&Source::new(Path::new("demo.toml"), DEMO.to_owned()), None).expect("a test compiles the demo")
+    }
+}
+
+/// A parsed scenario, as each stage of compiling sees it.
+struct Scenario<'a> {
+    source: &'a Source,
+    spec: Spec,
+    seed: u64,
+    duration_s: f64,
+    /// In the order of `spec.radios`.
+    radios: Vec<Radio>,
+}
+
+/// Each entry draws from its own random stream, so that editing the traffic does not move the sensors.
+#[derive(Clone, Copy)]
+enum Stream {
+    Places,
+    Moves,
+    Contacts,
+    Jammers,
+    Partitions,
+    Traffic,
+    Faults,
+}
+
+impl Scenario<'_> {
+    fn random(&self, stream: Stream, entry: usize) -> ChaCha8Rng {
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        random.set_stream((stream as u64) << 32 | entry as u64);
+        random
+    }
+
+    fn error<T>(&self, at: &Spanned<T>, cause: impl Display) -> Error {
+        self.source.error_at(at.span().start, cause)
+    }
+
+    fn radio(&self, name: &Spanned<String>) -> Result<usize, Error> {
+        crate::model::radio_index(&self.radios, name.get_ref()).map_err(|cause| self.error(name, cause))
+    }
+
+    /// The named radios, or all of them if there is no list.
+    fn radios_or_all(&self, names: &Option<Vec<Spanned<String>>>) -> Result<Vec<usize>, Error> {
+        let Some(names) = names else { return Ok((0..self.radios.len()).collect()) };
+        let mut radios = names.iter().map(|name| self.radio(name)).collect::<Result<Vec<_>, _>>()?;
+        radios.sort_unstable();
+        radios.dedup();
+        Ok(radios)
+    }
+}
+
+fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
+    let spec: Spec = source.parse_toml()?;
+    let radios = spec.radios.iter().map(|(name, entry)| {
+        let spec = entry.get_ref();
+        let radio = Radio { name: name.clone(), rate_bps: spec.rate_bps, delay_ms: spec.delay_ms, mtu: spec.mtu };
+        radio.check().map_err(|cause| source.error_at(entry.span().start, cause))?;
+        Ok(radio)
+    });
+    let radios = radios.collect::<Result<_, Error>>()?;
+    let scenario = Scenario { source, seed: seed.unwrap_or(spec.seed), duration_s: spec.duration_s.0, spec, radios };
+
+    let mut fleet = Fleet::place(&scenario)?;
+    mobility::set_in_motion(&scenario, &mut fleet)?;
+    let (contacts, jammers) = links::contacts(&scenario, &fleet)?;
+    let traffic = activity::traffic(&scenario, &fleet)?;
+    let faults = activity::faults(&scenario, &fleet)?;
+
+    let (nodes, tracks) = fleet.into_nodes_and_tracks();
+    let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
+    let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers });
+    let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
+    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, scene })
+}
