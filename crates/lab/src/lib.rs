@@ -6,12 +6,14 @@
 
 mod airspace;
 mod application;
+pub mod check;
 pub mod faults;
 mod log;
 mod payload;
 mod progress;
 mod record;
 mod script;
+mod summary;
 
 pub use airspace::{Airspace, Landing};
 pub use application::{Application, Failure};
@@ -19,3 +21,4 @@ pub use log::Log;
 pub use progress::Progress;
 pub use record::{AirRow, Event, EventKind, Record};
 pub use script::{Msg, Script, after};
+pub use summary::{AirFigures, Spread, Summary, Verdict, Waits};

@@ -1,0 +1,102 @@
+//! An accepted message is kept, unless its source's disk went before a second copy could be made, or two disks went
+//! too close together for a repair.
+
+use embermesh_bundle::{Class, NodeId};
+use rustc_hash::FxHashMap;
+
+use super::history::Story;
+use super::topology::{HOPELESS_LOSS, working_spans};
+use super::{Case, Findings, Promise, SLACK_S};
+
+/// Given a neighbour with room, a message is on two disks within this, plus the time to send it.
+const SECOND_COPY_S: f64 = 30.0;
+/// A minute's silence shows that the other disk has gone; the rest is for the last word heard from it.
+const NOTICING_A_LOSS_S: f64 = 90.0;
+/// About what a message costs beyond its body, on air and on disk.
+const OVERHEAD_BYTES: u64 = 100;
+
+pub(super) fn check(case: &Case, findings: &mut Findings) {
+    let mut losses = Losses { case, last_chances: FxHashMap::default() };
+    let end_s = case.script.workload.duration_s;
+    for story in case.accepted().filter(|story| !story.delivered() && !story.life.held) {
+        if losses.was_owed(&story, end_s) {
+            findings.add(Promise::Kept, "lost", || story.describe());
+        }
+    }
+    for &(at_s, msg) in &case.inside.without_custodian {
+        let story = case.story(msg);
+        if losses.was_owed(&story, at_s) {
+            findings.add(Promise::Kept, "owed by no synced disk", || format!("at {at_s:.3} s, {}", story.describe()));
+        }
+    }
+}
+
+impl Case<'_> {
+    /// A task whose issuer lost its disk may be skipped at any time, so that it never runs after a newer one.
+    pub(super) fn superseded(&self, story: &Story) -> bool {
+        let skipped_s = story.life.skipped_s;
+        story.sent.kind == Class::Task && skipped_s.is_finite() && skipped_s > self.troubles.source_lost_s(story)
+    }
+}
+
+struct Losses<'a> {
+    case: &'a Case<'a>,
+    /// By node, time of loss, and size of message.
+    last_chances: FxHashMap<(NodeId, u64, u64), f64>,
+}
+
+impl Losses<'_> {
+    fn was_owed(&mut self, story: &Story, at_s: f64) -> bool {
+        story.earliest_end_s() > at_s + SLACK_S && !self.case.superseded(story) && !self.could_be_lost(story, at_s)
+    }
+
+    fn could_be_lost(&mut self, story: &Story, by_s: f64) -> bool {
+        let (case, bytes) = (self.case, story.sent.bytes);
+        let source_loss = (case.troubles.source_lost_s(story), story.sent.from);
+        if source_loss.0 > by_s {
+            return false;
+        }
+        let others = case.troubles.disk_losses.iter().copied();
+        let mut others = others.filter(|&loss| loss != source_loss && (story.life.offered_s..=by_s).contains(&loss.0));
+        story.life.accepted_s > self.last_chance_s(source_loss, bytes)
+            || others.any(|other| {
+                let (first, second) = if other.0 < source_loss.0 { (other, source_loss) } else { (source_loss, other) };
+                first.0 + NOTICING_A_LOSS_S >= self.last_chance_s(second, bytes)
+            })
+    }
+
+    fn last_chance_s(&mut self, (lost_s, node): (f64, NodeId), bytes: u64) -> f64 {
+        let key = (node, lost_s.to_bits(), bytes);
+        *self.last_chances.entry(key).or_insert_with(|| last_chance_s(self.case, node, lost_s, bytes))
+    }
+}
+
+/// The latest time from which `node` could still copy a message to a neighbour before it lost its disk.
+fn last_chance_s(case: &Case, node: NodeId, lost_s: f64, bytes: u64) -> f64 {
+    let workload = &case.script.workload;
+    let outstanding =
+        || case.accepted().filter(|story| story.life.offered_s <= lost_s && story.life.delivered_s > lost_s);
+    let weight = |story: Story| story.sent.bytes + OVERHEAD_BYTES;
+    let own_bytes = outstanding().filter(|story| story.sent.from == node).map(weight).sum::<u64>().max(bytes);
+    let all_bytes: u64 = case.accepted().filter(|story| story.life.offered_s <= lost_s).map(weight).sum();
+    let has_room = |neighbour: NodeId| {
+        let index = case.script.index_of(neighbour);
+        let used_bytes = case.peak_disk_bytes[index].map_or(all_bytes, |peak| all_bytes.min(peak + own_bytes));
+        used_bytes <= workload.nodes[index].storage_bytes / 2
+    };
+
+    let mut latest_s = f64::NEG_INFINITY;
+    for contact in workload.contacts.iter().filter(|contact| contact.loss < HOPELESS_LOSS) {
+        if (contact.a == node && has_room(contact.b)) || (contact.b == node && has_room(contact.a)) {
+            let radio = &workload.radios[contact.radio];
+            let sending_s = 2.0 * 8.0 * own_bytes as f64 / radio.rate_bps as f64 / (1.0 - contact.loss);
+            for span in working_spans(contact, &case.troubles) {
+                let from_s = span.end.min(lost_s) - SECOND_COPY_S - sending_s;
+                if from_s >= span.start {
+                    latest_s = latest_s.max(from_s);
+                }
+            }
+        }
+    }
+    latest_s
+}

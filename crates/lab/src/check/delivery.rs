@@ -1,0 +1,67 @@
+//! A message is handed over at most once, within its lifetime, and its source is told the truth about it.
+
+use super::history::Story;
+use super::{Case, Findings, Promise, SLACK_S};
+use crate::EventKind;
+
+/// `overdue` needs no path, only a source that runs and an application that reads for this long.
+const OVERDUE_WITHIN_S: f64 = 60.0;
+
+pub(super) fn check(case: &Case, findings: &mut Findings) {
+    let mut handed_over = vec![false; case.lives.len()];
+    for event in case.record.events.iter().filter(|event| event.kind == EventKind::Delivered) {
+        let place = || format!("on node {} at {:.2} s", event.node, event.t_s);
+        let Some(story) = event.msg.map(|msg| case.story(msg)) else {
+            findings.add(Promise::AtMostOnce, "delivered bytes that nobody sent", place);
+            continue;
+        };
+        let example = || format!("{}, {}", place(), story.describe());
+        if event.node != story.sent.to {
+            findings.add(Promise::AtMostOnce, "delivered to the wrong node", example);
+        }
+        if std::mem::replace(&mut handed_over[story.msg as usize], true) {
+            findings.add(Promise::AtMostOnce, "delivered twice", example);
+        }
+    }
+    for story in case.stories() {
+        for (what, _) in untruths(case, &story).into_iter().filter(|&(_, happened)| happened) {
+            findings.add(Promise::TrueReports, what, || story.describe());
+        }
+    }
+}
+
+fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 6] {
+    let (life, troubles, delivered) = (story.life, &case.troubles, story.delivered());
+    // An application that was handed a message as its node lost its disk may have taken it or not.
+    let destination_forgot = || troubles.destination_lost_s(story).is_finite();
+    [
+        ("delivered after its lifetime", delivered && delivered_late(case, story)),
+        ("expired early", life.accepted_s.is_finite() && expired_early(case, story)),
+        ("reported expired but delivered", delivered && life.expired_s.is_finite()),
+        ("reported delivered but not", !delivered && life.receipt_s.is_finite() && !destination_forgot()),
+        ("both skipped and delivered", delivered && life.skipped_s.is_finite() && !destination_forgot()),
+        ("no expiry report", !delivered && expiry_unreported(case, story)),
+    ]
+}
+
+fn delivered_late(case: &Case, story: &Story) -> bool {
+    let limit_s = story.latest_end_s() + SLACK_S + case.troubles.unmeasured_s;
+    story.life.delivered_s > limit_s
+        && case.troubles.written_as_early_as(story.sent.to, story.life.delivered_s) > limit_s
+}
+
+fn expired_early(case: &Case, story: &Story) -> bool {
+    let early = |at_s: f64| at_s < story.earliest_end_s() - SLACK_S;
+    let gave_up = early(story.life.expired_s)
+        || early(story.life.skipped_s)
+        // A source that cannot tell how long it was off must warn as soon as the lifetime may be over.
+        || (early(story.life.overdue_s) && !case.troubles.was_off_with_a_wrong_clock(story.sent.from));
+    gave_up && !case.superseded(story)
+}
+
+fn expiry_unreported(case: &Case, story: &Story) -> bool {
+    let troubles = &case.troubles;
+    let limit_s = troubles.after_peace(story.sent.from, story.latest_end_s() + troubles.unmeasured_s, OVERDUE_WITHIN_S);
+    let source_remembers = limit_s < troubles.source_lost_s(story).min(case.script.workload.duration_s);
+    source_remembers && story.life.overdue_s.min(story.life.expired_s) > limit_s
+}

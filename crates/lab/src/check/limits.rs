@@ -1,0 +1,54 @@
+//! Stores stay under their caps and take what they have room for; radios are not saturated.
+
+use embermesh_bundle::Class;
+use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
+use embermesh_radio::WINDOW;
+use embermesh_workload::Message;
+
+use super::{Case, Findings, Promise};
+
+const MOST_BUSY: f64 = 0.9;
+const PATIENCE_S: f64 = 30.0;
+
+pub(super) fn check(case: &Case, findings: &mut Findings) {
+    let workload = &case.script.workload;
+    for (node, peak) in workload.nodes.iter().zip(&case.peak_disk_bytes) {
+        match *peak {
+            None => _ = findings.add(Promise::Storage, "no disk figure", || format!("node {}", node.id)),
+            Some(peak) if peak > node.storage_bytes => {
+                let example = || format!("node {}: {peak} of {} bytes", node.id, node.storage_bytes);
+                findings.add(Promise::Storage, "store over its cap", example);
+            }
+            Some(_) => {}
+        }
+    }
+
+    for row in case.record.air.iter().filter(|row| row.busy_s > MOST_BUSY * WINDOW.as_secs_f64()) {
+        let radio = &workload.radios[row.radio as usize].name;
+        let example = || format!("node {}, radio {radio}: {:.2} s from {} s", row.node, row.busy_s, row.start_s);
+        findings.add(Promise::Airtime, "radio saturated", example);
+    }
+
+    // One large message that does not fit holds up the small ones behind it.
+    let mut largest = vec![0; workload.nodes.len()];
+    for row in &workload.traffic {
+        let largest = &mut largest[case.script.index_of(row.from)];
+        *largest = row.bytes.max(*largest);
+    }
+    for story in case.stories().filter(|story| story.life.accepted_s > story.sent.at_s.max(0.0) + PATIENCE_S) {
+        let source = case.script.index_of(story.sent.from);
+        let half_the_store = workload.nodes[source].storage_bytes / 2;
+        let had_room = case.peak_disk_bytes[source].is_some_and(|peak| peak + largest[source] < half_the_store);
+        let limit_s = case.troubles.after_peace(story.sent.from, story.sent.at_s.max(0.0), PATIENCE_S);
+        if had_room && must_be_taken(&story.sent) && story.life.accepted_s.min(workload.duration_s) > limit_s {
+            findings.add(Promise::Storage, "kept waiting by a source with room", || story.describe());
+        }
+    }
+}
+
+/// Whether lack of room is the only reason to refuse it. Alerts are also limited by rate.
+pub(super) fn must_be_taken(message: &Message) -> bool {
+    let most_bytes = if message.kind == Class::Task { MAX_INLINE_BYTES } else { MAX_MESSAGE_BYTES };
+    let lifetimes = 1.0..=MAX_LIFETIME.as_secs_f64();
+    message.kind != Class::Alert && message.bytes <= most_bytes && lifetimes.contains(&message.lifetime_s)
+}

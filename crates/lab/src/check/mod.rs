@@ -1,0 +1,135 @@
+//! The checker: holds a run's record against each promise.
+//!
+//! Every check names what excuses it. An excuse is always something in the workload, never the node's own word.
+
+mod custody;
+mod delivery;
+mod floor;
+mod history;
+mod limits;
+mod order;
+mod prompt;
+mod topology;
+mod troubles;
+
+use embermesh_bundle::NodeId;
+use serde::Serialize;
+
+pub use self::history::Life;
+use self::troubles::Troubles;
+use crate::{Msg, Record, Script};
+
+/// Allowed for clock error, and for the time that client calls take.
+const SLACK_S: f64 = 5.0;
+const MOST_EXAMPLES: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Kept,
+    Storage,
+    AtMostOnce,
+    TrueReports,
+    TaskOrder,
+    Prompt,
+    Airtime,
+    /// Seen only from inside the nodes.
+    BoundedCopies,
+    /// Demanded only by the fault search.
+    Settles,
+}
+
+impl Promise {
+    pub const FROM_OUTSIDE: [Self; 7] =
+        [Self::Kept, Self::Storage, Self::AtMostOnce, Self::TrueReports, Self::TaskOrder, Self::Prompt, Self::Airtime];
+
+    pub fn statement(self) -> &'static str {
+        match self {
+            Self::Kept => "An accepted message is kept until it is delivered or expires",
+            Self::Storage => "A store stays under its cap, and refuses only when full",
+            Self::AtMostOnce => "Each message reaches its destination at most once",
+            Self::TrueReports => "Expiry is reported, and reports are true",
+            Self::TaskOrder => "Tasks run in the order issued",
+            Self::Prompt => "A path that is 60 s old delivers within 30 s",
+            Self::Airtime => "No radio is busy for more than 90% of 10 s",
+            Self::BoundedCopies => "Routing copies stay within their bound",
+            Self::Settles => "A healed mesh drains, empties its stores and goes quiet",
+        }
+    }
+}
+
+/// One way in which a promise was broken, and how often.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Finding {
+    pub promise: Promise,
+    pub what: &'static str,
+    pub count: u64,
+    pub examples: Vec<String>,
+    /// The workload says that its links cannot carry the readings in time, so this breaks no promise.
+    pub over_capacity: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Findings(pub Vec<Finding>);
+
+impl Findings {
+    pub fn add(&mut self, promise: Promise, what: &'static str, example: impl FnOnce() -> String) -> &mut Finding {
+        let index = self.0.iter().position(|finding| finding.what == what).unwrap_or_else(|| {
+            self.0.push(Finding { promise, what, count: 0, examples: Vec::new(), over_capacity: false });
+            self.0.len() - 1
+        });
+        let finding = &mut self.0[index];
+        finding.count += 1;
+        if finding.examples.len() < MOST_EXAMPLES {
+            finding.examples.push(example());
+        }
+        finding
+    }
+}
+
+/// What the simulator saw inside the nodes, for the checker to judge.
+#[derive(Clone, Debug, Default)]
+pub struct Inside {
+    /// When an accepted message was first seen to be owed by no synced disk.
+    pub without_custodian: Vec<(f64, Msg)>,
+    pub sightings: Vec<Sighting>,
+    /// Those that nothing can excuse.
+    pub findings: Findings,
+}
+
+/// A node other than its source held the whole of an undelivered message, as something to forward.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    pub t_s: f64,
+    pub holder: NodeId,
+    pub msg: Msg,
+}
+
+/// Everything that the checks look at.
+struct Case<'a> {
+    script: &'a Script,
+    record: &'a Record,
+    inside: &'a Inside,
+    troubles: Troubles,
+    lives: Vec<Life>,
+    /// By node index; `None` if the record has no figure.
+    peak_disk_bytes: Vec<Option<u64>>,
+}
+
+/// Returns each message's life, with its floor, and all that was found wrong.
+pub(crate) fn check(script: &Script, record: &Record, inside: &Inside) -> (Vec<Life>, Findings) {
+    let mut case = Case {
+        script,
+        record,
+        inside,
+        troubles: Troubles::new(&script.workload.faults),
+        lives: history::lives(script, record),
+        peak_disk_bytes: history::peak_disk_bytes(script, record),
+    };
+    let mut findings = inside.findings.clone();
+    for check in [custody::check, limits::check, delivery::check, order::check, prompt::check] {
+        check(&case, &mut findings);
+    }
+    floor::fill_in(script, &case.troubles, &mut case.lives);
+    (case.lives, findings)
+}

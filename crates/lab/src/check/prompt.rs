@@ -1,0 +1,209 @@
+//! Once a path has existed for 60 s, what is queued along it arrives within 30 s.
+//!
+//! The path may change, as long as at every moment there is one whose links each last 5 s or more. Files, and
+//! messages that take seconds on a single hop, are not held to it.
+
+use embermesh_bundle::{Class, NodeId};
+use rustc_hash::FxHashMap;
+
+use super::history::Story;
+use super::limits::must_be_taken;
+use super::topology::{HOPELESS_LOSS, for_each_era, links};
+use super::troubles::{Span, without};
+use super::{Case, Findings, Promise, SLACK_S};
+use crate::Msg;
+
+const PATH_AGE_S: f64 = 60.0;
+const WITHIN_S: f64 = 30.0;
+/// Links are shortened by this at both ends, so that a path which changes has an overlap in which to do it.
+const HANDOVER_S: f64 = 2.0;
+const LARGE_S: f64 = 3.0;
+/// After a source's disk is lost, for the other holder to notice and take over.
+const TAKEOVER_S: f64 = 120.0;
+
+/// Something that must be done within 30 s, once `from` has an old enough path to the message's destination.
+struct Duty {
+    what: &'static str,
+    msg: Msg,
+    /// `None` if the holder is unknown, so that the whole mesh must be connected.
+    from: Option<NodeId>,
+    /// When the 30 s may begin.
+    begins: Span,
+    done_s: f64,
+    /// It lapses unless the 30 s are over by then.
+    until_s: f64,
+    needs_capacity: bool,
+}
+
+type Route = (Option<NodeId>, NodeId);
+
+pub(super) fn check(case: &Case, findings: &mut Findings) {
+    let mut duties = Vec::new();
+    let held_up = held_up_tasks(case);
+    let trouble_s =
+        |story: &Story| own_trouble_s(case, story).min(held_up.get(&story.msg).map_or(f64::INFINITY, |h| h.0));
+    for story in case.stories().filter(|story| !is_large(case, story)) {
+        source_duties(case, &story, trouble_s(&story), &mut duties);
+        duties.extend(orphan_duty(case, &story));
+    }
+    for sighting in &case.inside.sightings {
+        let story = case.story(sighting.msg);
+        let its_turn = held_up.get(&story.msg).is_none_or(|&(_, turn_s)| turn_s <= sighting.t_s);
+        if its_turn && !is_large(case, &story) {
+            duties.push(Duty {
+                what: if story.sent.kind == Class::Task {
+                    "task late from a holder"
+                } else {
+                    "reading late from a holder"
+                },
+                from: Some(sighting.holder),
+                begins: sighting.t_s..sighting.t_s,
+                ..delivery_duty(&story, trouble_s(&story))
+            });
+        }
+    }
+    duties.retain(|duty| duty.done_s.min(duty.until_s) > duty.begins.start + WITHIN_S);
+
+    let route = |duty: &Duty| (duty.from, case.script.message(duty.msg).to);
+    let paths = lasting_paths(case, duties.iter().map(route));
+    let mut found = FxHashMap::default();
+    for duty in &duties {
+        let Some(limit_s) = duty.limit_s(&paths[&route(duty)]) else { continue };
+        if duty.done_s.min(duty.until_s) > limit_s && found.insert(duty.msg, duty.what).is_none() {
+            let from = duty.from.map_or("anywhere".to_owned(), |node| format!("node {node}"));
+            let example = || format!("by {limit_s:.1} s from {from}, {}", case.story(duty.msg).describe());
+            findings.add(Promise::Prompt, duty.what, example).over_capacity =
+                duty.needs_capacity && case.script.workload.capacity_bound;
+        }
+    }
+}
+
+impl Duty {
+    fn limit_s(&self, paths: &[Span]) -> Option<f64> {
+        let begin_s = |path: &Span| self.begins.start.max(path.start + PATH_AGE_S);
+        let path = paths.iter().find(|path| begin_s(path) + WITHIN_S <= path.end)?;
+        (begin_s(path) <= self.begins.end).then(|| begin_s(path) + WITHIN_S)
+    }
+}
+
+fn is_large(case: &Case, story: &Story) -> bool {
+    let slowest_bps = case.script.workload.radios.iter().map(|radio| radio.rate_bps).min().unwrap_or(u64::MAX);
+    story.sent.kind == Class::Bulk || 8.0 * story.sent.bytes as f64 >= LARGE_S * slowest_bps as f64
+}
+
+fn delivery_duty(story: &Story, trouble_s: f64) -> Duty {
+    let is_task = story.sent.kind == Class::Task;
+    Duty {
+        what: if is_task { "task late on a connected path" } else { "reading late on a connected path" },
+        msg: story.msg,
+        from: Some(story.sent.from),
+        begins: story.life.accepted_s..f64::INFINITY,
+        done_s: story.life.delivered_s,
+        until_s: (story.earliest_end_s() - SLACK_S).min(trouble_s),
+        needs_capacity: !story.sent.kind.is_urgent(),
+    }
+}
+
+/// The source keeps its copy, so a path from it is always a path from a holder.
+fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Duty>) {
+    let life = story.life;
+    let mut owe = |what, since_s: f64, done_s: f64, needs_capacity| {
+        let begins = since_s..f64::INFINITY;
+        duties.push(Duty {
+            what,
+            begins,
+            done_s,
+            until_s: trouble_s,
+            needs_capacity,
+            ..delivery_duty(story, trouble_s)
+        });
+    };
+    if life.accepted_s.is_infinite() {
+        let store_bytes = case.script.node(story.sent.from).map_or(0, |node| node.storage_bytes);
+        if story.sent.bytes < store_bytes / 4 && must_be_taken(&story.sent) {
+            owe("never accepted on a connected path", story.sent.at_s.max(0.0) + PATH_AGE_S, f64::INFINITY, true);
+        }
+        return;
+    }
+    if !story.delivered() && life.expired_s.is_infinite() {
+        let over_s = story.latest_end_s() + WITHIN_S + case.troubles.unmeasured_s;
+        owe("no final expiry report on a connected path", over_s, f64::INFINITY, true);
+    } else if story.delivered() && story.sent.kind == Class::Task && life.receipt_s.is_infinite() {
+        owe("no receipt on a connected path", life.delivered_s, f64::INFINITY, false);
+    }
+    if life.delivered_s > life.accepted_s + WITHIN_S {
+        duties.push(delivery_duty(story, trouble_s));
+    }
+}
+
+/// A reading that outlived its source's disk is somewhere, but a record does not show where.
+fn orphan_duty(case: &Case, story: &Story) -> Option<Duty> {
+    let survived = story.sent.kind == Class::Reading && (story.delivered() || story.life.held);
+    let &(last_loss_s, _) = case.troubles.disk_losses.last()?;
+    (survived && case.troubles.source_lost_s(story).is_finite()).then(|| Duty {
+        from: None,
+        begins: last_loss_s + TAKEOVER_S..f64::INFINITY,
+        ..delivery_duty(story, case.troubles.destination_lost_s(story))
+    })
+}
+
+/// From when a lost disk at either end may hold the message up.
+fn own_trouble_s(case: &Case, story: &Story) -> f64 {
+    case.troubles.source_lost_s(story).min(case.troubles.destination_lost_s(story))
+}
+
+/// For each task: from when an earlier one may rightly hold it up, and when the device was done with all of those.
+fn held_up_tasks(case: &Case) -> FxHashMap<Msg, (f64, f64)> {
+    let mut held_up = FxHashMap::default();
+    for queue in case.task_queues() {
+        let (mut trouble_s, mut turn_s) = (f64::INFINITY, f64::NEG_INFINITY);
+        for task in queue {
+            held_up.insert(task.msg, (trouble_s, turn_s));
+            let (life, troubles) = (task.life, &case.troubles);
+            turn_s = turn_s.max(life.delivered_s.min(life.skipped_s));
+            let both_forgot = troubles.source_lost_s(&task).max(troubles.destination_lost_s(&task)).is_finite();
+            if both_forgot || life.receipt_s.min(life.expired_s) >= own_trouble_s(case, &task) {
+                trouble_s = trouble_s.min(own_trouble_s(case, &task));
+            }
+            // With a wrong clock, a device may be sure neither that a task is still fresh nor that it is over.
+            let ageless =
+                [task.sent.from, task.sent.to].iter().any(|&node| troubles.clock_was_wrong(node, 0.0..f64::INFINITY));
+            if is_large(case, &task) || (ageless && !task.delivered()) {
+                trouble_s = f64::NEG_INFINITY;
+            }
+        }
+    }
+    held_up
+}
+
+/// For each route, the spans in which it was connected, with its applications up, for long enough to matter.
+fn lasting_paths(case: &Case, routes: impl Iterator<Item = Route>) -> FxHashMap<Route, Vec<Span>> {
+    let (script, troubles) = (case.script, &case.troubles);
+    let mut paths: FxHashMap<Route, Vec<Span>> = routes.map(|route| (route, Vec::new())).collect();
+    if paths.is_empty() {
+        return paths;
+    }
+    let nodes = &script.workload.nodes;
+    let survives = |&index: &usize| troubles.outages(nodes[index].id).all(|outage| outage.end.is_finite());
+    let survivors: Vec<usize> = (0..nodes.len()).filter(survives).collect();
+
+    let index = |&(from, to): &Route| (from.map(|from| script.index_of(from)), script.index_of(to));
+    let mut watched: Vec<_> = paths.keys().map(|route| (index(route), None, *route)).collect();
+    // One era past the last link ends every path that is still up.
+    let seconds = 0..script.workload.duration_s as i64 + 1;
+    for_each_era(nodes.len(), links(script, troubles, HOPELESS_LOSS, HANDOVER_S), seconds, |era, islands| {
+        let whole = survivors.windows(2).all(|pair| islands[pair[0]] == islands[pair[1]]);
+        for ((from, to), since, route) in &mut watched {
+            if from.map_or(whole, |from| islands[from] == islands[*to]) {
+                since.get_or_insert(era.start);
+            } else if let Some(since) = since.take() {
+                let span = since as f64 - HANDOVER_S..era.start as f64 + HANDOVER_S;
+                let gaps = route.0.into_iter().chain([route.1]).flat_map(|node| troubles.interruptions(node));
+                let lasting =
+                    without(span, gaps).into_iter().filter(|span| span.end - span.start >= PATH_AGE_S + WITHIN_S);
+                paths.entry(*route).or_default().extend(lasting);
+            }
+        }
+    });
+    paths
+}

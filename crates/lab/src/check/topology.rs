@@ -1,0 +1,86 @@
+//! Which nodes are connected, second by second.
+
+use std::ops::Range;
+
+use embermesh_workload::Contact;
+
+use super::troubles::{Span, Troubles, without};
+use crate::Script;
+
+/// Links that lose this much are not counted as paths.
+pub(super) const HOPELESS_LOSS: f64 = 0.3;
+
+/// Two nodes, by index, that hear each other throughout these whole seconds.
+#[derive(Clone)]
+pub(super) struct Link {
+    seconds: Range<i64>,
+    ends: [u32; 2],
+}
+
+impl Link {
+    /// The same link with time running backwards.
+    pub fn mirrored(&self) -> Self {
+        Self { seconds: -self.seconds.end..-self.seconds.start, ..*self }
+    }
+}
+
+/// The parts of a contact in which both of its nodes run.
+pub(super) fn working_spans(contact: &Contact, troubles: &Troubles) -> Vec<Span> {
+    without(contact.start_s.max(0.0)..contact.end_s, troubles.outages(contact.a).chain(troubles.outages(contact.b)))
+}
+
+/// The contacts with less than `most_loss`, each shortened by `trim_s` at both ends.
+pub(super) fn links(script: &Script, troubles: &Troubles, most_loss: f64, trim_s: f64) -> Vec<Link> {
+    let mut links = Vec::new();
+    for contact in script.workload.contacts.iter().filter(|contact| contact.loss < most_loss) {
+        let ends = [contact.a, contact.b].map(|node| script.index_of(node) as u32);
+        for span in working_spans(contact, troubles) {
+            let end_s = span.end.min(script.workload.duration_s);
+            let seconds = (span.start + trim_s).ceil() as i64..(end_s - trim_s).floor() as i64;
+            links.extend((!seconds.is_empty()).then_some(Link { seconds, ends }));
+        }
+    }
+    links
+}
+
+/// Cuts `seconds` into eras in which no link changes, and visits each in order with every node's island.
+///
+/// An island is named by the index of one of its nodes.
+pub(super) fn for_each_era(
+    nodes: usize,
+    mut links: Vec<Link>,
+    seconds: Range<i64>,
+    mut visit: impl FnMut(Range<i64>, &[u32]),
+) {
+    links.sort_unstable_by_key(|link| link.seconds.start);
+    let mut waiting = links.into_iter().peekable();
+    let (mut up, mut islands) = (Vec::<Link>::new(), Vec::new());
+    let mut now = seconds.start;
+    while now < seconds.end {
+        up.extend(std::iter::from_fn(|| waiting.next_if(|link| link.seconds.start <= now)));
+        up.retain(|link| link.seconds.end > now);
+        let changes = up.iter().map(|link| link.seconds.end).chain(waiting.peek().map(|link| link.seconds.start));
+        let next = changes.fold(seconds.end, i64::min);
+
+        islands.clear();
+        islands.extend(0..nodes as u32);
+        for link in &up {
+            let [one, other] = link.ends.map(|node| root(&mut islands, node));
+            islands[one.max(other) as usize] = one.min(other);
+        }
+        // Each node points to a lower one, so one pass upwards reaches every root.
+        for node in 0..nodes {
+            islands[node] = islands[islands[node] as usize];
+        }
+        visit(now..next, &islands);
+        now = next;
+    }
+}
+
+fn root(parents: &mut [u32], mut node: u32) -> u32 {
+    while parents[node as usize] != node {
+        parents[node as usize] = parents[parents[node as usize] as usize];
+        node = parents[node as usize];
+    }
+    node
+}

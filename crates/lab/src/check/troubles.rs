@@ -1,0 +1,118 @@
+//! What the workload's faults did to each node, in the terms that excuse a promise.
+
+use std::ops::Range;
+
+use embermesh_bundle::NodeId;
+use embermesh_workload::{Fault, FaultKind};
+use rustc_hash::FxHashMap;
+
+use super::history::Story;
+
+/// For a node to come back, and its application to catch up.
+const RESTART_S: f64 = 10.0;
+
+pub(super) type Span = Range<f64>;
+
+pub(super) struct Troubles {
+    /// In order of start.
+    by_node: FxHashMap<NodeId, Vec<Trouble>>,
+    /// In order of time.
+    pub disk_losses: Vec<(f64, NodeId)>,
+    /// How long nodes were off while their clocks were wrong. Nobody can measure that, so ages may be short by it.
+    pub unmeasured_s: f64,
+}
+
+#[derive(Clone)]
+struct Trouble {
+    kind: FaultKind,
+    span: Span,
+}
+
+impl Trouble {
+    fn stops_node(&self) -> bool {
+        !matches!(self.kind, FaultKind::Clock | FaultKind::AppDown)
+    }
+
+    fn loses_disk(&self) -> bool {
+        matches!(self.kind, FaultKind::Destroy | FaultKind::Wipe | FaultKind::Rollback)
+    }
+}
+
+impl Troubles {
+    pub fn new(faults: &[Fault]) -> Self {
+        let mut faults = faults.to_vec();
+        faults.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
+        let mut troubles = Self { by_node: FxHashMap::default(), disk_losses: Vec::new(), unmeasured_s: 0.0 };
+        for &Fault { at_s, node, kind, for_s, .. } in &faults {
+            let trouble =
+                Trouble { kind, span: at_s..if kind == FaultKind::Destroy { f64::INFINITY } else { at_s + for_s } };
+            troubles.disk_losses.extend(trouble.loses_disk().then_some((at_s, node)));
+            troubles.by_node.entry(node).or_default().push(trouble);
+        }
+        for fault in faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Clock | FaultKind::AppDown)) {
+            if troubles.clock_was_wrong(fault.node, fault.at_s..fault.at_s + fault.for_s) {
+                troubles.unmeasured_s += fault.for_s;
+            }
+        }
+        troubles
+    }
+
+    /// When the node was not running.
+    pub fn outages(&self, node: NodeId) -> impl Iterator<Item = Span> {
+        self.of(node).filter(|trouble| trouble.stops_node()).map(|trouble| trouble.span.clone())
+    }
+
+    /// When its application could not use it.
+    pub fn interruptions(&self, node: NodeId) -> impl Iterator<Item = Span> {
+        self.of(node).filter(|trouble| trouble.kind != FaultKind::Clock).map(|trouble| trouble.span.clone())
+    }
+
+    /// The first time at which the node and its application have had `span_s` in peace, counted from `since_s`.
+    pub fn after_peace(&self, node: NodeId, since_s: f64, span_s: f64) -> f64 {
+        let restart =
+            |since_s: f64, fault: Span| if fault.start < since_s + span_s { since_s.max(fault.end) } else { since_s };
+        self.interruptions(node).fold(since_s, restart) + span_s
+    }
+
+    /// How early a node may have written what its application saw at `seen_s`: a fault can hold back a reply.
+    pub fn written_as_early_as(&self, node: NodeId, seen_s: f64) -> f64 {
+        let faults: Vec<Span> = self.interruptions(node).collect();
+        let rewind = |at_s: f64, fault: &Span| if at_s <= fault.end + RESTART_S { at_s.min(fault.start) } else { at_s };
+        faults.iter().rev().fold(seen_s, rewind)
+    }
+
+    pub fn clock_was_wrong(&self, node: NodeId, during: Span) -> bool {
+        let overlaps = |span: &Span| span.start <= during.end && during.start <= span.end;
+        self.of(node).any(|trouble| trouble.kind == FaultKind::Clock && overlaps(&trouble.span))
+    }
+
+    pub fn was_off_with_a_wrong_clock(&self, node: NodeId) -> bool {
+        self.outages(node).any(|outage| self.clock_was_wrong(node, outage))
+    }
+
+    /// When the source first lost a disk that may have held the message; infinite if it never did.
+    pub fn source_lost_s(&self, story: &Story) -> f64 {
+        let mut losses = self.of(story.sent.from).filter(|trouble| trouble.loses_disk());
+        losses.find(|loss| story.life.offered_s <= loss.span.start).map_or(f64::INFINITY, |loss| loss.span.start)
+    }
+
+    /// When the destination first lost a disk that, for all it can tell afterwards, had delivered the message.
+    pub fn destination_lost_s(&self, story: &Story) -> f64 {
+        let node = story.sent.to;
+        let mut losses = self.of(node).filter(|trouble| trouble.loses_disk());
+        let back_s = |loss: &Trouble| self.after_peace(node, loss.span.end, RESTART_S) + self.unmeasured_s;
+        losses.find(|loss| story.life.offered_s <= back_s(loss)).map_or(f64::INFINITY, |loss| loss.span.start)
+    }
+
+    fn of(&self, node: NodeId) -> impl Iterator<Item = &Trouble> {
+        self.by_node.get(&node).into_iter().flatten()
+    }
+}
+
+/// What is left of `span` once `gaps` are taken out, in order.
+pub(super) fn without(span: Span, gaps: impl Iterator<Item = Span>) -> Vec<Span> {
+    gaps.fold(vec![span], |left, gap| {
+        let split = |part: Span| [part.start..part.end.min(gap.start), part.start.max(gap.end)..part.end];
+        left.into_iter().flat_map(split).filter(|part| !part.is_empty()).collect()
+    })
+}
