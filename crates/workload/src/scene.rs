@@ -34,3 +34,9 @@ pub struct Jammer {
     /// The start and end of each burst, in seconds, in order.
     pub bursts: Vec<[f64; 2]>,
 }
+
+impl Track {
+    pub fn place_at(&self, at_s: f64) -> Option<Point> {
+        (!self.fixes.is_empty()).then(|| crate::geometry::place_at(&self.fixes, at_s))
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! The header is the first row that names every required column, in any order and letter case, and
 //! the separator is whichever of comma, semicolon and tab makes it so. Titles above it, blank rows,
-//! `#` comments, repeated headers and other columns are passed over.
+//! `# comments`, repeated headers and other columns are passed over.
 
 use std::fmt::Display;
 use std::path::Path;
@@ -15,12 +15,15 @@ use crate::Error;
 use crate::source::Source;
 
 const SEPARATORS: [u8; 3] = [b',', b';', b'\t'];
+const MARKS: [char; 2] = ['.', ','];
 const MOST_ROWS_ABOVE_HEADER: usize = 20;
 
 /// A CSV file whose header has been found.
 pub struct Table {
     source: Source,
     separator: u8,
+    /// Absent if the file does not show which it uses.
+    decimal_mark: Option<char>,
     columns: Vec<String>,
     body_offset: usize,
 }
@@ -53,8 +56,8 @@ impl Table {
                 let missing: Vec<&str> = required.iter().copied().filter(|name| times_named(name) == 0).collect();
                 if missing.is_empty() {
                     let body_offset = rows.position().byte() as usize;
-                    drop(rows);
-                    return Ok(Self { source, separator, columns, body_offset });
+                    let decimal_mark = if separator == b',' { Some('.') } else { decimal_mark(rows) };
+                    return Ok(Self { source, separator, decimal_mark, columns, body_offset });
                 }
                 if missing.len() < nearest.0.len() {
                     nearest = (missing, offset);
@@ -103,14 +106,13 @@ impl Row<'_> {
         self.text(column)?.parse().map_err(|cause| self.error(format!("`{column}`: {cause}")))
     }
 
-    /// A finite number, with a decimal point or, unless it could be grouping thousands, a decimal comma.
+    /// A finite number, with a decimal point or comma. `1,234` or `1.234` must use the file's own mark.
     pub fn number(&self, column: &str) -> Result<f64, Error> {
         let text = self.text(column)?;
-        let number = match text.parse::<f64>() {
-            Ok(number) => Some(number),
-            Err(_) if may_group_thousands(text, ',') => return Err(self.ambiguous(column, text)),
-            Err(_) => text.replacen(',', ".", 1).parse().ok(),
-        };
+        if MARKS.into_iter().any(|mark| Some(mark) != self.table.decimal_mark && may_group_thousands(text, mark)) {
+            return Err(self.ambiguous(column, text));
+        }
+        let number = text.parse::<f64>().or_else(|_| text.replacen(',', ".", 1).parse()).ok();
         number.filter(|n| n.is_finite()).ok_or_else(|| self.error(format!("`{column}`: {text:?} is not a number")))
     }
 
@@ -120,7 +122,7 @@ impl Row<'_> {
         if let Ok(whole) = text.parse() {
             return Ok(whole);
         }
-        if may_group_thousands(text, '.') {
+        if MARKS.into_iter().any(|mark| may_group_thousands(text, mark)) {
             return Err(self.ambiguous(column, text));
         }
         let number = self.number(column)?;
@@ -158,12 +160,25 @@ impl Row<'_> {
     fn is_filler(&self) -> bool {
         let Some(first) = self.cells.iter().map(str::trim).find(|cell| !cell.is_empty()) else { return true };
         let repeats_header = || self.cells.iter().map(column_name).eq(self.table.columns.iter().map(String::as_str));
-        first.starts_with('#') || (!first.starts_with(|c: char| c.is_ascii_digit()) && repeats_header())
+        // `#N/A` and `#REF!` are a spreadsheet's errors, not comments.
+        let is_comment = first
+            .strip_prefix('#')
+            .is_some_and(|rest| rest.chars().next().is_none_or(|c| c == ' ' || c.is_ascii_digit()));
+        is_comment || (!first.starts_with(|c: char| c.is_ascii_digit()) && repeats_header())
     }
 }
 
 fn reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
     ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes())
+}
+
+/// The mark of the first number that can be read in only one way.
+fn decimal_mark(mut rows: csv::Reader<&[u8]>) -> Option<char> {
+    let shows = |cell: &str, mark: char| {
+        cell.contains(mark) && !may_group_thousands(cell, mark) && cell.replacen(mark, ".", 1).parse::<f64>().is_ok()
+    };
+    let shown = |cell: &str| MARKS.into_iter().find(|&mark| shows(cell.trim(), mark));
+    rows.records().flatten().find_map(|cells| cells.iter().find_map(shown))
 }
 
 fn column_name(cell: &str) -> String {

@@ -75,6 +75,7 @@ fn a_mistake_names_its_file_line_and_cause() {
         ("contacts.csv", "0.005", "5", 2, "`loss` is 5"),
         ("contacts.csv", "0.5", "31", 2, "before it starts"),
         ("contacts.csv", "0.5", "NaN", 2, "not a number"),
+        ("contacts.csv", "0.5", "#N/A", 2, "not a number"),
         ("traffic.csv", "\n5,1,", "\n5,2,", 3, "node 2 is not in nodes.csv"),
         ("traffic.csv", ",3,", ",99999999999,", 2, "limit of 500000000 messages"),
         ("faults.csv", "power_loss,5", "kill,", 2, "`for_s` is empty"),
@@ -88,6 +89,16 @@ fn a_mistake_names_its_file_line_and_cause() {
             error.file.ends_with(file) && error.line == Some(line) && error.cause.contains(cause),
             "{wrong}: {error}"
         );
+    }
+}
+
+#[test]
+fn three_digits_after_a_mark_are_decimals_only_if_the_file_shows_that_mark_elsewhere() {
+    let fault = |cells| load_with("faults.csv", format!("node;fault;at_s;for_s;value\n1;clock;{cells}"));
+    assert_eq!(fault("0,5;1,250;0").unwrap().faults[0].for_s, 1.25);
+    assert_eq!(fault("0.5;1.250;0").unwrap().faults[0].for_s, 1.25);
+    for cells in ["0,5;9;172.800", "1;9;172,800", "1;9;172.800"] {
+        assert!(fault(cells).unwrap_err().cause.contains("ambiguous"), "{cells}");
     }
 }
 
