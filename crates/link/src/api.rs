@@ -1,8 +1,10 @@
 //! What the link layer and its caller say to each other.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use embermesh_bundle::NodeId;
+use embermesh_trust::Certificate;
 
 /// The longest record that a lane carries.
 pub const MAX_RECORD_BYTES: usize = 16 * 1024;
@@ -41,4 +43,33 @@ pub struct Transmit {
 pub trait Outbound {
     /// Appends one record of at most [`MAX_RECORD_BYTES`] to `out`, or nothing: then the lane sleeps until woken.
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>);
+}
+
+/// From `Up` to `Down` is a *meeting*: records arrive whole, once, and in order within each lane.
+///
+/// A new meeting starts with empty lanes at both ends. If one end saw `Down`, or restarted, the other sees `Down`
+/// before anything from the next meeting.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Each end has heard the other. Both lanes sleep until woken.
+    Up {
+        peer: NodeId,
+        certificate: Certificate,
+        /// Microseconds of airtime to get 1,000 bytes across, repeats included.
+        cost: u32,
+        min_round_trip: Duration,
+    },
+    /// The meeting has moved to another radio, or its cost has changed by more than 30%.
+    Cost {
+        peer: NodeId,
+        cost: u32,
+    },
+    Record {
+        peer: NodeId,
+        lane: Lane,
+        bytes: Vec<u8>,
+    },
+    Down {
+        peer: NodeId,
+    },
 }

@@ -1,5 +1,25 @@
 //! Neighbours, sessions and paced, reliable lanes over half-duplex datagram radios.
+//!
+//! [`Link`] does no I/O and reads no clock. After any `handle_*` call or [`Link::wake`], drain [`Link::poll_event`]
+//! and [`Link::poll_transmit`], then sleep until [`Link::poll_deadline`]. The same inputs give the same bytes.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `wire` | the layout of datagrams |
+//! | `handshake`, `session` | Noise, and the keys that it leaves |
+//! | `meeting` | lanes, acknowledgements and credit between two nodes |
+//! | `peer` | what is known of one neighbour, in a meeting or not |
+//! | `radio` | one radio's airtime, beacons and queues |
+//! | `link` | the tables and timers that join them |
 
 mod api;
+mod handshake;
+mod link;
+mod meeting;
+mod peer;
+mod radio;
+mod session;
+mod wire;
 
-pub use api::{Lane, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit};
+pub use api::{Event, Lane, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit};
+pub use link::Link;

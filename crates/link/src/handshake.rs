@@ -1,0 +1,138 @@
+//! The Noise handshake: an offer and an answer, each with its sender's certificate, each within the smallest MTU.
+//!
+//! The fleet key comes first in it (`psk0`), so an outsider learns no identity and costs no Diffie-Hellman.
+
+use embermesh_bundle::{NodeId, Wire};
+use embermesh_trust::{Certificate, Credentials};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use snow::HandshakeState;
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
+
+use crate::MIN_MTU;
+use crate::session::Session;
+use crate::wire::{HANDSHAKE_ANSWER, HANDSHAKE_OFFER, Incarnation, VERSION};
+
+const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_SHA256";
+
+/// The usual length of an offer or an answer.
+pub const HANDSHAKE_BYTES: usize = 201;
+
+/// One start of one node. A handshake is bound to both, so none can be replayed after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Party {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+/// This node's side of every handshake.
+pub struct Identity {
+    pub credentials: Credentials,
+    pub party: Party,
+    secrets: ChaCha20Rng,
+}
+
+/// An offer that awaits its answer.
+pub struct Offer {
+    pub datagram: Vec<u8>,
+    noise: HandshakeState,
+}
+
+/// An answer, and the session that it yields once a frame shows that the offer was no replay.
+pub struct Answer {
+    pub datagram: Vec<u8>,
+    pub session: Session,
+    /// Tells a repeat of the offer from a new one.
+    pub offer: blake3::Hash,
+}
+
+impl Identity {
+    pub fn new(credentials: Credentials, mut secrets: ChaCha20Rng) -> Self {
+        let party = Party { node: credentials.certificate().node, incarnation: secrets.next_u32().to_le_bytes() };
+        Self { credentials, party, secrets }
+    }
+
+    pub fn offer(&mut self, peer: Party) -> Offer {
+        let mut noise = self.begin(peer, true);
+        Offer { datagram: self.write(HANDSHAKE_OFFER, &mut noise), noise }
+    }
+
+    pub fn answer(&mut self, peer: Party, offer: &[u8]) -> Option<Answer> {
+        let mut noise = self.begin(peer, false);
+        let certificate = self.read(peer, offer, &mut noise)?;
+        let datagram = self.write(HANDSHAKE_ANSWER, &mut noise);
+        let (receive_key, send_key) = noise.dangerously_get_raw_split();
+        let session = Session::new(certificate, peer.incarnation, send_key, receive_key);
+        Some(Answer { datagram, session, offer: blake3::hash(offer) })
+    }
+
+    /// A datagram that is not the answer leaves the offer standing.
+    pub fn conclude(&self, peer: Party, offer: &mut Offer, answer: &[u8]) -> Option<Session> {
+        let certificate = self.read(peer, answer, &mut offer.noise)?;
+        let (send_key, receive_key) = offer.noise.dangerously_get_raw_split();
+        Some(Session::new(certificate, peer.incarnation, send_key, receive_key))
+    }
+
+    fn begin(&mut self, peer: Party, offering: bool) -> HandshakeState {
+        let mut prologue = vec![VERSION];
+        for party in if offering { [self.party, peer] } else { [peer, self.party] } {
+            (party.node, party.incarnation).encode(&mut prologue);
+        }
+        let (secret, fleet_key) = (self.credentials.exchange_secret(), self.credentials.fleet_key());
+        let resolver = Box::new(Seeded(ChaCha20Rng::from_rng(&mut self.secrets)));
+        let build = || {
+            let builder = snow::Builder::with_resolver(PATTERN.parse()?, resolver);
+            let builder = builder.local_private_key(&secret)?.psk(0, &fleet_key)?.prologue(&prologue)?;
+            if offering { builder.build_initiator() } else { builder.build_responder() }
+        };
+        build().expect("the pattern and the lengths of the keys are fixed")
+    }
+
+    fn write(&self, kind: u8, noise: &mut HandshakeState) -> Vec<u8> {
+        let mut datagram = vec![kind; MIN_MTU];
+        let len = noise.write_message(&self.credentials.certificate().to_bytes(), &mut datagram[1..]);
+        datagram.truncate(1 + len.expect("a certificate fits the smallest MTU"));
+        datagram
+    }
+
+    fn read(&self, peer: Party, datagram: &[u8], noise: &mut HandshakeState) -> Option<Certificate> {
+        let mut payload = [0; MIN_MTU];
+        let len = noise.read_message(datagram.get(1..).filter(|rest| rest.len() < MIN_MTU)?, &mut payload).ok()?;
+        let certificate = Certificate::from_bytes(&payload[..len]).ok()?;
+        let genuine = certificate.node == peer.node
+            && noise.get_remote_static()? == certificate.exchange_key()
+            && self.credentials.vouches_for(&certificate);
+        genuine.then_some(certificate)
+    }
+}
+
+/// Snow's own primitives, with randomness from the link's seed so that a simulation repeats.
+#[derive(Clone)]
+struct Seeded(ChaCha20Rng);
+
+impl Random for Seeded {
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
+        self.0.fill_bytes(bytes);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for Seeded {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(self.clone()))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}

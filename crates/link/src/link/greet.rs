@@ -1,0 +1,179 @@
+//! From a call to a meeting.
+//!
+//! ```text
+//! strangers:       Beacon ->  <- Hello   Offer ->  <- Answer   probe ->  <- ack, probe   ack ->
+//! with a session:  Beacon ->  <- Open    probe ->  <- ack, probe   ack ->
+//! ```
+//!
+//! The node that beaconed makes the offer. A hub that many strangers hear at once thus sets the pace itself.
+
+use embermesh_bundle::NodeId;
+
+use super::{Link, MAX_PEERS};
+use crate::handshake::Party;
+use crate::meeting::PATIENCE;
+use crate::peer::{Greeting, Path, Route, Step};
+use crate::session::Session;
+use crate::wire::{Call, Incarnation, Purpose};
+
+impl Link {
+    pub(super) fn handle_call(&mut self, route: Route, call: Call) {
+        let (id, now) = (call.node, self.now);
+        if id == self.identity.party.node || !self.admit(id, route) {
+            return;
+        }
+        let peer = self.peers.entry(id).or_default();
+        let in_meeting = peer.meeting.is_some();
+        let restarted = in_meeting && peer.session_with(call.incarnation).is_none();
+        if peer.path(route.radio).is_some_and(|path| path.is_replay(now, &call, in_meeting)) {
+            return;
+        }
+        let proven = match (call.purpose, peer.session_with(call.incarnation)) {
+            (Purpose::Open { meeting, proof }, Some(session)) => session.accepts(meeting, proof).then_some(meeting),
+            _ => None,
+        };
+        if !restarted {
+            self.radios[route.radio].beacons.heard(now, &call);
+            if let Some(path) = self.locate(id, route) {
+                path.called(now, &call);
+            }
+        }
+        let is_beacon = matches!(call.purpose, Purpose::Beacon | Purpose::SensorBeacon);
+        match proven {
+            Some(meeting) => self.handle_open(id, route, call.incarnation, meeting),
+            None if in_meeting && !restarted => self.handle_call_in_meeting(id, route, is_beacon),
+            None if is_beacon => self.greet(id, route, call.incarnation),
+            None => self.handle_hello(id, route, call.incarnation),
+        }
+        if let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut()) {
+            greeting.last_call = Some(call);
+        }
+        self.plan(id);
+    }
+
+    /// Whether there is room for this caller, and its address is not that of another meeting.
+    fn admit(&mut self, id: NodeId, route: Route) -> bool {
+        let Some(&owner) = self.routes.get(&route).filter(|owner| **owner != id) else {
+            return self.peers.len() < MAX_PEERS || self.peers.contains_key(&id);
+        };
+        let Some(meeting) = self.peers.get_mut(&owner).and_then(|peer| peer.meeting.as_mut()) else {
+            self.routes.remove(&route);
+            return self.admit(id, route);
+        };
+        if meeting.vigil.is_calm() {
+            meeting.vigil.challenge(PATIENCE);
+            self.plan(owner);
+        }
+        false
+    }
+
+    fn handle_call_in_meeting(&mut self, id: NodeId, route: Route, is_beacon: bool) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if is_beacon {
+            peer.consider(self.now, route.radio, &self.radios);
+        } else if let Some(meeting) = peer.meeting.as_mut().filter(|meeting| meeting.vigil.is_calm()) {
+            // Either the call was late, or the peer has lost the session.
+            meeting.vigil.challenge(PATIENCE);
+        }
+    }
+
+    /// Calls a peer that was heard, unless it is being greeted already.
+    pub(super) fn greet(&mut self, id: NodeId, route: Route, incarnation: Incarnation) {
+        let greeting = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut());
+        match greeting.filter(|greeting| greeting.incarnation == incarnation) {
+            Some(greeting) if greeting.route == route || !greeting.is_failing(self.now) => greeting.prompt(self.now),
+            _ => self.set_greeting(id, route, incarnation, Step::Calling),
+        }
+    }
+
+    fn handle_open(&mut self, id: NodeId, route: Route, incarnation: Incarnation, meeting: u32) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(own) = peer.session.as_ref().map(|session| session.meeting) else { return };
+        match peer.meeting.as_mut() {
+            Some(current) if meeting <= own => current.vigil.stir(),
+            None if meeting < own => self.set_greeting(id, route, incarnation, Step::Calling),
+            _ => {
+                self.end_meeting(id);
+                if let Some(session) = self.peers.get_mut(&id).and_then(|peer| peer.session.as_mut()) {
+                    session.meeting = meeting;
+                    self.begin_meeting(id, route);
+                }
+            }
+        }
+    }
+
+    fn handle_hello(&mut self, id: NodeId, route: Route, incarnation: Incarnation) {
+        let greeting = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut());
+        match greeting.filter(|greeting| greeting.incarnation == incarnation) {
+            Some(greeting) if matches!(greeting.step, Step::Offering(_)) && greeting.route == route => {
+                greeting.prompt(self.now)
+            }
+            Some(greeting) if !matches!(greeting.step, Step::Calling) && !greeting.is_failing(self.now) => {}
+            _ => {
+                let offer = self.identity.offer(Party { node: id, incarnation });
+                self.set_greeting(id, route, incarnation, Step::Offering(Box::new(offer)));
+            }
+        }
+    }
+
+    pub(super) fn handle_offer(&mut self, id: NodeId, route: Route, offer: &[u8]) {
+        let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut()) else { return };
+        let incarnation = greeting.incarnation;
+        match &greeting.step {
+            Step::Answering(answer) if answer.offer == blake3::hash(offer) => greeting.send_due = true,
+            // Of two offers that cross, the lower node's stands.
+            Step::Offering(_) if self.identity.party.node < id => greeting.prompt(self.now),
+            _ => {
+                let answer = self.identity.answer(Party { node: id, incarnation }, offer);
+                if let Some(answer) = answer.filter(|answer| !self.is_banned(&answer.session)) {
+                    self.set_greeting(id, route, incarnation, Step::Answering(Box::new(answer)));
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, id: NodeId, route: Route, answer: &[u8]) {
+        if let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut())
+            && let Step::Offering(offer) = &mut greeting.step
+            && let Some(session) =
+                self.identity.conclude(Party { node: id, incarnation: greeting.incarnation }, offer, answer)
+        {
+            self.adopt(id, route, session);
+        }
+    }
+
+    /// Replaces the peer's session with one that it has shown to hold, and starts their first meeting.
+    pub(super) fn adopt(&mut self, id: NodeId, route: Route, session: Session) {
+        if self.is_banned(&session) {
+            return;
+        }
+        self.end_meeting(id);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.session = Some(session);
+        let last_call = peer.greeting.as_ref().and_then(|greeting| greeting.last_call);
+        if let Some((path, call)) = peer.path(route.radio).zip(last_call) {
+            path.called(self.now, &call);
+        }
+        self.begin_meeting(id, route);
+    }
+
+    fn is_banned(&self, session: &Session) -> bool {
+        self.banned.get(&session.certificate.node).is_some_and(|up_to| session.certificate.generation <= *up_to)
+    }
+
+    fn set_greeting(&mut self, id: NodeId, route: Route, incarnation: Incarnation, step: Step) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let former = peer.greeting.take();
+        let mut greeting = Box::new(Greeting::new(self.now, route, incarnation, step));
+        greeting.last_call = former.as_ref().and_then(|former| former.last_call);
+        peer.greeting = Some(greeting);
+        // A place in the radio's queue is kept on the path.
+        if peer.path(route.radio).is_none() {
+            peer.paths.push(Path::new(route, self.now));
+        }
+        self.routes.insert(route, id);
+        if let Some(former) = former {
+            self.release(id, former.route);
+        }
+    }
+}

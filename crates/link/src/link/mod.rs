@@ -1,0 +1,255 @@
+//! The link layer of one node: its radios, its peers and their timers.
+
+mod greet;
+mod receive;
+mod transmit;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_trust::Credentials;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use rustc_hash::FxHashMap;
+
+use crate::handshake::Identity;
+use crate::meeting::Meeting;
+use crate::peer::{Path, Peer, Route};
+use crate::radio::{Radio, Turn};
+use crate::wire::CallSeal;
+use crate::{Event, Lane, RadioSpec};
+
+/// Calls from further strangers are ignored.
+pub const MAX_PEERS: usize = 8192;
+/// Sessions kept with peers that have gone. The longest gone is forgotten first.
+const MAX_ABSENT_PEERS: usize = 1024;
+
+/// See the [crate's documentation](crate) for the order of calls.
+pub struct Link {
+    identity: Identity,
+    role: Role,
+    seal: CallSeal,
+    calls_made: u32,
+    dice: ChaCha20Rng,
+    /// The latest time that the caller has given.
+    now: Instant,
+    radios: Vec<Radio>,
+    // The hash maps are never iterated, so their order cannot show.
+    peers: FxHashMap<NodeId, Box<Peer>>,
+    routes: FxHashMap<Route, NodeId>,
+    timers: BTreeSet<(Instant, NodeId)>,
+    absent: BTreeSet<(Instant, NodeId)>,
+    /// The highest generation of each node that is revoked.
+    banned: BTreeMap<NodeId, u16>,
+    events: VecDeque<Event>,
+    scratch: Vec<u8>,
+}
+
+impl Link {
+    /// `seed` must be secret, and fresh for each start: session keys come from it.
+    pub fn new(credentials: Credentials, radios: &[RadioSpec], now: Instant, seed: [u8; 32]) -> Self {
+        let role = credentials.certificate().role;
+        let mut dice = ChaCha20Rng::from_seed(blake3::derive_key("embermesh link seed", &seed));
+        Self {
+            seal: CallSeal::new(&credentials.fleet_key()),
+            identity: Identity::new(credentials, ChaCha20Rng::from_rng(&mut dice)),
+            role,
+            calls_made: 0,
+            dice,
+            now,
+            radios: radios.iter().map(|spec| Radio::new(*spec, role, now)).collect(),
+            peers: FxHashMap::default(),
+            routes: FxHashMap::default(),
+            timers: BTreeSet::new(),
+            absent: BTreeSet::new(),
+            banned: BTreeMap::new(),
+            events: VecDeque::new(),
+            scratch: Vec::new(),
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.now = self.now.max(now);
+        while let Some(&(at, id)) = self.timers.first()
+            && at <= self.now
+        {
+            self.expire(id);
+        }
+    }
+
+    /// Says that [`Outbound::pull`](crate::Outbound::pull) may have a record. Outside a meeting it does nothing.
+    pub fn wake(&mut self, peer: NodeId, lane: Lane) {
+        if self.peers.get_mut(&peer).and_then(|peer| peer.meeting.as_mut()).is_some_and(|meeting| meeting.wake(lane)) {
+            self.plan(peer);
+        }
+    }
+
+    /// A watched peer is probed as soon as it misses a beacon. The watch ends with the meeting.
+    pub fn watch(&mut self, peer: NodeId, watched: bool) {
+        if let Some(known) = self.peers.get_mut(&peer).filter(|known| known.meeting.is_some()) {
+            known.watched = watched;
+            self.plan(peer);
+        }
+    }
+
+    /// Ends any meeting with a revoked node, and refuses its certificates up to this generation from now on.
+    pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
+        let banned = self.banned.entry(node).or_default();
+        *banned = up_to_generation.max(*banned);
+        let session = self.peers.get(&node).and_then(|peer| peer.session.as_ref());
+        if session.is_some_and(|session| session.certificate.generation <= up_to_generation) {
+            self.end_meeting(node);
+            self.forget(node);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// When to call [`Self::handle_timeout`] and poll again. `None` only without radios.
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        self.radios.iter().map(|radio| radio.deadline(self.now)).chain(self.timers.first().map(|(at, _)| *at)).min()
+    }
+
+    fn expire(&mut self, id: NodeId) {
+        let (now, role) = (self.now, self.role);
+        let peer = self.peers.get_mut(&id).expect("a peer's timer is removed with it");
+        let silence = peer.silence(role).filter(|(overdue, _)| *overdue <= now);
+        let greeting_is_over = peer.greeting.as_mut().is_some_and(|greeting| greeting.tick(now));
+        let meeting_is_over = peer.meeting.as_mut().is_some_and(|meeting| {
+            silence.inspect(|(_, patience)| meeting.vigil.challenge(*patience));
+            meeting.vigil.tick(now)
+        });
+        peer.spread_probes(now);
+        if meeting_is_over {
+            for path in peer.paths.iter().filter(|_| peer.is_sensor()) {
+                let radio = &mut self.radios[path.route.radio];
+                radio.beacons.hurry(now, &radio.channel, radio.crowd);
+            }
+            self.end_meeting(id);
+        }
+        if greeting_is_over {
+            self.end_greeting(id);
+        }
+        self.plan(id);
+    }
+
+    /// Brings the radios' queues and the timers up to date with a peer. It follows every change to one.
+    fn plan(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let mut needs = smallvec::SmallVec::<[(usize, Turn); 6]>::new();
+        let meeting_deadline = peer
+            .meeting
+            .as_mut()
+            .and_then(|meeting| meeting.plan(self.now, &self.radios, |radio, turn| needs.push((radio, turn))));
+        if let Some(greeting) = peer.greeting.as_ref().filter(|greeting| greeting.send_due) {
+            needs.push((greeting.route.radio, Turn::Greeting));
+        }
+        for (radio, turn) in needs {
+            if peer.path(radio).is_some_and(|path| path.join(turn)) {
+                self.radios[radio].enqueue(turn, id);
+            }
+        }
+
+        let greeting_deadline = peer.greeting.as_ref().and_then(|greeting| greeting.deadline());
+        let overdue = peer.silence(self.role).map(|(overdue, _)| overdue);
+        let timer = [meeting_deadline, greeting_deadline, overdue].into_iter().flatten().min();
+        refile(&mut self.timers, id, &mut peer.timer, timer);
+
+        let present = peer.meeting.is_some() || peer.greeting.is_some();
+        if present == peer.absent_since.is_some() {
+            refile(&mut self.absent, id, &mut peer.absent_since, (!present).then_some(self.now));
+        }
+        if !present {
+            self.note_absence(id);
+        }
+    }
+
+    fn note_absence(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        for path in &mut peer.paths {
+            self.radios[path.route.radio].crowd -= u32::from(std::mem::take(&mut path.present));
+        }
+        if peer.session.is_none() {
+            self.forget(id);
+        } else if let Some(&(_, oldest)) = self.absent.first().filter(|_| self.absent.len() > MAX_ABSENT_PEERS) {
+            self.forget(oldest);
+        }
+    }
+
+    fn forget(&mut self, id: NodeId) {
+        let Some(mut peer) = self.peers.remove(&id) else { return };
+        refile(&mut self.timers, id, &mut peer.timer, None);
+        refile(&mut self.absent, id, &mut peer.absent_since, None);
+        for path in &peer.paths {
+            self.radios[path.route.radio].crowd -= u32::from(path.present);
+            self.release(id, path.route);
+        }
+        if let Some(greeting) = peer.greeting {
+            self.release(id, greeting.route);
+        }
+    }
+
+    /// Notes that the peer is in earshot at this address.
+    fn locate(&mut self, id: NodeId, route: Route) -> Option<&mut Path> {
+        let peer = self.peers.get_mut(&id)?;
+        if peer.path(route.radio).is_none() {
+            peer.paths.push(Path::new(route, self.now));
+        }
+        let path = peer.path(route.radio)?;
+        self.radios[route.radio].crowd += u32::from(!std::mem::replace(&mut path.present, true));
+        let former = std::mem::replace(&mut path.route, route);
+        if former != route {
+            self.release(id, former);
+        }
+        self.routes.insert(route, id);
+        self.peers.get_mut(&id)?.path(route.radio)
+    }
+
+    fn release(&mut self, id: NodeId, route: Route) {
+        if self.routes.get(&route) == Some(&id) && !self.peers.get(&id).is_some_and(|peer| peer.uses(route)) {
+            self.routes.remove(&route);
+        }
+    }
+
+    /// Starts the meeting that the peer's session names.
+    fn begin_meeting(&mut self, id: NodeId, route: Route) {
+        let now = self.now;
+        if let Some(path) = self.locate(id, route) {
+            path.heard = now;
+        }
+        self.end_greeting(id);
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.meeting = Some(Box::new(Meeting::new(route.radio)));
+        }
+    }
+
+    fn end_meeting(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(meeting) = peer.meeting.take() else { return };
+        meeting.end(id, &mut self.radios, &mut self.events);
+        peer.watched = false;
+        // A meeting's number must never be used again under the same keys.
+        peer.session = peer.session.take().and_then(|mut session| {
+            session.meeting = session.meeting.checked_add(1)?;
+            Some(session)
+        });
+    }
+
+    fn end_greeting(&mut self, id: NodeId) {
+        if let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.take()) {
+            self.release(id, greeting.route);
+        }
+    }
+}
+
+/// Moves a peer's entry in a set that is ordered by time.
+fn refile(set: &mut BTreeSet<(Instant, NodeId)>, id: NodeId, filed: &mut Option<Instant>, wanted: Option<Instant>) {
+    if *filed != wanted {
+        if let Some(at) = std::mem::replace(filed, wanted) {
+            set.remove(&(at, id));
+        }
+        set.extend(wanted.map(|at| (at, id)));
+    }
+}

@@ -1,0 +1,76 @@
+//! Sorts arriving datagrams by kind and peer.
+
+use std::net::SocketAddr;
+
+use embermesh_bundle::{Instant, NodeId};
+
+use super::Link;
+use crate::meeting::Arrival;
+use crate::peer::{Route, Step};
+use crate::wire::{CALL, FRAME_BIT, HANDSHAKE_ANSWER, HANDSHAKE_OFFER};
+
+/// No UDP datagram is longer.
+const LONGEST_DATAGRAM: usize = u16::MAX as usize;
+
+impl Link {
+    /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped in silence.
+    pub fn handle_datagram(&mut self, now: Instant, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
+        self.now = self.now.max(now);
+        let Some(receiver) = self.radios.get_mut(radio).filter(|_| datagram.len() <= LONGEST_DATAGRAM) else { return };
+        let airtime = receiver.channel.airtime(datagram.len());
+        receiver.airtime.heard(self.now, airtime);
+
+        let route = Route { radio, address: from };
+        let Some((&mut kind, rest)) = datagram.split_first_mut() else { return };
+        if kind == CALL {
+            if let Some(call) = self.seal.open(rest) {
+                self.handle_call(route, call);
+            }
+        } else if let Some(&id) = self.routes.get(&route) {
+            match kind {
+                HANDSHAKE_OFFER => self.handle_offer(id, route, datagram),
+                HANDSHAKE_ANSWER => self.handle_answer(id, route, datagram),
+                FRAME_BIT.. => self.handle_frame(id, route, datagram),
+                _ => return,
+            }
+            self.plan(id);
+        }
+    }
+
+    fn handle_frame(&mut self, id: NodeId, route: Route, datagram: &mut [u8]) {
+        self.confirm_answer(id, route, datagram);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(session) = &peer.session else { return };
+        let Some(arrival) = Arrival::open(session, peer.meeting.as_deref(), datagram) else {
+            if peer.meeting.is_none() && peer.greeting.is_none() {
+                // The peer seems to be in a meeting that has ended here.
+                let incarnation = session.incarnation;
+                self.greet(id, route, incarnation);
+            }
+            return;
+        };
+        if peer.meeting.is_none() {
+            self.begin_meeting(id, route);
+        }
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        if let Some(path) = peer.path(route.radio) {
+            path.heard = self.now;
+        }
+        if let (Some(session), Some(meeting)) = (&peer.session, &mut peer.meeting)
+            && meeting.receive(self.now, route.radio, arrival, session, &mut self.radios, &mut self.events).is_err()
+        {
+            self.end_meeting(id);
+        }
+    }
+
+    /// Adopts the session of a handshake that was answered here, if this frame is sealed with it.
+    fn confirm_answer(&mut self, id: NodeId, route: Route, datagram: &[u8]) {
+        let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut()) else { return };
+        let Step::Answering(answer) = &greeting.step else { return };
+        if Arrival::open(&answer.session, None, &mut datagram.to_vec()).is_some()
+            && let Step::Answering(answer) = std::mem::replace(&mut greeting.step, Step::Calling)
+        {
+            self.adopt(id, route, answer.session);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Gives each radio's next turn to a beacon or a peer.
+
+use std::net::SocketAddr;
+
+use embermesh_bundle::{Instant, NodeId};
+use rand::Rng;
+
+use super::Link;
+use crate::handshake::HANDSHAKE_BYTES;
+use crate::meeting::Supply;
+use crate::peer::Step;
+use crate::radio::Turn;
+use crate::wire::{Call, Level, Purpose};
+use crate::{Outbound, Transmit};
+
+impl Link {
+    /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
+    pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
+        self.now = self.now.max(now);
+        let transmit = (0..self.radios.len()).find_map(|radio| self.poll_radio(radio, source, out))?;
+        let radio = &mut self.radios[transmit.radio];
+        radio.airtime.sent(self.now, radio.channel.airtime(out.len()));
+        Some(transmit)
+    }
+
+    fn poll_radio(&mut self, index: usize, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
+        let radio = &mut self.radios[index];
+        if radio.beacon_gate() <= self.now {
+            radio.beacons.schedule(self.now, &radio.channel, radio.crowd, self.dice.random());
+            let purpose = radio.beacons.purpose();
+            self.call(index, purpose, out);
+            return Some(Transmit { radio: index, to: None });
+        }
+        while let Some((turn, id)) = self.radios[index].next_turn(self.now) {
+            let to = self.take_turn(index, turn, id, source, out);
+            self.plan(id);
+            if to.is_some() {
+                return Some(Transmit { radio: index, to });
+            }
+        }
+        None
+    }
+
+    /// Returns where to send `out`, if the turn filled it.
+    fn take_turn(
+        &mut self,
+        index: usize,
+        turn: Turn,
+        id: NodeId,
+        source: &mut impl Outbound,
+        out: &mut Vec<u8>,
+    ) -> Option<SocketAddr> {
+        let peer = self.peers.get_mut(&id)?;
+        let path = peer.path(index)?;
+        path.leave(turn);
+        let address = path.route.address;
+        if turn == Turn::Greeting {
+            return self.write_greeting(index, id, out);
+        }
+        let (session, meeting) = (peer.session.as_ref()?, peer.meeting.as_mut()?);
+        let radio = &mut self.radios[index];
+        if let Turn::Grant(_) = turn {
+            meeting.grant(self.now, index, radio);
+            return None;
+        }
+        let supply = Supply { source, record: &mut self.scratch };
+        meeting.compose(self.now, (index, radio), session, supply, out).then_some(address)
+    }
+
+    fn write_greeting(&mut self, index: usize, id: NodeId, out: &mut Vec<u8>) -> Option<SocketAddr> {
+        let peer = self.peers.get_mut(&id)?;
+        let greeting = peer.greeting.as_mut().filter(|greeting| greeting.send_due && greeting.route.radio == index)?;
+        let radio = &mut self.radios[index];
+        greeting.sent(self.now, &radio.channel);
+        let (address, incarnation) = (greeting.route.address, greeting.incarnation);
+        // The reply is booked too, or a crowd's replies would all be on their way before the first was counted.
+        radio.airtime.book(self.now, radio.channel.airtime(HANDSHAKE_BYTES));
+        match &greeting.step {
+            Step::Offering(offer) => offer.datagram.clone_into(out),
+            Step::Answering(answer) => answer.datagram.clone_into(out),
+            Step::Calling => {
+                let session = peer.session_with(incarnation);
+                let open = session.map(|session| Purpose::Open { meeting: session.meeting, proof: session.prove() });
+                self.call(index, open.unwrap_or(Purpose::Hello), out);
+            }
+        }
+        Some(address)
+    }
+
+    fn call(&mut self, index: usize, purpose: Purpose, out: &mut Vec<u8>) {
+        self.calls_made = self.calls_made.wrapping_add(1);
+        let (party, radio) = (self.identity.party, &self.radios[index]);
+        let call = Call {
+            node: party.node,
+            incarnation: party.incarnation,
+            counter: self.calls_made,
+            interval: radio.beacons.interval,
+            crowd: Level::at_least(radio.crowd),
+            purpose,
+        };
+        out.clear();
+        self.seal.seal(&call, out);
+    }
+}

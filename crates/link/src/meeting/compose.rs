@@ -1,0 +1,159 @@
+//! Fills one frame.
+
+use std::ops::Range;
+
+use embermesh_bundle::{Instant, NodeId, Wire};
+
+use super::Meeting;
+use super::receipts::milliseconds;
+use super::recovery::Sent;
+use super::vigil::Pace;
+use crate::radio::{Channel, Radio, URGENT_STREAK, streak_after};
+use crate::session::Session;
+use crate::wire::{Ack, Flags, HEADER_BYTES, Level, Reply, Segment, TAG_BYTES};
+use crate::{Lane, Outbound};
+
+/// Where a frame's records come from.
+pub struct Supply<'a, S> {
+    pub source: &'a mut S,
+    /// Scratch space for one record.
+    pub record: &'a mut Vec<u8>,
+}
+
+impl Meeting {
+    /// Writes whatever is due on this radio as one frame. Returns whether anything was.
+    pub fn compose(
+        &mut self,
+        now: Instant,
+        (index, radio): (usize, &mut Radio),
+        session: &Session,
+        supply: Supply<impl Outbound>,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let (channel, number) = (radio.channel, self.last_number + 1);
+        let probing = self.vigil.probe_due && index == self.probe_radio();
+        let lowest = radio.lowest_lane(now).filter(|_| index == self.send_radio && !probing);
+        let sendable = lowest.map_or([None, None], |lowest| self.sendable(now, number, lowest, &channel));
+        let asking = index == self.probe_radio() && self.must_ask(now, &channel);
+        let ack_due = self.receipts.ack_due.filter(|_| index == self.receive_radio);
+        let ack_is_due = ack_due.is_some_and(|due| due <= now);
+
+        // A lost segment would no longer fit beside an acknowledgement, and its tail would need a frame of its own.
+        let repeating = self.sending.iter().any(|lane| lane.has_lost());
+        let sendable = if repeating && ack_is_due { [None, None] } else { sendable };
+        out.resize(HEADER_BYTES, 0);
+        let before_ack = (ack_due.is_some() && (ack_is_due || !repeating)).then(|| self.receipts.clone());
+        if before_ack.is_some() {
+            self.acknowledge(now, radio).encode(out);
+        }
+        let carried = self.load(session.certificate.node, sendable, supply, out);
+        let has_segment = [0, 1].map(|lane| !carried[lane].is_empty());
+        let has_data = has_segment != [false, false];
+        if !(has_data || probing || asking || ack_is_due) {
+            if let Some(receipts) = before_ack {
+                self.receipts = receipts;
+            }
+            return false;
+        }
+
+        let bytes = out.len() + TAG_BYTES;
+        let credited = self.credit.covers(number);
+        if has_data {
+            self.credit.spend(now, number, bytes);
+            radio.airtime.sent_data(channel.airtime(bytes), lowest == Some(Lane::Normal));
+        }
+        let wants = self.ask(now, number, index, &channel);
+        let reply = if probing || asking && !has_data {
+            Reply::Now
+        } else if !has_data {
+            Reply::Never
+        } else if credited && wants.is_some() && (wants == Some(Lane::Urgent) || !has_segment[Lane::Urgent as usize]) {
+            Reply::AtGrant
+        } else {
+            Reply::Soon
+        };
+        self.last_number = number;
+        self.await_reply(now, reply, probing, &channel);
+        if reply != Reply::Never {
+            self.recovery.sent(Sent { number, at: now, bytes, carried });
+        }
+        out[0] = Flags { reply, wants, has_ack: before_ack.is_some(), has_segment }.to_byte();
+        out[1..HEADER_BYTES].copy_from_slice(&(number as u16).to_le_bytes());
+        session.seal(number, out);
+        true
+    }
+
+    fn acknowledge(&mut self, now: Instant, radio: &Radio) -> Ack {
+        Ack {
+            credit: u16::try_from(self.grant.outstanding).unwrap_or(u16::MAX),
+            wait_ms: milliseconds(radio.grant_wait(now)),
+            crowd: Level::at_least(radio.crowd),
+            open: self.grant.wanted.is_none() && radio.is_open(now),
+            ..self.receipts.report(now)
+        }
+    }
+
+    /// Appends a segment from each lane that has room, and returns what they carry.
+    fn load(
+        &mut self,
+        peer: NodeId,
+        sendable: [Option<(Lane, usize)>; 2],
+        Supply { source, record }: Supply<impl Outbound>,
+        out: &mut Vec<u8>,
+    ) -> [Range<u64>; 2] {
+        let shared = sendable.iter().all(Option::is_some);
+        let mut order = sendable;
+        if self.urgent_streak >= URGENT_STREAK {
+            order.reverse();
+        }
+        let mut carried = [0..0, 0..0];
+        let mut used = out.len() + TAG_BYTES;
+        for (lane, frame_bytes) in order.into_iter().flatten() {
+            let sending = &mut self.sending[lane as usize];
+            let second = carried.iter().any(|range| !range.is_empty());
+            let head = Segment::offset_bytes(sending.next_offset()) + if second { Segment::LENGTH_BYTES } else { 0 };
+            let room = frame_bytes.saturating_sub(used + head);
+            if room == 0 || second && sending.has_lost() {
+                continue;
+            }
+            let range = sending.take(room as u64, record, |record| source.pull(peer, lane, record));
+            if !range.is_empty() {
+                used += head + (range.end - range.start) as usize;
+                self.urgent_streak = if shared { streak_after(lane, self.urgent_streak) } else { 0 };
+                carried[lane as usize] = range;
+            }
+        }
+        let mut segments = self.sending.iter().zip(carried.clone()).filter(|(_, range)| !range.is_empty()).peekable();
+        while let Some((lane, range)) = segments.next() {
+            Segment::encode_head(range.start, segments.peek().map(|_| (range.end - range.start) as usize), out);
+            lane.copy(range, out);
+        }
+        carried
+    }
+
+    /// A frame on another radio only repeats what was asked, since credit is for the radio that the data takes.
+    fn ask(&mut self, now: Instant, number: u64, radio: usize, channel: &Channel) -> Option<Lane> {
+        if radio != self.send_radio && radio != self.probe_radio() {
+            return self.credit.asked;
+        }
+        let waiting = self.waiting(channel);
+        let blocked =
+            waiting.is_some_and(|lane| self.sendable(now, number + 1, lane, channel)[lane as usize].is_none());
+        self.credit.ask(number, waiting, blocked)
+    }
+
+    fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, channel: &Channel) {
+        let timeout = self.recovery.timeout(channel);
+        match reply {
+            Reply::Never => {}
+            Reply::Now if probing => {
+                let eager = self.waiting(channel).is_some() || self.is_lossy();
+                self.vigil.probed(now, Pace { timeout, spacing: channel.probe_spacing(self.credit.crowd), eager });
+                self.trial_radio = None;
+            }
+            Reply::Now => self.vigil.expect_ack(self.last_number, now + timeout),
+            Reply::Soon => self.vigil.expect_ack(self.last_number, now + timeout + channel.ack_spacing()),
+            Reply::AtGrant => self.vigil.relax(),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Leave to use the receiver's airtime.
+//!
+//! A backlog moves on *credit*: frame numbers that the receiver has granted, a batch at a time, and booked on its
+//! radio. So that a lone record need not ask first, each sender also has a small *allowance*. Acknowledgements refill
+//! it while the receiver has airtime to spare; otherwise only time does, and it is kept for urgent records.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::Lane;
+use crate::radio::{Channel, Radio};
+use crate::wire::{Ack, FRAME_OVERHEAD};
+
+const ALLOWANCE_REFILL: Duration = Duration::from_secs(3);
+/// Less than this is not worth a frame.
+const SMALLEST_ROOM: usize = FRAME_OVERHEAD + 45;
+/// A record or two may span this many frames without being a backlog.
+const SHORT_RUN: u64 = 2;
+
+/// The sender's side.
+#[derive(Default)]
+pub struct Credit {
+    /// The last frame number granted.
+    limit: u64,
+    /// The frame that last gave up credit. Grants made before it arrived are void.
+    given_up_by: u64,
+    /// What the last frame asked for.
+    pub asked: Option<Lane>,
+    /// When the next grant can be expected.
+    pub wait: Duration,
+    pub crowd: u32,
+    open: bool,
+    allowance: usize,
+    spare: usize,
+    spare_at: Instant,
+    /// Frames sent on the allowance since the lanes were last empty.
+    run: u64,
+}
+
+impl Credit {
+    pub fn covers(&self, number: u64) -> bool {
+        number <= self.limit
+    }
+
+    /// How long frame `number` may be if it carries `lane`.
+    pub fn room(
+        &self,
+        now: Instant,
+        number: u64,
+        lane: Lane,
+        channel: &Channel,
+        round_trip: Duration,
+    ) -> Option<usize> {
+        if self.covers(number) {
+            return Some(channel.frame_bytes);
+        }
+        let spare = self.spare(now);
+        let allowed = match lane {
+            Lane::Urgent => true,
+            Lane::Normal if self.open => self.run < SHORT_RUN || self.run < SHORT_RUN + channel.lead(round_trip),
+            Lane::Normal => self.asked.is_none() && 2 * spare > self.allowance,
+        };
+        let worthwhile = (self.allowance / 2).clamp(SMALLEST_ROOM, channel.frame_bytes);
+        (allowed && spare >= worthwhile).then_some(spare.min(channel.frame_bytes))
+    }
+
+    pub fn spend(&mut self, now: Instant, number: u64, bytes: usize) {
+        if !self.covers(number) {
+            (self.spare, self.spare_at) = (self.spare(now).saturating_sub(bytes), now);
+            self.run += 1;
+        }
+    }
+
+    /// Decides what frame `number` asks for. `waiting` is the most urgent lane with more to send.
+    pub fn ask(&mut self, number: u64, waiting: Option<Lane>, blocked: bool) -> Option<Lane> {
+        let wants = waiting.filter(|_| blocked || self.asked.is_some() || self.run >= SHORT_RUN);
+        if waiting.is_none() {
+            self.run = 0;
+        }
+        if wants.is_none() && self.asked.is_some() {
+            (self.limit, self.given_up_by) = (0, number);
+        }
+        self.asked = wants;
+        wants
+    }
+
+    pub fn accept(&mut self, now: Instant, largest: u64, ack: &Ack, bytes_in_flight: usize, channel: &Channel) {
+        if largest >= self.given_up_by {
+            self.limit = largest + u64::from(ack.credit);
+        }
+        let first = self.crowd == 0;
+        (self.spare, self.spare_at) = (self.spare(now), now);
+        self.wait = Duration::from_millis(ack.wait_ms.get().into()).min(Duration::from_secs(30));
+        self.crowd = ack.crowd.get().clamp(1, crate::link::MAX_PEERS as u32);
+        self.allowance = channel.allowance(self.crowd);
+        self.open = ack.open;
+        if ack.open || first {
+            self.spare = self.allowance.saturating_sub(bytes_in_flight);
+        }
+    }
+
+    /// Credit is good for one radio only.
+    pub fn forget(&mut self) {
+        *self = Self { asked: self.asked, given_up_by: self.given_up_by, ..Self::default() };
+    }
+
+    fn spare(&self, now: Instant) -> usize {
+        let elapsed_us = (now - self.spare_at).min(ALLOWANCE_REFILL).as_micros() as u64;
+        let refill = self.allowance as u64 * elapsed_us / ALLOWANCE_REFILL.as_micros() as u64;
+        (self.spare + refill as usize).min(self.allowance)
+    }
+}
+
+/// The receiver's side.
+#[derive(Default)]
+pub struct Grant {
+    /// Frames granted past the largest received.
+    pub outstanding: u64,
+    pub wanted: Option<Lane>,
+    /// The length of the last frame with data. Lost frames are taken to be as long.
+    data_bytes: usize,
+}
+
+impl Grant {
+    pub fn is_due(&self, channel: &Channel, round_trip: Duration) -> Option<Lane> {
+        self.wanted.filter(|_| self.outstanding <= channel.lead(round_trip))
+    }
+
+    pub fn extend(&mut self, now: Instant, radio: &mut Radio) {
+        self.outstanding += radio.channel.batch;
+        radio.airtime.granted(now, radio.channel.batch_airtime());
+    }
+
+    /// Accounts for the newest frame, and for the `missing` ones before it, which were on air too.
+    pub fn redeem(&mut self, now: Instant, missing: u64, bytes: usize, has_data: bool, radio: &mut Radio) {
+        if has_data {
+            self.data_bytes = bytes;
+        }
+        let credited = missing.min(self.outstanding);
+        // Past its credit, a sender that wants more can only probe.
+        let other_bytes = if self.wanted.is_some() || missing > 3 { bytes } else { bytes.max(self.data_bytes) };
+        let others = (missing - credited).min(16) * radio.channel.airtime(other_bytes);
+        // A long gap was a cut, during which nothing reached this radio.
+        let was_cut = missing > credited + 4;
+        radio.airtime.spend(now, others + if was_cut { 0 } else { credited.min(16) * radio.channel.frame });
+        radio.airtime.book(now, others);
+        if missing < self.outstanding {
+            radio.airtime.refund(radio.channel.frame);
+        }
+        self.outstanding = self.outstanding.saturating_sub(missing + 1);
+    }
+
+    pub fn cancel(&mut self, radio: &mut Radio) {
+        radio.airtime.refund(self.outstanding.min(2 * radio.channel.batch) * radio.channel.frame);
+        (self.outstanding, self.wanted) = (0, None);
+    }
+}

@@ -1,0 +1,166 @@
+//! A lane is a stream of bytes in which each record follows its length. Frames cut it anywhere.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use embermesh_bundle::{Malformed, Ranges, Reader, Wire};
+
+use crate::MAX_RECORD_BYTES;
+
+#[derive(Default)]
+pub struct SendLane {
+    /// Whether the caller may have another record.
+    pub awake: bool,
+    /// From the oldest unacknowledged byte, at `base`, to the end of the last record pulled.
+    buffer: VecDeque<u8>,
+    base: u64,
+    unsent: u64,
+    lost: Ranges,
+    /// Acknowledged beyond `base`.
+    acked: Ranges,
+}
+
+impl SendLane {
+    pub fn has_work(&self, window: u64) -> bool {
+        self.has_lost() || (self.awake || self.unsent < self.end()) && self.unsent - self.base < window
+    }
+
+    pub fn has_lost(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
+    /// Where the next segment starts.
+    pub fn next_offset(&self) -> u64 {
+        self.lost.first().unwrap_or(self.unsent)
+    }
+
+    /// Chooses at most `room` bytes to send. It pulls one byte more than that, so as to know whether more waits.
+    pub fn take(&mut self, room: u64, record: &mut Vec<u8>, mut pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
+        let oldest_lost = self.lost.iter().next();
+        if let Some(lost) = oldest_lost {
+            let again = lost.start..lost.end.min(lost.start + room);
+            self.lost.remove(again.clone());
+            return again;
+        }
+        while self.awake && self.end() - self.unsent <= room {
+            record.clear();
+            pull(record);
+            let len = record.len();
+            assert!(len <= MAX_RECORD_BYTES, "a record of {len} bytes exceeds the limit of {MAX_RECORD_BYTES}");
+            self.awake = len > 0;
+            if self.awake {
+                len.encode(record);
+                self.buffer.extend(&record[len..]);
+                self.buffer.extend(&record[..len]);
+            }
+        }
+        let start = self.unsent;
+        self.unsent = self.end().min(start + room);
+        start..self.unsent
+    }
+
+    pub fn copy(&self, range: Range<u64>, out: &mut Vec<u8>) {
+        let (start, end) = ((range.start - self.base) as usize, (range.end - self.base) as usize);
+        let (front, back) = self.buffer.as_slices();
+        out.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
+        out.extend_from_slice(&back[start.saturating_sub(front.len())..end.saturating_sub(front.len())]);
+    }
+
+    pub fn lose(&mut self, range: Range<u64>) {
+        self.lost.insert(range);
+    }
+
+    pub fn acknowledge(&mut self, range: Range<u64>) {
+        if range.start != self.base {
+            return self.acked.insert(range);
+        }
+        let joined = self.acked.iter().next().filter(|next| next.start == range.end);
+        let end = joined.map_or(range.end, |next| next.end);
+        if end > range.end {
+            self.acked.remove(range.end..end);
+        }
+        self.buffer.drain(..(end - self.base) as usize);
+        self.base = end;
+        if self.buffer.is_empty() {
+            // Most lanes are idle most of the time.
+            self.buffer = VecDeque::new();
+        }
+    }
+
+    fn end(&self) -> u64 {
+        self.base + self.buffer.len() as u64
+    }
+}
+
+/// The memory that a stored segment takes beyond its bytes.
+const SEGMENT_OVERHEAD: u64 = 64;
+
+#[derive(Default)]
+pub struct ReceiveLane {
+    /// The offset of the first byte that is missing.
+    next: u64,
+    /// The start of a record whose end has not come.
+    partial: Vec<u8>,
+    early: BTreeMap<u64, Box<[u8]>>,
+    early_bytes: u64,
+}
+
+impl ReceiveLane {
+    /// A sender that keeps to `window` is refused only if its segments are tiny. It will send them again.
+    pub fn has_room(&self, offset: u64, window: u64) -> bool {
+        offset <= self.next || self.early_bytes < 2 * window
+    }
+
+    pub fn receive(&mut self, offset: u64, bytes: &[u8], deliver: &mut impl FnMut(Vec<u8>)) -> Result<(), Malformed> {
+        if offset > self.next {
+            if self.early.get(&offset).is_none_or(|held| held.len() < bytes.len()) {
+                self.early_bytes += weight(bytes);
+                self.early_bytes -= self.early.insert(offset, bytes.into()).map_or(0, |held| weight(&held));
+            }
+            return Ok(());
+        }
+        self.append(offset, bytes, deliver)?;
+        while let Some(entry) = self.early.first_entry().filter(|entry| *entry.key() <= self.next) {
+            let (offset, bytes) = entry.remove_entry();
+            self.early_bytes -= weight(&bytes);
+            self.append(offset, &bytes, deliver)?;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, offset: u64, bytes: &[u8], deliver: &mut impl FnMut(Vec<u8>)) -> Result<(), Malformed> {
+        let fresh = bytes.get((self.next - offset) as usize..).unwrap_or_default();
+        self.next += fresh.len() as u64;
+        if self.partial.is_empty() {
+            self.partial = split_records(fresh, deliver)?.to_vec();
+        } else {
+            self.partial.extend_from_slice(fresh);
+            let left = split_records(&self.partial, deliver)?.len();
+            self.partial.drain(..self.partial.len() - left);
+            if left == 0 {
+                self.partial = Vec::new();
+            }
+        }
+        Ok(())
+    }
+}
+
+fn weight(segment: &[u8]) -> u64 {
+    segment.len() as u64 + SEGMENT_OVERHEAD
+}
+
+/// Delivers the whole records at the front of `bytes`, and returns the rest.
+fn split_records<'a>(mut bytes: &'a [u8], deliver: &mut impl FnMut(Vec<u8>)) -> Result<&'a [u8], Malformed> {
+    const LONGEST_PREFIX: usize = 3;
+    loop {
+        let mut input = Reader::new(bytes);
+        let len = match input.get() {
+            Ok(len @ 1..=MAX_RECORD_BYTES) => len,
+            Err(_) if bytes.len() < LONGEST_PREFIX => return Ok(bytes),
+            _ => return Err(Malformed("impossible record length")),
+        };
+        let Ok(record) = input.take(len) else { return Ok(bytes) };
+        deliver(record.to_vec());
+        bytes = input.rest();
+    }
+}

@@ -1,0 +1,269 @@
+//! A meeting: two reliable lanes each way between two nodes that hear each other.
+//!
+//! Each end sends its data on the radio that it finds best. Acknowledgements and credit go back on the radio that the
+//! data came by, so an acknowledgement shows that its radio works both ways.
+
+mod compose;
+mod credit;
+mod lane;
+mod receipts;
+mod recovery;
+mod vigil;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Malformed, NodeId};
+
+pub use self::compose::Supply;
+use self::credit::{Credit, Grant};
+use self::lane::{ReceiveLane, SendLane};
+use self::receipts::Receipts;
+use self::recovery::Recovery;
+pub use self::vigil::PATIENCE;
+use self::vigil::Vigil;
+use crate::radio::{Channel, Radio, Turn};
+use crate::session::Session;
+use crate::wire::{Ack, Flags, Frame, HEADER_BYTES, Reply, expand};
+use crate::{Event, Lane};
+
+/// The first answer may take the longest round trip that the link supports, and be lost a few times.
+const FIRST_PATIENCE: Duration = Duration::from_secs(4);
+
+pub struct Meeting {
+    /// The cost last reported. `None` until the first acknowledgement, which is when the caller learns of the meeting.
+    cost: Option<u32>,
+    pub send_radio: usize,
+    receive_radio: usize,
+    /// Another radio to send the next probe on.
+    pub trial_radio: Option<usize>,
+    last_number: u64,
+    sending: [SendLane; 2],
+    receiving: [ReceiveLane; 2],
+    urgent_streak: u8,
+    receipts: Receipts,
+    recovery: Recovery,
+    credit: Credit,
+    grant: Grant,
+    pub vigil: Vigil,
+}
+
+/// A frame that has been decrypted and parsed.
+pub struct Arrival<'a> {
+    number: u64,
+    bytes: usize,
+    frame: Frame<'a>,
+}
+
+impl<'a> Arrival<'a> {
+    /// `meeting` is `None` for one that has yet to start.
+    pub fn open(session: &Session, meeting: Option<&Meeting>, datagram: &'a mut [u8]) -> Option<Self> {
+        let &[flags, low, high] = datagram.first_chunk::<HEADER_BYTES>()?;
+        let unused = Receipts::default();
+        let receipts = meeting.map_or(&unused, |meeting| &meeting.receipts);
+        let (number, bytes) = (receipts.fresh_number(u16::from_le_bytes([low, high]))?, datagram.len());
+        let frame = Frame::parse(Flags::from_byte(flags), session.open(number, datagram)?).ok()?;
+        Some(Self { number, bytes, frame })
+    }
+}
+
+impl Meeting {
+    pub fn new(radio: usize) -> Self {
+        let mut vigil = Vigil::default();
+        vigil.challenge(FIRST_PATIENCE);
+        Self {
+            cost: None,
+            send_radio: radio,
+            receive_radio: radio,
+            trial_radio: None,
+            last_number: 0,
+            sending: Default::default(),
+            receiving: Default::default(),
+            urgent_streak: 0,
+            receipts: Receipts::default(),
+            recovery: Recovery::default(),
+            credit: Credit::default(),
+            grant: Grant::default(),
+            vigil,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.cost.is_some()
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.recovery.loss > 0.08
+    }
+
+    /// Returns whether the lane was asleep.
+    pub fn wake(&mut self, lane: Lane) -> bool {
+        self.is_up() && !std::mem::replace(&mut self.sending[lane as usize].awake, true)
+    }
+
+    /// An error means that the peer has broken the protocol, and the meeting cannot go on.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        radio: usize,
+        Arrival { number, bytes, frame }: Arrival,
+        session: &Session,
+        radios: &mut [Radio],
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), Malformed> {
+        let peer = session.certificate.node;
+        let newest = number > self.receipts.largest;
+        if let Some(ack) = &frame.ack {
+            self.acknowledged(now, radio, ack, newest, radios)?;
+            self.report_cost(session, &mut radios[self.send_radio], events);
+        }
+        // Data that cannot be taken is left unacknowledged, and comes again.
+        let window = radios.iter().map(|radio| radio.channel.lane_window()).max().unwrap_or_default();
+        let has_room = |lane: Lane, offset| self.is_up() && self.receiving[lane as usize].has_room(offset, window);
+        if !frame.segments.iter().all(|segment| has_room(segment.lane, segment.offset)) {
+            return Ok(());
+        }
+        if newest {
+            self.account(now, radio, number, bytes, &frame, radios);
+        }
+        self.receipts.record(now, number, frame.flags.reply, &radios[radio].channel);
+        frame.segments.iter().try_for_each(|segment| {
+            let lane = segment.lane;
+            let mut deliver = |bytes| events.push_back(Event::Record { peer, lane, bytes });
+            self.receiving[lane as usize].receive(segment.offset, segment.bytes, &mut deliver)
+        })
+    }
+
+    fn account(&mut self, now: Instant, radio: usize, number: u64, bytes: usize, frame: &Frame, radios: &mut [Radio]) {
+        if radio != self.receive_radio && frame.flags.reply != Reply::Never {
+            self.grant.cancel(&mut radios[self.receive_radio]);
+            self.receive_radio = radio;
+        }
+        let radio = &mut radios[self.receive_radio];
+        self.grant.redeem(now, number - self.receipts.largest - 1, bytes, !frame.segments.is_empty(), radio);
+        self.grant.wanted = frame.flags.wants;
+        if frame.flags.wants.is_none() {
+            self.grant.cancel(radio);
+        }
+    }
+
+    fn acknowledged(
+        &mut self,
+        now: Instant,
+        radio: usize,
+        ack: &Ack,
+        newest: bool,
+        radios: &[Radio],
+    ) -> Result<(), Malformed> {
+        let largest = expand(u16::from_le_bytes(ack.largest), self.last_number);
+        if largest > self.last_number {
+            return Err(Malformed("acknowledges a frame that was never sent"));
+        }
+        let channel = &radios[radio].channel;
+        let better = channel.cost(0.0) < radios[self.send_radio].channel.cost(0.0);
+        let progress = largest > self.recovery.largest_acked;
+        if radio != self.send_radio && progress && (better || self.vigil.suspects_cut()) {
+            self.send_radio = radio;
+            self.recovery.round_trip = None;
+            self.credit.forget();
+        }
+        let after_cut = self.vigil.probes > 3;
+        let arrived = self.recovery.settle(now, largest, ack, after_cut, &mut self.sending);
+        if radio == self.send_radio && newest {
+            self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, channel);
+        }
+        if progress || arrived || self.vigil.probes == 0 && !self.vigil.probe_due {
+            self.vigil.answered(largest);
+        }
+        Ok(())
+    }
+
+    fn report_cost(&mut self, session: &Session, radio: &mut Radio, events: &mut VecDeque<Event>) {
+        let Some(round_trip) = self.recovery.round_trip else { return };
+        let (peer, cost) = (session.certificate.node, radio.channel.cost(self.recovery.loss));
+        events.push_back(match self.cost {
+            None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip: round_trip.min },
+            Some(known) if u64::from(cost.max(known)) * 10 > u64::from(cost.min(known)) * 13 => {
+                Event::Cost { peer, cost }
+            }
+            Some(_) => return,
+        });
+        self.cost = Some(cost);
+        radio.airtime.allow_for(round_trip.min);
+    }
+
+    /// Grants a batch of credit, if the peer still wants it on this radio.
+    pub fn grant(&mut self, now: Instant, index: usize, radio: &mut Radio) {
+        if index == self.receive_radio && self.grant.is_due(&radio.channel, self.recovery.min_round_trip()).is_some() {
+            self.grant.extend(now, radio);
+            self.receipts.ack_due = Some(now);
+        }
+    }
+
+    /// Asks for the turns that the meeting needs now, and returns when to look again.
+    pub fn plan(&mut self, now: Instant, radios: &[Radio], mut need: impl FnMut(usize, Turn)) -> Option<Instant> {
+        let channel = &radios[self.send_radio].channel;
+        let waiting = self.waiting(channel);
+        let sendable = self.sendable(now, self.last_number + 1, Lane::Normal, channel);
+        if let Some(lane) = sendable.into_iter().flatten().next().map(|(lane, _)| lane) {
+            need(self.send_radio, Turn::Send(lane));
+        }
+        let blocked = waiting.is_some() && sendable == [None, None];
+        // While it holds credit, the next move is this node's.
+        let moving = waiting.is_some() && self.credit.covers(self.last_number + 1);
+        if blocked || !moving && !self.recovery.is_idle() {
+            self.vigil.expect_answer(now + self.recovery.timeout(channel) + self.answer_delay(channel));
+        }
+        if self.vigil.probe_due || self.must_ask(now, channel) {
+            need(self.probe_radio(), Turn::Control);
+        }
+        if let Some(lane) = self.grant.is_due(&radios[self.receive_radio].channel, self.recovery.min_round_trip()) {
+            need(self.receive_radio, Turn::Grant(lane));
+        }
+        if self.receipts.ack_due.is_some_and(|due| due <= now) {
+            need(self.receive_radio, Turn::Control);
+        }
+        self.receipts.ack_due.filter(|due| *due > now).into_iter().chain(self.vigil.deadline()).min()
+    }
+
+    pub fn end(mut self, peer: NodeId, radios: &mut [Radio], events: &mut VecDeque<Event>) {
+        self.grant.cancel(&mut radios[self.receive_radio]);
+        if self.is_up() {
+            events.push_back(Event::Down { peer });
+        }
+    }
+
+    fn probe_radio(&self) -> usize {
+        self.trial_radio.unwrap_or(self.send_radio)
+    }
+
+    /// How long the peer may hold back its next acknowledgement.
+    fn answer_delay(&self, channel: &Channel) -> Duration {
+        if self.credit.asked.is_some() { self.credit.wait } else { channel.ack_spacing() }
+    }
+
+    /// The most urgent lane that has something to send.
+    fn waiting(&self, channel: &Channel) -> Option<Lane> {
+        Lane::ALL.into_iter().find(|lane| self.sending[*lane as usize].has_work(channel.lane_window()))
+    }
+
+    /// The lanes down to `lowest` that frame `number` could carry, and how long it could then be.
+    fn sendable(&self, now: Instant, number: u64, lowest: Lane, channel: &Channel) -> [Option<(Lane, usize)>; 2] {
+        Lane::ALL.map(|lane| {
+            let ready = lane <= lowest && self.sending[lane as usize].has_work(channel.lane_window());
+            if !ready || self.vigil.suspects_cut() {
+                return None;
+            }
+            Some((lane, self.credit.room(now, number, lane, channel, self.recovery.min_round_trip())?))
+        })
+    }
+
+    /// Whether the most urgent lane is stuck, and the peer does not know.
+    fn must_ask(&self, now: Instant, channel: &Channel) -> bool {
+        self.waiting(channel).is_some_and(|lane| {
+            self.credit.asked.is_none_or(|asked| lane < asked)
+                && self.vigil.probes == 0
+                && self.sendable(now, self.last_number + 1, lane, channel)[lane as usize].is_none()
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! The frames in flight, and what their acknowledgements teach about the path.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use super::lane::SendLane;
+use crate::radio::Channel;
+use crate::wire::Ack;
+
+pub struct Sent {
+    pub number: u64,
+    pub at: Instant,
+    pub bytes: usize,
+    /// By lane. Both are empty in a probe.
+    pub carried: [Range<u64>; 2],
+}
+
+#[derive(Clone, Copy)]
+pub struct RoundTrip {
+    pub min: Duration,
+    pub smoothed: Duration,
+    variation: Duration,
+}
+
+#[derive(Default)]
+pub struct Recovery {
+    in_flight: VecDeque<Sent>,
+    pub bytes_in_flight: usize,
+    pub largest_acked: u64,
+    /// `None` until something is acknowledged on the present radio.
+    pub round_trip: Option<RoundTrip>,
+    /// The recent share of frames lost, cuts aside.
+    pub loss: f32,
+}
+
+impl Recovery {
+    pub fn sent(&mut self, frame: Sent) {
+        self.bytes_in_flight += frame.bytes;
+        self.in_flight.push_back(frame);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub fn min_round_trip(&self) -> Duration {
+        self.round_trip.map_or(Duration::ZERO, |round_trip| round_trip.min)
+    }
+
+    /// How long a prompt answer can take.
+    pub fn timeout(&self, channel: &Channel) -> Duration {
+        let slack = Duration::from_nanos(4 * channel.frame).max(Duration::from_millis(10));
+        match self.round_trip {
+            Some(RoundTrip { smoothed, variation, .. }) => smoothed + slack.max(4 * variation),
+            None => slack.max(Duration::from_millis(150)),
+        }
+    }
+
+    /// Settles the frames up to `largest`, as arrived or lost. Returns whether any had arrived.
+    pub fn settle(
+        &mut self,
+        now: Instant,
+        largest: u64,
+        ack: &Ack,
+        after_cut: bool,
+        lanes: &mut [SendLane; 2],
+    ) -> bool {
+        self.largest_acked = self.largest_acked.max(largest);
+        let covered = self.in_flight.partition_point(|frame| frame.number <= largest);
+        let arrived = |frame: &Sent| ack.runs.has(largest - frame.number);
+        let newest =
+            self.in_flight.range(..covered).rfind(|frame| arrived(frame)).map(|frame| (frame.number, frame.at));
+        if let Some((_, sent_at)) = newest.filter(|(number, _)| *number == largest) {
+            self.sample(now - sent_at, Duration::from_millis(ack.delay_ms.get().into()));
+        }
+        // Radios keep frames in order, so a gap is a loss at once, unless this path has shown otherwise.
+        let grace = match self.round_trip {
+            Some(round_trip) if ack.reordering => round_trip.smoothed * 3 / 2 + 4 * round_trip.variation,
+            _ => Duration::ZERO,
+        };
+        let mut kept = 0;
+        for index in 0..covered {
+            let frame = &self.in_flight[index];
+            let lost = !arrived(frame);
+            if lost && now < frame.at + grace {
+                self.in_flight.swap(kept, index);
+                kept += 1;
+                continue;
+            }
+            for (lane, range) in lanes.iter_mut().zip(frame.carried.clone()).filter(|(_, range)| !range.is_empty()) {
+                if lost { lane.lose(range) } else { lane.acknowledge(range) }
+            }
+            self.bytes_in_flight -= frame.bytes;
+            if !after_cut {
+                self.loss += (f32::from(u8::from(lost)) - self.loss) / 48.0;
+            }
+        }
+        self.in_flight.drain(kept..covered);
+        if self.in_flight.is_empty() {
+            self.in_flight.shrink_to(4);
+        }
+        newest.is_some()
+    }
+
+    /// As in RFC 9002, section 5.3.
+    fn sample(&mut self, elapsed: Duration, held: Duration) {
+        let net = elapsed.checked_sub(held).unwrap_or(elapsed);
+        let estimate = self.round_trip.get_or_insert(RoundTrip { min: net, smoothed: net, variation: net / 4 });
+        estimate.min = estimate.min.min(elapsed);
+        let net = net.max(estimate.min);
+        estimate.variation = (3 * estimate.variation + estimate.smoothed.abs_diff(net)) / 4;
+        estimate.smoothed = (7 * estimate.smoothed + net) / 8;
+    }
+}

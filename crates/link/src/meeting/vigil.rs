@@ -1,0 +1,111 @@
+//! Notices that a peer has stopped answering, probes it, and at last gives up.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+
+/// Longer than the cuts of a flapping link.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+/// However slow the radio, the peer gets this many chances.
+const FEWEST_PROBES: u32 = 6;
+/// A backlog resumes this soon after a cut.
+const EAGER_INTERVAL: Duration = Duration::from_millis(70);
+const LAZIEST_INTERVAL: Duration = Duration::from_millis(450);
+
+/// What sets the pace of probing.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// How long a prompt answer can take.
+    pub timeout: Duration,
+    /// The least time between probes that the radio can bear.
+    pub spacing: Duration,
+    /// Much is waiting, or much is lost: don't back off.
+    pub eager: bool,
+}
+
+#[derive(Default)]
+pub struct Vigil {
+    /// When to probe, if no answer comes first.
+    probe_at: Option<Instant>,
+    /// A frame that asked for a prompt answer. Later frames do not put off the probe for it.
+    awaited: Option<u64>,
+    give_up_at: Option<Instant>,
+    /// How long to go on for, once probing starts.
+    patience: Option<Duration>,
+    /// Probes sent since the last answer.
+    pub probes: u32,
+    pub probe_due: bool,
+}
+
+impl Vigil {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.probe_at.into_iter().chain(self.give_up_at).min()
+    }
+
+    pub fn is_calm(&self) -> bool {
+        !self.probe_due && self.deadline().is_none()
+    }
+
+    /// One unanswered probe is ordinary loss.
+    pub fn suspects_cut(&self) -> bool {
+        self.probes >= 2
+    }
+
+    /// Expects frame `number` to be acknowledged by `by`.
+    pub fn expect_ack(&mut self, number: u64, by: Instant) {
+        if self.awaited.is_none() && self.probes == 0 {
+            (self.awaited, self.probe_at) = (Some(number), Some(by));
+        }
+    }
+
+    /// Expects any answer by `by`, unless one is expected already.
+    pub fn expect_answer(&mut self, by: Instant) {
+        if self.is_calm() {
+            self.probe_at = Some(by);
+        }
+    }
+
+    /// Takes back [`Self::expect_answer`].
+    pub fn relax(&mut self) {
+        if self.awaited.is_none() && self.probes == 0 {
+            self.probe_at = None;
+        }
+    }
+
+    pub fn answered(&mut self, largest_acked: u64) {
+        let awaited = self.awaited.filter(|number| *number > largest_acked && self.probes == 0);
+        *self = Self { awaited, probe_at: awaited.and(self.probe_at), ..Self::default() };
+    }
+
+    /// Probes at once, and gives up after `patience`.
+    pub fn challenge(&mut self, patience: Duration) {
+        self.probe_due = true;
+        self.patience = Some(patience);
+    }
+
+    /// The peer was heard. If it was being probed, the cut may be over.
+    pub fn stir(&mut self) {
+        self.probe_due |= self.probes > 0;
+    }
+
+    pub fn probed(&mut self, now: Instant, pace: Pace) {
+        let backed_off = EAGER_INTERVAL * (self.probes.min(8) + 2);
+        let usual = if pace.eager { EAGER_INTERVAL } else { backed_off.min(LAZIEST_INTERVAL) };
+        let spacing = pace.spacing.max(pace.timeout / 8);
+        // The first probe usually follows plain loss, so it gets the time for an answer and no more.
+        let interval = if self.probes == 0 { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
+        if self.give_up_at.is_none() {
+            let patience = self.patience.unwrap_or(PATIENCE);
+            self.give_up_at = Some(now + patience.max(pace.timeout + FEWEST_PROBES * spacing));
+        }
+        self.probe_at = Some(now + interval.max(spacing));
+        self.probes += 1;
+        self.probe_due = false;
+    }
+
+    /// Returns whether to give up.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        self.probe_due |= self.probe_at.take_if(|at| *at <= now).is_some();
+        self.give_up_at.is_some_and(|at| at <= now)
+    }
+}

@@ -1,0 +1,226 @@
+//! What is known of one neighbour: where it is heard, the session, and any greeting or meeting in progress.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Role};
+use smallvec::SmallVec;
+
+use crate::handshake::{Answer, HANDSHAKE_BYTES, Offer};
+use crate::meeting::{Meeting, PATIENCE};
+use crate::radio::{Channel, Radio, Turn};
+use crate::session::Session;
+use crate::wire::{Call, Incarnation};
+
+/// A greeting is repeated this often unprompted. After that it waits to hear the peer again.
+const GREETING_TRIES: u32 = 5;
+const GREETING_LIFE: Duration = Duration::from_secs(12);
+/// The longest cut of a flapping link, and a little more.
+const CUT: Duration = Duration::from_millis(2100);
+/// A watched sensor is probed as soon as one beacon is missed.
+const WATCHED_SILENCE: Duration = Duration::from_millis(5400);
+/// How long a call's counter shuts out lower ones. Any holder of the fleet key can forge one, so not for ever.
+const COUNTER_LIFE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Route {
+    pub radio: usize,
+    pub address: SocketAddr,
+}
+
+/// A peer as heard on one radio.
+pub struct Path {
+    pub route: Route,
+    pub heard: Instant,
+    beacon_interval: Duration,
+    last_call: Option<(Incarnation, u32)>,
+    /// Whether it counts toward the radio's crowd.
+    pub present: bool,
+    /// When it may next be tried in place of a worse radio.
+    trial_after: Instant,
+    /// A bit for each [`Turn`] that the peer is queued for.
+    queued: u8,
+}
+
+impl Path {
+    pub fn new(route: Route, now: Instant) -> Self {
+        let beacon_interval = Duration::from_secs(1);
+        Self { route, heard: now, beacon_interval, last_call: None, present: false, trial_after: now, queued: 0 }
+    }
+
+    pub fn is_replay(&self, now: Instant, call: &Call, in_meeting: bool) -> bool {
+        let stale = |(incarnation, counter)| incarnation == call.incarnation && counter >= call.counter;
+        self.last_call.is_some_and(stale) && (in_meeting || now < self.heard + COUNTER_LIFE)
+    }
+
+    pub fn called(&mut self, now: Instant, call: &Call) {
+        self.heard = now;
+        self.beacon_interval = call.interval();
+        self.last_call = Some((call.incarnation, call.counter));
+    }
+
+    /// Marks the peer as queued, and returns whether it was not.
+    pub fn join(&mut self, turn: Turn) -> bool {
+        let absent = self.queued & 1 << turn.index() == 0;
+        self.queued |= 1 << turn.index();
+        absent
+    }
+
+    pub fn leave(&mut self, turn: Turn) {
+        self.queued &= !(1 << turn.index());
+    }
+
+    /// When the path's silence becomes suspect.
+    fn overdue(&self, beacons: u32) -> Instant {
+        self.heard + beacons * self.beacon_interval * 21 / 20 + CUT
+    }
+}
+
+pub enum Step {
+    /// Saying `Open` if there is a session with this incarnation, and `Hello` if not.
+    Calling,
+    Offering(Box<Offer>),
+    Answering(Box<Answer>),
+}
+
+/// An attempt to reach a meeting with one incarnation of a peer.
+pub struct Greeting {
+    pub route: Route,
+    pub incarnation: Incarnation,
+    pub step: Step,
+    pub send_due: bool,
+    /// What the peer last said of itself. Its path learns this only once the incarnation is proven.
+    pub last_call: Option<Call>,
+    began: Instant,
+    tries: u32,
+    /// No repeat goes out before this.
+    quiet_until: Instant,
+    expires: Instant,
+}
+
+impl Greeting {
+    pub fn new(now: Instant, route: Route, incarnation: Incarnation, step: Step) -> Self {
+        Self {
+            route,
+            incarnation,
+            step,
+            send_due: true,
+            last_call: None,
+            began: now,
+            tries: 0,
+            quiet_until: now,
+            expires: now + GREETING_LIFE,
+        }
+    }
+
+    /// The peer was heard again, and is still a stranger.
+    pub fn prompt(&mut self, now: Instant) {
+        self.send_due |= self.quiet_until <= now;
+        self.expires = self.expires.max(now + GREETING_LIFE);
+    }
+
+    /// Whether it has gone unanswered for longer than any round trip, so that another way is worth a try.
+    pub fn is_failing(&self, now: Instant) -> bool {
+        self.tries > 0 && now - self.began > PATIENCE
+    }
+
+    pub fn sent(&mut self, now: Instant, channel: &Channel) {
+        // The peer may have its whole crowd to greet first.
+        let crowd = self.last_call.map_or(0, |call| call.crowd.get()).clamp(4, 1000);
+        let first = Duration::from_millis(150) + Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)) * 3 * crowd;
+        self.quiet_until = now + first * (self.tries + 1).min(20);
+        self.expires = self.expires.max(self.quiet_until + GREETING_LIFE / 2);
+        self.tries = self.tries.saturating_add(1);
+        self.send_due = false;
+    }
+
+    /// Returns whether the greeting is over.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        self.send_due |= self.repeat_at().is_some_and(|at| at <= now);
+        !self.send_due && self.expires <= now
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.send_due).then(|| self.repeat_at().unwrap_or(self.expires))
+    }
+
+    /// An answer is repeated only when the offer is.
+    fn repeat_at(&self) -> Option<Instant> {
+        (self.tries < GREETING_TRIES && !matches!(self.step, Step::Answering(_))).then_some(self.quiet_until)
+    }
+}
+
+#[derive(Default)]
+pub struct Peer {
+    /// One for each radio at most.
+    pub paths: SmallVec<[Path; 1]>,
+    pub session: Option<Session>,
+    /// Only with a session.
+    pub meeting: Option<Box<Meeting>>,
+    /// It runs beside a meeting when the peer seems to have restarted. A replayed call thus ends nothing.
+    pub greeting: Option<Box<Greeting>>,
+    pub watched: bool,
+    /// Its entry among the link's timers.
+    pub timer: Option<Instant>,
+    /// Its entry among the link's absent peers.
+    pub absent_since: Option<Instant>,
+}
+
+impl Peer {
+    pub fn path(&mut self, radio: usize) -> Option<&mut Path> {
+        self.paths.iter_mut().find(|path| path.route.radio == radio)
+    }
+
+    pub fn uses(&self, route: Route) -> bool {
+        self.paths.iter().any(|path| path.route == route) || self.greeting.as_ref().is_some_and(|g| g.route == route)
+    }
+
+    pub fn session_with(&self, incarnation: Incarnation) -> Option<&Session> {
+        self.session.as_ref().filter(|session| session.incarnation == incarnation)
+    }
+
+    pub fn is_sensor(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.certificate.role == Role::Sensor)
+    }
+
+    /// When the silence of a peer in a meeting calls for a probe, and how long to probe for.
+    pub fn silence(&self, own_role: Role) -> Option<(Instant, Duration)> {
+        let meeting = self.meeting.as_ref().filter(|meeting| meeting.vigil.is_calm())?;
+        let path = self.paths.iter().find(|path| path.route.radio == meeting.send_radio)?;
+        // Two sensors don't drift apart, so one lost beacon between them is not worth a probe.
+        let overdue = path.overdue(if own_role == Role::Sensor && self.is_sensor() { 2 } else { 1 });
+        let watched = path.heard + WATCHED_SILENCE;
+        Some(if self.watched && watched < overdue {
+            (watched, CUT + Duration::from_millis(200))
+        } else if meeting.is_lossy() || self.paths.len() > 1 {
+            (overdue, PATIENCE)
+        } else {
+            // The silence has outlasted a cut already.
+            (overdue, (path.beacon_interval * 4 / 5).min(PATIENCE))
+        })
+    }
+
+    /// Probes a radio on which a beacon was heard, if it is better than the meeting's or the meeting's is failing.
+    pub fn consider(&mut self, now: Instant, radio: usize, radios: &[Radio]) {
+        let Some(meeting) = &mut self.meeting else { return };
+        let Some(path) = self.paths.iter_mut().find(|path| path.route.radio == radio) else { return };
+        let cost = |radio: usize| radios[radio].channel.cost(0.0);
+        if meeting.vigil.probes > 0 {
+            meeting.vigil.stir();
+            meeting.trial_radio = Some(radio);
+        } else if radio != meeting.send_radio && cost(radio) < cost(meeting.send_radio) && path.trial_after <= now {
+            path.trial_after = now + PATIENCE;
+            meeting.vigil.challenge(PATIENCE);
+            meeting.trial_radio = Some(radio);
+        }
+    }
+
+    /// Once a cut is suspected, probes go to each radio in turn on which the peer is still heard.
+    pub fn spread_probes(&mut self, now: Instant) {
+        let Some(meeting) = self.meeting.as_mut().filter(|_| self.paths.len() > 1) else { return };
+        if meeting.vigil.probe_due && meeting.vigil.suspects_cut() {
+            let path = &self.paths[meeting.vigil.probes as usize % self.paths.len()];
+            meeting.trial_radio = (now < path.overdue(2)).then_some(path.route.radio);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! When one radio beacons.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Role};
+
+use super::channel::Channel;
+use crate::wire::{CALL_BYTES, Call, Level, Purpose};
+
+/// Carriers pass in seconds, and posts are what they look for.
+const QUICK_INTERVAL: Duration = Duration::from_secs(1);
+const SENSOR_INTERVAL: Duration = Duration::from_secs(5);
+/// All the beacons that any radio hears take a twentieth of its time at most.
+const CROWD_STRETCH: u32 = 20;
+/// Sensors among themselves keep to 0.06% of a radio, or to this much on a slow one.
+const SENSOR_STRETCH: u32 = 1667;
+const SENSOR_BYTES_PER_S: u32 = 42;
+
+pub struct Beacons {
+    pub due: Instant,
+    /// What the last beacon promised.
+    pub interval: Level,
+    is_sensor: bool,
+    /// The next interval, while it is shorter than the settled one. It doubles each time.
+    hurried: Option<Duration>,
+    /// The largest crowds that neighbours have reported: their radios have to bear these beacons too.
+    any_crowd: RecentMax,
+    sensor_crowd: RecentMax,
+}
+
+impl Beacons {
+    pub fn new(role: Role, channel: &Channel, now: Instant) -> Self {
+        let is_sensor = role == Role::Sensor;
+        Self {
+            due: now,
+            interval: tenths(if is_sensor { SENSOR_INTERVAL } else { QUICK_INTERVAL }),
+            is_sensor,
+            // Nothing is known of the crowd yet, and all of it may be starting too.
+            hurried: Some((QUICK_INTERVAL / 2).max(Duration::from_nanos(channel.airtime(CALL_BYTES)) * 200)),
+            any_crowd: RecentMax::default(),
+            sensor_crowd: RecentMax::default(),
+        }
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        if self.is_sensor { Purpose::SensorBeacon } else { Purpose::Beacon }
+    }
+
+    pub fn heard(&mut self, now: Instant, call: &Call) {
+        let until = now + (3 * call.interval()).min(Duration::from_secs(1800));
+        self.any_crowd.raise(now, call.crowd.get(), until);
+        if call.purpose == Purpose::SensorBeacon {
+            self.sensor_crowd.raise(now, call.crowd.get(), until);
+        }
+    }
+
+    /// Looks for a neighbour that was lost and is as slow to beacon as this node.
+    pub fn hurry(&mut self, now: Instant, channel: &Channel, crowd: u32) {
+        if self.is_sensor && self.hurried.is_none() {
+            let first = QUICK_INTERVAL.max(self.shortest(now, channel, crowd));
+            self.due = self.due.min(now + first);
+            self.hurried = Some(2 * first);
+        }
+    }
+
+    /// Sets the time of the next beacon. `jitter` is from 0 to 1; it keeps neighbours out of step.
+    pub fn schedule(&mut self, now: Instant, channel: &Channel, crowd: u32, jitter: f32) {
+        let shortest = self.shortest(now, channel, crowd);
+        let settled = shortest.max(if self.is_sensor { self.thrifty(now, channel, crowd) } else { QUICK_INTERVAL });
+        let hurried = self.hurried.map(|hurried| hurried.max(shortest)).filter(|hurried| *hurried < settled);
+        self.hurried = hurried.map(|hurried| 2 * hurried);
+        self.interval = tenths(settled);
+        self.due = now + hurried.unwrap_or(settled).mul_f32(0.95 + 0.1 * jitter);
+    }
+
+    fn shortest(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
+        Duration::from_nanos(channel.airtime(CALL_BYTES)) * CROWD_STRETCH * (crowd.max(self.any_crowd.get(now)) + 1)
+    }
+
+    fn thrifty(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
+        let by_share = Duration::from_nanos(channel.airtime(CALL_BYTES)) * SENSOR_STRETCH;
+        let by_bytes = Duration::from_secs(CALL_BYTES as u64) / SENSOR_BYTES_PER_S;
+        SENSOR_INTERVAL.max(by_share.min(by_bytes) * (crowd.max(self.sensor_crowd.get(now)) + 1))
+    }
+}
+
+fn tenths(interval: Duration) -> Level {
+    Level::at_least(u32::try_from(interval.as_millis().div_ceil(100)).unwrap_or(u32::MAX))
+}
+
+#[derive(Default)]
+struct RecentMax {
+    value: u32,
+    until: Instant,
+}
+
+impl RecentMax {
+    fn raise(&mut self, now: Instant, value: u32, until: Instant) {
+        if value >= self.get(now) {
+            *self = Self { value: value.min(crate::link::MAX_PEERS as u32), until };
+        }
+    }
+
+    fn get(&self, now: Instant) -> u32 {
+        if now < self.until { self.value } else { 0 }
+    }
+}

@@ -1,0 +1,89 @@
+//! The sizes and times that follow from a radio's rate and MTU. Both ends of a link derive the same.
+
+use std::time::Duration;
+
+use crate::wire::FRAME_OVERHEAD;
+use crate::{MIN_MTU, RadioSpec};
+
+pub type Nanos = u64;
+pub const MILLISECOND: Nanos = 1_000_000;
+pub const SECOND: Nanos = 1000 * MILLISECOND;
+
+/// What the radio adds to each datagram.
+const FRAMING_BYTES: u64 = 16;
+/// On a slow radio frames stay below the MTU, so that an urgent record does not wait long behind one.
+const LONGEST_FRAME: Nanos = 150 * MILLISECOND;
+const LARGEST_FRAME_BYTES: u64 = 8192;
+/// Past this the hosts are the limit, not the radio, and a larger window only overflows socket buffers.
+const SHORTEST_FRAME: Nanos = 10_000;
+/// Keeps the frames in flight well within what 16 bits can number.
+const LONGEST_LEAD: u64 = 8192;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Channel {
+    picos_per_byte: u64,
+    /// The length of a full frame.
+    pub frame_bytes: usize,
+    /// The airtime of a full frame.
+    pub frame: Nanos,
+    /// The frames in one grant of credit, and so for each acknowledgement in a backlog.
+    pub batch: u64,
+}
+
+impl Channel {
+    pub fn new(spec: RadioSpec) -> Self {
+        let picos_per_byte = (8_000_000_000_000 / spec.rate_bps.max(100)).max(1);
+        let quick_bytes = (LONGEST_FRAME * 1000 / picos_per_byte).min(LARGEST_FRAME_BYTES);
+        let frame_bytes = spec.mtu.min(quick_bytes as usize).max(MIN_MTU);
+        let mut channel = Self { picos_per_byte, frame_bytes, frame: 0, batch: 0 };
+        channel.frame = channel.airtime(frame_bytes).max(1);
+        // A whole batch must fit in the radio's queue, which holds 200 ms or four datagrams.
+        channel.batch = (160 * MILLISECOND / channel.frame).clamp(3, 8).max((10 * MILLISECOND / channel.frame).min(16));
+        channel
+    }
+
+    pub fn airtime(&self, datagram_bytes: usize) -> Nanos {
+        (datagram_bytes as u64 + FRAMING_BYTES) * self.picos_per_byte / 1000
+    }
+
+    pub fn bytes_in(&self, airtime: Nanos) -> u64 {
+        airtime * 1000 / self.picos_per_byte
+    }
+
+    pub fn batch_airtime(&self) -> Nanos {
+        self.batch * self.frame
+    }
+
+    /// The frames that a sender needs in hand to keep sending until the next grant reaches it.
+    pub fn lead(&self, min_round_trip: Duration) -> u64 {
+        let frame = self.frame.max(SHORTEST_FRAME);
+        let timer_slack = (2 * MILLISECOND / frame).min(32);
+        (min_round_trip.as_nanos() as Nanos / frame + timer_slack + 2).min(LONGEST_LEAD)
+    }
+
+    /// The bytes that each of `crowd` neighbours may send without credit. Together they take a second at most.
+    pub fn allowance(&self, crowd: u32) -> usize {
+        self.bytes_in(SECOND / Nanos::from(crowd.max(1))).min(self.batch * self.frame_bytes as u64) as usize
+    }
+
+    /// How far a lane may run ahead of its oldest missing byte. It bounds the memory at both ends.
+    pub fn lane_window(&self) -> u64 {
+        self.bytes_in(16 * SECOND).clamp(64 << 10, 16 << 20)
+    }
+
+    /// The least time between acknowledgements, unless a batch is complete or a probe asks.
+    pub fn ack_spacing(&self) -> Duration {
+        Duration::from_nanos((self.batch_airtime() * 3 / 4).clamp(MILLISECOND, 200 * MILLISECOND))
+    }
+
+    /// The least time between probes, such that a whole crowd of them leaves most of the air free.
+    pub fn probe_spacing(&self, crowd: u32) -> Duration {
+        Duration::from_nanos(self.airtime(FRAME_OVERHEAD) * 4 * Nanos::from(crowd.max(3)))
+    }
+
+    /// Microseconds of airtime to get 1,000 bytes across.
+    pub fn cost(&self, loss: f32) -> u32 {
+        let frames = 1000.0 / (self.frame_bytes - FRAME_OVERHEAD) as f32 / (1.0 - loss.min(0.9));
+        ((frames * self.frame as f32 / 1000.0) as u32).max(1)
+    }
+}

@@ -1,0 +1,167 @@
+//! One radio: its airtime, its beacons, and the peers that wait for a turn on it.
+
+mod airtime;
+mod beacons;
+mod channel;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+
+use self::airtime::Airtime;
+use self::beacons::Beacons;
+pub use self::channel::Channel;
+use crate::{Lane, RadioSpec};
+
+/// How many turns in a row go to the urgent lane while the normal one waits.
+pub const URGENT_STREAK: u8 = 7;
+
+/// A fast radio is fed several frames at each wake-up.
+const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
+
+/// What a peer can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// An acknowledgement or a probe.
+    Control,
+    Greeting,
+    Send(Lane),
+    Grant(Lane),
+}
+
+impl Turn {
+    const COUNT: usize = 6;
+
+    pub fn index(self) -> usize {
+        match self {
+            Self::Control => 0,
+            Self::Greeting => 1,
+            Self::Send(lane) => 2 + lane as usize,
+            Self::Grant(lane) => 4 + lane as usize,
+        }
+    }
+}
+
+pub struct Radio {
+    pub channel: Channel,
+    pub airtime: Airtime,
+    pub beacons: Beacons,
+    /// The neighbours in earshot.
+    pub crowd: u32,
+    /// By turn. A peer that is popped may no longer need its turn.
+    queues: [VecDeque<NodeId>; Turn::COUNT],
+    send_streak: u8,
+    grant_streak: u8,
+}
+
+impl Radio {
+    pub fn new(spec: RadioSpec, role: Role, now: Instant) -> Self {
+        let channel = Channel::new(spec);
+        Self {
+            channel,
+            airtime: Airtime::new(channel, now),
+            beacons: Beacons::new(role, &channel, now),
+            crowd: 0,
+            queues: Default::default(),
+            send_streak: 0,
+            grant_streak: 0,
+        }
+    }
+
+    pub fn enqueue(&mut self, turn: Turn, peer: NodeId) {
+        self.queues[turn.index()].push_back(peer);
+    }
+
+    /// Whose turn it is. Grants and data come before bare acknowledgements, since those can ride along.
+    pub fn next_turn(&mut self, now: Instant) -> Option<(Turn, NodeId)> {
+        let grant = self.lane_in_turn(Turn::Grant, self.grant_streak).filter(|_| self.grant_gate() <= now);
+        let lowest = self.lowest_lane(now);
+        let turn = if self.waits(Turn::Greeting) && lowest == Some(Lane::Normal) {
+            Turn::Greeting
+        } else if let Some(lane) = grant {
+            self.grant_streak = streak_after(lane, self.grant_streak);
+            Turn::Grant(lane)
+        } else if let Some(lane) = self.lane_in_turn(Turn::Send, self.send_streak).min(lowest)
+            && self.waits(Turn::Send(lane))
+        {
+            self.send_streak = streak_after(lane, self.send_streak);
+            Turn::Send(lane)
+        } else if self.airtime.control_gate() <= now {
+            Turn::Control
+        } else {
+            return None;
+        };
+        Some((turn, self.queues[turn.index()].pop_front()?))
+    }
+
+    /// The least urgent lane that may be sent now.
+    pub fn lowest_lane(&self, now: Instant) -> Option<Lane> {
+        if self.airtime.normal_gate() <= now {
+            Some(Lane::Normal)
+        } else {
+            (self.airtime.urgent_gate() <= now).then_some(Lane::Urgent)
+        }
+    }
+
+    pub fn beacon_gate(&self) -> Instant {
+        self.beacons.due.max(self.airtime.control_gate())
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let mut deadline = self.beacon_gate();
+        if self.queues.iter().all(VecDeque::is_empty) {
+            return deadline;
+        }
+        for (turn, gate) in [
+            (Turn::Control, self.airtime.control_gate()),
+            (Turn::Greeting, self.airtime.normal_gate()),
+            (Turn::Send(Lane::Urgent), self.airtime.urgent_gate()),
+            (Turn::Send(Lane::Normal), self.airtime.normal_gate()),
+            (Turn::Grant(Lane::Urgent), self.grant_gate()),
+            (Turn::Grant(Lane::Normal), self.grant_gate()),
+        ] {
+            if self.waits(turn) {
+                deadline = deadline.min(if gate > now { gate.max(now + SHORTEST_SLEEP) } else { gate });
+            }
+        }
+        deadline
+    }
+
+    /// Whether senders can be spared from asking for credit.
+    pub fn is_open(&self, now: Instant) -> bool {
+        self.waiting(Turn::Grant) == 0
+            && self.airtime.control_gate() <= now
+            && self.airtime.grant_gate() <= now + Duration::from_nanos(self.channel.frame)
+    }
+
+    /// When a peer that asks for credit now can expect it.
+    pub fn grant_wait(&self, now: Instant) -> Duration {
+        self.airtime.wait(now, self.waiting(Turn::Grant), self.waiting(Turn::Send) > 0)
+    }
+
+    fn grant_gate(&self) -> Instant {
+        if self.airtime.owes_sending() && self.waiting(Turn::Send) > 0 {
+            Instant::from_micros(u64::MAX)
+        } else {
+            self.airtime.grant_gate()
+        }
+    }
+
+    fn lane_in_turn(&self, turn: fn(Lane) -> Turn, streak: u8) -> Option<Lane> {
+        let order = if streak < URGENT_STREAK { Lane::ALL } else { [Lane::Normal, Lane::Urgent] };
+        order.into_iter().find(|lane| self.waits(turn(*lane)))
+    }
+
+    fn waits(&self, turn: Turn) -> bool {
+        !self.queues[turn.index()].is_empty()
+    }
+
+    fn waiting(&self, turn: fn(Lane) -> Turn) -> usize {
+        Lane::ALL.into_iter().map(|lane| self.queues[turn(lane).index()].len()).sum()
+    }
+}
+
+pub fn streak_after(lane: Lane, streak: u8) -> u8 {
+    if lane == Lane::Urgent { streak.saturating_add(1) } else { 0 }
+}

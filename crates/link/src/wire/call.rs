@@ -1,0 +1,120 @@
+//! Calls: the datagrams that need only the fleet key. They find neighbours and open meetings.
+
+use std::time::Duration;
+
+use embermesh_bundle::{NodeId, Wire, wire_enum, wire_struct};
+use subtle::ConstantTimeEq;
+
+use super::CALL;
+
+/// The usual length of a beacon.
+pub const CALL_BYTES: usize = 20;
+const SEAL_BYTES: usize = 8;
+const MAX_BODY_BYTES: usize = 64;
+
+/// Names one start of a node. Sessions do not outlive it.
+pub type Incarnation = [u8; 4];
+
+/// Shows that the caller holds a session's key.
+pub type Proof = [u8; 16];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Call {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// Rises with each call, so that a replay shows.
+    pub counter: u32,
+    /// Tenths of a second until the caller's next beacon on this radio.
+    pub interval: Level,
+    /// How many neighbours the caller has on this radio.
+    pub crowd: Level,
+    pub purpose: Purpose,
+}
+wire_struct!(Call { node, incarnation, counter, interval, crowd, purpose });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Broadcast. Sensors say so, because they can spare the least airtime.
+    SensorBeacon,
+    Beacon,
+    /// "I hear you, and we have no session."
+    Hello,
+    /// "I hear you. Let us start this meeting of our session."
+    Open {
+        meeting: u32,
+        proof: Proof,
+    },
+}
+wire_enum!(Purpose { 0 => SensorBeacon, 1 => Beacon, 2 => Hello, 3 => Open { meeting, proof } });
+
+impl Call {
+    pub fn interval(&self) -> Duration {
+        Duration::from_millis(100) * self.interval.get()
+    }
+}
+
+/// A count in seven bits: exact up to 16, then rounded up by an eighth at most, as far as [`Level::MAX`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Level(u8);
+wire_struct!(Level { 0 });
+
+impl Level {
+    const MAX: u32 = 15 << 14;
+
+    pub fn at_least(count: u32) -> Self {
+        let count = count.min(Self::MAX);
+        let shift = (count | 8).ilog2() - 3;
+        Self((8 * shift + count.div_ceil(1 << shift)) as u8)
+    }
+
+    pub fn get(self) -> u32 {
+        match u32::from(self.0 & 0x7f) {
+            exact @ ..8 => exact,
+            code => (8 + code % 8) << (code / 8 - 1),
+        }
+    }
+}
+
+/// Encrypts and authenticates calls in the SIV manner: the tag of the plaintext is also the nonce.
+///
+/// A cipher with a nonce and a full tag would double the size of a beacon. A forged call can only cause a handshake.
+pub struct CallSeal {
+    tag_key: [u8; 32],
+    mask_key: [u8; 32],
+}
+
+impl CallSeal {
+    pub fn new(fleet_key: &[u8; 32]) -> Self {
+        let derive = |context| blake3::derive_key(context, &[&fleet_key[..], &[CALL]].concat());
+        Self { tag_key: derive("embermesh link call tag"), mask_key: derive("embermesh link call mask") }
+    }
+
+    pub fn seal(&self, call: &Call, out: &mut Vec<u8>) {
+        out.push(CALL);
+        call.encode(out);
+        let tag = self.tag(&out[1..]);
+        self.mask(&tag, &mut out[1..]);
+        out.extend_from_slice(&tag);
+    }
+
+    /// `sealed` is the datagram without its first byte.
+    pub fn open(&self, sealed: &mut [u8]) -> Option<Call> {
+        let (body, tag) = sealed.split_last_chunk_mut().filter(|(body, _)| body.len() <= MAX_BODY_BYTES)?;
+        self.mask(tag, body);
+        bool::from(self.tag(body).ct_eq(tag)).then(|| Call::from_bytes(body).ok())?
+    }
+
+    fn tag(&self, body: &[u8]) -> [u8; SEAL_BYTES] {
+        let hash = blake3::keyed_hash(&self.tag_key, body);
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    fn mask(&self, tag: &[u8; SEAL_BYTES], body: &mut [u8]) {
+        for (chunk, index) in body.chunks_mut(blake3::OUT_LEN).zip(0..) {
+            let mut input = [index; SEAL_BYTES + 1];
+            input[..SEAL_BYTES].copy_from_slice(tag);
+            let mask = blake3::keyed_hash(&self.mask_key, &input);
+            chunk.iter_mut().zip(mask.as_bytes()).for_each(|(byte, mask)| *byte ^= mask);
+        }
+    }
+}
