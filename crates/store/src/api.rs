@@ -17,7 +17,7 @@ pub const MAX_RECORD_BYTES: usize = (1 << 20) - 1;
 pub struct RecordId(pub(crate) u32);
 
 impl RecordId {
-    /// A small number, below the most records that were ever live at once, so it can index a table.
+    /// In a `LogStore`, a number below the most records that were ever live at once, so it can index a table.
     pub fn index(self) -> usize {
         self.0 as usize
     }

@@ -95,6 +95,13 @@ impl FolderDisk {
     }
 }
 
+impl Drop for FolderDisk {
+    fn drop(&mut self) {
+        // Closing is not enough: a child that another thread has just forked shares the lock until it execs.
+        let _ = self.folder.unlock();
+    }
+}
+
 impl Disk for FolderDisk {
     fn list(&self) -> io::Result<Vec<u64>> {
         Ok(segments_in(&self.path)?.into_iter().map(|(_, file)| file).collect())

@@ -38,18 +38,17 @@ struct Chunk {
 pub struct Batch {
     start: Address,
     head: Head,
-    max_segment_bytes: u64,
+    split_bytes: u64,
     bytes: Vec<u8>,
     chunks: Vec<Chunk>,
     /// The segments to delete once the batch is durable.
     pub retired: Vec<u64>,
-    pub reserve_bytes: u64,
 }
 
 impl Batch {
-    pub fn new(head: Head, max_segment_bytes: u64, expected_bytes: usize) -> Self {
+    pub fn new(head: Head, split_bytes: u64, expected_bytes: usize) -> Self {
         let (bytes, chunks) = (Vec::with_capacity(expected_bytes), Vec::new());
-        Self { start: head.address, head, max_segment_bytes, bytes, chunks, retired: Vec::new(), reserve_bytes: 0 }
+        Self { start: head.address, head, split_bytes, bytes, chunks, retired: Vec::new() }
     }
 
     pub fn head(&self) -> Head {
@@ -66,7 +65,7 @@ impl Batch {
     }
 
     pub fn append(&mut self, kind: Kind, body: &[u8]) -> Address {
-        if self.head.address.offset() + (HEADER_BYTES + body.len()) as u64 + MARK_BYTES > self.max_segment_bytes {
+        if self.head.address.offset() + (HEADER_BYTES + body.len()) as u64 + MARK_BYTES > self.split_bytes {
             self.end_segment();
         }
         self.push(kind, body)
@@ -97,7 +96,7 @@ impl Batch {
     }
 
     /// Each chunk is durable before the next is begun. Recovery relies on it: only the last file can be torn.
-    pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+    pub fn write(&self, disk: &dyn Disk, reserve_bytes: u64) -> io::Result<()> {
         for chunk in &self.chunks {
             let (file, offset) = (chunk.address.segment(), chunk.address.offset());
             if offset == 0 {
@@ -119,7 +118,7 @@ impl Batch {
             // The tombstones for their records may now be dropped, so these files must never come back.
             disk.sync_folder()?;
         }
-        keep_reserve(disk, self.reserve_bytes)
+        keep_reserve(disk, reserve_bytes)
     }
 
     fn mark(&mut self, ends_commit: bool, ends_segment: bool) {

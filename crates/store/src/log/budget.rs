@@ -14,6 +14,9 @@ pub const MIN_CAP_BYTES: u64 = 96 << 10;
 /// Bounds the work of one compaction, and the memory that recovery needs.
 const MAX_SEGMENT_BYTES: u64 = 8 << 20;
 
+/// A commit this large may go to one segment, however small the store, rather than pay for several syncs.
+const WHOLE_COMMIT_BYTES: u64 = 2 << 20;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     cap_bytes: u64,
@@ -41,9 +44,19 @@ impl Budget {
         (used_bytes / 32).clamp(self.floor_bytes, self.roll_bytes())
     }
 
-    /// Enough to compact a segment on a full disk. It moves in steps, so that most commits leave it alone.
-    pub fn reserve_bytes(self, used_bytes: u64) -> u64 {
-        self.segment_bytes(used_bytes).next_power_of_two().min(self.max_reserve_bytes())
+    /// The length at which a commit is split. A segment that is large for its disk could not be compacted on it.
+    pub fn split_bytes(self, used_bytes: u64, available_bytes: u64) -> u64 {
+        (available_bytes / 16)
+            .min(WHOLE_COMMIT_BYTES)
+            .max(self.segment_bytes(used_bytes) / 7 * 8)
+            .min(self.max_segment_bytes())
+    }
+
+    /// Enough to compact any segment on a full disk, and as much again for tombstones.
+    pub fn reserve_bytes(self, largest_segment_bytes: u64) -> u64 {
+        // It moves in steps, so that most commits leave it alone.
+        let steps = (2 * largest_segment_bytes / self.floor_bytes).max(2);
+        (steps * self.floor_bytes).min(self.max_reserve_bytes())
     }
 
     /// What the segments may add up to, at any moment.
@@ -67,6 +80,6 @@ impl Budget {
     }
 
     fn max_reserve_bytes(self) -> u64 {
-        (self.cap_bytes / 32).min(MAX_SEGMENT_BYTES)
+        (self.cap_bytes / 32).min(2 * MAX_SEGMENT_BYTES)
     }
 }

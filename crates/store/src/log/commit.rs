@@ -18,8 +18,9 @@ const FRAMING_BYTES: usize = 64;
 impl LogStore {
     pub(super) fn lay_out_commit(&mut self) -> Batch {
         let expected_bytes = self.pending.entry_bytes as usize + FRAMING_BYTES;
-        let mut batch = Batch::new(self.head, self.budget.max_segment_bytes(), expected_bytes);
-        batch.reserve_bytes = self.budget.reserve_bytes(self.used_bytes);
+        let available_bytes = self.disk.available_bytes();
+        let mut batch =
+            Batch::new(self.head, self.budget.split_bytes(self.used_bytes, available_bytes), expected_bytes);
         if self.failure.is_some() {
             return batch;
         }
@@ -47,7 +48,7 @@ impl LogStore {
             return batch;
         }
         let room = self.budget.files_bytes().saturating_sub(self.segments.total_bytes());
-        let spare_bytes = room.min(self.disk.available_bytes() / 2).saturating_sub(batch.bytes());
+        let spare_bytes = room.min(available_bytes / 2).saturating_sub(batch.bytes());
         batch.finish(self.budget.segment_bytes(self.used_bytes), spare_bytes);
 
         batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));
@@ -82,8 +83,7 @@ impl LogStore {
     fn tombstones_for(&self, retired: &[u64], mut tombstones: Vec<Tombstone>) -> Vec<Tombstone> {
         tombstones.extend(self.segments.tombstones_in(retired));
         // The power may fail between the commit and the deletions, and the originals must not come back as well.
-        let whole = |&segment: &u64| Address::start_of(segment)..Address::start_of(segment).plus(Address::MAX_OFFSET);
-        tombstones.extend(retired.iter().map(whole));
+        tombstones.extend(retired.iter().copied().map(entry::whole_segment));
         merge_tombstones(&mut tombstones);
         tombstones
     }

@@ -56,6 +56,11 @@ impl Address {
 /// Says that the records which start in this range, all in one segment, are removed.
 pub type Tombstone = Range<Address>;
 
+/// The tombstone that retires a segment.
+pub fn whole_segment(segment: u64) -> Tombstone {
+    Address::start_of(segment)..Address::start_of(segment).plus(Address::MAX_OFFSET)
+}
+
 /// No kind is zero, so zeros are never an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -75,7 +80,8 @@ pub struct Mark {
 
 impl Mark {
     pub fn encode(self) -> [u8; 9] {
-        let mut body = [u8::from(self.ends_commit) | u8::from(self.ends_segment) << 1; 9];
+        // The spare bits are set, or a commit torn before its last byte would pass for one with a flipped bit.
+        let mut body = [0xFC | u8::from(self.ends_commit) | u8::from(self.ends_segment) << 1; 9];
         body[..8].copy_from_slice(&self.commit_start.0.to_le_bytes());
         body
     }

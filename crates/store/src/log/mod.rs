@@ -77,7 +77,7 @@ impl LogStore {
         let budget = Budget::new(cap_bytes, disk.segment_floor_bytes());
         let recovered = recovery::recover(&disk)?;
         let used_bytes = recovered.slots.iter().map(|slot| cost_bytes(slot.length())).sum();
-        batch::keep_reserve(&disk, budget.reserve_bytes(used_bytes))?;
+        batch::keep_reserve(&disk, budget.reserve_bytes(recovered.segments.largest_bytes()))?;
         Ok(Self {
             disk: Arc::new(disk),
             budget,
@@ -92,6 +92,11 @@ impl LogStore {
             repaired: recovered.repairs.into_iter().collect(),
             failure: None,
         })
+    }
+
+    /// How many of `damaged_records` had one flipped bit, and so lost nothing.
+    pub fn repaired_records(&self) -> u64 {
+        self.repaired.len() as u64
     }
 
     /// Hands a record to `take`, from wherever it is.
@@ -165,9 +170,9 @@ impl Store for LogStore {
         // Ids are in the log's order after opening.
         let mut reader = Reader::new(self.budget.floor_bytes);
         for id in self.index.ids() {
-            if self.index.find(id).is_some() {
-                // A damaged record is counted and left out.
-                let _ = self.read(id, &mut reader, |record| each(id, record));
+            // The caller never learns a damaged record's id, so it could not remove it.
+            if self.index.find(id).is_some() && self.read(id, &mut reader, |record| each(id, record)).is_err() {
+                self.remove(id);
             }
         }
     }
@@ -189,7 +194,7 @@ impl Store for LogStore {
     }
 
     fn damaged_records(&self) -> u64 {
-        self.lost + self.repaired.len() as u64
+        self.lost + self.repaired_records()
     }
 
     fn wants_commit(&self) -> bool {
@@ -200,11 +205,12 @@ impl Store for LogStore {
     fn begin_commit(&mut self) -> Commit {
         assert!(self.in_flight.is_none(), "one commit runs at a time");
         let batch = Arc::new(self.lay_out_commit());
+        let reserve_bytes = self.budget.reserve_bytes(self.segments.largest_bytes());
         self.in_flight = Some(batch.clone());
         self.promised_available_bytes.set(0);
         let disk = self.disk.clone();
         let failure = self.failure.as_ref().map(copy_of);
-        Commit::new(move || failure.map_or_else(|| batch.write(&*disk), Err))
+        Commit::new(move || failure.map_or_else(|| batch.write(&*disk, reserve_bytes), Err))
     }
 
     fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {

@@ -54,6 +54,7 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
     let end = survey.erase_after(disk, end)?;
     survey.rewrite_last_commit(disk, end)?;
     disk.sync_folder()?;
+    survey.finish_retiring(disk)?;
     Ok(survey.replay(end))
 }
 
@@ -105,7 +106,7 @@ impl Survey {
         let has_gap = self.gaps.iter().any(|gap| (last_chunk_start(mark, end)..end).contains(gap));
         let retired_a_segment = || {
             let mut own = self.tombstones.iter().filter(|(address, _)| *address >= mark.commit_start);
-            own.any(|(_, dead)| self.length_of(dead.start.segment()).is_none())
+            own.any(|(_, dead)| self.position_of(dead.start.segment()).is_none())
         };
         Some(if has_gap && !self.has_tail && !retired_a_segment() {
             mark.commit_start
@@ -136,7 +137,7 @@ impl Survey {
             *length = last_end.offset();
             disk.resize(*file, *length)?;
         }
-        let is_orphaned = end.offset() > 0 && self.length_of(end.segment()).is_none();
+        let is_orphaned = end.offset() > 0 && self.position_of(end.segment()).is_none();
         Ok(if is_orphaned { Address::start_of(end.segment() + 1) } else { end })
     }
 
@@ -151,12 +152,26 @@ impl Survey {
         self.files.last().map_or(Ok(()), |&(file, _)| disk.sync(file))
     }
 
+    /// Deletes the segments that a crash left behind, whose copies are using the room that the next compaction needs.
+    fn finish_retiring(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        for (_, dead) in self.tombstones.iter().filter(|(_, dead)| *dead == entry::whole_segment(dead.start.segment()))
+        {
+            if let Some(position) = self.position_of(dead.start.segment()) {
+                disk.remove(self.files.remove(position).0)?;
+                disk.sync_folder()?;
+            }
+        }
+        Ok(())
+    }
+
     fn replay(mut self, end: Address) -> Recovered {
         let mut segments = Segments::default();
         self.files.iter().for_each(|&(file, length)| segments.grow(file, length));
         let mut dead = Vec::with_capacity(self.tombstones.len());
         for (address, tombstone) in self.tombstones {
-            segments.add_tombstone(address, tombstone.clone());
+            if segments.contains(address.segment()) {
+                segments.add_tombstone(address, tombstone.clone());
+            }
             dead.push(tombstone);
         }
         merge_tombstones(&mut dead);
@@ -176,8 +191,8 @@ impl Survey {
         Recovered { slots: self.records, segments, head, gaps: self.gaps.len() as u64, repairs: self.repairs }
     }
 
-    fn length_of(&self, segment: u64) -> Option<u64> {
-        self.files.binary_search_by_key(&segment, |file| file.0).ok().map(|position| self.files[position].1)
+    fn position_of(&self, segment: u64) -> Option<usize> {
+        self.files.binary_search_by_key(&segment, |file| file.0).ok()
     }
 }
 

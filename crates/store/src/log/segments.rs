@@ -57,6 +57,10 @@ impl Segments {
         self.total_bytes - self.live_bytes
     }
 
+    pub fn largest_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes).max().unwrap_or(0)
+    }
+
     pub fn contains(&self, number: u64) -> bool {
         self.position(number).is_some()
     }

@@ -34,12 +34,10 @@ impl LogStore {
         for_records.min(self.budget.log_bytes().saturating_sub(in_log))
     }
 
-    /// Stops a segment short of filling the disk, so that the reserve is needed only when someone else fills it.
+    /// Leaves an eighth of what the disk has, since the reserve must grow with the log.
     pub(super) fn free_on_disk(&self, available_bytes: u64) -> u64 {
         let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes());
-        // Going by the log rather than by what is used, a put takes no more from this than its own cost.
-        let margin = self.budget.reserve_bytes(self.segments.total_bytes()) + DISK_MARGIN_BYTES;
-        available_bytes.saturating_sub(in_flight + self.pending.entry_bytes + margin)
+        (available_bytes / 8 * 7).saturating_sub(in_flight + self.pending.entry_bytes + DISK_MARGIN_BYTES)
     }
 
     /// Whether there is garbage that is worth a commit of its own.

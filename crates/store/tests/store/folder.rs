@@ -1,0 +1,135 @@
+//! The store in a real folder, with real processes.
+
+use std::collections::VecDeque;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use embermesh_store::{Disk, FolderDisk, LogStore, OpenError, Store};
+
+use crate::{SMALL_CAP, commit, contents, fill, record};
+
+const WRITER_ROOT: &str = "EMBERMESH_TEST_WRITER_ROOT";
+/// How many of the latest serial numbers the writer keeps.
+const WINDOW: usize = 30;
+
+fn open(path: &Path) -> LogStore {
+    LogStore::open(FolderDisk::open(path).unwrap(), SMALL_CAP).unwrap()
+}
+
+/// The serial numbers in the writer's store, in order.
+fn serials(store: &mut dyn Store) -> VecDeque<(u64, embermesh_store::RecordId)> {
+    let mut found = Vec::new();
+    store.scan(&mut |id, record| found.push((u64::from_le_bytes(record[..8].try_into().unwrap()), id)));
+    found.sort();
+    found.into()
+}
+
+#[test]
+#[ignore = "the process that the other tests start and kill"]
+fn writer() {
+    let Some(root) = std::env::var_os(WRITER_ROOT).map(PathBuf::from) else { return };
+    let disk = FolderDisk::open(root.join("data")).unwrap().with_undo_journal(root.join("undo")).unwrap();
+    let mut store = LogStore::open(disk, SMALL_CAP).unwrap();
+    let mut window = serials(&mut store);
+    for serial in window.back().map_or(0, |last| last.0 + 1).. {
+        window.push_back((serial, store.put(&[&serial.to_le_bytes()[..], &record(serial, 900)].concat()).unwrap()));
+        window.drain(..window.len().saturating_sub(WINDOW)).for_each(|(_, id)| store.remove(id));
+        commit(&mut store);
+        println!("\naccepted {serial}");
+    }
+}
+
+/// Starts the writer, and returns the serial numbers that it says are durable.
+fn start_writer(root: &Path) -> (Child, impl Iterator<Item = u64> + use<>) {
+    let mut child = Command::new(std::env::current_exe().unwrap())
+        .args(["folder::writer", "--exact", "--ignored", "--nocapture"])
+        .env(WRITER_ROOT, root)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    (child, lines.filter_map(|line| line.unwrap().strip_prefix("accepted ")?.parse().ok()))
+}
+
+#[test]
+fn a_process_holds_its_folder_until_killed_and_a_power_cut_loses_nothing_it_accepted() {
+    let root = tempfile::tempdir().unwrap();
+    let data = root.path().join("data");
+    for seed in 0..40 {
+        let (mut writer, mut accepted) = start_writer(root.path());
+        let seen = accepted.nth(seed % 7).expect("the writer runs");
+        assert!(matches!(FolderDisk::open(&data), Err(OpenError::Locked(_))));
+        writer.kill().unwrap();
+        writer.wait().unwrap();
+        let accepted = accepted.last().unwrap_or(seen);
+
+        FolderDisk::power_loss(&data, root.path().join("undo"), seed as u64).unwrap();
+        let mut store = open(&data);
+        let found: Vec<u64> = serials(&mut store).into_iter().map(|(serial, _)| serial).collect();
+        let last = *found.last().unwrap();
+        assert!(last >= accepted, "{accepted} was accepted, and the store ends at {last}");
+        assert_eq!(found, ((last + 1).saturating_sub(WINDOW as u64)..=last).collect::<Vec<_>>());
+        assert_eq!(store.damaged_records(), 0);
+    }
+}
+
+#[test]
+fn a_power_cut_on_a_real_folder_loses_and_tears_only_what_was_not_synced() {
+    let outcome = |seed| {
+        let root = tempfile::tempdir().unwrap();
+        let (data, journal) = (root.path().join("data"), root.path().join("undo"));
+        let disk = FolderDisk::open(&data).unwrap().with_undo_journal(&journal).unwrap();
+        disk.create(1).unwrap();
+        disk.write(1, 0, &[1; 2000]).unwrap();
+        disk.sync(1).unwrap();
+        disk.sync_folder().unwrap();
+        disk.write(1, 2000, &[2; 2000]).unwrap();
+        disk.create(2).unwrap();
+        drop(disk);
+
+        assert_eq!(FolderDisk::power_loss(&data, &journal, seed).unwrap().unsynced, 2);
+        let disk = FolderDisk::open(&data).unwrap();
+        let mut bytes = [0; 4000];
+        disk.read(1, 0, &mut bytes).unwrap();
+        assert_eq!(bytes[..2000], [1; 2000]);
+        (bytes.iter().filter(|&&byte| byte == 2).count(), disk.list().unwrap().len())
+    };
+    let (kept, files): (Vec<_>, Vec<_>) = (0..20).map(outcome).unzip();
+    assert!(kept.contains(&0) && kept.contains(&2000) && kept.iter().any(|kept| (1..2000).contains(kept)));
+    assert!(files.contains(&1) && files.contains(&2));
+}
+
+#[test]
+fn a_folder_stays_under_its_cap_and_its_other_files_are_left_alone() {
+    let root = tempfile::tempdir().unwrap();
+    fs::write(root.path().join("v1-notes.log"), "").unwrap();
+    let mut store = open(root.path());
+    for _ in 0..3 {
+        let ids = fill(&mut store, 350, 20);
+        let size: u64 = fs::read_dir(root.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
+        assert!((store.used_bytes()..=SMALL_CAP).contains(&size));
+        ids.into_iter().step_by(2).for_each(|id| store.remove(id));
+        commit(&mut store);
+    }
+    let expected = contents(&mut store);
+    drop(store);
+    assert_eq!(contents(&mut open(root.path())), expected);
+    assert!(root.path().join("v1-notes.log").exists());
+}
+
+#[test]
+fn another_format_version_is_refused_untouched() {
+    let root = tempfile::tempdir().unwrap();
+    fs::write(root.path().join("v2-0000000007.log"), "from the future").unwrap();
+    assert!(matches!(FolderDisk::open(root.path()), Err(OpenError::Version { found: 2, .. })));
+    assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_path_that_cannot_be_a_folder_is_named_in_the_error() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let message = FolderDisk::open(file.path()).unwrap_err().to_string();
+    assert!(message.contains(file.path().to_str().unwrap()), "{message}");
+}

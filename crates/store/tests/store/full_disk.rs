@@ -1,0 +1,99 @@
+//! On a disk that is really full the store refuses, goes on recording removals, and recovers unaided.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use embermesh_store::{FolderDisk, Full, LogStore, SimDisk, Store};
+
+use crate::{LARGE_CAP, commit, contents, fill, open, record, settle};
+
+fn assert_disk_is_full(store: &mut dyn Store) {
+    assert_eq!((store.put(&record(0, 350)), store.limit()), (Err(Full::Disk), Full::Disk));
+    assert!(store.free_bytes() < 400);
+}
+
+/// Removes two records in three, a commit each, so that no segment empties by itself.
+fn thin_out(store: &mut dyn Store, mut between_commits: impl FnMut()) -> usize {
+    let mut ids = Vec::new();
+    store.scan(&mut |id, _| ids.push(id));
+    for id in ids.iter().enumerate().filter_map(|(at, &id)| (at % 3 != 0).then_some(id)) {
+        between_commits();
+        store.remove(id);
+        settle(store);
+    }
+    ids.len().div_ceil(3)
+}
+
+#[test]
+fn a_store_that_fills_its_disk_refuses_and_wins_the_space_back() {
+    for batch in [1, 50, usize::MAX] {
+        let disk = SimDisk::new();
+        disk.set_size_limit(Some(1 << 20));
+        let mut store = open(&disk, LARGE_CAP);
+        let count = fill(&mut store, 350, batch).len();
+        assert!(count * 350 > 750_000, "{count}");
+        assert_disk_is_full(&mut store);
+        let kept = thin_out(&mut store, || ());
+        assert!(fill(&mut store, 350, batch).len() > (count - kept) * 8 / 10);
+    }
+}
+
+#[test]
+fn removals_are_recorded_while_another_program_takes_every_free_byte() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, LARGE_CAP);
+    for serial in 0..2000 {
+        store.put(&record(serial, 350)).unwrap();
+        commit(&mut store);
+    }
+    disk.set_size_limit(Some(0));
+    let mut store = open(&disk, LARGE_CAP);
+    assert_disk_is_full(&mut store);
+    let kept = thin_out(&mut store, || disk.set_size_limit(Some(0)));
+    assert_eq!(contents(&mut open(&disk.snapshot(), LARGE_CAP)).len(), kept);
+
+    disk.set_size_limit(None);
+    assert_eq!((store.free_bytes(), store.limit()), (store.capacity_bytes() - store.used_bytes(), Full::Cap));
+}
+
+#[test]
+fn a_record_admitted_just_before_the_disk_fills_is_still_committed() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, LARGE_CAP);
+    assert!(store.free_bytes() > 3000);
+    disk.set_size_limit(Some(0));
+    store.put(&record(0, 2048)).unwrap();
+    commit(&mut store);
+    assert_disk_is_full(&mut store);
+    assert_eq!(contents(&mut open(&disk, LARGE_CAP)), [record(0, 2048)]);
+}
+
+#[test]
+#[ignore = "fills the file system at $EMBERMESH_SMALL_DISK, which should be a scratch one of a few MB"]
+fn a_real_file_system_fills_and_recovers() {
+    let root = PathBuf::from(std::env::var_os("EMBERMESH_SMALL_DISK").expect("EMBERMESH_SMALL_DISK is set"));
+    let root = tempfile::tempdir_in(root).unwrap();
+    let open = || LogStore::open(FolderDisk::open(root.path().join("data")).unwrap(), LARGE_CAP).unwrap();
+    let mut store = open();
+    assert!(store.free_bytes() < 64 << 20, "this is not a scratch file system");
+    fill(&mut store, 350, 10);
+    assert_disk_is_full(&mut store);
+
+    let hog_path = root.path().join("hog");
+    let mut hog = File::create(&hog_path).unwrap();
+    let mut take_all = move || while hog.write_all(&[1; 1024]).is_ok() {};
+    take_all();
+    drop(store);
+    let mut store = open();
+    let kept = thin_out(&mut store, take_all);
+
+    fs::remove_file(hog_path).unwrap();
+    // The file system frees blocks in its own time.
+    (0..100).take_while(|_| store.free_bytes() < 100_000).for_each(|_| std::thread::sleep(Duration::from_millis(100)));
+    let added = fill(&mut store, 350, 10).len();
+    assert!(added > kept / 2, "{added} after keeping {kept}");
+    drop(store);
+    assert_eq!(contents(&mut open()).len(), kept + added);
+}

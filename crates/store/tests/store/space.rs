@@ -1,0 +1,132 @@
+//! The cap holds, space comes back, and commits cost what they should.
+
+use std::collections::VecDeque;
+
+use embermesh_store::{Full, LogStore, MAX_RECORD_BYTES, MIN_CAP_BYTES, OpenError, RECORD_OVERHEAD, SimDisk, Store};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{LARGE_CAP, SMALL_CAP, commit, contents, fill, open, record, settle};
+
+#[test]
+fn a_full_store_refuses_then_recovers_unaided() {
+    for (cap, length) in [MIN_CAP_BYTES, 4 << 20].into_iter().flat_map(|cap| [0, 10, 350, 10_000].map(|l| (cap, l))) {
+        let disk = SimDisk::new();
+        let mut store = open(&disk, cap);
+        let ids = fill(&mut store, length, usize::MAX);
+        assert!(store.used_bytes() + length as u64 + RECORD_OVERHEAD > cap * 8 / 10);
+        assert_eq!((store.put(&record(0, length)), store.limit()), (Err(Full::Cap), Full::Cap));
+
+        // Every other record is the dearest pattern of removals.
+        ids.iter().step_by(2).for_each(|&id| store.remove(id));
+        while store.wants_commit() {
+            commit(&mut store);
+        }
+        assert_eq!(fill(&mut store, length, usize::MAX).len(), ids.len().div_ceil(2));
+        assert!(disk.stats().peak_size_bytes <= cap);
+        assert_eq!(contents(&mut open(&disk, cap)).len(), ids.len());
+    }
+}
+
+#[test]
+fn the_cap_holds_under_endless_churn_at_the_brim_with_no_spare_commits() {
+    for lengths in [0..12, 340..360, 0..10_500] {
+        let disk = SimDisk::new();
+        let mut store = open(&disk, MIN_CAP_BYTES);
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut ids = Vec::new();
+        for serial in 0..20_000 {
+            let commit = store.begin_commit();
+            while let Ok(id) = store.put(&record(serial, random.random_range(lengths.clone()))) {
+                ids.push(id);
+            }
+            store.remove(ids.swap_remove(random.random_range(0..ids.len())));
+            store.end_commit(commit.run()).unwrap();
+        }
+        assert!(store.used_bytes() > store.capacity_bytes() / 2);
+        assert!(disk.stats().peak_size_bytes <= MIN_CAP_BYTES);
+    }
+}
+
+#[test]
+fn files_grow_with_use_and_an_emptied_store_shrinks() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, LARGE_CAP);
+    store.put(b"long-lived").unwrap();
+    let ids: Vec<_> = (0..10_000).map(|serial| store.put(&record(serial, 2048)).unwrap()).collect();
+    settle(&mut store);
+    assert!((20_480_000..25_000_000).contains(&disk.size_bytes()), "{}", disk.size_bytes());
+    ids.into_iter().for_each(|id| store.remove(id));
+    while store.wants_commit() {
+        commit(&mut store);
+    }
+    assert!(disk.size_bytes() < 32 << 10, "{}", disk.size_bytes());
+    assert_eq!(contents(&mut open(&disk, LARGE_CAP)), [b"long-lived"]);
+}
+
+#[test]
+fn a_record_removed_before_any_commit_is_never_written() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, SMALL_CAP);
+    let before = disk.stats();
+    let id = store.put(&record(0, 350)).unwrap();
+    store.remove(id);
+    commit(&mut store);
+    assert_eq!(disk.stats(), before);
+}
+
+#[test]
+fn the_usual_commit_is_one_write_and_one_sync() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, LARGE_CAP);
+    let first = store.put(&record(0, 350)).unwrap();
+    commit(&mut store);
+    let before = disk.stats();
+    store.put(&record(1, 350)).unwrap();
+    store.remove(first);
+    commit(&mut store);
+    let after = disk.stats();
+    assert_eq!((after.writes - before.writes, after.syncs - before.syncs), (1, 1));
+    assert!(after.bytes_written - before.bytes_written < 410);
+}
+
+#[test]
+fn a_stuck_backlog_is_not_copied_while_other_traffic_passes() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, 4 << 20);
+    fill(&mut store, 350, 100).into_iter().rev().take(200).for_each(|id| store.remove(id));
+    settle(&mut store);
+    let before = disk.stats().bytes_written;
+    let mut passing = VecDeque::new();
+    for round in 0..1000 {
+        passing.extend((0..30).map(|_| store.put(&record(round, 350)).unwrap()));
+        passing.drain(..passing.len().saturating_sub(100)).for_each(|id| store.remove(id));
+        settle(&mut store);
+    }
+    assert!(disk.stats().bytes_written - before < 1000 * 30 * 350 * 12 / 10);
+}
+
+#[test]
+fn a_store_over_a_lowered_cap_keeps_everything_and_shrinks_to_it() {
+    let disk = SimDisk::new();
+    let count = fill(&mut open(&disk, 4 << 20), 350, usize::MAX).len();
+    let mut store = open(&disk, SMALL_CAP);
+    let mut ids = Vec::new();
+    store.scan(&mut |id, _| ids.push(id));
+    assert_eq!((ids.len(), store.free_bytes()), (count, 0));
+    ids.into_iter().filter(|id| id.index() % 100 != 0).for_each(|id| store.remove(id));
+    settle(&mut store);
+    assert!(disk.size_bytes() <= SMALL_CAP);
+    assert_eq!(store.free_bytes(), store.capacity_bytes() - store.used_bytes());
+}
+
+#[test]
+fn the_limits_on_caps_and_records_are_exact() {
+    assert!(matches!(LogStore::open(SimDisk::new(), MIN_CAP_BYTES - 1), Err(OpenError::CapTooSmall(_))));
+    let disk = SimDisk::new();
+    let mut store = open(&disk, u64::MAX);
+    assert_eq!(store.put(&record(0, MAX_RECORD_BYTES + 1)), Err(Full::Cap));
+    store.put(&record(0, MAX_RECORD_BYTES)).unwrap();
+    commit(&mut store);
+    assert_eq!(contents(&mut open(&disk, u64::MAX)), [record(0, MAX_RECORD_BYTES)]);
+}
