@@ -1,0 +1,143 @@
+//! The gateway as its node's application: it submits messages, and reads the inbox and the reports.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use embermesh_client::{Client, Error, json};
+use embermesh_node::api::{Delivery, Entry, Read, Reply, Request};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use crate::Gateway;
+use crate::agent::{Agent, Log, Rejection, Sender};
+use crate::bp::MAX_HEADER_BYTES;
+
+const RETRY: Duration = Duration::from_secs(1);
+const LONG_POLL: Duration = Duration::from_secs(30);
+const PAGE_ENTRIES: usize = 256;
+
+struct Application<'a> {
+    gateway: &'a Gateway,
+    client: &'a Client,
+    /// Held while a batch is with the node, so that a report never comes before its message is known.
+    submitting: Mutex<()>,
+}
+
+pub async fn serve(gateway: &Gateway, client: &Client) -> Infallible {
+    let application = Application { gateway, client, submitting: Mutex::default() };
+    tokio::select! {
+        never = repeat("submit to the node", || application.submit()) => never,
+        never = repeat("read the node's inbox", || application.read_inbox()) => never,
+        never = repeat("read the node's reports", || application.read_reports()) => never,
+    }
+}
+
+/// Tries until the node answers, which it may not while it starts.
+pub async fn persist<T, F: Future<Output = Result<T, Error>>>(what: &str, attempt: impl Fn() -> F) -> T {
+    let mut last_complaint = String::new();
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) if error.to_string() == last_complaint => {}
+            Err(error) => {
+                last_complaint = error.to_string();
+                tracing::warn!("cannot {what}, still trying: {error}");
+            }
+        }
+        sleep(RETRY).await;
+    }
+}
+
+async fn repeat<F: Future<Output = Result<(), Error>>>(what: &str, step: impl Fn() -> F) -> Infallible {
+    loop {
+        persist(what, &step).await;
+    }
+}
+
+impl Application<'_> {
+    async fn submit(&self) -> Result<(), Error> {
+        let next = |agent: &mut Agent| Some(agent.next_for_mesh()).filter(|batch| !batch.is_empty());
+        let (tickets, batch): (Vec<_>, Vec<_>) = self.gateway.when(next).await.into_iter().unzip();
+        let _submitting = self.submitting.lock().await;
+        let results = match self.client.call(Request::Submit(batch)).await {
+            Ok(Reply::Submitted(results)) if results.len() == tickets.len() => results,
+            Ok(Reply::Refused(refusal)) => vec![Err(refusal); tickets.len()],
+            other => {
+                self.gateway.with(|agent| agent.unanswered(tickets));
+                return Err(other.err().unwrap_or(Error::BadReply("it does not answer the batch".into())));
+            }
+        };
+        self.gateway.with(|agent| agent.submitted(tickets.into_iter().zip(results)));
+        Ok(())
+    }
+
+    async fn read_inbox(&self) -> Result<(), Error> {
+        let page = self.client.inbox(self.next_read(Log::Inbox).await).await?;
+        for (entry, next) in page.items {
+            if let Entry::Message(message) = entry
+                && !self.take(message).await?
+            {
+                // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
+                sleep(RETRY).await;
+                return Ok(());
+            }
+            self.gateway.with(|agent| agent.set_position(Log::Inbox, next));
+        }
+        self.gateway.with(|agent| agent.set_position(Log::Inbox, page.next));
+        Ok(())
+    }
+
+    async fn read_reports(&self) -> Result<(), Error> {
+        let page = self.client.reports(self.next_read(Log::Reports).await).await?;
+        let _submitting = self.submitting.lock().await;
+        self.gateway.with(|agent| {
+            page.items.iter().for_each(|(report, _)| agent.handle_report(report));
+            agent.set_position(Log::Reports, page.next);
+        });
+        Ok(())
+    }
+
+    /// Presenting a position acknowledges all before it, so that must be on disk first.
+    async fn next_read(&self, log: Log) -> Read {
+        let (from, commits) = self.gateway.with(|agent| (agent.position(log), agent.commits_needed()));
+        self.gateway.committed(commits).await;
+        Read { from, max_entries: PAGE_ENTRIES, wait: LONG_POLL }
+    }
+
+    /// Returns false if the spool has no room yet. The message then stays in the mesh's custody.
+    async fn take(&self, message: Delivery) -> Result<bool, Error> {
+        let flow = message.id.flow;
+        if self.gateway.with(|agent| agent.is_gateway(flow.source)) {
+            let limit = self.gateway.settings().max_bundle_bytes + MAX_HEADER_BYTES as u64;
+            if message.len > limit {
+                tracing::error!("dropped message {}: it holds a bundle over max_bundle_bytes", message.id);
+                return Ok(true);
+            }
+            let bundle = self.body(&message, 0, message.len).await?;
+            let outcome = self.gateway.with(|agent| agent.receive(Sender::Gateway { transit: message.age }, &bundle));
+            return Ok(outcome != Err(Rejection::Full));
+        }
+        let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
+        for offset in (0..message.len.max(1)).step_by(step as usize) {
+            if offset > 0 {
+                // Starting again would resend the fragments that have left, so a begun message waits here for room.
+                self.gateway.when(|agent| agent.has_room_for_the_mesh().then_some(())).await;
+            }
+            let part = self.body(&message, offset, step.min(message.len - offset)).await?;
+            if self.gateway.with(|agent| agent.export(&message, offset, part)).is_err() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    async fn body(&self, message: &Delivery, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
+        if let Some(part) = message.body.as_ref().and_then(|body| body.get(offset as usize..(offset + len) as usize)) {
+            return Ok(part.to_vec());
+        }
+        let mut part = Vec::new();
+        let got =
+            self.client.download_part(message.id, json::BodyQuery { offset, max_bytes: Some(len) }, &mut part).await?;
+        if got == len { Ok(part) } else { Err(Error::BadReply(format!("it has {got} of {len} bytes"))) }
+    }
+}

@@ -1,0 +1,125 @@
+//! When each spooled bundle goes next. None of this is on disk: after a start, everything is ready.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Bound;
+
+use embermesh_bundle::{Class, NodeId};
+
+use super::{Digest, Ticket};
+use crate::routes::PeerIndex;
+
+/// Bundles in one lane wait for the same thing, so a lane that is stuck holds up no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Mesh(NodeId, Class),
+    Peer(PeerIndex),
+    /// Fragments that wait for the rest.
+    Joining(Digest),
+    /// The settings no longer give these a route. They stay, in case a later change does.
+    Stranded,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Slot {
+    pub lane: Lane,
+    /// The lowest goes first, and among equals the oldest.
+    pub rank: u64,
+    pub expires_ms: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Ready,
+    Waiting {
+        until_ms: u64,
+    },
+    /// Being sent, or not yet on disk. It can be neither taken nor expired.
+    Busy,
+}
+
+#[derive(Default)]
+pub struct Queues {
+    slots: HashMap<Ticket, (Slot, Stage)>,
+    ready: BTreeSet<(Lane, u64, Ticket)>,
+    waiting: BTreeSet<(u64, Ticket)>,
+    expiring: BTreeSet<(u64, Ticket)>,
+    paused_until_ms: HashMap<Lane, u64>,
+}
+
+impl Queues {
+    /// The bundle goes nowhere until it is released.
+    pub fn insert(&mut self, ticket: Ticket, slot: Slot) {
+        self.slots.insert(ticket, (slot, Stage::Busy));
+    }
+
+    pub fn slot(&self, ticket: Ticket) -> Option<Slot> {
+        self.slots.get(&ticket).map(|&(slot, _)| slot)
+    }
+
+    pub fn release(&mut self, ticket: Ticket) {
+        self.set_stage(ticket, Stage::Ready);
+    }
+
+    pub fn release_at(&mut self, ticket: Ticket, until_ms: u64) {
+        self.set_stage(ticket, Stage::Waiting { until_ms });
+    }
+
+    pub fn pause(&mut self, lane: Lane, until_ms: u64) {
+        self.paused_until_ms.insert(lane, until_ms);
+    }
+
+    pub fn remove(&mut self, ticket: Ticket) {
+        self.set_stage(ticket, Stage::Busy);
+        self.slots.remove(&ticket);
+    }
+
+    /// The lane's next bundle, which is busy until it is released or removed.
+    pub fn take(&mut self, lane: Lane) -> Option<Ticket> {
+        let (_, ticket) = self.ready_in(lane).next().filter(|_| !self.paused_until_ms.contains_key(&lane))?;
+        self.set_stage(ticket, Stage::Busy);
+        Some(ticket)
+    }
+
+    /// Each with its rank, in order.
+    pub fn ready_in(&self, lane: Lane) -> impl Iterator<Item = (u64, Ticket)> + '_ {
+        let from_its_start = self.ready.range((lane, 0, Ticket(0))..);
+        from_its_start.take_while(move |(it, ..)| *it == lane).map(|&(_, rank, ticket)| (rank, ticket))
+    }
+
+    /// The first lane into the mesh after `last` that has a bundle ready.
+    pub fn mesh_lane_after(&self, last: Option<Lane>) -> Option<Lane> {
+        let from = last.map_or(Bound::Unbounded, |lane| Bound::Excluded((lane, u64::MAX, Ticket(u64::MAX))));
+        self.ready
+            .range((from, Bound::Unbounded))
+            .next()
+            .map(|&(lane, ..)| lane)
+            .filter(|it| matches!(it, Lane::Mesh(..)))
+    }
+
+    /// Ends the waits and pauses that are over.
+    pub fn advance(&mut self, clock_ms: u64) {
+        self.paused_until_ms.retain(|_, until_ms| *until_ms > clock_ms);
+        while let Some(&(_, ticket)) = self.waiting.first().filter(|(until_ms, _)| *until_ms <= clock_ms) {
+            self.release(ticket);
+        }
+    }
+
+    pub fn first_expired(&self, clock_ms: u64) -> Option<Ticket> {
+        self.expiring.first().filter(|(expires_ms, _)| *expires_ms <= clock_ms).map(|&(_, ticket)| ticket)
+    }
+
+    fn set_stage(&mut self, ticket: Ticket, new: Stage) {
+        let Some((slot, stage)) = self.slots.get_mut(&ticket) else { return };
+        let (place, end) = ((slot.lane, slot.rank, ticket), (slot.expires_ms, ticket));
+        match std::mem::replace(stage, new) {
+            Stage::Ready => self.ready.remove(&place),
+            Stage::Waiting { until_ms } => self.waiting.remove(&(until_ms, ticket)),
+            Stage::Busy => self.expiring.insert(end),
+        };
+        match new {
+            Stage::Ready => self.ready.insert(place),
+            Stage::Waiting { until_ms } => self.waiting.insert((until_ms, ticket)),
+            Stage::Busy => self.expiring.remove(&end),
+        };
+    }
+}

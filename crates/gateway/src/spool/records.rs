@@ -1,0 +1,90 @@
+//! The spool's records. A change of layout takes a new tag, so that an older spool can still be read.
+
+use embermesh_bundle::{Malformed, MessageId, Reader, wire_enum, wire_struct};
+
+use crate::bp::status::Subject;
+
+/// Names a bundle while it is in the spool. Tickets go up in order of arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub(crate) u64);
+wire_struct!(Ticket { 0 });
+
+/// Stands for a name of any length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest([u8; 16]);
+wire_struct!(Digest { 0 });
+
+impl Digest {
+    pub fn of(name: &[u8]) -> Self {
+        let hash = blake3::hash(name);
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
+    pub fn bits(self) -> u128 {
+        u128::from_le_bytes(self.0)
+    }
+}
+
+/// Whose share of the spool a bundle uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Origin {
+    /// Named by its node id, because its place in the settings can change.
+    Peer(Digest),
+    Mesh,
+    Gateway,
+}
+wire_enum!(Origin { 0 => Peer(id), 1 => Mesh, 2 => Gateway });
+
+/// What goes before a bundle's bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Parcel {
+    pub ticket: Ticket,
+    pub digest: Digest,
+    pub origin: Origin,
+    /// The set that it waits to be joined with, if it is such a fragment.
+    pub joins: Option<Digest>,
+    pub age_on_arrival_ms: u64,
+    /// By [`State::clock_ms`].
+    pub arrived_ms: u64,
+    pub arrived_wall_ms: i64,
+}
+wire_struct!(Parcel { ticket, digest, origin, joins, age_on_arrival_ms, arrived_ms, arrived_wall_ms });
+
+/// A bundle that was passed on, remembered so that a copy is not.
+#[derive(Clone, Debug)]
+pub struct Seen {
+    pub digest: Digest,
+    pub until_ms: u64,
+    /// The mesh message that it became, if it asked to hear the outcome.
+    pub awaits: Option<(MessageId, Subject)>,
+}
+wire_struct!(Seen { digest, until_ms, awaits });
+
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    /// How long the gateway has run in all. Ages count on this clock, so no jump in the date deletes anything.
+    pub clock_ms: u64,
+    pub inbox_position: Option<String>,
+    pub reports_position: Option<String>,
+}
+wire_struct!(State { clock_ms, inbox_position, reports_position });
+
+pub enum Record {
+    State(State),
+    Parcel(Parcel),
+    /// More of a bundle that is too long for one record.
+    Continued {
+        ticket: Ticket,
+        index: u32,
+    },
+    Seen(Seen),
+}
+wire_enum!(Record { 0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen) });
+
+impl Record {
+    /// The record, and the bytes of a bundle that follow it.
+    pub fn split(bytes: &[u8]) -> Result<(Self, &[u8]), Malformed> {
+        let mut input = Reader::new(bytes);
+        Ok((input.get()?, input.rest()))
+    }
+}

@@ -1,0 +1,72 @@
+//! An established session. It reads and writes at once, so that two ends that both send cannot block each other.
+
+mod reader;
+mod window;
+mod writer;
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tokio::io::AsyncReadExt;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
+use tokio_util::codec::{FramedRead, FramedWrite};
+
+use self::window::Window;
+use super::Error;
+use super::handshake::{Connection, Terms};
+use super::message::{Codec, Message};
+use crate::Gateway;
+use crate::agent::Transferred;
+
+/// Answers that wait for the disk or the socket. When they are this many, reading stops.
+const MOST_UNSENT_ANSWERS: usize = 1024;
+/// How long either half may go on after the other has ended.
+const FAREWELL: Duration = Duration::from_secs(1);
+/// How long a peer may leave transfers unanswered, or the socket full.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A message that may be sent once this many commits have ended.
+struct Answer {
+    message: Message,
+    after_commits: u64,
+}
+
+/// What the two halves share.
+struct Session<'a> {
+    gateway: &'a Gateway,
+    terms: Terms,
+    window: Mutex<Window>,
+    window_opened: Notify,
+}
+
+pub async fn run(gateway: &Gateway, connection: Connection, terms: Terms) -> Result<(), Error> {
+    let parts = connection.into_parts();
+    let (input, output) = tokio::io::split(parts.io);
+    // What came in behind the handshake is still to be decoded.
+    let input = parts.read_buf[..].chain(input);
+    let session = Session { gateway, terms, window: Mutex::default(), window_opened: Notify::new() };
+    let (answers, unsent) = mpsc::channel(MOST_UNSENT_ANSWERS);
+    let reading = session.read(FramedRead::new(input, Codec), answers);
+    let writing = session.write(FramedWrite::new(output, Codec), unsent);
+    tokio::pin!(reading, writing);
+    tokio::select! {
+        outcome = &mut reading => timeout(FAREWELL, writing).await.ok().and_then(Result::err).map_or(outcome, Err),
+        outcome = &mut writing => timeout(FAREWELL, reading).await.unwrap_or(outcome),
+    }
+}
+
+impl Session<'_> {
+    fn window<T>(&self, change: impl FnOnce(&mut Window) -> T) -> T {
+        change(&mut self.window.lock().expect("no holder of the lock panics"))
+    }
+}
+
+/// However the session ends, what the peer has not answered goes back in the queue.
+impl Drop for Session<'_> {
+    fn drop(&mut self) {
+        for ticket in self.window(Window::abandon) {
+            self.gateway.with(|agent| agent.transferred(self.terms.peer, ticket, Transferred::Interrupted));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The half of a session that reads.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use tokio::io::AsyncRead;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::codec::FramedRead;
+
+use super::{Answer, Session};
+use crate::agent::{Rejection, Sender, Transferred};
+use crate::tcpcl::Error;
+use crate::tcpcl::message::{Codec, END, Message, START, Segment, ending, refusal, rejection};
+
+/// When a peer turns keepalives off, a dead connection must still give up its place in the end.
+const LONGEST_SILENCE: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+enum Incoming {
+    #[default]
+    Nothing,
+    Receiving {
+        transfer: u64,
+        bytes: Vec<u8>,
+    },
+    /// Segments that were already on their way may still come.
+    Refused {
+        transfer: u64,
+        reason: u8,
+    },
+}
+
+impl Session<'_> {
+    pub(super) async fn read(
+        &self,
+        mut input: FramedRead<impl AsyncRead + Unpin, Codec>,
+        answers: mpsc::Sender<Answer>,
+    ) -> Result<(), Error> {
+        let mut incoming = Incoming::Nothing;
+        let (last_word, outcome) = loop {
+            match self.next_message(&mut input).await.and_then(|message| self.handle(message, &mut incoming)) {
+                Ok(None) => {}
+                // With the writer gone the peer gets no answer, and will send again.
+                Ok(Some(answer)) => drop(answers.send(answer).await),
+                Err(Error::Terminated(_)) if answers.is_closed() => return Ok(()),
+                Err(Error::Terminated(reason)) => break (Message::Terminate { reply: true, reason }, Ok(())),
+                Err(error @ Error::UnknownType(message_type)) => {
+                    break (Message::Reject { reason: rejection::UNKNOWN_TYPE, message_type }, Err(error));
+                }
+                Err(error @ (Error::Io(_) | Error::Closed)) => return Err(error),
+                Err(error) => {
+                    let reason = if matches!(error, Error::Silent) { ending::IDLE_TIMEOUT } else { ending::UNKNOWN };
+                    break (Message::Terminate { reply: false, reason }, Err(error));
+                }
+            }
+        };
+        answers.try_send(at_once(last_word)).ok();
+        outcome
+    }
+
+    async fn next_message(&self, input: &mut FramedRead<impl AsyncRead + Unpin, Codec>) -> Result<Message, Error> {
+        let patience = self.terms.keepalive.map_or(LONGEST_SILENCE, |interval| 2 * interval);
+        loop {
+            let buffered = input.read_buffer().len();
+            match timeout(patience, input.next()).await {
+                Ok(message) => return message.ok_or(Error::Closed)?,
+                // On a slow link one segment can take longer than that.
+                Err(_) if input.read_buffer().len() > buffered => {}
+                Err(_) => return Err(Error::Silent),
+            }
+        }
+    }
+
+    fn handle(&self, message: Message, incoming: &mut Incoming) -> Result<Option<Answer>, Error> {
+        let (ticket, how) = match message {
+            Message::Segment(segment) => return self.receive(segment, incoming).map(Some),
+            Message::Ack { transfer, len, .. } => {
+                (self.window(|it| it.acknowledge(transfer, len)), Transferred::Acknowledged)
+            }
+            Message::Refuse { transfer, reason: refusal::COMPLETED } => {
+                (self.window(|it| it.acknowledge(transfer, u64::MAX)), Transferred::Acknowledged)
+            }
+            Message::Refuse { transfer, reason } => {
+                let how = if reason == refusal::NOT_ACCEPTABLE {
+                    Transferred::RefusedForGood
+                } else {
+                    Transferred::RefusedForNow
+                };
+                (self.window(|it| it.refuse(transfer)), how)
+            }
+            Message::Keepalive => return Ok(None),
+            Message::Terminate { reason, .. } => return Err(Error::Terminated(reason)),
+            Message::Reject { reason, message_type } => {
+                tracing::warn!("the peer rejected a message of type {message_type}, with reason {reason}");
+                return Ok(None);
+            }
+            Message::Init(_) => {
+                return Ok(Some(at_once(Message::Reject {
+                    reason: rejection::UNEXPECTED,
+                    message_type: message.type_code(),
+                })));
+            }
+        };
+        if let Some(ticket) = ticket {
+            self.gateway.with(|agent| agent.transferred(self.terms.peer, ticket, how));
+            self.window_opened.notify_one();
+        }
+        Ok(None)
+    }
+
+    fn receive(&self, segment: Segment, incoming: &mut Incoming) -> Result<Answer, Error> {
+        let Segment { flags, transfer, data, needs_extension } = segment;
+        let refuse = |incoming: &mut Incoming, reason| {
+            *incoming = Incoming::Refused { transfer, reason };
+            Ok(at_once(Message::Refuse { reason, transfer }))
+        };
+        let mut bytes = match (std::mem::take(incoming), flags & START != 0) {
+            (Incoming::Nothing | Incoming::Refused { .. }, true) => Vec::new(),
+            (Incoming::Receiving { transfer: it, bytes }, false) if it == transfer => bytes,
+            (Incoming::Refused { transfer: it, reason }, false) if it == transfer => return refuse(incoming, reason),
+            _ => return Err(Error::Violation("its segments are out of order")),
+        };
+        let len = (bytes.len() + data.len()) as u64;
+        if needs_extension {
+            return refuse(incoming, refusal::EXTENSION_FAILURE);
+        }
+        if len > self.gateway.settings().max_bundle_bytes {
+            tracing::warn!("refused a bundle that is over max_bundle_bytes");
+            return refuse(incoming, refusal::NOT_ACCEPTABLE);
+        }
+        bytes.extend_from_slice(&data);
+        let message = Message::Ack { flags, transfer, len };
+        if flags & END == 0 {
+            *incoming = Incoming::Receiving { transfer, bytes };
+            return Ok(at_once(message));
+        }
+        // For a peer without custody the last acknowledgement is the handover, so it waits for the disk.
+        let sender = Sender::Peer(self.terms.peer);
+        match self.gateway.with(|agent| agent.receive(sender, &bytes).map(|()| agent.commits_needed())) {
+            Ok(after_commits) => Ok(Answer { message, after_commits }),
+            Err(Rejection::Full) => refuse(incoming, refusal::NO_RESOURCES),
+            Err(Rejection::Unacceptable(_)) => refuse(incoming, refusal::NOT_ACCEPTABLE),
+        }
+    }
+}
+
+fn at_once(message: Message) -> Answer {
+    Answer { message, after_commits: 0 }
+}

@@ -1,0 +1,106 @@
+use embermesh_bundle::Class;
+use embermesh_gateway::agent::{Rejection, Sender};
+use embermesh_gateway::bp::security::Keys;
+use embermesh_gateway::bp::{Bundle, ReasonCode, Type};
+
+use crate::rig::*;
+
+pub const VECTORS: [&[u8]; 4] = [
+    include_bytes!("../vectors/rfc9173-a1.cbor"),
+    include_bytes!("../vectors/rfc9173-a2.cbor"),
+    include_bytes!("../vectors/rfc9173-a3.cbor"),
+    include_bytes!("../vectors/rfc9173-a4.cbor"),
+];
+const PLAINTEXT: &[u8] = b"Ready to generate a 32-byte payload";
+const HS256: &str = r#"{"kty": "oct", "alg": "HS256", "k": "GisaKxorGisaKxorGisaKw"}"#;
+const A256GCM: &str = r#"{"kty": "oct", "enc": "A256GCM", "k": "cXdlcnR5dWlvcGFzZGZnaHF3ZXJ0eXVpb3Bhc2RmZ2g"}"#;
+const BOTH_KEYS: &str = "integrity_key = 'sign.jwk'\nconfidentiality_key = 'seal.jwk'";
+
+fn keys(integrity: Option<&str>, confidentiality: Option<&str>) -> Keys {
+    let parse = |text| serde_json::from_str(text).unwrap();
+    Keys { integrity: integrity.map(parse), confidentiality: confidentiality.map(parse) }
+}
+
+pub fn vector_keys() -> [Keys; 4] {
+    [
+        keys(Some(&HS256.replace("HS256", "HS512")), None),
+        keys(None, Some(r#"{"kty": "oct", "alg": "A128KW", "enc": "A128GCM", "k": "YWJjZGVmZ2hpamtsbW5vcA"}"#)),
+        keys(Some(HS256), Some(r#"{"kty": "oct", "enc": "A128GCM", "k": "cXdlcnR5dWlvcGFzZGZnaA"}"#)),
+        keys(Some(&HS256.replace("HS256", "HS384")), Some(A256GCM)),
+    ]
+}
+
+fn rig_with_keys_for_the_first_peer() -> Rig {
+    Rig::with(load(&settings_text("", BOTH_KEYS, ""), &[("sign.jwk", HS256), ("seal.jwk", A256GCM)]).unwrap())
+}
+
+#[test]
+fn the_vectors_of_rfc_9173_open_and_encode_to_the_same_bytes() {
+    for (vector, keys) in VECTORS.into_iter().zip(vector_keys()) {
+        let bundle = Bundle::decode(vector).unwrap();
+        assert_eq!(bundle.encode(), vector);
+        let opened = keys.open(bundle).unwrap();
+        assert_eq!(opened.payload.data, PLAINTEXT);
+        assert!(opened.extensions.iter().all(|block| block.kind == Type::BundleAge));
+    }
+}
+
+#[test]
+fn no_changed_bit_in_a_vector_changes_the_payload_unnoticed() {
+    for (vector, keys) in VECTORS.into_iter().zip(vector_keys()) {
+        for bit in 0..vector.len() * 8 {
+            let mut changed = vector.to_vec();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            let opened = Bundle::decode(&changed).and_then(|bundle| keys.open(bundle));
+            assert!(opened.is_err() || opened.unwrap().payload.data == PLAINTEXT, "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn a_signed_age_block_is_verified_although_the_payload_is_not_signed() {
+    let mut bundle = Bundle::decode(VECTORS[2]).unwrap();
+    bundle.extensions.iter_mut().find(|block| block.kind == Type::BundleAge).unwrap().data = vec![0];
+    assert_eq!(vector_keys()[2].open(bundle).unwrap_err().reason, ReasonCode::FailedSecurityOperation);
+}
+
+#[test]
+fn a_peer_with_keys_must_use_them() {
+    let mut rig = rig_with_keys_for_the_first_peer();
+    let plain = bundle("ipn:100.1", "ipn:41.3", 1, b"secret");
+    let mut send = |keys: Keys| rig.receive(0, &keys.protect(plain.clone(), &eid("ipn:100.0")).unwrap());
+    let reason = |outcome| if let Err(Rejection::Unacceptable(cause)) = outcome { Some(cause.reason) } else { None };
+    assert_eq!(reason(send(keys(None, None))), Some(ReasonCode::MissingSecurityOperation));
+    assert_eq!(reason(send(keys(Some(HS256), None))), Some(ReasonCode::MissingSecurityOperation));
+    assert_eq!(
+        reason(send(keys(None, Some(&A256GCM.replace("cXdl", "AAAA"))))),
+        Some(ReasonCode::FailedSecurityOperation)
+    );
+    send(keys(Some(HS256), Some(A256GCM))).unwrap();
+    assert_eq!(rig.bodies_sent_to_mesh(), [b"secret"]);
+}
+
+#[test]
+fn a_protected_bundle_survives_being_cut_into_fragments() {
+    let mut sender = rig_with_keys_for_the_first_peer();
+    sender.agent.export(&delivery(Class::Bulk, 0, 5000), 0, payload(5000)).unwrap();
+    let fragments = sender.sent_within(0, 1500);
+    assert!(fragments.len() > 1 && !payload(5000).starts_with(&fragments[0].payload.data));
+
+    let text = settings_text("", "", BOTH_KEYS);
+    let mut receiver = Rig::with(load(&text, &[("sign.jwk", HS256), ("seal.jwk", A256GCM)]).unwrap());
+    fragments.iter().rev().for_each(|fragment| receiver.receive(1, fragment).unwrap());
+    assert_eq!(receiver.sent_to(0)[0].payload.data, payload(5000));
+}
+
+#[test]
+fn without_keys_security_passes_through_intact_but_no_ciphertext_reaches_an_application() {
+    let mut rig = Rig::new("", "", r#"reaches = ["ipn:1"]"#);
+    rig.agent.receive(Sender::Peer(0), VECTORS[2]).unwrap();
+    rig.wait(HOUR / 60);
+    assert_eq!(vector_keys()[2].open(rig.sent_to(1).remove(0)).unwrap().payload.data, PLAINTEXT);
+
+    let sealed =
+        keys(None, Some(A256GCM)).protect(bundle("ipn:100.1", "ipn:41.3", 1, b"x"), &eid("ipn:100.0")).unwrap();
+    rig.receive(0, &sealed).unwrap_err();
+}

@@ -1,0 +1,7 @@
+mod bpsec;
+mod custody;
+mod forwarding;
+mod parsers;
+mod rig;
+mod sessions;
+mod settings;

@@ -1,0 +1,171 @@
+//! An agent on a simulated disk and clock, and bundles to feed it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Now};
+use embermesh_gateway::Settings;
+use embermesh_gateway::agent::{Agent, Rejection, Sender, Transferred};
+use embermesh_gateway::bp::{Bundle, CreationTimestamp, Eid, Id};
+use embermesh_gateway::settings::SettingsError;
+use embermesh_node::api::{Delivery, Submission};
+use embermesh_store::{LogStore, SimDisk, Store};
+use hardy_bpv7::status_report::{AdministrativeRecord, BundleStatusReport};
+
+pub const NODE: NodeId = NodeId(9);
+pub const HOUR: Duration = Duration::from_secs(3600);
+
+/// Node 9 has the peers 100 and 200, and another gateway on node 20 reaches 300.
+pub fn settings_text(top: &str, first_peer: &str, second_peer: &str) -> String {
+    format!(
+        r#"
+        socket = "api.sock"
+        spool = "spool"
+        listen = "127.0.0.1:0"
+        mesh = ["ipn:1-50"]
+        gateways = [{{ node = 20, reaches = ["ipn:300"] }}]
+        export = {{ to = "ipn:100.7", alert = "ipn:100.8" }}
+        {top}
+        [[peers]]
+        id = "ipn:100.0"
+        accept_from = ["127.0.0.1"]
+        plaintext = true
+        {first_peer}
+        [[peers]]
+        id = "ipn:200.0"
+        accept_from = ["127.0.0.1"]
+        plaintext = true
+        {second_peer}
+        "#
+    )
+}
+
+pub fn load(text: &str, secrets: &[(&str, &str)]) -> Result<Settings, SettingsError> {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, content) in [("gateway.toml", text)].iter().chain(secrets) {
+        fs::write(folder.path().join(name), content).unwrap();
+        fs::set_permissions(folder.path().join(name), fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    Settings::load(&folder.path().join("gateway.toml"))
+}
+
+pub fn store(disk: &SimDisk, settings: &Settings) -> Box<dyn Store> {
+    Box::new(LogStore::open(disk.clone(), settings.spool_bytes).unwrap())
+}
+
+pub fn eid(text: &str) -> Eid {
+    text.parse().unwrap()
+}
+
+pub fn bundle(from: &str, to: &str, number: u64, payload: &[u8]) -> Bundle {
+    let id = Id { source: eid(from), timestamp: CreationTimestamp::from_parts(None, number), fragment_info: None };
+    let mut bundle = Bundle::new(id, eid(to), eid(from), HOUR, payload.to_vec());
+    bundle.set_age(Duration::ZERO);
+    bundle
+}
+
+pub fn payload(len: usize) -> Vec<u8> {
+    (0..len).map(|index| (index % 251) as u8).collect()
+}
+
+pub fn message_id(source: u32, destination: u32, class: Class, seq: u64) -> MessageId {
+    let flow = FlowId { destination: NodeId(destination), source: NodeId(source), class, epoch: Epoch::new(1) };
+    MessageId { flow, seq }
+}
+
+pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
+    Delivery {
+        id: message_id(41, NODE.0, class, seq),
+        len: len as u64,
+        body: None,
+        hops: 3,
+        age: Duration::from_secs(5),
+    }
+}
+
+pub fn status_report(bundle: &Bundle) -> BundleStatusReport {
+    assert!(bundle.primary.flags.is_admin_record);
+    let AdministrativeRecord::BundleStatusReport(report) = hardy_cbor::decode::parse(&bundle.payload.data).unwrap();
+    report
+}
+
+pub struct Rig {
+    pub agent: Agent,
+    pub now: Now,
+    settings: Arc<Settings>,
+    disk: SimDisk,
+    starts: u64,
+    pub submitted: u64,
+}
+
+impl Rig {
+    pub fn new(top: &str, first_peer: &str, second_peer: &str) -> Self {
+        Self::with(load(&settings_text(top, first_peer, second_peer), &[]).unwrap())
+    }
+
+    pub fn with(settings: Settings) -> Self {
+        let (settings, disk) = (Arc::new(settings), SimDisk::new());
+        let now = Now { mono: Instant::ZERO, wall_ms: 1_800_000_000_000 };
+        let agent = Agent::open(settings.clone(), NODE, store(&disk, &settings), now, 0);
+        Self { agent, now, settings, disk, starts: 0, submitted: 0 }
+    }
+
+    pub fn lose_power(&mut self) {
+        self.starts += 1;
+        self.disk.power_loss(self.starts);
+        self.agent =
+            Agent::open(self.settings.clone(), NODE, store(&self.disk, &self.settings), self.now, self.starts << 40);
+    }
+
+    /// Lets time pass, then commits.
+    pub fn wait(&mut self, span: Duration) {
+        self.now = Now { mono: self.now.mono + span, wall_ms: self.now.wall_ms + span.as_millis() as i64 };
+        self.agent.set_time(self.now);
+        self.agent.handle_timeout();
+        while self.agent.wants_commit() {
+            let done = self.agent.begin_commit().run();
+            self.agent.end_commit(done).unwrap();
+        }
+    }
+
+    pub fn receive(&mut self, peer: usize, bundle: &Bundle) -> Result<(), Rejection> {
+        self.agent.receive(Sender::Peer(peer), &bundle.encode())
+    }
+
+    /// Commits, and plays a peer that acknowledges every transfer.
+    pub fn sent_to(&mut self, peer: usize) -> Vec<Bundle> {
+        self.sent_within(peer, usize::MAX)
+    }
+
+    pub fn sent_within(&mut self, peer: usize, limit_bytes: usize) -> Vec<Bundle> {
+        self.wait(Duration::ZERO);
+        let mut sent = Vec::new();
+        while let Some(outgoing) = self.agent.next_for_peer(peer, limit_bytes) {
+            assert!(outgoing.transfers.iter().all(|bytes| bytes.len() <= limit_bytes));
+            sent.extend(outgoing.transfers.iter().map(|bytes| Bundle::decode(bytes).unwrap()));
+            self.agent.transferred(peer, outgoing.ticket, Transferred::Acknowledged);
+        }
+        sent
+    }
+
+    /// Commits, and plays a node that accepts every message.
+    pub fn sent_to_mesh(&mut self) -> Vec<(MessageId, Submission)> {
+        self.wait(Duration::ZERO);
+        let mut sent = Vec::new();
+        while let batch @ [_, ..] = &self.agent.next_for_mesh()[..] {
+            for (ticket, submission) in batch {
+                self.submitted += 1;
+                let id = message_id(NODE.0, submission.envelope.to.0, submission.envelope.class, self.submitted);
+                self.agent.submitted([(*ticket, Ok(id))]);
+                sent.push((id, submission.clone()));
+            }
+        }
+        sent
+    }
+
+    pub fn bodies_sent_to_mesh(&mut self) -> Vec<Vec<u8>> {
+        self.sent_to_mesh().into_iter().map(|(_, submission)| submission.body).collect()
+    }
+}

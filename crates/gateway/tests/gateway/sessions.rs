@@ -1,0 +1,237 @@
+//! Real sockets on loopback, between a gateway and a scripted peer or a second gateway.
+
+use std::future::pending;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::NodeId;
+use embermesh_gateway::bp::Bundle;
+use embermesh_gateway::tcpcl::message::{Codec, END, Init, Message, START, Segment, ending, refusal};
+use embermesh_gateway::{Gateway, Settings};
+use embermesh_store::SimDisk;
+use futures_util::{SinkExt, StreamExt};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_util::codec::Framed;
+
+use crate::rig::*;
+
+/// Only so that a failure does not hang.
+const DEADLINE: Duration = Duration::from_secs(60);
+
+async fn start(settings: Settings, node: u32, disk: &SimDisk) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let store = store(disk, &settings);
+    let gateway = Gateway::open(settings, NodeId(node), store).unwrap();
+    tokio::spawn(async move { gateway.serve_peers(Some(listener), pending()).await });
+    address
+}
+
+async fn start_plain(top: &str) -> SocketAddr {
+    start(load(&settings_text(top, "", ""), &[]).unwrap(), NODE.0, &SimDisk::new()).await
+}
+
+struct Peer(Framed<TcpStream, Codec>);
+
+impl Peer {
+    /// `None` if the gateway hangs up without a word.
+    async fn greet(address: SocketAddr, version: u8) -> Option<Self> {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(&[b'd', b't', b'n', b'!', version, 0]).await.ok()?;
+        stream.read_exact(&mut [0; 6]).await.ok()?;
+        Some(Self(Framed::new(stream, Codec)))
+    }
+
+    async fn introduce(address: SocketAddr, id: &str) -> (Self, Option<Message>) {
+        let mut peer = Self::greet(address, 4).await.unwrap();
+        let init = Init {
+            keepalive_s: 0,
+            segment_limit_bytes: 5000,
+            transfer_limit_bytes: 1 << 24,
+            node_id: id.into(),
+            needs_extension: false,
+        };
+        peer.0.send(Message::Init(init)).await.unwrap();
+        let answer = peer.next().await;
+        (peer, answer)
+    }
+
+    async fn join(address: SocketAddr, id: &str) -> Self {
+        let (peer, answer) = Self::introduce(address, id).await;
+        assert!(matches!(answer, Some(Message::Init(_))), "{answer:?}");
+        peer
+    }
+
+    async fn next(&mut self) -> Option<Message> {
+        timeout(DEADLINE, self.0.next()).await.unwrap()?.ok()
+    }
+
+    async fn segment(&mut self, flags: u8, transfer: u64, data: &[u8]) -> Option<Message> {
+        let segment = Segment { flags, transfer, data: data.to_vec().into(), needs_extension: false };
+        self.0.send(Message::Segment(segment)).await.unwrap();
+        self.next().await
+    }
+
+    async fn hand_over(&mut self, bundle: &Bundle) {
+        let bytes = bundle.encode();
+        for (index, part) in bytes.chunks(50_000).enumerate() {
+            let len = index * 50_000 + part.len();
+            let flags = if index == 0 { START } else { 0 } | if len == bytes.len() { END } else { 0 };
+            assert_eq!(self.segment(flags, 1, part).await, Some(Message::Ack { flags, transfer: 1, len: len as u64 }));
+        }
+    }
+
+    /// Acknowledges as dtn7 does, with no flags.
+    async fn collect(&mut self) -> Bundle {
+        let mut bytes = Vec::new();
+        loop {
+            let Some(Message::Segment(Segment { flags, transfer, data, .. })) = self.next().await else {
+                panic!("no segment")
+            };
+            assert!(data.len() <= 5000);
+            bytes.extend(data);
+            self.0.send(Message::Ack { flags: 0, transfer, len: bytes.len() as u64 }).await.unwrap();
+            if flags & END != 0 {
+                return Bundle::decode(&bytes).unwrap();
+            }
+        }
+    }
+}
+
+fn turned_away(reason: u8) -> Option<Message> {
+    Some(Message::Terminate { reply: false, reason })
+}
+
+#[tokio::test]
+async fn what_is_acknowledged_is_on_disk_and_a_cut_transfer_is_sent_again() {
+    let (disk, text) = (SimDisk::new(), settings_text("", "", ""));
+    let address = start(load(&text, &[]).unwrap(), NODE.0, &disk).await;
+    Peer::join(address, "ipn:100.0").await.hand_over(&bundle("ipn:100.1", "ipn:200.1", 1, &payload(200_000))).await;
+    let after_a_power_cut = disk.snapshot();
+    after_a_power_cut.power_loss(1);
+
+    let address = start(load(&text, &[]).unwrap(), NODE.0, &after_a_power_cut).await;
+    assert!(matches!(Peer::join(address, "ipn:200.0").await.next().await, Some(Message::Segment(_))));
+    assert_eq!(Peer::join(address, "ipn:200.0").await.collect().await.payload.data, payload(200_000));
+}
+
+#[tokio::test]
+async fn a_failed_sync_is_never_acknowledged() {
+    let disk = SimDisk::new();
+    let address = start(load(&settings_text("", "", ""), &[]).unwrap(), NODE.0, &disk).await;
+    let mut peer = Peer::join(address, "ipn:100.0").await;
+    disk.fail_next_sync();
+    assert_eq!(peer.segment(START | END, 1, &bundle("ipn:100.1", "ipn:200.1", 1, b"x").encode()).await, None);
+}
+
+#[tokio::test]
+async fn only_listed_peers_get_a_session() {
+    let address = start_plain("").await;
+    assert_eq!(Peer::introduce(address, "ipn:666.0").await.1, turned_away(ending::CONTACT_FAILURE));
+    assert_eq!(Peer::greet(address, 3).await.unwrap().next().await, turned_away(ending::VERSION_MISMATCH));
+
+    let elsewhere = settings_text("", "", "").replace(r#"["127.0.0.1"]"#, r#"["127.0.0.2"]"#);
+    assert!(Peer::greet(start(load(&elsewhere, &[]).unwrap(), NODE.0, &SimDisk::new()).await, 4).await.is_none());
+}
+
+#[tokio::test]
+async fn connections_beyond_the_limit_are_closed_and_the_others_go_on() {
+    let address = start_plain("").await;
+    let mut peers = Vec::new();
+    for _ in 0..8 {
+        peers.push(Peer::join(address, "ipn:100.0").await);
+    }
+    assert!(Peer::greet(address, 4).await.is_none());
+    peers[0].hand_over(&bundle("ipn:100.1", "ipn:200.1", 1, b"x")).await;
+}
+
+#[tokio::test]
+async fn a_bad_transfer_is_refused_and_the_session_goes_on() {
+    let mut peer = Peer::join(start_plain("max_bundle_bytes = 2000").await, "ipn:100.0").await;
+    let refused = |transfer| Some(Message::Refuse { reason: refusal::NOT_ACCEPTABLE, transfer });
+    assert_eq!(peer.segment(START | END, 1, b"not a bundle").await, refused(1));
+    assert_eq!(peer.segment(START, 2, &[0; 2001]).await, refused(2));
+    assert_eq!(peer.segment(END, 2, &[0; 10]).await, refused(2));
+    peer.hand_over(&bundle("ipn:100.1", "ipn:200.1", 1, b"x")).await;
+    peer.0.send(Message::Terminate { reply: false, reason: 3 }).await.unwrap();
+    assert_eq!(peer.next().await, Some(Message::Terminate { reply: true, reason: 3 }));
+}
+
+#[tokio::test]
+async fn a_broken_stream_ends_the_session_with_a_reason() {
+    let address = start_plain("").await;
+    let endless_segment = [&[1, 0][..], &[0; 8], &[0xff; 8]].concat();
+    let cases = [
+        (&endless_segment[..], turned_away(ending::UNKNOWN)),
+        (&[99], Some(Message::Reject { reason: 1, message_type: 99 })),
+    ];
+    for (bytes, expected) in cases {
+        let mut peer = Peer::join(address, "ipn:100.0").await;
+        peer.0.get_mut().write_all(bytes).await.unwrap();
+        assert_eq!((peer.next().await, peer.next().await), (expected, None));
+    }
+}
+
+struct Authority(CertifiedIssuer<'static, KeyPair>);
+
+impl Authority {
+    fn new() -> Self {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        Self(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap())
+    }
+
+    /// A gateway that the scripted peer `local` and a gateway of node `other` can reach, the latter only over TLS.
+    fn settings(&self, trusted: &Self, name: &str, local: u32, other: u32, other_table: &str) -> Settings {
+        let key = KeyPair::generate().unwrap();
+        let certificate = CertificateParams::new([name.to_owned()]).unwrap().signed_by(&key, &self.0).unwrap();
+        let text = format!(
+            r#"
+            socket = "api.sock"
+            spool = "spool"
+            listen = "127.0.0.1:0"
+            export.to = "ipn:{local}.1"
+            tls = {{ certificate = "own.pem", key = "own.key", authorities = "trusted.pem" }}
+            [[peers]]
+            id = "ipn:{local}.0"
+            accept_from = ["127.0.0.1"]
+            plaintext = true
+            [[peers]]
+            id = "ipn:{other}.0"
+            reaches = ["*"]
+            custody = true
+            tls_name = "node{other}.example"
+            {other_table}
+            "#
+        );
+        let files =
+            [("own.pem", certificate.pem()), ("own.key", key.serialize_pem()), ("trusted.pem", trusted.0.pem())];
+        load(&text, &files.each_ref().map(|(name, content)| (*name, content.as_str()))).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn two_gateways_pass_bundles_both_ways_over_tls_and_no_impostor_joins_in() {
+    let (fleet, stranger) = (Authority::new(), Authority::new());
+    let east =
+        start(fleet.settings(&fleet, "node2.example", 200, 1, "accept_from = ['127.0.0.1']"), 2, &SimDisk::new()).await;
+    assert_eq!(Peer::introduce(east, "ipn:1.0").await.1, turned_away(ending::CONTACT_FAILURE), "TLS cannot be skipped");
+
+    let dial_east = format!("connect = '{east}'");
+    let mut senders = Vec::new();
+    for (signer, name) in [(&stranger, "node1.example"), (&fleet, "node3.example"), (&fleet, "node1.example")] {
+        let west = start(signer.settings(&fleet, name, 100, 2, &dial_east), 1, &SimDisk::new()).await;
+        let mut sender = Peer::join(west, "ipn:100.0").await;
+        sender.hand_over(&bundle("ipn:100.1", "ipn:200.1", senders.len() as u64, &payload(2_000_000))).await;
+        senders.push(sender);
+    }
+    let mut receiver = Peer::join(east, "ipn:200.0").await;
+    let arrived = receiver.collect().await;
+    assert_eq!(arrived.primary.id.timestamp.sequence_number(), 2);
+    assert!(arrived.payload.data == payload(2_000_000));
+    receiver.hand_over(&bundle("ipn:200.1", "ipn:100.1", 1, b"back")).await;
+    assert_eq!(senders[2].collect().await.payload.data, b"back");
+}
