@@ -5,7 +5,9 @@
 
 mod arrivals;
 mod custodian;
+mod exports;
 mod labels;
+mod reassembly;
 mod to_mesh;
 mod to_peers;
 

@@ -1,23 +1,16 @@
-//! What comes in: bundles from peers and other gateways, and messages from mesh applications.
+//! What comes in from peers and from other gateways.
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, NodeId, Wire};
-use embermesh_node::api::Delivery;
+use embermesh_bundle::NodeId;
 
 use super::{Agent, Rejection, describe, expired, identity};
 use crate::bp::custody::{CUSTODY_BLOCK, Claim, Signal};
 use crate::bp::status::{Event, Subject};
-use crate::bp::{
-    Block, Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, FragmentInfo, HopInfo, Id, ReasonCode, Type,
-    Unacceptable, fragments,
-};
-use crate::routes::{Hop, PeerIndex, class_endpoint, node_and_class};
+use crate::bp::{Block, Bundle, DTN_EPOCH_UNIX_MS, ReasonCode, Type, Unacceptable};
+use crate::routes::{Hop, PeerIndex, node_and_class};
 use crate::settings::Peer;
-use crate::spool::{Digest, Lane, Origin};
-
-const EXPORT_HOP_LIMIT: u64 = 64;
-const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
+use crate::spool::{Digest, Origin};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Sender {
@@ -28,7 +21,7 @@ pub enum Sender {
     },
 }
 
-enum Arrival {
+pub(super) enum Arrival {
     New,
     Copy,
 }
@@ -66,41 +59,6 @@ impl Agent {
         self.settings.gateways.iter().any(|gateway| gateway.node == node)
     }
 
-    pub fn has_room_for_the_mesh(&self) -> bool {
-        self.spool.has_room_for(Origin::Mesh)
-    }
-
-    /// How much of a message to export at a time. Security and custody both need a whole bundle.
-    pub fn export_step_bytes(&self, class: Class, len: u64) -> u64 {
-        let needs_whole = self.export_peer(class).is_some_and(|peer| peer.custody || !peer.keys.is_empty());
-        let limit = self.settings.max_bundle_bytes;
-        if len <= limit || needs_whole { len } else { EXPORT_FRAGMENT_BYTES.min(limit) }
-    }
-
-    /// Expands a mesh message into a bundle, or the `part` of it at `offset` into a fragment.
-    pub fn export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<(), Rejection> {
-        let flow = message.id.flow;
-        // No clock enters the identity, so the same message always makes the same bundle.
-        let first_number = (Digest::of(&flow.to_bytes()).bits() as u64) >> 2;
-        let id = Id {
-            source: class_endpoint(flow.source, flow.class),
-            timestamp: CreationTimestamp::from_parts(None, first_number.wrapping_add(message.id.seq)),
-            fragment_info: (part.len() as u64 != message.len)
-                .then_some(FragmentInfo { offset, total_adu_length: message.len }),
-        };
-        let export = &self.settings.export;
-        // However long the message took to get here, it has the whole export lifetime still to go.
-        let lifetime = export.lifetime() + Duration::from_secs(message.age.as_secs());
-        let mut bundle = Bundle::new(id, export.destination(flow.class).clone(), Eid::Null, lifetime, part);
-        bundle.primary.flags.do_not_fragment = self.export_peer(flow.class).is_some_and(|peer| peer.custody);
-        bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
-        if self.spool.knows(&identity(&bundle)) {
-            return Ok(());
-        }
-        self.require_room(Origin::Mesh)?;
-        self.hold(Origin::Mesh, &bundle, message.age, None)
-    }
-
     fn admit(&mut self, sender: Sender, bundle: Bundle) -> Result<Arrival, Rejection> {
         let hop = self.route(sender, &bundle)?;
         let age = self.age_on_arrival(sender, &bundle);
@@ -121,7 +79,7 @@ impl Agent {
     }
 
     /// `replaces_fragments` lets it pass a full share, because it frees as much as it takes.
-    fn accept(
+    pub(super) fn accept(
         &mut self,
         sender: Sender,
         hop: Hop,
@@ -154,56 +112,6 @@ impl Agent {
             self.require_room(origin)?;
         }
         self.hold(origin, &bundle, age, None).map(|()| Arrival::New)
-    }
-
-    /// Keeps a fragment, or with the last one accepts the whole bundle.
-    fn gather(&mut self, sender: Sender, hop: Hop, fragment: Bundle, age: Duration) -> Result<Arrival, Rejection> {
-        let (span, total) = fragment.span()?;
-        let limit = self.settings.max_bundle_bytes;
-        if total > limit {
-            let why = format!("its whole payload is over {limit} bytes");
-            return Err(Unacceptable::new(ReasonCode::DepletedStorage, why).into());
-        }
-        let Id { source, timestamp, .. } = fragment.primary.id.clone();
-        let empty_whole =
-            Bundle::new(Id { source, timestamp, fragment_info: None }, Eid::Null, Eid::Null, age, Vec::new());
-        let (whole, origin) = (identity(&empty_whole), self.origin(sender));
-        // What a peer with keys sends is never joined with what another sends.
-        let keyed_origin = self.peer(sender).filter(|peer| !peer.keys.is_empty()).map(|_| origin);
-        let set = Digest::of(&((whole, total), keyed_origin).to_bytes());
-        let mut arrived = self.joining.get(&set).cloned().unwrap_or_default();
-        if self.spool.knows(&whole) || (total > 0 && arrived.covers(span.clone())) {
-            return Ok(Arrival::Copy);
-        }
-        arrived.insert(span.clone());
-        if !arrived.covers(0..total) {
-            self.require_room(origin)?;
-            self.hold(origin, &fragment, age, Some(set))?;
-            self.joining.insert(set, arrived);
-            return Ok(Arrival::New);
-        }
-
-        let others: Vec<_> = self.queues.ready_in(Lane::Joining(set)).collect();
-        let (before, after) = others.split_at(others.partition_point(|&(offset, _)| offset < span.start));
-        let stored = |&(_, ticket): &(u64, _)| Some(ticket);
-        let mut last = Some(fragment);
-        let in_order = before.iter().map(stored).chain([None]).chain(after.iter().map(stored));
-        let joined =
-            fragments::join(in_order.filter_map(|it| it.map_or_else(|| last.take(), |it| Some(self.load(it)?.1))));
-        let lost = Unacceptable::new(ReasonCode::DepletedStorage, "some of its fragments have expired or are damaged");
-        let outcome = joined.ok_or(lost.into()).and_then(|whole| {
-            // The whole takes its primary block from the first fragment, which need not agree with the last.
-            let hop = if self.route(sender, &whole)? == hop {
-                hop
-            } else {
-                return Err(no_route("its fragments disagree").into());
-            };
-            self.accept(sender, hop, whole, age, !others.is_empty())
-        });
-        if !matches!(outcome, Err(Rejection::Full)) {
-            others.into_iter().for_each(|(_, ticket)| self.discard(ticket));
-        }
-        outcome
     }
 
     /// An administrative record for the gateway. It asks for no status reports, so only custody signals matter.
@@ -246,24 +154,20 @@ impl Agent {
         bundle.age().map(|age| age + transit).or_else(by_date).unwrap_or(transit)
     }
 
-    fn require_room(&self, origin: Origin) -> Result<(), Rejection> {
+    pub(super) fn require_room(&self, origin: Origin) -> Result<(), Rejection> {
         self.spool.has_room_for(origin).then_some(()).ok_or(Rejection::Full)
     }
 
-    fn origin(&self, sender: Sender) -> Origin {
+    pub(super) fn origin(&self, sender: Sender) -> Origin {
         self.peer(sender).map_or(Origin::Mesh, |peer| Origin::Peer(Digest::of(peer.id.to_string().as_bytes())))
     }
 
-    fn peer(&self, sender: Sender) -> Option<&Peer> {
+    pub(super) fn peer(&self, sender: Sender) -> Option<&Peer> {
         if let Sender::Peer(peer) = sender { self.settings.peers.get(peer) } else { None }
     }
 
-    fn next_peer(&self, hop: Hop) -> Option<&Peer> {
+    pub(super) fn next_peer(&self, hop: Hop) -> Option<&Peer> {
         if let Hop::Peer(peer) = hop { self.settings.peers.get(peer) } else { None }
-    }
-
-    fn export_peer(&self, class: Class) -> Option<&Peer> {
-        self.next_peer(self.routes.hop(self.settings.export.destination(class))?)
     }
 }
 

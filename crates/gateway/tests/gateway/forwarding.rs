@@ -289,3 +289,12 @@ fn an_unknown_block_is_dropped_or_fatal_as_its_flags_say() {
     flagged.extensions[1].flags.delete_bundle_on_failure = true;
     assert_eq!(reason(rig.receive(0, &flagged)), ReasonCode::BlockUnsupported);
 }
+
+#[test]
+fn a_peer_cannot_add_a_fragment_to_a_task_that_it_could_not_send() {
+    let mut rig = Rig::new("", r#"classes = ["task"]"#, "");
+    let cut = |to, byte| bundle("ipn:100.1", to, 1, &[byte; 1000]).encode_fragments(700).unwrap();
+    rig.agent.receive(Sender::Peer(1), &cut("ipn:41.3", 0)[1]).unwrap();
+    cut("ipn:41.1", 1).iter().for_each(|it| rig.agent.receive(Sender::Peer(0), it).unwrap());
+    assert_eq!(rig.bodies_sent_to_mesh(), [[1; 1000]]);
+}

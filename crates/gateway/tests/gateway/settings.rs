@@ -58,3 +58,21 @@ fn the_smallest_set_of_nodes_decides_the_route() {
         ["ipn:9.0", "ipn:39.3", "ipn:41.3", "dtn://ops/inbox", "ipn:51.1"].map(|to| routes.hop(&eid(to)).unwrap());
     assert_eq!(hops, [Hop::Own, Hop::Application, Hop::Peer(1), Hop::Peer(1), Hop::Peer(0)]);
 }
+
+#[test]
+fn every_documented_kind_of_key_works() {
+    let (short, long) = ("A".repeat(22), "A".repeat(43));
+    let kinds = [
+        ("integrity", r#""alg": "HS512""#, &long),
+        ("integrity", r#""alg": "HS256+A128KW""#, &short),
+        ("integrity", r#""alg": "HS384+A256KW""#, &long),
+        ("confidentiality", r#""enc": "A128GCM""#, &short),
+        ("confidentiality", r#""enc": "A256GCM", "alg": "A128KW""#, &short),
+        ("confidentiality", r#""enc": "A128GCM", "alg": "A256KW""#, &long),
+    ];
+    for (role, kind, secret) in kinds {
+        let key = format!(r#"{{"kty": "oct", {kind}, "k": "{secret}"}}"#);
+        let settings = load(&settings_text("", &format!("{role}_key = 'key.jwk'"), ""), &[("key.jwk", &key)]).unwrap();
+        assert!(!settings.peers[0].keys.is_empty());
+    }
+}

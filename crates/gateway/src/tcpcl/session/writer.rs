@@ -2,8 +2,8 @@
 
 use futures_util::SinkExt;
 use tokio::io::AsyncWrite;
-use tokio::sync::mpsc::{self, error::TryRecvError};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
 use tokio_util::codec::FramedWrite;
 
 use super::{Answer, PATIENCE, Session};
@@ -20,49 +20,38 @@ impl Session<'_> {
     ) -> Result<(), Error> {
         let mut changes = self.gateway.changes();
         let mut last_sent = Instant::now();
+        // Bundles go out while an answer waits for the disk, or a peer that never pauses would get none.
+        let mut next_answer = None;
         loop {
-            let mut answer = match answers.try_recv() {
-                Err(TryRecvError::Disconnected) => break,
-                other => other.ok(),
-            };
-            let message = loop {
-                if let Some(Answer { message, after_commits }) = answer {
-                    if !self.gateway.has_committed(after_commits) {
-                        timeout(PATIENCE, output.flush()).await??;
-                        self.gateway.committed(after_commits).await;
-                    }
-                    break Some(message);
-                }
-                if self.gateway.stopping.is_cancelled() {
-                    answers.close();
-                    return timeout(
-                        PATIENCE,
-                        output.send(Message::Terminate { reply: false, reason: ending::UNKNOWN }),
-                    )
-                    .await?;
-                }
-                if self.window(|window| window.stalled_for()) > PATIENCE {
-                    return Err(Error::Silent);
-                }
-                if let Some(segment) = self.next_segment() {
-                    break Some(Message::Segment(segment));
-                }
-                timeout(PATIENCE, output.flush()).await??;
-                // At half the agreed interval, because some nodes hang up after one interval of silence.
-                let keepalive_due = last_sent + self.terms.keepalive.unwrap_or_default() / 2;
-                tokio::select! {
-                    next = answers.recv() => if next.is_some() { answer = next } else { break None },
-                    () = sleep_until(keepalive_due), if self.terms.keepalive.is_some() => break Some(Message::Keepalive),
-                    () = self.window_opened.notified() => {}
-                    () = self.gateway.stopping.cancelled() => {}
-                    _ = changes.changed() => {}
-                }
-            };
-            let Some(message) = message else { break };
-            timeout(PATIENCE, output.feed(message)).await??;
-            last_sent = Instant::now();
+            next_answer = next_answer.or_else(|| answers.try_recv().ok());
+            let is_ending = answers.is_closed() || self.gateway.stopping.is_cancelled();
+            if is_ending && next_answer.is_none() {
+                break;
+            }
+            if self.window(|window| window.stalled_for()) > PATIENCE {
+                return Err(Error::Silent);
+            }
+            // At half the agreed interval, because some nodes hang up after one interval of silence.
+            let keepalive_is_due = self.terms.keepalive.is_some_and(|interval| last_sent.elapsed() >= interval / 2);
+            let message = (next_answer.take_if(|it| self.gateway.has_committed(it.after_commits)).map(|it| it.message))
+                .or_else(|| if is_ending { None } else { self.next_segment().map(Message::Segment) })
+                .or(keepalive_is_due.then_some(Message::Keepalive));
+            if let Some(message) = message {
+                timeout(PATIENCE, output.feed(message)).await??;
+                last_sent = Instant::now();
+                continue;
+            }
+            timeout(PATIENCE, output.flush()).await??;
+            tokio::select! {
+                answer = answers.recv(), if next_answer.is_none() => next_answer = answer,
+                () = self.window_opened.notified() => {}
+                _ = changes.changed() => {}
+            }
         }
-        output.close().await
+        if !answers.is_closed() {
+            output.feed(Message::Terminate { reply: false, reason: ending::UNKNOWN }).await?;
+        }
+        timeout(PATIENCE, output.flush()).await?
     }
 
     fn next_segment(&self) -> Option<Segment> {

@@ -1,0 +1,56 @@
+//! What comes in from mesh applications, and leaves as bundles.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Wire};
+use embermesh_node::api::Delivery;
+
+use super::{Agent, Rejection, identity};
+use crate::bp::{Bundle, CreationTimestamp, Eid, FragmentInfo, HopInfo, Id, Type};
+use crate::routes::class_endpoint;
+use crate::settings::Peer;
+use crate::spool::{Digest, Origin};
+
+const EXPORT_HOP_LIMIT: u64 = 64;
+const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
+
+impl Agent {
+    pub fn has_room_for_the_mesh(&self) -> bool {
+        self.spool.has_room_for(Origin::Mesh)
+    }
+
+    /// How much of a message to export at a time. Security and custody both need a whole bundle.
+    pub fn export_step_bytes(&self, class: Class, len: u64) -> u64 {
+        let needs_whole = self.export_peer(class).is_some_and(|peer| peer.custody || !peer.keys.is_empty());
+        let limit = self.settings.max_bundle_bytes;
+        if len <= limit || needs_whole { len } else { EXPORT_FRAGMENT_BYTES.min(limit) }
+    }
+
+    /// Expands a mesh message into a bundle, or the `part` of it at `offset` into a fragment.
+    pub fn export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<(), Rejection> {
+        let flow = message.id.flow;
+        // No clock enters the identity, so the same message always makes the same bundle.
+        let first_number = (Digest::of(&flow.to_bytes()).bits() as u64) >> 2;
+        let id = Id {
+            source: class_endpoint(flow.source, flow.class),
+            timestamp: CreationTimestamp::from_parts(None, first_number.wrapping_add(message.id.seq)),
+            fragment_info: (part.len() as u64 != message.len)
+                .then_some(FragmentInfo { offset, total_adu_length: message.len }),
+        };
+        let export = &self.settings.export;
+        // However long the message took to get here, it has the whole export lifetime still to go.
+        let lifetime = export.lifetime() + Duration::from_secs(message.age.as_secs());
+        let mut bundle = Bundle::new(id, export.destination(flow.class).clone(), Eid::Null, lifetime, part);
+        bundle.primary.flags.do_not_fragment = self.export_peer(flow.class).is_some_and(|peer| peer.custody);
+        bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
+        if self.spool.knows(&identity(&bundle)) {
+            return Ok(());
+        }
+        self.require_room(Origin::Mesh)?;
+        self.hold(Origin::Mesh, &bundle, message.age, None)
+    }
+
+    fn export_peer(&self, class: Class) -> Option<&Peer> {
+        self.next_peer(self.routes.hop(self.settings.export.destination(class))?)
+    }
+}
