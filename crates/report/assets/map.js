@@ -1,0 +1,133 @@
+// Draws one frame of the replay on a canvas. replay.js decides which.
+
+const ROLE_SIZES = { sensor: 1, truck: 1.45, drone: 1.7, post: 2.5 };
+const ROLE_CORNERS = {
+  post: [[0, -1], [1, 0], [0, 1], [-1, 0]],
+  drone: [[0, -1.1], [1, 0.75], [-1, 0.75]],
+  truck: [[-0.8, -0.8], [0.8, -0.8], [0.8, 0.8], [-0.8, 0.8]],
+};
+const MARGIN = 34;
+
+class MeshMap {
+  constructor(canvas, replay) {
+    this.canvas = canvas;
+    this.pen = canvas.getContext("2d");
+    this.replay = replay;
+    this.style = getComputedStyle(canvas);
+    this.zoom = 1;
+    const [least, most] = [[Infinity, Infinity], [-Infinity, -Infinity]];
+    for (const { path } of replay.nodes) {
+      path.forEach((along, index) => {
+        least[index % 2] = Math.min(least[index % 2], along);
+        most[index % 2] = Math.max(most[index % 2], along);
+      });
+    }
+    this.centre = [0, 1].map((axis) => (least[axis] + most[axis]) / 2);
+    this.extent = [0, 1].map((axis) => Math.max(most[axis] - least[axis], 1));
+  }
+
+  get pixelsPerUnit() {
+    const room = [this.canvas.clientWidth, this.canvas.clientHeight].map((side) => Math.max(side - 2 * MARGIN, 1));
+    return this.zoom * Math.min(room[0] / this.extent[0], room[1] / this.extent[1]);
+  }
+
+  panBy(rightPixels, downPixels) {
+    this.centre = [this.centre[0] - rightPixels / this.pixelsPerUnit, this.centre[1] + downPixels / this.pixelsPerUnit];
+  }
+
+  zoomBy(factor) {
+    this.zoom = Math.min(Math.max(this.zoom * factor, 1), 64);
+  }
+
+  // The index of the node last drawn under the pointer, or -1.
+  nodeAt(x, y) {
+    const distances = this.spots.map((spot) => Math.hypot(spot[0] - x, spot[1] - y));
+    const nearest = distances.reduce((best, distance, index) => (distance < distances[best] ? index : best), 0);
+    return distances[nearest] < 14 ? nearest : -1;
+  }
+
+  draw(view) {
+    const { clientWidth: width, clientHeight: height } = this.canvas;
+    [this.canvas.width, this.canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
+    this.pen.scale(devicePixelRatio, devicePixelRatio);
+    this.pen.lineJoin = this.pen.lineCap = "round";
+    const scale = this.pixelsPerUnit;
+    const toScreen = ([x, y]) => [width / 2 + (x - this.centre[0]) * scale, height / 2 - (y - this.centre[1]) * scale];
+    const radius = Math.min(Math.max((55 * this.zoom) / Math.sqrt(view.nodes.length), 1.1), 4.5);
+    this.spots = view.nodes.map((node) => toScreen(node.place));
+
+    const ridges = this.replay.ridges.map((ridge) => ridge.map(toScreen));
+    for (const thickness of [7, 4, 1]) this.strokeLines(ridges, "ridge", thickness * Math.max(radius, 2), 0.4);
+    for (const jammer of view.jammers) this.drawJammer(toScreen(jammer.centre), jammer.radius * scale);
+    for (const poor of [false, true]) {
+      const links = view.links.filter((link) => link.poor === poor).map(({ a, b }) => [this.spots[a], this.spots[b]]);
+      this.strokeLines(links, poor ? "poor" : "link", radius / 4.5 + 0.3, 0.6);
+    }
+    for (const role of Object.keys(ROLE_SIZES)) this.drawNodes(view.nodes, role, radius);
+    this.drawMarks(view.nodes, radius);
+    if (this.replay.toScale) this.drawScale(scale, height);
+  }
+
+  use(colour, thickness, opacity = 1) {
+    this.pen.strokeStyle = this.pen.fillStyle = this.style.getPropertyValue(`--${colour}`);
+    this.pen.lineWidth = thickness;
+    this.pen.globalAlpha = opacity;
+    this.pen.beginPath();
+  }
+
+  strokeLines(lines, colour, thickness, opacity) {
+    this.use(colour, thickness, opacity);
+    for (const line of lines) this.trace(line);
+    this.pen.stroke();
+  }
+
+  trace(points) {
+    points.forEach(([x, y], index) => (index ? this.pen.lineTo(x, y) : this.pen.moveTo(x, y)));
+  }
+
+  circle([x, y], radius) {
+    this.pen.moveTo(x + radius, y);
+    this.pen.arc(x, y, radius, 0, 2 * Math.PI);
+  }
+
+  drawJammer(centre, radius) {
+    this.use("jam", 1, 0.16);
+    this.circle(centre, radius);
+    this.pen.fill();
+    this.pen.globalAlpha = 0.7;
+    this.pen.stroke();
+  }
+
+  drawNodes(nodes, role, radius) {
+    const size = ROLE_SIZES[role] * (role === "sensor" ? radius : Math.max(radius, 2.2));
+    for (const [level, indices] of Map.groupBy(nodes.keys(), (index) => nodes[index].level)) {
+      this.use(role !== "sensor" && level === 0 ? "text" : `level-${level}`, 0);
+      for (const index of indices.filter((index) => nodes[index].role === role)) {
+        const [x, y] = this.spots[index];
+        if (role === "sensor") this.circle([x, y], size);
+        else this.trace(ROLE_CORNERS[role].map(([dx, dy]) => [x + dx * size, y + dy * size]));
+      }
+      this.pen.fill();
+    }
+  }
+
+  drawMarks(nodes, radius) {
+    this.use("task", Math.min(radius / 2, 1.5));
+    nodes.forEach((node, index) => node.taskWaits && this.circle(this.spots[index], radius * (ROLE_SIZES[node.role] + 0.9)));
+    this.pen.stroke();
+
+    const arm = radius + 3;
+    const crosses = this.spots
+      .filter((_, index) => nodes[index].faults.length)
+      .flatMap(([x, y]) => [arm, -arm].map((rise) => [[x - arm, y - rise], [x + arm, y + rise]]));
+    this.strokeLines(crosses, "broken", 2, 1);
+  }
+
+  drawScale(pixelsPerMetre, height) {
+    const power = 10 ** Math.floor(Math.log10(120 / pixelsPerMetre));
+    const metres = [5, 2, 1].map((times) => times * power).find((length) => length * pixelsPerMetre <= 120);
+    this.strokeLines([[[14, height - 12], [14 + metres * pixelsPerMetre, height - 12]]], "quiet", 1.5, 1);
+    this.pen.font = `11px ${this.style.fontFamily}`;
+    this.pen.fillText(metres < 1000 ? `${metres} m` : `${metres / 1000} km`, 14, height - 18);
+  }
+}

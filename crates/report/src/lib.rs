@@ -1,0 +1,43 @@
+//! One self-contained web page about a run: a replay, its figures, and the verdict on each promise.
+//!
+//! The figures and charts are plain HTML and SVG. Only the replay needs a script.
+
+mod chart;
+mod figures;
+mod frames;
+mod layout;
+mod page;
+mod replay;
+mod stage;
+mod units;
+
+use std::path::{Path, PathBuf};
+
+use embermesh_lab::{Record, Script, Summary};
+use embermesh_workload::Error;
+
+/// A finished run.
+#[derive(Clone, Copy)]
+pub struct Run<'a> {
+    /// The workload's folder or scenario file, which gives the page its title.
+    pub source: &'a Path,
+    pub played: Played,
+    pub script: &'a Script,
+    pub record: &'a Record,
+    pub summary: &'a Summary,
+}
+
+#[derive(Clone, Copy)]
+pub enum Played {
+    InSimulation,
+    OnRealProcesses,
+}
+
+impl Run<'_> {
+    /// Writes `report.html` in the folder, and returns its path.
+    pub fn write_report(&self, folder: &Path) -> Result<PathBuf, Error> {
+        let path = folder.join("report.html");
+        std::fs::write(&path, page::render(self).into_string()).map_err(|cause| Error::in_file(&path, cause))?;
+        Ok(path)
+    }
+}
