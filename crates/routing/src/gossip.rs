@@ -1,0 +1,77 @@
+//! What routers tell their neighbours.
+
+use embermesh_bundle::{NodeId, Role, wire_enum, wire_struct};
+
+/// The most entries in one list, which keeps a record short enough not to delay a task.
+pub(crate) const MAX_ENTRIES: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Gossip {
+    Adverts(Vec<Advert>),
+    /// The sender can no longer reach these destinations along their gradient.
+    Retractions(Vec<NodeId>),
+    /// Asks for an advert with at least this serial, which only the destination can make.
+    Refresh { destination: NodeId, serial: Serial, hops_left: u8 },
+    Seek(Seek),
+    /// The sender has a trail to `destination`. An answer to a search travels on toward its `seeker`.
+    Trail { destination: NodeId, cost: u32, seeker: Option<NodeId> },
+    /// The sender has no trail to these.
+    TrailsLost(Vec<NodeId>),
+}
+wire_enum!(Gossip {
+    0 => Adverts(adverts),
+    1 => Retractions(destinations),
+    2 => Refresh { destination, serial, hops_left },
+    3 => Seek(seek),
+    4 => Trail { destination, cost, seeker },
+    5 => TrailsLost(destinations),
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Advert {
+    pub destination: NodeId,
+    pub role: Role,
+    pub distance: Distance,
+}
+wire_struct!(Advert { destination, role, distance });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Distance {
+    pub serial: Serial,
+    /// Airtime along the path, in units of 100 µs for 1,000 bytes.
+    pub cost: u32,
+}
+wire_struct!(Distance { serial, cost });
+
+impl Distance {
+    /// Babel's order (RFC 8966, section 3.5.1): a newer serial wins, then a lower cost.
+    pub(crate) fn beats(self, other: Self) -> bool {
+        self.serial.is_after(other.serial) || (self.serial == other.serial && self.cost < other.cost)
+    }
+}
+
+/// A counter that wraps, so that no value is too high to pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Serial(u16);
+wire_struct!(Serial { 0 });
+
+impl Serial {
+    pub(crate) fn next(self) -> Self {
+        Self(self.0.wrapping_add(1))
+    }
+
+    pub(crate) fn is_after(self, other: Self) -> bool {
+        self.0.wrapping_sub(other.0).cast_signed() > 0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Seek {
+    pub seeker: NodeId,
+    /// Tells one of the seeker's searches from another.
+    pub number: u16,
+    /// A search that skips the sensors costs a few percent of one that does not.
+    pub hubs_only: bool,
+    pub wanted: Vec<NodeId>,
+}
+wire_struct!(Seek { seeker, number, hubs_only, wanted });

@@ -1,0 +1,102 @@
+//! The gradient toward one destination, kept free of loops by Babel's feasibility rule (RFC 8966).
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use smallvec::SmallVec;
+
+use crate::gossip::{Distance, Serial};
+
+const REFRESH_RETRY: Duration = Duration::from_secs(2);
+
+/// What one neighbour advertises.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Candidate {
+    pub via: NodeId,
+    pub advertised: Distance,
+    pub link_cost: u32,
+}
+
+impl Candidate {
+    pub fn distance(&self) -> Distance {
+        Distance { cost: self.advertised.cost.saturating_add(self.link_cost), ..self.advertised }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Gradient {
+    pub role: Role,
+    pub candidates: SmallVec<[Candidate; 2]>,
+    pub selected: Option<Candidate>,
+    /// Whether this is among the nearest few of its role, which are all that a node passes on.
+    pub exported: bool,
+    /// Neighbours that wait for a newer serial.
+    pub refresh_owed: SmallVec<[NodeId; 2]>,
+    pub changed_at: Instant,
+    /// The best that this node has advertised. A neighbour that beats it cannot be routing through here.
+    best_advertised: Option<Distance>,
+    last_refresh: Option<(Serial, Instant)>,
+}
+
+impl Gradient {
+    pub fn new(role: Role, now: Instant) -> Self {
+        Self {
+            role,
+            candidates: SmallVec::new(),
+            selected: None,
+            exported: false,
+            refresh_owed: SmallVec::new(),
+            changed_at: now,
+            best_advertised: None,
+            last_refresh: None,
+        }
+    }
+
+    pub fn forget(&mut self, via: NodeId) -> bool {
+        let before = self.candidates.len();
+        self.candidates.retain(|candidate| candidate.via != via);
+        self.candidates.len() < before
+    }
+
+    pub fn feasible(&self) -> impl Iterator<Item = &Candidate> {
+        self.candidates.iter().filter(|one| self.best_advertised.is_none_or(|best| one.advertised.beats(best)))
+    }
+
+    /// Picks the cheapest feasible candidate, but stays with the present one unless it is clearly worse.
+    pub fn select(&mut self) {
+        let present = self.selected.map(|selected| selected.via);
+        let handicapped = |one: &&Candidate| {
+            let cost = u64::from(one.distance().cost);
+            (if Some(one.via) == present { cost * 9 } else { cost * 10 }, one.via)
+        };
+        self.selected = self.feasible().min_by_key(handicapped).copied();
+    }
+
+    pub fn note_advertised(&mut self, distance: Distance) {
+        if self.best_advertised.is_none_or(|best| distance.beats(best)) {
+            self.best_advertised = Some(distance);
+        }
+    }
+
+    /// The neighbour and serial that would unlock a much better route than any that is feasible now.
+    pub fn starved(&self) -> Option<(NodeId, Serial)> {
+        let cheapest = self.candidates.iter().min_by_key(|one| (one.distance().cost, one.via))?;
+        let much_better = |selected: Candidate| cheapest.distance().cost / 2 < selected.distance().cost / 3;
+        let needed = self.best_advertised?.serial.next();
+        let locked = self.feasible().all(|one| one.via != cheapest.via);
+        (locked && self.selected.is_none_or(much_better)).then_some((cheapest.via, needed))
+    }
+
+    /// Whether to send a refresh request now, or trust one that is still on its way.
+    pub fn should_request(&mut self, serial: Serial, now: Instant) -> bool {
+        let covered = self.last_refresh.is_some_and(|(sent, at)| !serial.is_after(sent) && now - at < REFRESH_RETRY);
+        if !covered {
+            self.last_refresh = Some((serial, now));
+        }
+        !covered
+    }
+
+    pub fn retry_at(&self) -> Option<Instant> {
+        self.last_refresh.map(|(_, at)| at + REFRESH_RETRY)
+    }
+}

@@ -1,0 +1,13 @@
+//! Epidemic routing (Vahdat and Becker, 2000): everyone gets everything. Kept as a yardstick.
+
+use embermesh_bundle::{FlowId, Instant};
+
+use super::{Appetite, Encounter, Scheme};
+
+pub(super) struct Epidemic;
+
+impl Scheme for Epidemic {
+    fn appetite(&self, _: &FlowId, _: bool, _: Encounter, _: Instant) -> Option<Appetite> {
+        Some(Appetite::default())
+    }
+}

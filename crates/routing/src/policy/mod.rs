@@ -1,0 +1,109 @@
+//! Who is worth a copy when there is no path. One file a scheme.
+//!
+//! Copies are bounded by *depth*: a piece starts at depth 0, and when a holder gives a copy, both go one deeper.
+//! A scheme that allows depth `d` therefore allows at most `2^d` copies, without anyone counting them.
+
+mod ember;
+mod epidemic;
+mod history;
+mod prophet;
+mod spray;
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use embermesh_bundle::{BadName, Class, FlowId, Instant, NodeId, Role, wire_struct};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Policy {
+    #[default]
+    Ember,
+    Epidemic,
+    Spray,
+    Prophet,
+}
+
+impl Policy {
+    pub fn scheme(self, me: NodeId, role: Role, now: Instant) -> Box<dyn Scheme> {
+        match self {
+            Self::Ember => Box::new(ember::Ember::new(role, now)),
+            Self::Epidemic => Box::new(epidemic::Epidemic),
+            Self::Spray => Box::new(spray::SprayAndWait),
+            Self::Prophet => Box::new(prophet::Prophet::new(me, now)),
+        }
+    }
+
+    /// How deep a piece of this class and age may go. `None` is no bound.
+    pub fn depth_limit(self, class: Class, age: Duration) -> Option<u8> {
+        match self {
+            Self::Ember => Some(ember::depth_limit(class, age)),
+            Self::Spray => Some(spray::DEPTH),
+            Self::Epidemic | Self::Prophet => None,
+        }
+    }
+}
+
+impl FromStr for Policy {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let name = serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text);
+        let expected = "ember, epidemic, spray or prophet";
+        Self::deserialize(name).map_err(|_| BadName { found: text.to_owned(), expected })
+    }
+}
+
+/// What a node says about its prospects when it meets another.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Profile {
+    /// It keeps meeting new neighbours.
+    pub roaming: bool,
+    /// A figure for each destination, whose meaning is the scheme's, sorted by destination.
+    pub prospects: Vec<(NodeId, u16)>,
+}
+wire_struct!(Profile { roaming, prospects });
+
+impl Profile {
+    fn prospect(&self, destination: NodeId) -> Option<u16> {
+        let found = self.prospects.binary_search_by_key(&destination, |&(node, _)| node);
+        found.ok().map(|index| self.prospects[index].1)
+    }
+}
+
+/// A neighbour, as a scheme sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Encounter<'a> {
+    pub peer: NodeId,
+    pub role: Role,
+    pub profile: &'a Profile,
+}
+
+/// On what terms a neighbour gets copies of a flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Appetite {
+    /// Younger pieces are not yet late enough to be worth it.
+    pub min_age: Duration,
+    /// It is so much better placed that it gets a piece even at the depth limit, and this node gives up its share.
+    pub hand_over: bool,
+}
+
+pub trait Scheme: Send {
+    /// A meeting has begun, and the neighbour has said who it is.
+    fn meet(&mut self, _other: Encounter, _now: Instant) {}
+
+    /// The posts to which there is a live route have changed.
+    fn reach(&mut self, _posts: &[NodeId], _now: Instant) {}
+
+    fn profile(&mut self, _listener: Role, _now: Instant) -> Profile {
+        Profile::default()
+    }
+
+    /// Whether sensors pass custody toward their nearest carrier.
+    fn drains_islands(&self) -> bool {
+        false
+    }
+
+    fn appetite(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<Appetite>;
+}

@@ -1,0 +1,17 @@
+//! Binary spray and wait (Spyropoulos, Psounis and Raghavendra, 2005). Kept as a yardstick.
+
+use embermesh_bundle::{FlowId, Instant};
+
+use super::{Appetite, Encounter, Scheme};
+
+/// 32 copies.
+pub(super) const DEPTH: u8 = 5;
+
+pub(super) struct SprayAndWait;
+
+impl Scheme for SprayAndWait {
+    /// Only carriers are sprayed. The scheme assumes that every node moves, and fixed ones would strand its copies.
+    fn appetite(&self, _: &FlowId, _: bool, other: Encounter, _: Instant) -> Option<Appetite> {
+        other.role.is_carrier().then(Appetite::default)
+    }
+}

@@ -1,0 +1,434 @@
+//! Live routes: gradients to the nearest posts, carrier and sensors, and trails to everyone else.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use smallvec::SmallVec;
+
+use crate::gossip::{Advert, Distance, Gossip, MAX_ENTRIES, Seek, Serial};
+use crate::gradient::{Candidate, Gradient};
+use crate::search::Search;
+use crate::trails::Trails;
+
+/// How many of each kind a node passes on. These bound a sensor's table whatever the size of the fleet.
+const NEAREST_POSTS: usize = 16;
+const NEAREST_CARRIERS: usize = 1;
+const NEAREST_SENSORS: usize = 16;
+/// Far more than honest neighbours can advertise.
+const MOST_GRADIENTS: usize = 8192;
+const MOST_QUEUED_GOSSIP: usize = 4096;
+const REFRESH_HOPS: u8 = 200;
+/// Long enough for every advert that relied on a lost route to have been retracted.
+const FORGET_AFTER: Duration = Duration::from_secs(120);
+
+/// A way toward a destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hop {
+    pub via: NodeId,
+    pub cost: u32,
+}
+
+#[derive(Debug)]
+struct Neighbour {
+    role: Role,
+    cost: u32,
+    told: BTreeMap<NodeId, Distance>,
+    /// Destinations whose advert may be out of date. What to say is decided only when there is air to say it.
+    stale: BTreeSet<NodeId>,
+    queue: VecDeque<Gossip>,
+}
+
+/// One node's view of the paths that exist now.
+///
+/// After any change call [`Router::settle`], then drain [`Router::take_changed`] and [`Router::take_talkative`].
+#[derive(Debug)]
+pub struct Router {
+    me: NodeId,
+    role: Role,
+    serial: Serial,
+    neighbours: BTreeMap<NodeId, Neighbour>,
+    gradients: BTreeMap<NodeId, Gradient>,
+    nearest_carrier: Option<NodeId>,
+    trails: Trails,
+    /// The neighbours that have been told that this node is next to them.
+    told_of_me: BTreeSet<NodeId>,
+    search: Search,
+    unsettled: BTreeSet<NodeId>,
+    changed: BTreeSet<NodeId>,
+    talkative: BTreeSet<NodeId>,
+    retry_at: Option<Instant>,
+}
+
+impl Router {
+    pub fn new(me: NodeId, role: Role, seed: u16) -> Self {
+        Self {
+            me,
+            role,
+            serial: Serial::default(),
+            neighbours: BTreeMap::new(),
+            gradients: BTreeMap::new(),
+            nearest_carrier: None,
+            trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
+            told_of_me: BTreeSet::new(),
+            search: Search::new(seed),
+            unsettled: BTreeSet::new(),
+            changed: BTreeSet::new(),
+            talkative: BTreeSet::new(),
+            retry_at: None,
+        }
+    }
+
+    /// The best way to `destination`, if a path exists now.
+    pub fn route(&self, destination: NodeId) -> Option<Hop> {
+        let gradient = self.gradients.get(&destination).and_then(|gradient| gradient.selected);
+        let along_trail = || self.trails.get(destination).map(|trail| Hop { via: trail.via, cost: trail.cost });
+        gradient.as_ref().map(hop).or_else(along_trail)
+    }
+
+    /// Every neighbour through which `destination` can be reached without risk of a loop, the best first.
+    pub fn downhill(&self, destination: NodeId) -> SmallVec<[Hop; 4]> {
+        let mut hops: SmallVec<[Hop; 4]> = self.route(destination).into_iter().collect();
+        if let (Some(best), Some(gradient)) = (hops.first().copied(), self.gradients.get(&destination)) {
+            let nearer = |one: &&Candidate| one.via != best.via && one.advertised.cost < best.cost;
+            hops.extend(gradient.feasible().filter(nearer).map(hop));
+        }
+        hops
+    }
+
+    /// The carrier that this sensor's island drains toward.
+    pub fn nearest_carrier(&self) -> Option<NodeId> {
+        self.nearest_carrier
+    }
+
+    pub fn reachable_posts(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let live_post = |gradient: &Gradient| gradient.role == Role::Post && gradient.selected.is_some();
+        self.gradients.iter().filter(move |(_, gradient)| live_post(gradient)).map(|(&post, _)| post)
+    }
+
+    /// Adds a neighbour or changes its cost, given in µs of airtime for 1,000 bytes.
+    pub fn meet(&mut self, peer: NodeId, role: Role, airtime_us: u32) {
+        // Even the fastest hop has a price, since every hop costs bytes on air.
+        let cost = airtime_us / 100 + 8;
+        if let Some(known) = self.neighbours.get_mut(&peer) {
+            known.cost = cost;
+            for (&destination, gradient) in &mut self.gradients {
+                for candidate in gradient.candidates.iter_mut().filter(|one| one.via == peer) {
+                    candidate.link_cost = cost;
+                    self.unsettled.insert(destination);
+                }
+            }
+            return;
+        }
+        let exported = self.gradients.iter().filter(|(_, gradient)| gradient.exported).map(|(&node, _)| node);
+        let stale = exported.chain([self.me]).collect();
+        self.neighbours.insert(peer, Neighbour { role, cost, told: BTreeMap::new(), stale, queue: VecDeque::new() });
+        self.talkative.insert(peer);
+    }
+
+    pub fn part(&mut self, peer: NodeId) {
+        self.neighbours.remove(&peer);
+        self.told_of_me.remove(&peer);
+        for (&destination, gradient) in &mut self.gradients {
+            if gradient.forget(peer) {
+                self.unsettled.insert(destination);
+            }
+        }
+        for destination in self.trails.part_with(peer) {
+            self.drop_trail(destination);
+        }
+    }
+
+    pub fn hear(&mut self, from: NodeId, gossip: Gossip, now: Instant) {
+        let Some(link_cost) = self.neighbours.get(&from).map(|neighbour| neighbour.cost) else { return };
+        match gossip {
+            Gossip::Adverts(adverts) => {
+                for Advert { destination, role, distance } in adverts {
+                    if destination == self.me || self.gradients.len() >= MOST_GRADIENTS {
+                        continue;
+                    }
+                    let gradient = self.gradients.entry(destination).or_insert_with(|| Gradient::new(role, now));
+                    gradient.forget(from);
+                    gradient.candidates.push(Candidate { via: from, advertised: distance, link_cost });
+                    self.unsettled.insert(destination);
+                }
+            }
+            Gossip::Retractions(destinations) => {
+                for destination in destinations {
+                    if self.gradients.get_mut(&destination).is_some_and(|gradient| gradient.forget(from)) {
+                        self.unsettled.insert(destination);
+                    }
+                }
+            }
+            Gossip::Refresh { destination, serial, hops_left } => {
+                self.hear_refresh(from, destination, serial, hops_left, now);
+            }
+            Gossip::Seek(seek) => self.hear_seek(from, seek, now),
+            Gossip::Trail { destination, cost, seeker } => {
+                self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, seeker, now);
+            }
+            Gossip::TrailsLost(destinations) => {
+                for destination in destinations {
+                    if self.trails.get(destination).is_some_and(|trail| trail.via == from) {
+                        self.drop_trail(destination);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Asks for a route to `destination`, until one is found or it is no longer wanted.
+    pub fn seek(&mut self, destination: NodeId, is_post: bool, now: Instant) {
+        // Every reachable post advertises itself, unless nearer ones crowd it out.
+        if !is_post || self.reachable_posts().count() >= NEAREST_POSTS {
+            self.search.begin(destination, now);
+        }
+    }
+
+    /// Something from `source` is going to `next`, which can then learn the way back.
+    pub fn leave_trail(&mut self, source: NodeId, next: NodeId) {
+        let cost = if source == self.me {
+            self.told_of_me.insert(next).then_some(0)
+        } else {
+            self.trails.tell(source, next).then(|| self.trails.get(source).map_or(0, |trail| trail.cost))
+        };
+        if let Some(cost) = cost {
+            self.say(next, Gossip::Trail { destination: source, cost, seeker: None });
+        }
+    }
+
+    /// `from` sent something this way for `destination`. If that was a wrong turn, it is told so.
+    pub fn check_turn(&mut self, from: NodeId, destination: NodeId) {
+        if self.trails.get(destination).is_some_and(|trail| trail.via == from) {
+            self.drop_trail(destination);
+        }
+        if destination != self.me && self.route(destination).is_none() {
+            self.say(from, Gossip::TrailsLost(vec![destination]));
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.retry_at.into_iter().chain(self.search.due()).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
+        if self.retry_at.take_if(|at| *at <= now).is_some() {
+            let starved = self.gradients.iter().filter(|(_, gradient)| gradient.starved().is_some());
+            self.unsettled.extend(starved.map(|(&destination, _)| destination));
+        }
+        if self.search.due().is_some_and(|due| due <= now) {
+            for seek in self.search.take_due(self.me, now, still_wanted) {
+                self.flood(seek, self.me);
+            }
+        }
+    }
+
+    /// Selects routes anew where something has changed.
+    pub fn settle(&mut self, now: Instant) {
+        if self.unsettled.is_empty() {
+            return;
+        }
+        let unsettled = std::mem::take(&mut self.unsettled);
+        for &destination in &unsettled {
+            let Some(gradient) = self.gradients.get_mut(&destination) else { continue };
+            gradient.select();
+            gradient.changed_at = now;
+            if gradient.selected.is_some() {
+                self.search.end(destination);
+            }
+            if let Some((via, serial)) = gradient.starved() {
+                let due = gradient.should_request(serial, now);
+                self.retry_at = self.retry_at.into_iter().chain(gradient.retry_at()).min();
+                if due {
+                    self.say(via, Gossip::Refresh { destination, serial, hops_left: REFRESH_HOPS });
+                }
+            }
+        }
+        self.gradients.retain(|_, one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);
+        self.choose_exports(&unsettled);
+        self.changed.extend(unsettled);
+    }
+
+    /// Destinations whose routes may have changed.
+    pub fn take_changed(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// Neighbours for which [`Router::next_gossip`] may now have something.
+    pub fn take_talkative(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.talkative)
+    }
+
+    pub fn next_gossip(&mut self, peer: NodeId) -> Option<Gossip> {
+        let neighbour = self.neighbours.get_mut(&peer)?;
+        let (mut adverts, mut retractions) = (Vec::new(), Vec::new());
+        while adverts.len() + retractions.len() < MAX_ENTRIES
+            && let Some(destination) = neighbour.stale.pop_first()
+        {
+            let (current, urgent) = match self.gradients.get_mut(&destination) {
+                _ if destination == self.me => (Some((self.role, Distance { serial: self.serial, cost: 0 })), true),
+                Some(gradient) => (advert_for(peer, destination, gradient), gradient.refresh_owed.contains(&peer)),
+                None => (None, false),
+            };
+            let Some((role, distance)) = current else {
+                retractions.extend(neighbour.told.remove(&destination).map(|_| destination));
+                continue;
+            };
+            let news = |told: &Distance| {
+                (urgent && told.serial != distance.serial) || told.cost.abs_diff(distance.cost) > told.cost / 8
+            };
+            if neighbour.told.get(&destination).is_none_or(news) {
+                neighbour.told.insert(destination, distance);
+                adverts.push(Advert { destination, role, distance });
+                if let Some(gradient) = self.gradients.get_mut(&destination) {
+                    gradient.refresh_owed.retain(|owed| *owed != peer);
+                }
+            }
+        }
+        if !retractions.is_empty() {
+            neighbour.queue.push_front(Gossip::Retractions(retractions));
+        }
+        if adverts.is_empty() { neighbour.queue.pop_front() } else { Some(Gossip::Adverts(adverts)) }
+    }
+
+    /// Sensors pass on the nearest of every kind. Hubs pass on only posts, so that their movement does not
+    /// churn the tables of the islands that they touch.
+    fn choose_exports(&mut self, unsettled: &BTreeSet<NodeId>) {
+        let is_sensor = self.role == Role::Sensor;
+        let mut ranked: SmallVec<[(u32, NodeId, Role); 32]> = SmallVec::new();
+        for (&destination, gradient) in &self.gradients {
+            let eligible = gradient.selected.filter(|_| is_sensor || gradient.role == Role::Post);
+            // A little loyalty keeps two carriers at the same distance from trading places.
+            let loyalty = u32::from(gradient.exported) * 4;
+            ranked.extend(eligible.map(|one| (one.distance().cost.saturating_sub(loyalty), destination, gradient.role)));
+        }
+        ranked.sort_unstable();
+        let mut places = [NEAREST_SENSORS, NEAREST_CARRIERS, NEAREST_POSTS];
+        ranked.retain(|(_, _, role)| {
+            let left = &mut places[usize::from(role.is_carrier()) + 2 * usize::from(*role == Role::Post)];
+            left.checked_sub(1).map(|fewer| *left = fewer).is_some()
+        });
+        self.nearest_carrier = ranked.iter().find(|(_, _, role)| role.is_carrier()).map(|&(_, node, _)| node);
+        for (&destination, gradient) in &mut self.gradients {
+            if !gradient.exported && !is_sensor && gradient.role != Role::Post {
+                continue;
+            }
+            let exported = ranked.iter().any(|&(_, node, _)| node == destination);
+            if exported != gradient.exported || (exported && unsettled.contains(&destination)) {
+                gradient.exported = exported;
+                for (&peer, neighbour) in &mut self.neighbours {
+                    neighbour.stale.insert(destination);
+                    self.talkative.insert(peer);
+                }
+            }
+            if let Some(selected) = gradient.selected.filter(|_| exported) {
+                gradient.note_advertised(selected.distance());
+            }
+        }
+    }
+
+    fn hear_refresh(&mut self, from: NodeId, destination: NodeId, serial: Serial, hops_left: u8, now: Instant) {
+        if destination == self.me {
+            if serial.is_after(self.serial) {
+                self.serial = serial;
+            }
+        } else if let Some(gradient) = self.gradients.get_mut(&destination) {
+            if !gradient.refresh_owed.contains(&from) {
+                gradient.refresh_owed.push(from);
+            }
+            let behind = |selected: &Candidate| serial.is_after(selected.advertised.serial) && selected.via != from;
+            if let (Some(selected), Some(hops_left)) = (gradient.selected.filter(behind), hops_left.checked_sub(1))
+                && gradient.should_request(serial, now)
+            {
+                self.say(selected.via, Gossip::Refresh { destination, serial, hops_left });
+            }
+        }
+        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+            neighbour.stale.insert(destination);
+            self.talkative.insert(from);
+        }
+    }
+
+    fn hear_seek(&mut self, from: NodeId, mut seek: Seek, now: Instant) {
+        if seek.seeker == self.me || !self.search.admit(&seek, from, now) {
+            return;
+        }
+        let seeker = Some(seek.seeker);
+        seek.wanted.truncate(MAX_ENTRIES);
+        seek.wanted.retain(|&destination| {
+            // The full search exists to get past wrong second-hand answers, so only the destination ends it.
+            let known = self.route(destination).filter(|hop| seek.hubs_only && hop.via != from);
+            if let Some(Hop { via, cost }) = known {
+                self.learn_trail(destination, Hop { via, cost }, now);
+                self.trails.tell(destination, from);
+            }
+            let cost = if destination == self.me { Some(0) } else { known.map(|hop| hop.cost) };
+            cost.map(|cost| self.say(from, Gossip::Trail { destination, cost, seeker })).is_none()
+        });
+        if !seek.wanted.is_empty() {
+            self.flood(seek, from);
+        }
+    }
+
+    fn hear_trail(&mut self, hop: Hop, destination: NodeId, seeker: Option<NodeId>, now: Instant) {
+        if destination == self.me || (seeker.is_none() && self.trails.is_full()) {
+            return;
+        }
+        let improved = self.learn_trail(destination, hop, now);
+        let Some(back) = seeker.and_then(|seeker| self.search.way_back(seeker)) else { return };
+        let untold = self.trails.tell(destination, back);
+        if let Some(trail) = self.trails.get(destination).filter(|trail| trail.via != back && (untold || improved)) {
+            self.say(back, Gossip::Trail { destination, cost: trail.cost, seeker });
+        }
+    }
+
+    fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) -> bool {
+        if self.trails.is_full()
+            && self.trails.get(destination).is_none()
+            && let Some(oldest) = self.trails.oldest()
+        {
+            self.drop_trail(oldest);
+        }
+        let improved = self.trails.learn(destination, hop.via, hop.cost, now);
+        if improved {
+            self.search.end(destination);
+            self.changed.insert(destination);
+        }
+        improved
+    }
+
+    fn drop_trail(&mut self, destination: NodeId) {
+        for peer in self.trails.remove(destination).into_iter().flat_map(|trail| trail.told) {
+            match self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.queue.back_mut()) {
+                Some(Gossip::TrailsLost(others)) if others.len() < MAX_ENTRIES => others.push(destination),
+                _ => self.say(peer, Gossip::TrailsLost(vec![destination])),
+            }
+        }
+        self.changed.insert(destination);
+    }
+
+    fn flood(&mut self, seek: Seek, except: NodeId) {
+        let takes_part = |neighbour: &Neighbour| !seek.hubs_only || neighbour.role != Role::Sensor;
+        let peers = self.neighbours.iter().filter(|(peer, neighbour)| **peer != except && takes_part(neighbour));
+        for peer in peers.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            self.say(peer, Gossip::Seek(seek.clone()));
+        }
+    }
+
+    fn say(&mut self, peer: NodeId, gossip: Gossip) {
+        if let Some(neighbour) = self.neighbours.get_mut(&peer).filter(|one| one.queue.len() < MOST_QUEUED_GOSSIP) {
+            neighbour.queue.push_back(gossip);
+            self.talkative.insert(peer);
+        }
+    }
+}
+
+fn hop(candidate: &Candidate) -> Hop {
+    Hop { via: candidate.via, cost: candidate.distance().cost }
+}
+
+/// Nothing is advertised to the neighbour that it was learnt from, or to the destination itself.
+fn advert_for(peer: NodeId, destination: NodeId, gradient: &Gradient) -> Option<(Role, Distance)> {
+    let selected = gradient.selected.filter(|one| gradient.exported && one.via != peer && destination != peer)?;
+    Some((gradient.role, selected.distance()))
+}

@@ -1,0 +1,113 @@
+//! When to flood a search for a destination with no route, and which way the answers go back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+
+use crate::gossip::{MAX_ENTRIES, Seek};
+
+/// The wait after each try. The last repeats, and is what finds a path within the promised 60 s + 30 s.
+const WAITS: [Duration; 4] =
+    [Duration::from_millis(300), Duration::from_secs(3), Duration::from_secs(9), Duration::from_secs(20)];
+/// Searches that fall due this close together go out as one.
+const BATCH: Duration = Duration::from_millis(100);
+const REMEMBERED: usize = 256;
+const MEMORY: Duration = Duration::from_secs(60);
+/// Above an honest seeker's rate, so that a captured node cannot flood the mesh through its neighbours.
+const MOST_PER_SEEKER_IN_A_SECOND: usize = 40;
+
+#[derive(Debug)]
+struct Quest {
+    tries: usize,
+    due: Instant,
+}
+
+#[derive(Debug)]
+struct Passed {
+    seeker: NodeId,
+    number: u16,
+    from: NodeId,
+    at: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Search {
+    quests: BTreeMap<NodeId, Quest>,
+    due: Option<Instant>,
+    last_sent: Instant,
+    next_number: u16,
+    passed: VecDeque<Passed>,
+}
+
+impl Search {
+    /// Numbers start at random, so that a restarted seeker's searches are not taken for repeats.
+    pub fn new(first_number: u16) -> Self {
+        Self { next_number: first_number, ..Self::default() }
+    }
+
+    pub fn begin(&mut self, destination: NodeId, now: Instant) {
+        if self.quests.contains_key(&destination) {
+            return;
+        }
+        self.quests.insert(destination, Quest { tries: 0, due: now });
+        let soonest = now.max(self.last_sent + BATCH);
+        self.due = Some(self.due.map_or(soonest, |due| due.min(soonest)));
+    }
+
+    pub fn end(&mut self, destination: NodeId) {
+        self.quests.remove(&destination);
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.due
+    }
+
+    /// The searches to send now, for the destinations that are `still_wanted`.
+    pub fn take_due(&mut self, me: NodeId, now: Instant, mut still_wanted: impl FnMut(NodeId) -> bool) -> Vec<Seek> {
+        // Old quests share one flood, rather than each keep its own rhythm.
+        let last = WAITS.len() - 1;
+        let sweep = self.quests.values().any(|quest| quest.tries > last && quest.due <= now);
+        let (mut first_tries, mut retries) = (Vec::new(), Vec::new());
+        self.quests.retain(|&destination, quest| {
+            if quest.due > now && !(sweep && quest.tries > last) {
+                return true;
+            }
+            if !still_wanted(destination) {
+                return false;
+            }
+            if quest.tries == 0 { &mut first_tries } else { &mut retries }.push(destination);
+            quest.due = now + WAITS[quest.tries.min(last)];
+            quest.tries += 1;
+            true
+        });
+        self.last_sent = now;
+        self.due = self.quests.values().map(|quest| quest.due).min().map(|due| due.max(now + BATCH));
+        let mut seeks = Vec::new();
+        for (hubs_only, destinations) in [(true, first_tries), (false, retries)] {
+            for wanted in destinations.chunks(MAX_ENTRIES) {
+                self.next_number = self.next_number.wrapping_add(1);
+                seeks.push(Seek { seeker: me, number: self.next_number, hubs_only, wanted: wanted.to_vec() });
+            }
+        }
+        seeks
+    }
+
+    /// Whether to act on another node's search: it is new, and within its seeker's rate.
+    pub fn admit(&mut self, seek: &Seek, from: NodeId, now: Instant) -> bool {
+        while self.passed.len() >= REMEMBERED || self.passed.front().is_some_and(|old| now - old.at > MEMORY) {
+            self.passed.pop_front();
+        }
+        let earlier = || self.passed.iter().filter(|passed| passed.seeker == seek.seeker);
+        let recent = earlier().filter(|passed| now - passed.at < Duration::from_secs(1)).count();
+        let admitted = recent < MOST_PER_SEEKER_IN_A_SECOND && earlier().all(|passed| passed.number != seek.number);
+        if admitted {
+            self.passed.push_back(Passed { seeker: seek.seeker, number: seek.number, from, at: now });
+        }
+        admitted
+    }
+
+    pub fn way_back(&self, seeker: NodeId) -> Option<NodeId> {
+        self.passed.iter().rev().find(|passed| passed.seeker == seeker).map(|passed| passed.from)
+    }
+}

@@ -1,0 +1,72 @@
+//! Routes to single nodes, learnt from their own traffic or from a search, and withdrawn the way they came.
+
+use std::collections::BTreeMap;
+
+use embermesh_bundle::{Instant, NodeId};
+use smallvec::SmallVec;
+
+#[derive(Debug)]
+pub(crate) struct Trail {
+    pub via: NodeId,
+    pub cost: u32,
+    /// The neighbours that know of it, and so must hear when it breaks.
+    pub told: SmallVec<[NodeId; 2]>,
+    learnt_at: Instant,
+}
+
+#[derive(Debug)]
+pub(crate) struct Trails {
+    by_destination: BTreeMap<NodeId, Trail>,
+    limit: usize,
+}
+
+impl Trails {
+    pub fn new(limit: usize) -> Self {
+        Self { by_destination: BTreeMap::new(), limit }
+    }
+
+    pub fn get(&self, destination: NodeId) -> Option<&Trail> {
+        self.by_destination.get(&destination)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.by_destination.len() >= self.limit
+    }
+
+    /// Only a cheaper trail replaces another, which is what keeps them free of loops. Returns whether it did.
+    pub fn learn(&mut self, destination: NodeId, via: NodeId, cost: u32, now: Instant) -> bool {
+        let blank = Trail { via, cost: u32::MAX, told: SmallVec::new(), learnt_at: now };
+        let trail = self.by_destination.entry(destination).or_insert(blank);
+        let better = cost < trail.cost;
+        if better {
+            (trail.via, trail.cost, trail.learnt_at) = (via, cost, now);
+        }
+        better
+    }
+
+    /// Notes that `neighbour` knows the trail, and returns whether that is new.
+    pub fn tell(&mut self, destination: NodeId, neighbour: NodeId) -> bool {
+        let untold = |trail: &&mut Trail| trail.via != neighbour && !trail.told.contains(&neighbour);
+        self.by_destination.get_mut(&destination).filter(untold).map(|trail| trail.told.push(neighbour)).is_some()
+    }
+
+    pub fn remove(&mut self, destination: NodeId) -> Option<Trail> {
+        self.by_destination.remove(&destination)
+    }
+
+    pub fn oldest(&self) -> Option<NodeId> {
+        self.by_destination.iter().min_by_key(|(_, trail)| trail.learnt_at).map(|(&destination, _)| destination)
+    }
+
+    /// Forgets what `neighbour` was told, and returns the destinations that were reached through it.
+    pub fn part_with(&mut self, neighbour: NodeId) -> Vec<NodeId> {
+        let mut broken = Vec::new();
+        for (&destination, trail) in &mut self.by_destination {
+            trail.told.retain(|told| *told != neighbour);
+            if trail.via == neighbour {
+                broken.push(destination);
+            }
+        }
+        broken
+    }
+}
