@@ -111,9 +111,9 @@ impl Ranges {
         both
     }
 
-    /// Keeps only the lowest `most` ranges, to bound an encoding's size.
-    pub fn truncate(&mut self, most: usize) {
-        self.0.truncate(most);
+    /// Removes and returns the lowest `most` ranges, to bound an encoding's size.
+    pub fn split_lowest(&mut self, most: usize) -> Self {
+        Self(self.0.drain(..most.min(self.0.len())).collect())
     }
 
     /// The index of the first range that ends after `seq`.

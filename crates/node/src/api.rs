@@ -102,6 +102,8 @@ pub enum Refusal {
     NotAnIssuer,
     #[error("applications cannot send control messages")]
     ReservedClass,
+    #[error("a node cannot send a message to itself")]
+    ToSelf,
     #[error("this node does not hold that message")]
     UnknownMessage,
     #[error("more bytes were sent than were announced")]

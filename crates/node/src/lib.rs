@@ -1,2 +1,38 @@
+//! One mesh node as a state machine: datagrams, requests, finished commits and time go in; datagrams, replies,
+//! commits and the next deadline come out. [`Node`] shows the order of calls.
+//!
+//! | folder | job |
+//! | --- | --- |
+//! | `outbox` | the source's promises: accept, keep, report |
+//! | `relay` | custody between neighbours: offers, runs, mirrors, notices |
+//! | `inbox` | the destination's promises: once, in order, in time |
+
 pub mod api;
+mod clock;
+mod config;
+mod control;
+mod core;
+mod expiry;
+mod flow;
+mod inbox;
+mod inspect;
+mod keyring;
+mod log;
+mod neighbour;
+mod node;
+mod notes;
+mod outbox;
+mod piece;
+mod recover;
+mod relay;
+mod room;
 pub mod status;
+mod tally;
+mod vault;
+mod wire;
+
+pub use config::{Config, Custody, Tuning};
+pub use embermesh_link::{RadioSpec, Transmit};
+pub use embermesh_routing::Policy;
+pub use node::Node;
+pub use recover::{OpenError, holdings_on};

@@ -11,10 +11,18 @@ pub enum Gossip {
     /// The sender can no longer reach these destinations along their gradient.
     Retractions(Vec<NodeId>),
     /// Asks for an advert with at least this serial, which only the destination can make.
-    Refresh { destination: NodeId, serial: Serial, hops_left: u8 },
+    Refresh {
+        destination: NodeId,
+        serial: Serial,
+        hops_left: u8,
+    },
     Seek(Seek),
     /// The sender has a trail to `destination`. An answer to a search travels on toward its `seeker`.
-    Trail { destination: NodeId, cost: u32, seeker: Option<NodeId> },
+    Trail {
+        destination: NodeId,
+        cost: u32,
+        seeker: Option<NodeId>,
+    },
     /// The sender has no trail to these.
     TrailsLost(Vec<NodeId>),
 }

@@ -300,7 +300,8 @@ impl Router {
             let eligible = gradient.selected.filter(|_| is_sensor || gradient.role == Role::Post);
             // A little loyalty keeps two carriers at the same distance from trading places.
             let loyalty = u32::from(gradient.exported) * 4;
-            ranked.extend(eligible.map(|one| (one.distance().cost.saturating_sub(loyalty), destination, gradient.role)));
+            ranked
+                .extend(eligible.map(|one| (one.distance().cost.saturating_sub(loyalty), destination, gradient.role)));
         }
         ranked.sort_unstable();
         let mut places = [NEAREST_SENSORS, NEAREST_CARRIERS, NEAREST_POSTS];

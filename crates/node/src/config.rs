@@ -1,0 +1,52 @@
+//! All that a node is told. It learns everything else on air.
+
+use std::str::FromStr;
+
+use embermesh_bundle::BadName;
+use embermesh_link::RadioSpec;
+use embermesh_routing::Policy;
+use embermesh_trust::Credentials;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone)]
+pub struct Config {
+    pub credentials: Credentials,
+    pub radios: Vec<RadioSpec>,
+    pub tuning: Tuning,
+}
+
+/// Alternatives that are kept for comparison. The defaults are the ones to deploy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    pub policy: Policy,
+    /// Whether delivery notices clear copies away. Receipts still reach the source without it.
+    pub notices: bool,
+    pub custody: Custody,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self { policy: Policy::default(), notices: true, custody: Custody::default() }
+    }
+}
+
+/// When a relay on a live path syncs what it forwards, and so takes custody of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Custody {
+    /// At once.
+    EveryHop,
+    /// Only if the delivery notice has not come back within a second.
+    #[default]
+    AtBreaks,
+}
+
+impl FromStr for Custody {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let name = serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text);
+        Self::deserialize(name).map_err(|_| BadName { found: text.to_owned(), expected: "every-hop or at-breaks" })
+    }
+}

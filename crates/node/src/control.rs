@@ -1,0 +1,78 @@
+//! What nodes say to each other end to end. It travels as messages, so it is carried, retried and sealed like any.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
+
+use crate::api::{MAX_LIFETIME, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult};
+use crate::clock::Age;
+use crate::core::{Core, Effect};
+use crate::outbox::Draft;
+use crate::piece::Span;
+use crate::tally::Tally;
+
+/// A question that has had no answer by now is asked again.
+const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
+const RESULT_MIRRORS: u8 = 2;
+/// With three sets of this many ranges, an answer is still one piece.
+const MOST_RANGES_TOLD: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Control {
+    /// From a source: these messages are over. Deliver none that has not been, and say how they ended.
+    Close { flow: FlowId, spans: Vec<Span> },
+    /// From a destination: how some messages ended.
+    Outcomes { flow: FlowId, tally: Tally },
+    /// From a device: its application has finished a task.
+    Finished { task: MessageId, result: TaskResult },
+}
+wire_enum!(Control { 0 => Close { flow, spans }, 1 => Outcomes { flow, tally }, 2 => Finished { task, result } });
+
+impl Core {
+    pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
+        if task.flow.destination != self.me || task.flow.class != Class::Task || task.flow.source == self.me {
+            return Err(Refusal::UnknownMessage);
+        }
+        if result.text.len() > MAX_RESULT_BYTES {
+            return Err(Refusal::TooLarge { limit_bytes: MAX_RESULT_BYTES as u64 });
+        }
+        self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
+    }
+
+    pub fn tell_outcomes(&mut self, flow: FlowId, pieces: &Ranges) -> Result<(), Refusal> {
+        let tally = self.inbox.ledgers.get(&flow).map(|ledger| ledger.tally.about(pieces)).unwrap_or_default();
+        self.send_control(flow.source, &Control::Outcomes { flow, tally: tally.truncated(MOST_RANGES_TOLD) })
+            .map(|_| ())
+    }
+
+    pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
+        let (lifetime, mirrors) = match control {
+            Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
+            Control::Close { .. } | Control::Outcomes { .. } => (QUESTION_LIFETIME, 0),
+        };
+        let body = control.to_bytes();
+        let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
+        draft.mirrors = mirrors;
+        self.write_whole(&mut draft, &body)?;
+        self.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
+        Ok(draft.id)
+    }
+
+    /// Acts on a control message from `sender`. Returns false if it must be tried again later.
+    pub fn obey_control(&mut self, sender: NodeId, body: &[u8], age: Age) -> bool {
+        let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
+        match Control::from_bytes(body) {
+            Ok(Control::Close { flow, spans }) if between(&flow, sender, self.me) => self.close(flow, &spans, age),
+            Ok(Control::Outcomes { flow, tally }) if between(&flow, self.me, sender) => {
+                self.hear_outcomes(flow, &tally)
+            }
+            Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
+                self.report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
+            }
+            _ => {
+                self.counters.rejected += 1;
+                true
+            }
+        }
+    }
+}

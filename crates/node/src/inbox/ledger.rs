@@ -1,0 +1,128 @@
+//! The record that makes delivery at most once: what has become of each flow, by sequence number.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, Ranges, Wire};
+
+use crate::api::MAX_LIFETIME;
+use crate::clock::{Age, Stamp};
+use crate::core::{Core, Effect};
+use crate::log::MARKS_BYTES;
+use crate::notes::Note;
+use crate::tally::Tally;
+use crate::vault::Twins;
+use crate::wire::{MOST_RANGES, SharedNotice};
+
+/// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many.
+const NOTICES_APART: Duration = Duration::from_secs(3);
+/// Unless this many pieces wait for one, and are taking up their source's store.
+const NOTICE_AT_PIECES: u64 = 96;
+/// By now no copy of anything in the flow can be alive.
+const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+
+#[derive(Debug)]
+pub struct Ledger {
+    pub tally: Tally,
+    /// The tally as it is on synced disk, cut to fit in a notice.
+    pub published: Tally,
+    /// The pieces that have entries in the inbox log.
+    pub queued: Ranges,
+    /// Pieces that were in doubt. No custody chain leads back from them, so their outcome must be posted.
+    pub(super) once_in_doubt: Ranges,
+    touched: Stamp,
+    twins: Twins,
+    notice: Option<SharedNotice>,
+    announced_at: Option<Instant>,
+}
+
+impl Ledger {
+    pub fn new(tally: Tally, touched: Stamp, twins: Twins) -> Self {
+        let published = tally.clone().truncated(MOST_RANGES);
+        let (queued, once_in_doubt, notice, announced_at) = Default::default();
+        Self { tally, published, queued, once_in_doubt, touched, twins, notice, announced_at }
+    }
+
+    /// The pieces that no later task needs to wait for.
+    pub(super) fn cleared(&self) -> Ranges {
+        self.tally.arrived().union(&self.queued)
+    }
+}
+
+impl Core {
+    pub fn ledger_mut(&mut self, id: FlowId) -> &mut Ledger {
+        let touched = self.clock.stamp(Age::default());
+        self.inbox.ledgers.entry(id).or_insert_with(|| Ledger::new(Tally::default(), touched, Twins::default()))
+    }
+
+    /// Whether there is room to change a ledger in `ranges` places and the log's marks, in one step.
+    pub(super) fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
+        let tally_bytes = self.inbox.ledgers.get(&id).map_or(0, |ledger| ledger.tally.to_bytes().len());
+        self.vault.can_note(tally_bytes + 12 * ranges + MARKS_BYTES)
+    }
+
+    /// Changes a ledger on disk, and drops the pieces that it closes. The caller has checked [`Core::can_amend`].
+    pub(super) fn amend(&mut self, id: FlowId, change: impl FnOnce(&mut Tally)) {
+        let touched = self.clock.stamp(Age::default());
+        let ledger = self.ledger_mut(id);
+        change(&mut ledger.tally);
+        let closed = ledger.tally.closed();
+        ledger.tally.in_doubt.subtract(&closed);
+        ledger.queued.subtract(&ledger.tally.arrived());
+        ledger.touched = touched;
+        let (tally, mut twins) = (ledger.tally.clone(), std::mem::take(&mut ledger.twins));
+        let resolved = ledger.once_in_doubt.extract(&closed);
+        self.vault.rewrite(&mut twins, &Note::Ledger { flow: id, tally: tally.clone(), touched });
+        self.ledger_mut(id).twins = twins;
+        let flow = self.flows.entry(id).or_default();
+        flow.discard(&closed, &mut self.vault);
+        flow.in_doubt = tally.in_doubt.intersection(&flow.held);
+        flow.written = self.vault.ticket();
+        self.dirty.insert(id);
+        self.after_sync(Effect::Publish(id, tally));
+        if !resolved.is_empty() {
+            // If this finds no room, the source's own question at the end of the lifetime settles it.
+            _ = self.tell_outcomes(id, &resolved);
+        }
+    }
+
+    pub fn publish(&mut self, id: FlowId, tally: Tally) {
+        let ledger = self.ledger_mut(id);
+        (ledger.published, ledger.notice) = (tally.truncated(MOST_RANGES), None);
+        self.dirty.insert(id);
+    }
+
+    /// This node's notice for a flow that ends here. It is signed only when somebody needs it.
+    pub fn own_notice(&mut self, id: FlowId) -> Option<SharedNotice> {
+        let ledger = self.inbox.ledgers.get_mut(&id)?;
+        let sign = || SharedNotice(Arc::new(self.keyring.sign_notice(id, ledger.published.clone())));
+        Some(ledger.notice.get_or_insert_with(sign).clone())
+    }
+
+    /// Sends the notice back to those who brought the pieces, or returns when it will.
+    pub(super) fn announce(&mut self, id: FlowId) -> Option<Instant> {
+        let now = self.now();
+        let (ledger, flow) = (self.inbox.ledgers.get_mut(&id)?, self.flows.get(&id)?);
+        let settled = ledger.published.arrived();
+        let waiting: u64 = flow.dealings.iter().map(|dealing| dealing.has.intersection(&settled).count()).sum();
+        if waiting == 0 {
+            return None;
+        }
+        let may_wait = !id.class.is_urgent() && waiting < NOTICE_AT_PIECES;
+        if let Some(due) = ledger.announced_at.map(|last| last + NOTICES_APART).filter(|&due| may_wait && due > now) {
+            return Some(due);
+        }
+        ledger.announced_at = Some(now);
+        self.pass_notice(id, &settled, None, |core| core.own_notice(id));
+        None
+    }
+
+    pub fn retire_ledgers(&mut self) {
+        let is_old = |stamp| Duration::from_millis(self.clock.age(stamp).least) > RETIRE_AFTER;
+        for (_, ledger) in
+            self.inbox.ledgers.extract_if(.., |id, ledger| is_old(ledger.touched) && !self.flows.contains_key(id))
+        {
+            self.vault.erase(ledger.twins);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The destination's promises: each message reaches the application at most once, tasks in order, none too late.
+//!
+//! A piece that arrives waits in its flow until its message is whole and its turn has come. It then gets an entry
+//! in the inbox log. The application's acknowledgement moves it into the flow's ledger, and only what is synced in
+//! a ledger is ever told to anyone.
+
+mod admit;
+mod close;
+mod doubt;
+mod ledger;
+mod order;
+mod serve;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Seq, wire_struct};
+
+use crate::clock::Stamp;
+use crate::log::{Batch, Log, Marks};
+use crate::notes::Note;
+use crate::vault::Twins;
+pub use ledger::Ledger;
+pub use order::Issuer;
+
+/// Consecutive inbox entries for consecutive messages of one size.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    pub flow: FlowId,
+    first: Seq,
+    messages: u32,
+    pieces_each: u32,
+}
+wire_struct!(Run { flow, first, messages, pieces_each });
+
+impl Run {
+    /// The pieces of some of its messages, counted from the start of the run.
+    pub fn pieces(&self, messages: Range<u64>) -> Range<Seq> {
+        let seq_of = |message| self.first + message * u64::from(self.pieces_each);
+        seq_of(messages.start)..seq_of(messages.end)
+    }
+
+    fn slice(&self, messages: Range<u64>) -> Self {
+        Self { first: self.pieces(messages.clone()).start, messages: (messages.end - messages.start) as u32, ..*self }
+    }
+}
+
+impl Batch for Run {
+    fn len(&self) -> u64 {
+        self.messages.into()
+    }
+
+    fn to_note(&self, index: u64) -> Note {
+        Note::InboxRun { index, run: *self }
+    }
+
+    fn marks_note(marks: Marks) -> Note {
+        Note::InboxMarks(marks)
+    }
+}
+
+pub struct Inbox {
+    pub log: Log<Run>,
+    pub ledgers: BTreeMap<FlowId, Ledger>,
+    pub issuers: BTreeMap<NodeId, (Issuer, Twins)>,
+    /// When this node last found that its disk was empty or old.
+    pub lost_at: Option<Stamp>,
+    pub mark_twins: Twins,
+    /// What the last page held. The application may or may not have it, until it reads again.
+    handed_out: BTreeMap<FlowId, Ranges>,
+    /// Large messages that have begun to arrive, with their number of pieces.
+    arriving: BTreeMap<MessageId, u64>,
+}
+
+impl Inbox {
+    pub fn new(epoch: Epoch) -> Self {
+        let (ledgers, issuers, lost_at, mark_twins, handed_out, arriving) = Default::default();
+        Self { log: Log::new(epoch), ledgers, issuers, lost_at, mark_twins, handed_out, arriving }
+    }
+}

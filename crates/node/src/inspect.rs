@@ -1,0 +1,144 @@
+//! Answers to "how is this node?" and "where is this message?".
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+
+use crate::core::Core;
+use crate::flow::Flow;
+use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
+use crate::tally::Tally;
+
+const PROMISED: Duration = Duration::from_secs(30);
+
+impl Core {
+    pub fn holdings(&self) -> Vec<Holding> {
+        let holding = |id: FlowId, flow: &Flow| Holding {
+            flow: id,
+            held: flow.held.clone(),
+            owed: flow.owed(),
+            copies: flow.held.without(&flow.shareless),
+        };
+        self.flows.iter().filter(|(_, flow)| !flow.held.is_empty()).map(|(&id, flow)| holding(id, flow)).collect()
+    }
+
+    pub fn status(&self) -> Status {
+        let (now, store) = (self.now(), self.vault.store());
+        let mut owed: Vec<Backlog> = Class::ALL.iter().map(|&class| Backlog { class, messages: 0, bytes: 0 }).collect();
+        let (mut oldest_ms, mut on_one_disk, mut tasks_behind_a_gap, mut over_capacity) = (None, 0, 0, false);
+        for (&id, flow) in &self.flows {
+            let pieces = flow.owed();
+            let age_of_first = |pieces: &Ranges| flow.among(pieces).next().map(|held| self.clock.age(held.stamp).least);
+            owed[id.class as usize].messages += messages_in(flow, &pieces);
+            owed[id.class as usize].bytes += flow.bytes_of(&pieces);
+            oldest_ms = oldest_ms.max(age_of_first(&pieces));
+            if id.destination == self.me {
+                let cleared = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt));
+                let waiting = flow.held.without(&cleared.unwrap_or_default());
+                tasks_behind_a_gap += if id.class == Class::Task { messages_in(flow, &waiting) } else { 0 };
+                continue;
+            }
+            if id.source == self.me && id.class != Class::Control {
+                let alone = flow.dealings.iter().fold(flow.sendable(), |alone, dealing| alone.without(&dealing.has));
+                on_one_disk += messages_in(flow, &alone);
+            }
+            let is_long_live =
+                self.relay.reachable_since.get(&id.destination).is_some_and(|&since| now - since > PROMISED);
+            let has_waited = age_of_first(&flow.active()).is_some_and(|ms| Duration::from_millis(ms) > PROMISED);
+            over_capacity |= is_long_live && has_waited && id.class != Class::Bulk;
+        }
+        let neighbours = self.neighbours.values().map(|neighbour| NeighbourStatus {
+            node: neighbour.node,
+            role: neighbour.role,
+            met_s_ago: (now - neighbour.met_at).as_secs_f64(),
+            last_progress_s_ago: neighbour.last_progress.map(|at| (now - at).as_secs_f64()),
+            suspect: neighbour.suspect,
+        });
+        Status {
+            node: self.me,
+            role: self.role,
+            uptime_s: self.clock.uptime().as_secs_f64(),
+            store_capacity_bytes: store.capacity_bytes(),
+            store_free_bytes: store.free_bytes(),
+            damaged_records: store.damaged_records(),
+            owed,
+            oldest_owed_s: oldest_ms.map(|ms| ms as f64 / 1000.0),
+            on_one_disk,
+            in_doubt: self.in_doubt().count() as u64,
+            tasks_behind_a_gap,
+            inbox_unread: self.inbox.log.unread(),
+            reports_unread: self.outbox.reports.unread(),
+            over_capacity,
+            time_is_guessed: self.clock.is_guessing(),
+            reachable_posts: self.router.reachable_posts().collect(),
+            neighbours: neighbours.collect(),
+            counters: self.counters.clone(),
+        }
+    }
+
+    pub fn trace(&self, id: MessageId) -> Trace {
+        let flow = self.flows.get(&id.flow);
+        let held = flow.and_then(|flow| flow.get(id.seq));
+        let awaited = self.outbox.awaited.get(&id).map(|(awaited, _)| awaited);
+        let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
+        let dealings = flow.iter().flat_map(|flow| &flow.dealings);
+        let present = dealings.filter(|dealing| dealing.has.contains(id.seq)).map(|dealing| dealing.peer);
+        let absences = flow.iter().flat_map(|flow| &flow.absences);
+        let absent = absences.filter(|absence| absence.pieces.contains(id.seq)).map(|absence| absence.peer);
+        let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
+            Some(flow) => self.state_of_held(id, flow),
+            None if awaited.is_some() => (State::Overdue, Some("its destination to say how it ended".into())),
+            None => {
+                let ledger = self.inbox.ledgers.get(&id.flow).map(|ledger| &ledger.tally);
+                (
+                    ledger.or(self.outbox.remembered.get(&id.flow)).map_or(State::Unknown, |tally| state_in(tally, id)),
+                    None,
+                )
+            }
+        };
+        let age_s = stamp.map(|stamp| self.clock.age(stamp).least as f64 / 1000.0);
+        Trace { id, state, age_s, copies_on: present.chain(absent).collect(), waiting_for }
+    }
+
+    fn state_of_held(&self, id: MessageId, flow: &Flow) -> (State, Option<String>) {
+        let (seq, destination) = (id.seq, id.flow.destination);
+        if flow.in_doubt.contains(seq) {
+            return (State::InDoubt, Some(format!("the application on node {destination} to settle it")));
+        }
+        if destination == self.me {
+            let is_whole = flow.get(seq).is_some_and(|held| flow.held.covers(held.onward()));
+            let reason = match self.inbox.ledgers.get(&id.flow) {
+                Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
+                _ if !is_whole => "the rest of its pieces",
+                _ if !self.inbox.log.is_open() => "the application's first read since this node started",
+                _ if id.flow.class == Class::Task => "an earlier task from the same issuer to arrive or expire",
+                _ => "a neighbour to confirm the time",
+            };
+            return (State::Arrived, Some(reason.into()));
+        }
+        let successor = flow.dealings.iter().find(|dealing| dealing.succeeds.contains(seq));
+        let reason = match (successor, self.router.route(destination)) {
+            (Some(dealing), _) => format!("a receipt; node {} has custody", dealing.peer),
+            (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
+            (None, None) => format!("a path to node {destination}, or a carrier"),
+        };
+        let has_gone_on =
+            successor.is_some() || flow.get(seq).is_some_and(|held| held.depth > 0 && !flow.unshared.contains(seq));
+        let state = match () {
+            () if flow.overdue.contains(seq) => State::Overdue,
+            () if has_gone_on => State::HandedOn,
+            () => State::Accepted,
+        };
+        (state, Some(reason))
+    }
+}
+
+fn messages_in(flow: &Flow, pieces: &Ranges) -> u64 {
+    flow.among(pieces).filter(|held| held.is_first).count() as u64
+}
+
+fn state_in(tally: &Tally, id: MessageId) -> State {
+    let sets =
+        [(&tally.delivered, State::Delivered), (&tally.expired, State::Expired), (&tally.in_doubt, State::InDoubt)];
+    sets.into_iter().find(|(set, _)| set.contains(id.seq)).map_or(State::Unknown, |(_, state)| state)
+}

@@ -1,0 +1,226 @@
+//! A durable log that an application reads by position. The inbox is one and the reports are another.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use embermesh_bundle::{Epoch, Instant, wire_struct};
+
+use crate::api::{Page, Position, Read, RequestId};
+use crate::notes::Note;
+use crate::vault::{Ticket, Twins, Vault};
+
+const MOST_STARTS: usize = 24;
+/// Room for the marks at their largest.
+pub const MARKS_BYTES: usize = MOST_STARTS * 26 + 64;
+const MOST_PER_PAGE: usize = 10_000;
+
+/// One or more consecutive items, stored as one note.
+pub trait Batch: Clone {
+    fn len(&self) -> u64;
+    fn to_note(&self, index: u64) -> Note;
+    fn marks_note(marks: Marks) -> Note;
+}
+
+wire_struct!(Position { epoch, index, revision });
+
+#[derive(Clone, Debug, Default)]
+pub struct Marks {
+    acknowledged: u64,
+    end: u64,
+    revision: u64,
+    /// For each start that has served a reader, the furthest position that it can have handed out.
+    starts: Vec<Position>,
+    /// A position from a lost disk, which has been dealt with and now only means "from the beginning".
+    forgiven: Option<Position>,
+}
+wire_struct!(Marks { acknowledged, end, revision, starts, forgiven });
+
+#[derive(Debug)]
+pub struct Stored<B> {
+    pub index: u64,
+    pub batch: B,
+    twins: Twins,
+    written: Ticket,
+}
+
+impl<B: Batch> Stored<B> {
+    fn end(&self) -> u64 {
+        self.index + self.batch.len()
+    }
+}
+
+#[derive(Debug)]
+pub struct Waiter {
+    pub request: RequestId,
+    pub max_entries: usize,
+    pub until: Instant,
+}
+
+#[derive(Debug)]
+pub struct Log<B> {
+    epoch: Epoch,
+    marks: Marks,
+    marks_twins: Twins,
+    batches: VecDeque<Stored<B>>,
+    /// No position is handed out before this is synced.
+    ready: Ticket,
+    pub waiter: Option<Waiter>,
+}
+
+impl<B: Batch> Log<B> {
+    pub fn new(epoch: Epoch) -> Self {
+        let (marks, marks_twins, batches, ready) = Default::default();
+        Self { epoch, marks, marks_twins, batches, ready, waiter: None }
+    }
+
+    pub fn recover_marks(&mut self, marks: Marks, twins: Twins) {
+        let end = self.marks.end.max(marks.end);
+        (self.marks, self.marks_twins) = (Marks { end, ..marks }, twins);
+    }
+
+    pub fn recover_batch(&mut self, index: u64, batch: B, twins: Twins) {
+        self.marks.end = self.marks.end.max(index + batch.len());
+        self.batches.push_back(Stored { index, batch, twins, written: Ticket::default() });
+    }
+
+    pub fn finish_recovery(&mut self) {
+        self.batches.make_contiguous().sort_unstable_by_key(|stored| stored.index);
+    }
+
+    /// Whether the application has presented a position, or said that it has none, since this start.
+    pub fn is_open(&self) -> bool {
+        self.marks.starts.last().is_some_and(|start| start.epoch == self.epoch)
+    }
+
+    pub fn unread(&self) -> u64 {
+        self.unacknowledged().map(|(_, items)| items.end - items.start).sum()
+    }
+
+    /// Whether `position` is one that this disk cannot have handed out, and that has not been seen before.
+    pub fn is_foreign(&self, position: Position) -> bool {
+        self.marks.forgiven != Some(position) && !self.recognises(position)
+    }
+
+    /// Starts a read, and returns the index before which everything is acknowledged by it.
+    pub fn present(&mut self, read: &Read, vault: &mut Vault) -> u64 {
+        let foreign = read.from.filter(|&position| self.is_foreign(position));
+        let own = read.from.filter(|&position| foreign.is_none() && self.marks.forgiven != Some(position));
+        if foreign.is_some() || !self.is_open() {
+            self.marks.forgiven = foreign.or(self.marks.forgiven);
+            if !self.is_open() {
+                self.begin_start(own);
+            }
+            self.save_marks(vault);
+            self.ready = vault.sync();
+        }
+        own.map_or(0, |position| position.index).max(self.marks.acknowledged)
+    }
+
+    /// Returns the reader that the new one displaces.
+    pub fn wait(&mut self, request: RequestId, read: &Read, now: Instant) -> Option<Waiter> {
+        let max_entries = read.max_entries.min(MOST_PER_PAGE);
+        self.waiter.replace(Waiter { request, max_entries, until: now + read.wait })
+    }
+
+    /// Each batch with the items of it that are not acknowledged, counted within the batch.
+    pub fn unacknowledged(&self) -> impl Iterator<Item = (&Stored<B>, Range<u64>)> {
+        let from = self.marks.acknowledged;
+        self.batches.iter().map(move |stored| (stored, from.saturating_sub(stored.index)..stored.batch.len()))
+    }
+
+    /// The same, as far as it is synced. `None` while no position may be handed out.
+    pub fn readable<'a>(
+        &'a self,
+        vault: &Vault,
+    ) -> Option<impl Iterator<Item = (&'a Stored<B>, Range<u64>)> + use<'a, B>> {
+        let synced = self.batches.partition_point(|stored| vault.is_synced(stored.written));
+        vault.is_synced(self.ready).then(|| self.unacknowledged().take(synced))
+    }
+
+    /// When the waiting reader must be answered. Until the log is ready, it is a commit that wakes it.
+    pub fn deadline(&self, vault: &Vault) -> Option<Instant> {
+        self.waiter.as_ref().filter(|_| vault.is_synced(self.ready)).map(|waiter| waiter.until)
+    }
+
+    pub fn position(&self, index: u64) -> Position {
+        Position { epoch: self.epoch, index, revision: self.marks.revision }
+    }
+
+    /// The waiting reader's page, unless it is empty and the reader would rather wait.
+    pub fn page<T>(&self, items: Vec<(T, Position)>, now: Instant) -> Option<Page<T>> {
+        let waiter = self.waiter.as_ref()?;
+        let next = items.last().map_or(self.position(self.marks.acknowledged), |&(_, next)| next);
+        (!items.is_empty() || waiter.max_entries == 0 || waiter.until <= now).then_some(Page { items, next })
+    }
+
+    /// What a displaced reader gets, once everything written so far is synced.
+    pub fn empty_page<T>(&self) -> Page<T> {
+        Page { items: Vec::new(), next: self.position(self.marks.acknowledged) }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.marks.end
+    }
+
+    pub fn append(&mut self, batch: B, vault: &mut Vault) {
+        let (index, twins) = (self.marks.end, vault.write(&batch.to_note(self.marks.end)));
+        self.marks.end += batch.len();
+        self.batches.push_back(Stored { index, batch, twins, written: vault.sync() });
+    }
+
+    pub fn acknowledge(&mut self, index: u64, vault: &mut Vault) {
+        if index <= self.marks.acknowledged {
+            return;
+        }
+        self.marks.acknowledged = index;
+        while let Some(stored) = self.batches.pop_front_if(|stored| stored.end() <= index) {
+            vault.erase(stored.twins);
+        }
+        self.save_marks(vault);
+    }
+
+    /// Notes that an item now reads differently, so that a disk from before the change shows as old.
+    pub fn revise(&mut self, vault: &mut Vault) {
+        self.marks.revision += 1;
+        self.save_marks(vault);
+        self.ready = vault.sync();
+    }
+
+    /// Takes the item at `index` out. `slice` cuts a batch down to some of its items.
+    pub fn void(&mut self, index: u64, vault: &mut Vault, slice: impl Fn(&B, Range<u64>) -> B) {
+        let at = self.batches.partition_point(|stored| stored.end() <= index);
+        let Some(old) = self.batches.remove(at) else { return };
+        for items in [index + 1 - old.index..old.batch.len(), 0..index - old.index] {
+            if !items.is_empty() && old.index + items.end > self.marks.acknowledged {
+                let (index, batch) = (old.index + items.start, slice(&old.batch, items));
+                let twins = vault.write(&batch.to_note(index));
+                self.batches.insert(at, Stored { index, batch, twins, written: old.written });
+            }
+        }
+        vault.erase(old.twins);
+        self.revise(vault);
+    }
+
+    fn recognises(&self, position: Position) -> bool {
+        let Some(at) = self.marks.starts.iter().position(|start| start.epoch == position.epoch) else { return false };
+        let is_latest = at + 1 == self.marks.starts.len();
+        let furthest = if is_latest { self.position(self.marks.end) } else { self.marks.starts[at] };
+        position.index <= furthest.index && position.revision <= furthest.revision
+    }
+
+    fn begin_start(&mut self, presented: Option<Position>) {
+        let furthest = self.position(self.marks.end);
+        let starts = &mut self.marks.starts;
+        if let Some(last) = starts.last_mut() {
+            *last = Position { epoch: last.epoch, ..furthest };
+        }
+        starts.push(furthest);
+        if starts.len() > MOST_STARTS {
+            starts.remove(usize::from(presented.is_some_and(|position| position.epoch == starts[0].epoch)));
+        }
+    }
+
+    fn save_marks(&mut self, vault: &mut Vault) {
+        vault.rewrite(&mut self.marks_twins, &B::marks_note(self.marks.clone()));
+    }
+}

@@ -1,0 +1,121 @@
+//! The node's public face: the link layer and the core, joined.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Instant, Now};
+use embermesh_link::{Link, Transmit};
+use embermesh_store::{Commit, Committed, Failed, Store};
+
+use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
+use crate::config::{Config, Tuning};
+use crate::core::{Core, LinkCall};
+use crate::recover::{self, OpenError};
+use crate::status::Holding;
+
+/// After any `handle_` call, drain [`Node::poll_reply`], [`Node::poll_transmit`] and [`Node::poll_commit`] in that
+/// order, then call [`Node::handle_timeout`] at [`Node::poll_deadline`]. Time must never run backward.
+pub struct Node {
+    link: Link,
+    core: Core,
+}
+
+impl Node {
+    /// Marks a new store as this node's first. A store without the mark is taken for one that was lost.
+    pub fn enrol(store: &mut dyn Store) -> Result<(), OpenError> {
+        recover::enrol(store)
+    }
+
+    /// `seed` must be fresh for each start: it names this start's messages and keys its sessions.
+    pub fn open(config: Config, store: Box<dyn Store>, now: Now, seed: [u8; 32]) -> Result<Self, OpenError> {
+        let link_seed = blake3::derive_key("embermesh 1 link seed", &seed);
+        let link = Link::new(config.credentials.clone(), &config.radios, now.mono, link_seed);
+        let mut node = Self { link, core: Core::open(config, store, now, &seed)? };
+        node.settle();
+        Ok(node)
+    }
+
+    pub fn handle_datagram(&mut self, now: Now, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
+        self.core.clock.tick(now);
+        self.link.handle_datagram(now.mono, radio, from, datagram);
+        self.settle();
+    }
+
+    pub fn handle_request(&mut self, now: Now, id: RequestId, request: Request) {
+        self.core.clock.tick(now);
+        self.core.handle_request(id, request);
+        self.settle();
+    }
+
+    /// After an error nothing that waited for the commit has been acknowledged. Drop the node and open it again.
+    pub fn handle_committed(&mut self, now: Now, done: Committed) -> Result<(), Failed> {
+        self.core.clock.tick(now);
+        self.core.handle_committed(done)?;
+        self.settle();
+        Ok(())
+    }
+
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.core.clock.tick(now);
+        if self.link.poll_deadline().is_some_and(|at| at <= now.mono) {
+            self.link.handle_timeout(now.mono);
+        }
+        self.core.handle_timeout();
+        self.settle();
+    }
+
+    pub fn poll_reply(&mut self) -> Option<(RequestId, Reply)> {
+        self.core.replies.pop_front()
+    }
+
+    /// Leaves the next datagram in `out`.
+    pub fn poll_transmit(&mut self, now: Now, out: &mut Vec<u8>) -> Option<Transmit> {
+        self.core.clock.tick(now);
+        loop {
+            let transmit = self.link.poll_transmit(now.mono, &mut self.core, out);
+            if !self.settle() || transmit.is_some() {
+                return transmit;
+            }
+        }
+    }
+
+    /// Run the commit off this thread, and give its result to [`Node::handle_committed`].
+    pub fn poll_commit(&mut self, now: Now) -> Option<Commit> {
+        self.core.vault.poll_commit(now.mono)
+    }
+
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        self.link.poll_deadline().into_iter().chain(self.core.deadline()).min()
+    }
+
+    pub fn holdings(&self) -> Vec<Holding> {
+        self.core.holdings()
+    }
+
+    /// The most routing copies that one piece can have at once, if the policy bounds them.
+    pub fn copy_bound(class: Class, tuning: Tuning) -> Option<u32> {
+        tuning.policy.depth_limit(class, MAX_LIFETIME + Duration::from_secs(1)).map(|depth| 1 << depth)
+    }
+
+    /// Passes messages between the link and the core until both are quiet. Returns whether the link was called.
+    fn settle(&mut self) -> bool {
+        let mut called = false;
+        loop {
+            while let Some(event) = self.link.poll_event() {
+                self.core.handle_link_event(event);
+            }
+            self.core.settle();
+            if self.core.link_calls.is_empty() {
+                return called;
+            }
+            called = true;
+            for call in self.core.link_calls.drain(..) {
+                match call {
+                    LinkCall::Wake(peer, lane) => self.link.wake(peer, lane),
+                    LinkCall::Watch(peer, watched) => self.link.watch(peer, watched),
+                    LinkCall::Ban(peer, up_to_generation) => self.link.ban(peer, up_to_generation),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What the node keeps on disk: pieces, and notes of everything else.
+
+use embermesh_bundle::{FlowId, Malformed, NodeId, Reader, Wire, wire_enum};
+use embermesh_trust::Decree;
+
+use crate::api::Report;
+use crate::clock::{Calendar, Stamp};
+use crate::inbox::{Issuer, Run};
+use crate::log::Marks;
+use crate::outbox::{Awaited, KeyBatch};
+use crate::piece::{Head, Piece};
+use crate::tally::Tally;
+
+pub const FORMAT_VERSION: u16 = 1;
+
+#[derive(Clone, Debug)]
+pub enum Note {
+    /// Written at enrolment, so that an empty folder shows as a loss.
+    Mark {
+        version: u16,
+        lost_at: Option<Stamp>,
+    },
+    Owner(NodeId),
+    Calendar(Calendar),
+    /// This node is a mirror of what it holds of this flow.
+    Keeping(FlowId),
+    Keys(KeyBatch),
+    Awaited(Awaited),
+    Ledger {
+        flow: FlowId,
+        tally: Tally,
+        touched: Stamp,
+    },
+    Issuer(Issuer),
+    InboxMarks(Marks),
+    InboxRun {
+        index: u64,
+        run: Run,
+    },
+    ReportMarks(Marks),
+    Reports {
+        index: u64,
+        reports: Vec<Report>,
+    },
+    Decree(Box<Decree>),
+}
+wire_enum!(Note {
+    1 => Mark { version, lost_at },
+    2 => Owner(node),
+    3 => Calendar(calendar),
+    4 => Keeping(flow),
+    5 => Keys(batch),
+    6 => Awaited(awaited),
+    7 => Ledger { flow, tally, touched },
+    8 => Issuer(issuer),
+    9 => InboxMarks(marks),
+    10 => InboxRun { index, run },
+    11 => ReportMarks(marks),
+    12 => Reports { index, reports },
+    13 => Decree(decree),
+});
+
+impl Note {
+    /// The steady time in the note, which the clock must start after.
+    pub fn steady_ms(&self) -> Option<u64> {
+        match self {
+            Self::Mark { lost_at, .. } => lost_at.map(|stamp| stamp.at),
+            Self::Keys(batch) => Some(batch.steady_ms),
+            Self::Awaited(awaited) => Some(awaited.stamp.at),
+            Self::Ledger { touched, .. } => Some(touched.at),
+            Self::Issuer(issuer) => Some(issuer.task.at),
+            _ => None,
+        }
+    }
+}
+
+const PIECE_TAG: u8 = 0;
+
+/// How a piece came to this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Received,
+    Accepted,
+    AcceptedWithReceipt,
+}
+wire_enum!(Origin { 0 => Received, 1 => Accepted, 2 => AcceptedWithReceipt });
+
+#[derive(Clone, Debug)]
+pub struct StoredPiece<'a> {
+    pub flow: FlowId,
+    pub stamp: Stamp,
+    pub origin: Origin,
+    pub piece: Piece<'a>,
+}
+
+impl<'a> StoredPiece<'a> {
+    pub fn is_one(record: &[u8]) -> bool {
+        record.first() == Some(&PIECE_TAG)
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        ((PIECE_TAG, self.flow), (self.stamp, self.origin)).encode(out);
+        (self.piece.seq, self.piece.travel).encode(out);
+        self.piece.head.encode(out);
+        out.extend_from_slice(self.piece.sealed);
+    }
+
+    pub fn decode(record: &'a [u8]) -> Result<Self, Malformed> {
+        let mut input = Reader::new(record);
+        let ((_, flow), (stamp, origin)): ((u8, _), _) = input.get()?;
+        let (seq, travel) = input.get()?;
+        let head: Head = input.get()?;
+        let sealed = input.take(head.sealed_len(seq)?)?;
+        Ok(Self { flow, stamp, origin, piece: Piece { seq, head, travel, sealed } })
+    }
+}

@@ -1,0 +1,77 @@
+//! The source's promises: a message is accepted once, kept until its outcome is known, and truthfully reported.
+
+mod accept;
+mod keys;
+mod outcomes;
+mod predecessors;
+mod reports;
+mod upload;
+
+use std::collections::BTreeMap;
+
+use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq};
+
+use crate::api::Report;
+use crate::log::Log;
+use crate::tally::Tally;
+use crate::vault::Twins;
+pub use accept::Draft;
+pub use keys::{KeyBatch, Keys};
+pub use outcomes::Awaited;
+use outcomes::Inquiry;
+use upload::Upload;
+
+/// A flow that this start of the node is numbering.
+#[derive(Debug, Default)]
+struct Outflow {
+    next_seq: Seq,
+    /// When the present allowance of fresh bytes began, and how much of it is used.
+    fresh: (Instant, u64),
+}
+
+pub struct Outbox {
+    outflows: BTreeMap<FlowId, Outflow>,
+    pub keys: Keys,
+    uploads: BTreeMap<MessageId, Upload>,
+    /// Messages whose lifetime is over and whose outcome is not yet known.
+    pub awaited: BTreeMap<MessageId, (Awaited, Twins)>,
+    inquiries: BTreeMap<FlowId, Inquiry>,
+    pub close_at: Option<Instant>,
+    /// How recent messages ended, for [`crate::api::Request::Trace`].
+    pub remembered: BTreeMap<FlowId, Tally>,
+    pub reports: Log<Vec<Report>>,
+    /// When the alerts sent so far would have been, at the highest steady rate.
+    alerts_paid_until: Instant,
+}
+
+impl Outbox {
+    pub fn new(epoch: Epoch) -> Self {
+        Self {
+            outflows: BTreeMap::new(),
+            keys: Keys::default(),
+            uploads: BTreeMap::new(),
+            awaited: BTreeMap::new(),
+            inquiries: BTreeMap::new(),
+            close_at: None,
+            remembered: BTreeMap::new(),
+            reports: Log::new(epoch),
+            alerts_paid_until: Instant::ZERO,
+        }
+    }
+
+    pub fn bytes_reserved(&self) -> u64 {
+        self.uploads.values().map(Upload::bytes_to_come).sum()
+    }
+
+    pub fn awaited_in(&self, flow: FlowId) -> impl Iterator<Item = &Awaited> {
+        self.awaited.range(MessageId { flow, seq: 0 }..=MessageId { flow, seq: Seq::MAX }).map(|(_, (one, _))| one)
+    }
+
+    /// The lowest piece of a flow whose outcome is still open, given the pieces that are `held`.
+    fn floor(&self, flow: FlowId, held: Option<&Ranges>) -> Seq {
+        let uploading = self.uploads.keys().find(|id| id.flow == flow).map(|id| id.seq);
+        let awaited = self.awaited_in(flow).next().map(|awaited| awaited.id.seq);
+        let next = self.outflows.get(&flow).map_or(0, |outflow| outflow.next_seq);
+        [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(next, Seq::min)
+    }
+}

@@ -1,0 +1,63 @@
+//! What a task says about the tasks before it.
+
+use embermesh_bundle::{FlowId, MessageId, Seq};
+
+use super::Awaited;
+use crate::api::Refusal;
+use crate::clock::Stamp;
+use crate::core::{Core, every_epoch_of};
+use crate::piece::{Order, Span};
+
+/// The latest predecessors are listed one by one. Older ones are merged, since their own successors know better.
+const LISTED_SINGLY: usize = 4;
+const MOST_SPANS: usize = 256;
+const MOST_UNSETTLED: usize = 10_000;
+
+impl Core {
+    /// Lists every task to the same device whose outcome is open, in any epoch.
+    pub(super) fn order_for(&self, flow: FlowId) -> Result<Order, Refusal> {
+        let epochs = every_epoch_of(flow);
+        let mut open: Vec<Span> = Vec::new();
+        for (&id, other) in self.flows.range(epochs.clone()) {
+            let firsts = other.all().filter(|held| held.is_first && !other.in_doubt.contains(held.seq));
+            open.extend(firsts.map(|held| {
+                let message = MessageId { flow: id, seq: held.seq };
+                self.span_of(flow, message, held.to_end, held.stamp, held.lifetime_ms)
+            }));
+        }
+        let ids = MessageId { flow: *epochs.start(), seq: 0 }..=MessageId { flow: *epochs.end(), seq: Seq::MAX };
+        open.extend(self.outbox.awaited.range(ids).map(|(_, (awaited, _))| self.span_of_awaited(flow, awaited)));
+        if open.len() >= MOST_UNSETTLED {
+            return Err(Refusal::TooManyUnsettled);
+        }
+        open.sort_unstable_by_key(|span| (span.epoch.is_none(), span.epoch, span.first));
+        let merged_until = open.len().saturating_sub(LISTED_SINGLY);
+        let mut after: Vec<Span> = Vec::new();
+        for (index, span) in open.into_iter().enumerate() {
+            if index >= merged_until || !after.last_mut().is_some_and(|last| last.absorb(&span)) {
+                after.push(span);
+            }
+        }
+        if after.len() > MOST_SPANS {
+            return Err(Refusal::TooManyUnsettled);
+        }
+        Ok(Order { uptime_s: self.clock.uptime().as_secs() as u32, after })
+    }
+
+    pub(super) fn span_of_awaited(&self, spoken_of: FlowId, awaited: &Awaited) -> Span {
+        self.span_of(spoken_of, awaited.id, awaited.pieces, awaited.stamp, 0)
+    }
+
+    fn span_of(&self, spoken_of: FlowId, id: MessageId, pieces_each: u32, stamp: Stamp, lifetime_ms: u32) -> Span {
+        let age = self.clock.age(stamp);
+        let seconds = |ms: u64| u32::try_from(ms.div_ceil(1000)).unwrap_or(u32::MAX);
+        Span {
+            epoch: Some(id.flow.epoch).filter(|&epoch| epoch != spoken_of.epoch),
+            first: id.seq,
+            messages: 1,
+            pieces_each,
+            ends_in_s: seconds(u64::from(lifetime_ms).saturating_sub(age.least)),
+            oldest_s: if age.guessed { u32::MAX } else { seconds(age.most) },
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The unit that is stored, sent and counted: a whole small message, or 2 KiB of a larger one.
+
+use std::ops::Range;
+
+use embermesh_bundle::{Epoch, FlowId, Malformed, Reader, Seq, Wire, wire_struct};
+use embermesh_trust::Certificate;
+
+use crate::api::MAX_MESSAGE_BYTES;
+use crate::status::PIECE_BYTES;
+
+pub const TAG_BYTES: usize = 12;
+pub const SIGNATURE_BYTES: usize = 64;
+/// Far beyond any real flow, and far enough below the end of the type that sums cannot overflow.
+pub const MAX_SEQ: Seq = 1 << 60;
+/// The depth of a piece that is not one of the routing copies, and so can never be split.
+pub const NO_SHARE: u8 = u8::MAX;
+
+pub fn pieces_in(len: u64) -> u64 {
+    len.div_ceil(PIECE_BYTES as u64).max(1)
+}
+
+/// What the source says about a message. It is sealed with each piece, and no relay can change it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Head {
+    pub lifetime_ms: u32,
+    /// The source knows the outcome of everything in the flow below this.
+    pub floor: Seq,
+    pub len: u64,
+    /// The message's first piece, if it has several.
+    pub first: Option<Seq>,
+    pub order: Option<Box<Order>>,
+    pub seal: SealKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SealKind {
+    /// A MAC under the key that the source shares with a post.
+    Tag,
+    /// The certificate is left out where the destination is sure to have it.
+    Signature(Option<Box<Certificate>>),
+}
+
+impl Wire for Head {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let (signed, certificate) = match &self.seal {
+            SealKind::Tag => (false, None),
+            SealKind::Signature(certificate) => (true, certificate.as_ref()),
+        };
+        let flags = [self.first.is_some(), self.order.is_some(), signed, certificate.is_some()];
+        out.push(flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag)));
+        (self.lifetime_ms, (self.floor, self.len)).encode(out);
+        self.first.iter().for_each(|first| first.encode(out));
+        self.order.iter().for_each(|order| order.encode(out));
+        certificate.iter().for_each(|certificate| certificate.encode(out));
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let flags: u8 = input.get()?;
+        let flag = |bit: u8| flags >> bit & 1 == 1;
+        let (lifetime_ms, (floor, len)) = input.get()?;
+        let first = flag(0).then(|| input.get()).transpose()?;
+        let order = flag(1).then(|| input.get()).transpose()?;
+        let certificate = flag(3).then(|| input.get()).transpose()?;
+        let seal = if flag(2) { SealKind::Signature(certificate) } else { SealKind::Tag };
+        if len > MAX_MESSAGE_BYTES || first.is_some() != (pieces_in(len) > 1) {
+            return Err(Malformed("a message's length is out of range"));
+        }
+        Ok(Self { lifetime_ms, floor, len, first, order, seal })
+    }
+}
+
+impl Head {
+    /// The pieces of the message that `seq` belongs to.
+    pub fn message(&self, seq: Seq) -> Range<Seq> {
+        let first = self.first.unwrap_or(seq);
+        first..first.saturating_add(pieces_in(self.len))
+    }
+
+    pub fn seal_len(&self) -> usize {
+        if self.seal == SealKind::Tag { TAG_BYTES } else { SIGNATURE_BYTES }
+    }
+
+    /// The length of piece `seq`, its seal included.
+    pub fn sealed_len(&self, seq: Seq) -> Result<usize, Malformed> {
+        let message = self.message(seq);
+        if seq >= MAX_SEQ || !message.contains(&seq) || self.floor > message.start {
+            return Err(Malformed("a piece is outside its message"));
+        }
+        let left = self.len - (seq - message.start) * PIECE_BYTES as u64;
+        Ok(left.min(PIECE_BYTES as u64) as usize + self.seal_len())
+    }
+}
+
+/// What a device needs to run a task in its turn without asking anyone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Order {
+    /// How long the issuer had been running, which lets a device tell which of two epochs came first.
+    pub uptime_s: u32,
+    /// Every earlier task to this device whose outcome the issuer did not know.
+    pub after: Vec<Span>,
+}
+wire_struct!(Order { uptime_s, after });
+
+/// Consecutive messages of one size, as another message describes them. Times count from that one's acceptance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// `None` for the epoch of the flow that is being spoken of.
+    pub epoch: Option<Epoch>,
+    pub first: Seq,
+    pub messages: u16,
+    pub pieces_each: u32,
+    /// All their lifetimes are over after this.
+    pub ends_in_s: u32,
+    /// None was accepted earlier than this.
+    pub oldest_s: u32,
+}
+wire_struct!(Span { epoch, first, messages, pieces_each, ends_in_s, oldest_s });
+
+impl Span {
+    pub fn flow(&self, spoken_of: FlowId) -> FlowId {
+        FlowId { epoch: self.epoch.unwrap_or(spoken_of.epoch), ..spoken_of }
+    }
+
+    pub fn pieces(&self) -> Range<Seq> {
+        let first = self.first.min(MAX_SEQ);
+        first..first + u64::from(self.messages) * u64::from(self.pieces_each)
+    }
+
+    pub fn each_message(&self) -> impl Iterator<Item = Range<Seq>> + use<> {
+        let step = u64::from(self.pieces_each.max(1));
+        self.pieces().step_by(step as usize).map(move |first| first..first + step)
+    }
+
+    /// Takes `next` in if it follows on directly. Both times widen, which can only delay a decision.
+    pub fn absorb(&mut self, next: &Self) -> bool {
+        let follows = (self.epoch, self.pieces_each, self.pieces().end) == (next.epoch, next.pieces_each, next.first);
+        let Some(messages) = self.messages.checked_add(next.messages).filter(|_| follows) else { return false };
+        self.messages = messages;
+        self.ends_in_s = self.ends_in_s.max(next.ends_in_s);
+        self.oldest_s = self.oldest_s.max(next.oldest_s);
+        true
+    }
+}
+
+/// What changes as a piece travels, besides its age.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Travel {
+    pub hops: u8,
+    /// See [`embermesh_routing::policy`].
+    pub depth: u8,
+    /// How many more mirrors its keeper may make.
+    pub mirrors: u8,
+}
+wire_struct!(Travel { hops, depth, mirrors });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece<'a> {
+    pub seq: Seq,
+    pub head: Head,
+    pub travel: Travel,
+    /// The body, then the seal.
+    pub sealed: &'a [u8],
+}
+
+impl<'a> Piece<'a> {
+    pub fn body(&self) -> &'a [u8] {
+        &self.sealed[..self.sealed.len() - self.head.seal_len()]
+    }
+
+    pub fn seal(&self) -> &'a [u8] {
+        &self.sealed[self.body().len()..]
+    }
+}

@@ -1,0 +1,225 @@
+//! Opening a node on whatever its disk holds.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Now, Ranges, Wire};
+use embermesh_routing::Router;
+use embermesh_store::{Failed, Full, Store};
+
+use crate::clock::{Calendar, Clock};
+use crate::config::Config;
+use crate::core::Core;
+use crate::flow::{Flow, Held};
+use crate::inbox::{Inbox, Ledger};
+use crate::keyring::Keyring;
+use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece};
+use crate::outbox::Outbox;
+use crate::piece::NO_SHARE;
+use crate::relay::Relay;
+use crate::status::{Counters, Holding};
+use crate::vault::{Twins, Vault};
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the data folder has format {found}, and this release reads only {FORMAT_VERSION}; use a newer release")]
+    Version { found: u16 },
+    #[error("the data folder belongs to node {owner}; give this node its own")]
+    WrongOwner { owner: NodeId },
+    #[error("the data folder is in use already; enrol a node only on an empty one")]
+    NotEmpty,
+    #[error("a stored record cannot be understood: {0}")]
+    Unreadable(#[from] Malformed),
+    #[error("there is no room in the data folder even to start")]
+    NoRoom,
+    #[error(transparent)]
+    Store(#[from] Failed),
+}
+
+pub fn enrol(store: &mut dyn Store) -> Result<(), OpenError> {
+    if store.used_bytes() > 0 {
+        return Err(OpenError::NotEmpty);
+    }
+    let mark = Note::Mark { version: FORMAT_VERSION, lost_at: None }.to_bytes();
+    for _ in 0..2 {
+        store.put(&mark).map_err(|_: Full| OpenError::NoRoom)?;
+    }
+    let commit = store.begin_commit();
+    Ok(store.end_commit(commit.run())?)
+}
+
+/// What a stopped node holds. It will owe all of it when it starts again.
+pub fn holdings_on(store: &mut dyn Store) -> Vec<Holding> {
+    let holding = |(flow, pieces): (FlowId, Vec<Held>)| {
+        let held: Ranges = pieces.iter().map(|held| held.seq).collect();
+        Holding { flow, owed: held.clone(), held, copies: Ranges::default() }
+    };
+    Contents::read(store).pieces.into_iter().map(holding).collect()
+}
+
+#[derive(Default)]
+struct Contents {
+    pieces: BTreeMap<FlowId, Vec<Held>>,
+    /// By their bytes, which is how the two copies of each find one another.
+    notes: BTreeMap<Vec<u8>, Twins>,
+    unreadable: Option<Malformed>,
+}
+
+impl Contents {
+    fn read(store: &mut dyn Store) -> Self {
+        let mut contents = Self::default();
+        store.scan(&mut |record, bytes| {
+            if !StoredPiece::is_one(bytes) {
+                return contents.notes.entry(bytes.to_vec()).or_default().adopt(record);
+            }
+            match StoredPiece::decode(bytes) {
+                Ok(stored) => {
+                    contents.pieces.entry(stored.flow).or_default().push(Held::new(&stored, record, bytes.len()))
+                }
+                Err(error) => contents.unreadable = Some(error),
+            }
+        });
+        contents.pieces.values_mut().for_each(|pieces| pieces.sort_unstable_by_key(|held| held.seq));
+        contents
+    }
+}
+
+impl Core {
+    pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
+        let Contents { pieces, notes, unreadable } = Contents::read(&mut *store);
+        let notes: Vec<_> = notes.into_iter().map(|(bytes, twins)| (Note::from_bytes(&bytes), twins)).collect();
+        for (note, _) in &notes {
+            if let Ok(Note::Mark { version, .. }) = note
+                && *version != FORMAT_VERSION
+            {
+                return Err(OpenError::Version { found: *version });
+            }
+        }
+        unreadable.map_or(Ok(()), Err)?;
+        let notes: Vec<_> =
+            notes.into_iter().map(|(note, twins)| Ok((note?, twins))).collect::<Result<_, Malformed>>()?;
+        let stamps = pieces.values().flatten().map(|held| held.stamp.at);
+        let latest_stamp = stamps.chain(notes.iter().filter_map(|(note, _)| note.steady_ms())).max().unwrap_or(0);
+        let calendar: Option<Calendar> = notes.iter().find_map(|(note, _)| match note {
+            Note::Calendar(calendar) => Some(calendar.clone()),
+            _ => None,
+        });
+        let mut core = Self::new(config, store, Clock::start(calendar, latest_stamp, now), seed);
+        for (id, pieces) in pieces {
+            core.recover_flow(id, pieces);
+        }
+        let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
+        notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
+        core.recover_inbox();
+        core.outbox.reports.finish_recovery();
+        if !is_owned || !core.inbox.mark_twins.is_written() {
+            core.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
+        }
+        if !is_owned {
+            core.vault.write(&Note::Owner(core.me));
+        }
+        if !core.inbox.mark_twins.is_written() {
+            core.note_loss();
+        }
+        core.save_calendar();
+        core.vault.sync();
+        Ok(core)
+    }
+
+    fn new(config: Config, store: Box<dyn Store>, clock: Clock, seed: &[u8; 32]) -> Self {
+        let random = blake3::derive_key("embermesh 1 epoch", seed);
+        let random = random[..8].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+        let (epoch, now) = (Epoch::new(random), clock.now());
+        let (me, role) = (config.credentials.certificate().node, config.credentials.certificate().role);
+        Self {
+            me,
+            role,
+            epoch,
+            tuning: config.tuning,
+            clock,
+            calendar_twins: Twins::default(),
+            keyring: Keyring::new(config.credentials),
+            vault: Vault::new(store),
+            router: Router::new(me, role, (random >> 48) as u16),
+            scheme: config.tuning.policy.scheme(me, role, now),
+            flows: BTreeMap::new(),
+            neighbours: BTreeMap::new(),
+            outbox: Outbox::new(epoch),
+            relay: Relay::default(),
+            inbox: Inbox::new(epoch),
+            counters: Counters::default(),
+            dirty: BTreeSet::new(),
+            alarms: BTreeSet::new(),
+            chores_at: now + Duration::from_secs(20),
+            effects: VecDeque::new(),
+            replies: VecDeque::new(),
+            link_calls: Vec::new(),
+        }
+    }
+
+    /// Which pieces were spares, and how often each was split, was not written down. So every piece is now owed,
+    /// and is as deep as it can have become.
+    fn recover_flow(&mut self, id: FlowId, mut pieces: Vec<Held>) {
+        for held in pieces.iter_mut().filter(|held| held.depth != NO_SHARE) {
+            let age = Duration::from_millis(self.clock.age(held.stamp).most);
+            held.depth = held.depth.max(self.tuning.policy.depth_limit(id.class, age).unwrap_or(0));
+        }
+        let mut flow = Flow::recovered(pieces, self.now());
+        if id.source == self.me {
+            // An upload that a crash cut short was never accepted.
+            let unfinished =
+                flow.all().filter(|held| held.origin != Origin::Received && !flow.held.contains(held.onward().end - 1));
+            let unfinished: Ranges = unfinished.map(|held| held.seq).collect();
+            flow.discard(&unfinished, &mut self.vault);
+            flow.keep_all();
+        }
+        self.flows.insert(id, Box::new(flow));
+        self.dirty.insert(id);
+    }
+
+    fn recover_note(&mut self, note: Note, twins: Twins) -> Result<(), OpenError> {
+        match note {
+            Note::Mark { lost_at, .. } => (self.inbox.lost_at, self.inbox.mark_twins) = (lost_at, twins),
+            Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),
+            Note::Owner(_) => {}
+            Note::Calendar(_) => self.calendar_twins = twins,
+            Note::Keeping(id) => match self.flows.get_mut(&id) {
+                Some(flow) => {
+                    flow.keep_all();
+                    flow.keeping = twins;
+                }
+                None => self.vault.erase(twins),
+            },
+            Note::Keys(batch) => self.outbox.keys.recover(batch, twins),
+            Note::Awaited(awaited) => {
+                self.inquire_within(awaited.id.flow, Duration::ZERO);
+                self.outbox.awaited.insert(awaited.id, (awaited, twins));
+            }
+            Note::Ledger { flow, tally, touched } => {
+                _ = self.inbox.ledgers.insert(flow, Ledger::new(tally, touched, twins))
+            }
+            Note::Issuer(issuer) => _ = self.inbox.issuers.insert(issuer.node, (issuer, twins)),
+            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, twins),
+            Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
+            Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins),
+            Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
+            Note::Decree(decree) => self.obey(*decree),
+        }
+        Ok(())
+    }
+
+    fn recover_inbox(&mut self) {
+        self.inbox.log.finish_recovery();
+        let entries =
+            self.inbox.log.unacknowledged().map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
+        for (id, pieces) in entries.collect::<Vec<_>>() {
+            self.ledger_mut(id).queued.insert(pieces);
+        }
+        for (id, ledger) in &mut self.inbox.ledgers {
+            ledger.queued.subtract(&ledger.tally.arrived());
+            if let Some(flow) = self.flows.get_mut(id) {
+                flow.in_doubt = ledger.tally.in_doubt.intersection(&flow.held);
+            }
+        }
+    }
+}

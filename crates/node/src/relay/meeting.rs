@@ -1,0 +1,207 @@
+//! Meetings begin and end, and records arrive.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Malformed, NodeId, Reader, Role};
+use embermesh_link::{Event, Lane};
+use embermesh_trust::{Decree, Ruling};
+
+use crate::core::{Core, LinkCall, flows_to};
+use crate::neighbour::{Greeting, Neighbour};
+use crate::notes::Note;
+use crate::wire::{Hello, Record, RunReader};
+
+const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
+const MOST_HOLDS: usize = 1024;
+
+impl Core {
+    pub fn handle_link_event(&mut self, event: Event) {
+        match event {
+            Event::Up { peer, certificate, cost, min_round_trip } => {
+                let neighbour = Neighbour::new(peer, certificate.role, cost, min_round_trip, self.now());
+                self.neighbours.insert(peer, Box::new(neighbour));
+                self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
+                self.router.meet(peer, certificate.role, cost);
+            }
+            Event::Cost { peer, cost } => {
+                if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+                    neighbour.cost = cost;
+                    self.price_link(peer);
+                }
+            }
+            Event::Record { peer, bytes, .. } => {
+                if self.hear_record(peer, &bytes).is_err() {
+                    self.counters.rejected += 1;
+                }
+            }
+            Event::Down { peer } => self.part(peer),
+        }
+    }
+
+    /// Replans the flows whose routes have changed, and wakes the links that have gossip to carry.
+    pub fn follow_routes(&mut self) {
+        let now = self.now();
+        let carrier_before = self.router.nearest_carrier();
+        self.router.settle(now);
+        let wakes = self.router.take_talkative().into_iter().map(|peer| LinkCall::Wake(peer, Lane::Urgent));
+        self.link_calls.extend(wakes);
+        let changed = self.router.take_changed();
+        if changed.is_empty() {
+            return;
+        }
+        let carrier = self.router.nearest_carrier();
+        if carrier != carrier_before || carrier.is_some_and(|carrier| changed.contains(&carrier)) {
+            self.dirty.extend(self.flows.keys());
+        }
+        for &destination in &changed {
+            self.dirty.extend(self.flows.range(flows_to(destination)).map(|(&id, _)| id));
+        }
+        if changed.iter().any(|&destination| self.keyring.is_post(destination)) {
+            let posts: Vec<NodeId> = self.router.reachable_posts().collect();
+            self.scheme.reach(&posts, now);
+            let since = |post| self.relay.reachable_since.get(&post).copied().unwrap_or(now);
+            self.relay.reachable_since = posts.into_iter().map(|post| (post, since(post))).collect();
+        }
+    }
+
+    /// Tells the router what a link costs. One to a suspect is used only if there is no other.
+    pub fn price_link(&mut self, peer: NodeId) {
+        if let Some(neighbour) = self.neighbours.get(&peer) {
+            let penalty = if neighbour.suspect { 100_000_000 } else { 0 };
+            self.router.meet(peer, neighbour.role, neighbour.cost.saturating_add(penalty));
+        }
+    }
+
+    pub fn hello_for(&mut self, peer: NodeId) -> Option<Hello> {
+        let now = self.now();
+        let neighbour = self.neighbours.get_mut(&peer).filter(|neighbour| neighbour.hello_due)?;
+        let profile = self.scheme.profile(neighbour.role, now);
+        (neighbour.hello_due, neighbour.greeted) = (false, (now, profile.roaming));
+        let (time, decrees) = (self.clock.testify(), self.keyring.decrees_digest());
+        Some(Hello { time, monotonic_ms: now.as_millis(), profile, decrees })
+    }
+
+    /// Keeps long meetings up to date with this node's prospects.
+    pub fn refresh_hellos(&mut self) {
+        let now = self.now();
+        let roaming = self.scheme.profile(Role::Sensor, now).roaming;
+        for (&peer, neighbour) in &mut self.neighbours {
+            let both_hubs = self.role != Role::Sensor && neighbour.role != Role::Sensor;
+            let (greeted_at, was_roaming) = neighbour.greeted;
+            if roaming != was_roaming || (roaming && both_hubs && now - greeted_at >= HUBS_GREET_EVERY) {
+                neighbour.hello_due = true;
+                self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
+            }
+        }
+    }
+
+    /// Returns whether the decree was genuine.
+    pub fn hear_decree(&mut self, decree: Decree) -> bool {
+        if self.keyring.decrees().contains(&decree) {
+            return true;
+        }
+        if !self.keyring.is_genuine_decree(&decree) {
+            return false;
+        }
+        // With no room it is still obeyed, and a neighbour supplies it again after a restart.
+        if self.vault.can_note(0) {
+            self.vault.write(&Note::Decree(Box::new(decree.clone())));
+        }
+        for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
+            self.tell(peer, Lane::Urgent, Record::Decree(Box::new(decree.clone())));
+        }
+        self.obey(decree);
+        true
+    }
+
+    pub fn obey(&mut self, decree: Decree) {
+        if let Ruling::Revoke { node, up_to_generation } = decree.ruling {
+            self.link_calls.push(LinkCall::Ban(node, up_to_generation));
+        }
+        self.keyring.obey(decree);
+    }
+
+    fn hear_record(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
+        let now = self.now();
+        let neighbour = self.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
+        let mut input = Reader::new(bytes);
+        match input.get()? {
+            Record::Run(header) => return self.hear_run(from, header, RunReader::new(input)),
+            Record::Hello(hello) => self.hear_hello(from, hello),
+            Record::Gossip(gossip) => self.router.hear(from, gossip, now),
+            Record::Offer(offer) => self.hear_offer(from, &offer),
+            Record::Answer(answer) => _ = self.hear_answer(from, answer),
+            Record::Notice(notice) => self.hear_notice(from, notice),
+            Record::Returned { flow, pieces } => _ = self.hear_returned(from, flow, &pieces),
+            Record::Hold { destination, class, held } => {
+                if held && neighbour.holds.len() < MOST_HOLDS {
+                    neighbour.holds.insert((destination, class));
+                } else {
+                    neighbour.holds.remove(&(destination, class));
+                }
+                let lifting = self.router.route(destination).is_none();
+                let affected = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class || lifting);
+                self.dirty.extend(affected.map(|(&id, _)| id));
+            }
+            Record::Decree(decree) => {
+                if !self.hear_decree(*decree) {
+                    return Err(Malformed("a decree that the authority did not sign"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hear_hello(&mut self, from: NodeId, hello: Hello) {
+        let now = self.now();
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        let greeting = Greeting { profile: hello.profile, monotonic_ms: hello.monotonic_ms, heard_at: now };
+        let is_first = neighbour.greeting.replace(greeting).is_none();
+        if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
+            self.scheme.meet(encounter, now);
+        }
+        let is_hub = neighbour.role != Role::Sensor;
+        if self.clock.hear(hello.time, neighbour.round_trip) {
+            self.flows.values_mut().for_each(|flow| flow.sweep_by(now));
+            self.dirty.extend(self.flows.keys());
+            self.serve_inbox();
+        }
+        self.save_calendar();
+        if is_first && hello.decrees != self.keyring.decrees_digest() {
+            for decree in self.keyring.decrees().to_vec() {
+                self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));
+            }
+        }
+        self.replan_for(from, is_hub);
+    }
+
+    /// Marks the flows that a newly greeted neighbour could matter to. A carrier meets sensors all the time and
+    /// holds many flows, so this avoids planning them all.
+    fn replan_for(&mut self, peer: NodeId, is_hub: bool) {
+        let Some(encounter) = self.neighbours.get(&peer).and_then(|neighbour| neighbour.encounter()) else { return };
+        let now = self.clock.now();
+        for (id, flow) in self.flows.iter().filter(|(id, _)| id.destination != self.me) {
+            let appetite = || self.scheme.appetite(id, self.keyring.is_post(id.destination), encounter, now);
+            if is_hub || !flow.kept.is_empty() || !self.role.is_carrier() || appetite().is_some() {
+                self.dirty.insert(*id);
+            }
+        }
+    }
+
+    fn part(&mut self, peer: NodeId) {
+        self.neighbours.remove(&peer);
+        self.router.part(peer);
+        self.relay.signals.retain(|&(_, to, _), _| to != peer);
+        self.relay.holding.values_mut().for_each(|peers| _ = peers.remove(&peer));
+        let mut ended = Vec::new();
+        for (&id, flow) in &mut self.flows {
+            if let Some(index) = flow.dealings.iter().position(|dealing| dealing.peer == peer) {
+                ended.push((id, flow.dealings.swap_remove(index)));
+            }
+        }
+        for (id, dealing) in ended {
+            self.take_up_again(id, &dealing.succeeds);
+            self.miss_partner(id, peer, dealing.mirrors);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The second disk. Whatever is not settled soon is also kept by a neighbour, and each end replaces the other
+//! if it stays silent.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+
+use super::plan::Outlook;
+use crate::core::Core;
+use crate::flow::Absence;
+use crate::neighbour::Neighbour;
+use crate::notes::Note;
+use crate::wire::Purpose;
+
+/// On a live path the receipt comes well before this, and no mirror is needed.
+const MIRROR_AFTER_MS: u64 = 12_000;
+const REPLACE_AFTER: Duration = Duration::from_secs(70);
+/// A carrier that has been in earshot for less is probably just passing.
+const CARRIER_PROVEN_AFTER: Duration = Duration::from_secs(8);
+/// After a start, the neighbour that was the mirror before needs time to turn up.
+const START_GRACE: Duration = Duration::from_secs(10);
+const MOST_ABSENCES: usize = 4;
+
+/// How many mirrors a source may make. Each may make one fewer, so `n` allows at most `2^n` keepers.
+///
+/// A partner that has flown off looks the same as one that has burnt, so without a bound every parting would
+/// double the copies.
+pub fn mirrors_for(class: Class) -> u8 {
+    match class {
+        Class::Task | Class::Alert | Class::Reading => 3,
+        Class::Bulk => 2,
+        Class::Control => 0,
+    }
+}
+
+impl Outlook<'_> {
+    /// Pieces that `peer` mirrored before it went, and that have found no other partner since.
+    pub(super) fn reunion(&self, peer: NodeId) -> Option<Ranges> {
+        let absence = self.flow.absences.iter().find(|absence| absence.peer == peer)?;
+        Some(self.unpaired(&absence.pieces)).filter(|pieces| !pieces.is_empty())
+    }
+
+    /// The pieces that need a new mirror now, and who should have them.
+    pub(super) fn next_mirror(&self) -> Option<(NodeId, Ranges)> {
+        let (core, flow) = (self.core, self.flow);
+        if flow.repairable.is_empty() {
+            return None;
+        }
+        let mut due = self.unpaired(&flow.repairable);
+        for absence in flow.absences.iter().filter(|absence| !self.has_come(absence.until)) {
+            due.subtract(&absence.pieces);
+        }
+        if due.is_empty() || !self.has_come(core.now() + START_GRACE.saturating_sub(core.clock.uptime())) {
+            return None;
+        }
+        // Only a source has pieces that were never mirrored, and those are in order of age.
+        if self.id.source == core.me {
+            let wait_ms =
+                |seq| flow.get(seq).map_or(0, |held| MIRROR_AFTER_MS.saturating_sub(core.clock.age(held.stamp).least));
+            let (mut young, mut old) = (due.last()? + 1, due.first()?);
+            while old < young {
+                let middle = old + (young - old) / 2;
+                if wait_ms(middle) == 0 { old = middle + 1 } else { young = middle }
+            }
+            self.has_come(core.now() + Duration::from_millis(wait_ms(young)));
+            due.remove(young..u64::MAX);
+        }
+        let first = due.first()?;
+        let willing = |neighbour: &&Neighbour| {
+            neighbour.greeting.is_some()
+                && neighbour.node != self.id.destination
+                && (neighbour.stays_put() || self.has_come(neighbour.met_at + CARRIER_PROVEN_AFTER))
+                && self.may_ask(neighbour.node, Purpose::Mirror)
+        };
+        let merit = |neighbour: &&Neighbour| {
+            let lasting =
+                neighbour.stays_put() && core.role.is_carrier() <= (neighbour.role != embermesh_bundle::Role::Sensor);
+            let has_it = flow.dealing(neighbour.node).is_some_and(|dealing| dealing.has.contains(first));
+            let on_the_way = self.next_hop().or(self.uplink) == Some(neighbour.node);
+            let is_source = neighbour.node == self.id.source;
+            let is_partner = flow.dealing(neighbour.node).is_some_and(|dealing| !dealing.mirrors.is_empty());
+            (
+                is_source,
+                lasting,
+                has_it,
+                on_the_way,
+                is_partner,
+                Reverse(neighbour.cost.max(1).ilog2()),
+                neighbour.met_at,
+            )
+        };
+        let partner = core.neighbours.values().map(Box::as_ref).filter(willing).max_by_key(merit)?;
+        Some((partner.node, due))
+    }
+
+    fn unpaired(&self, pieces: &Ranges) -> Ranges {
+        let mut unpaired =
+            pieces.without(&self.flow.embargoed).without(&self.flow.damaged).without(&self.flow.in_doubt);
+        for dealing in &self.flow.dealings {
+            unpaired.subtract(&dealing.mirrors);
+            unpaired.subtract(&dealing.open(|purpose| purpose == Purpose::Mirror));
+            if dealing.peer == self.id.destination {
+                unpaired.subtract(&dealing.succeeds);
+            }
+        }
+        unpaired
+    }
+}
+
+impl Core {
+    /// Promises to keep `pieces` until they are settled, as the partner of `peer`. Returns whether it could.
+    pub(super) fn become_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges, mirrors: Option<u8>) -> bool {
+        let Some(flow) = self.flows.get_mut(&id) else { return false };
+        if id.source != self.me && !flow.keeping.is_written() {
+            if !self.vault.can_note(0) {
+                return false;
+            }
+            flow.keeping = self.vault.write(&Note::Keeping(id));
+            flow.written = self.vault.ticket();
+        }
+        let mut repairable = Ranges::default();
+        flow.for_each_among(&pieces.without(&flow.kept), |held| {
+            held.mirrors = mirrors.unwrap_or(held.mirrors).min(mirrors_for(id.class));
+            if held.mirrors > 0 {
+                repairable.insert_one(held.seq);
+            }
+        });
+        flow.repairable.add(&repairable);
+        flow.kept.add(pieces);
+        flow.absences.iter_mut().filter(|absence| absence.peer == peer).for_each(|one| one.pieces.subtract(pieces));
+        flow.deal(peer, self.relay.rounds).mirrors.add(pieces);
+        true
+    }
+
+    /// `peer` has confirmed that it mirrors `pieces`.
+    pub(super) fn gain_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        // A partner that has come back, or that chose this node at the same moment, is no new disk.
+        let mut new = pieces.without(&flow.deal(peer, self.relay.rounds).mirrors);
+        for absence in flow.absences.iter_mut().filter(|absence| absence.peer == peer) {
+            new.subtract(&absence.pieces.extract(pieces));
+        }
+        flow.absences.retain(|absence| !absence.pieces.is_empty());
+        flow.deal(peer, self.relay.rounds).mirrors.add(pieces);
+        let mut exhausted = Ranges::default();
+        flow.for_each_among(&new, |held| {
+            held.mirrors = held.mirrors.saturating_sub(1);
+            if held.mirrors == 0 {
+                exhausted.insert_one(held.seq);
+            }
+        });
+        flow.repairable.subtract(&exhausted);
+    }
+
+    pub(super) fn miss_partner(&mut self, id: FlowId, peer: NodeId, mirrored: Ranges) {
+        let until = self.now() + REPLACE_AFTER;
+        let flow = self.flow_mut(id);
+        let mut pieces = mirrored.intersection(&flow.kept);
+        if pieces.is_empty() {
+            return;
+        }
+        if let Some(index) = flow.absences.iter().position(|absence| absence.peer == peer) {
+            pieces.add(&flow.absences.remove(index).pieces);
+        }
+        flow.absences.truncate(MOST_ABSENCES - 1);
+        flow.absences.insert(0, Absence { peer, pieces, until });
+    }
+}

@@ -1,0 +1,63 @@
+//! Custody between neighbours.
+//!
+//! A holder offers ranges, the neighbour says which it wants, a run carries them, and a custody signal answers
+//! once they are synced. What no other node can be sending skips the offer. Delivery notices travel back along
+//! whatever path the pieces took, and also answer any later offer of them.
+
+mod backpressure;
+mod meeting;
+mod mirror;
+mod notices;
+mod plan;
+mod receive;
+mod send;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embermesh_bundle::{Class, Instant, NodeId, Ranges};
+
+use crate::core::Core;
+use crate::vault::Ticket;
+use crate::wire::Terms;
+pub use mirror::mirrors_for;
+use notices::NoticeBoard;
+pub use plan::may_split;
+
+#[derive(Default)]
+pub struct Relay {
+    /// Custody signals that wait for their sync.
+    signals: BTreeMap<(Ticket, NodeId, Terms), Ranges>,
+    /// When to sync for signals that a notice has not made needless by then.
+    signals_at: Option<Instant>,
+    board: NoticeBoard,
+    /// The neighbours that have been asked to hold back, by destination and class.
+    holding: BTreeMap<(NodeId, Class), BTreeSet<NodeId>>,
+    review_holds_at: Option<Instant>,
+    bytes_since_review: u64,
+    rounds: u32,
+    /// The posts that can be reached now, and since when.
+    pub reachable_since: BTreeMap<NodeId, Instant>,
+}
+
+impl Relay {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.signals_at.into_iter().chain(self.review_holds_at).min()
+    }
+
+    fn new_round(&mut self) -> u32 {
+        self.rounds = self.rounds.wrapping_add(1);
+        self.rounds
+    }
+}
+
+impl Core {
+    pub fn handle_relay_timeout(&mut self) {
+        let now = self.now();
+        if self.relay.signals_at.take_if(|at| *at <= now).is_some() {
+            self.sync_for_signals();
+        }
+        if self.relay.review_holds_at.take_if(|at| *at <= now).is_some() {
+            self.review_holds();
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Delivery notices: they release every copy that they reach, and follow the copies back to the source.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role};
+
+use crate::core::{Core, LinkCall, STALL};
+use crate::neighbour::lane_of;
+use crate::wire::{Purpose, SharedNotice};
+
+/// A neighbour on a live route that brings no notice at all for this long may be discarding what it takes.
+const SUSPECT_AFTER: Duration = Duration::from_secs(120);
+
+/// The latest notice heard for each of the flows most recently heard of.
+#[derive(Default)]
+pub struct NoticeBoard {
+    by_flow: BTreeMap<FlowId, SharedNotice>,
+    oldest_first: VecDeque<FlowId>,
+}
+
+impl NoticeBoard {
+    fn pin(&mut self, notice: &SharedNotice, limit: usize) {
+        let id = notice.0.flow;
+        match self.by_flow.get_mut(&id) {
+            Some(old) if notice.0.tally.tells_more_than(&old.0.tally) => *old = notice.clone(),
+            Some(_) => {}
+            None => {
+                self.by_flow.insert(id, notice.clone());
+                self.oldest_first.push_back(id);
+            }
+        }
+        if self.oldest_first.len() > limit
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.by_flow.remove(&oldest);
+        }
+    }
+}
+
+impl Core {
+    /// The pieces of a flow that this node can prove need go no further.
+    pub(super) fn known_outcomes(&self, id: FlowId) -> Ranges {
+        let own = self.inbox.ledgers.get(&id).map(|ledger| &ledger.published);
+        let tally = own.or_else(|| self.relay.board.by_flow.get(&id).map(|notice| &notice.0.tally));
+        tally.map(|tally| tally.arrived()).unwrap_or_default()
+    }
+
+    /// Sends `peer` a notice if one settles any of `pieces`, and returns those that it settles.
+    pub(super) fn answer_with_notice(&mut self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
+        let settled = self.known_outcomes(id).intersection(pieces);
+        if !settled.is_empty()
+            && let Some(notice) = self.own_notice(id).or_else(|| self.relay.board.by_flow.get(&id).cloned())
+        {
+            self.send_notice(peer, notice);
+        }
+        settled
+    }
+
+    pub(super) fn hear_notice(&mut self, from: NodeId, notice: SharedNotice) {
+        let (id, tally, now) = (notice.0.flow, &notice.0.tally, self.now());
+        if id.destination == self.me {
+            return;
+        }
+        let is_pinned = self.relay.board.by_flow.get(&id) == Some(&notice);
+        if !is_pinned && !self.keyring.is_genuine_notice(&notice.0) {
+            self.counters.rejected += 1;
+            return;
+        }
+        if self.tuning.notices {
+            self.relay.board.pin(&notice, if self.role == Role::Sensor { 128 } else { 16_384 });
+        }
+        let mut settled = tally.arrived();
+        let handed_on = self
+            .flows
+            .get(&id)
+            .and_then(|flow| flow.dealing(from))
+            .map(|dealing| dealing.open(Purpose::moves_custody).union(&dealing.succeeds).intersection(&settled));
+        let handed_on = handed_on.unwrap_or_default();
+        if let Some(neighbour) = self.neighbours.get_mut(&from).filter(|_| !handed_on.is_empty()) {
+            (neighbour.last_progress, neighbour.unanswered_since) = (Some(now), None);
+            if std::mem::take(&mut neighbour.suspect) {
+                self.price_link(from);
+            }
+        }
+        if id.source == self.me && !self.conclude(id, tally) {
+            // There is no room to report it yet. Offering the pieces again will bring the notice back.
+            self.take_up_again(id, &handed_on);
+            let round = self.relay.rounds;
+            self.flow_mut(id).deal(from, round).retry_at = [now + STALL; Purpose::COUNT];
+            return;
+        }
+        if id.source != self.me && !self.tuning.notices {
+            let mirrored = self.flows.get(&id).map(|flow| flow.kept.intersection(&settled));
+            settled = handed_on.union(&mirrored.unwrap_or_default());
+        }
+        self.pass_notice(id, &settled, Some(from), |_| Some(notice.clone()));
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        // What is in doubt is on one disk at its destination, so its keepers go on keeping it.
+        let parked = settled.extract(&tally.in_doubt.intersection(&flow.kept));
+        flow.in_doubt.add(&parked);
+        flow.custody.subtract(&parked);
+        self.release(id, &settled);
+    }
+
+    /// Gives a notice to each neighbour that has to do with the `settled` pieces, except the one it came from.
+    pub fn pass_notice(
+        &mut self,
+        id: FlowId,
+        settled: &Ranges,
+        except: Option<NodeId>,
+        notice: impl FnOnce(&mut Self) -> Option<SharedNotice>,
+    ) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let mut concerned = Vec::new();
+        for dealing in &mut flow.dealings {
+            let theirs = match self.tuning.notices {
+                true => dealing.has.union(&dealing.open(|_| true)),
+                false => dealing.precedes.union(&dealing.mirrors),
+            };
+            if Some(dealing.peer) != except
+                && dealing.peer != id.destination
+                && !theirs.intersection(settled).is_empty()
+            {
+                concerned.push(dealing.peer);
+            }
+            dealing.forget(settled);
+        }
+        if let Some(notice) = (!concerned.is_empty()).then(|| notice(self)).flatten() {
+            concerned.into_iter().for_each(|peer| self.send_notice(peer, notice.clone()));
+        }
+    }
+
+    /// Routes around a successor that claims a path and never brings a notice. Returns when to look again.
+    pub(super) fn review_successors(&mut self, id: FlowId) -> Option<Instant> {
+        let now = self.now();
+        let flow = self.flows.get(&id)?;
+        let dealing = flow.dealings.iter().find(|one| !one.succeeds.is_empty() && one.peer != id.destination)?;
+        let neighbour = self.neighbours.get_mut(&dealing.peer)?;
+        let Some(route) = self.router.route(id.destination) else {
+            neighbour.unanswered_since = None;
+            return None;
+        };
+        let (peer, pieces) = (dealing.peer, dealing.succeeds.clone());
+        if neighbour.suspect {
+            if route.via != peer {
+                self.take_up_again(id, &pieces);
+            }
+            return None;
+        }
+        let due = *neighbour.unanswered_since.get_or_insert(now) + SUSPECT_AFTER;
+        if due > now {
+            return Some(due);
+        }
+        neighbour.suspect = true;
+        self.price_link(peer);
+        None
+    }
+
+    fn send_notice(&mut self, peer: NodeId, notice: SharedNotice) {
+        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            self.link_calls.push(LinkCall::Wake(peer, lane_of(notice.0.flow.class)));
+            neighbour.queue_notice(notice);
+        }
+    }
+}

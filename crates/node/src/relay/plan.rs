@@ -1,0 +1,272 @@
+//! What a flow should do next, with each neighbour.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_routing::{Appetite, Hop};
+use smallvec::SmallVec;
+
+use crate::core::{Core, LinkCall};
+use crate::flow::Flow;
+use crate::neighbour::{Errand, Neighbour, Tier};
+use crate::piece::NO_SHARE;
+use crate::wire::Purpose;
+
+const FRESH_FOR_MS: u64 = 20_000;
+/// Depth limits rise with age, and are looked at again this often.
+const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
+/// Routes need a moment to cross a new link, and copies are only for what has none.
+const ROUTES_SETTLE: Duration = Duration::from_millis(300);
+/// An island whose carrier has not delivered by now tries its next nearest too.
+const SECOND_UPLINK_AFTER: Duration = Duration::from_secs(60);
+/// A backlog smaller than this is not worth a detour.
+const DETOUR_FROM_BYTES: u64 = 8 << 10;
+/// A flow with no pieces is remembered this long, to pass its notices back.
+const LINGER: Duration = Duration::from_secs(1800);
+
+pub struct Step {
+    pub errand: Errand,
+    pub purpose: Purpose,
+    pub pieces: Ranges,
+    /// Only pieces at least this old may go.
+    pub min_age: Duration,
+}
+
+/// The facts about a flow that its steps with all neighbours share.
+pub struct Outlook<'a> {
+    pub core: &'a Core,
+    pub id: FlowId,
+    pub flow: &'a Flow,
+    active: Ranges,
+    hops: SmallVec<[Hop; 4]>,
+    pub uplink: Option<NodeId>,
+    mirror: Option<(NodeId, Ranges)>,
+    /// The soonest time at which something that is ruled out now would not be.
+    wake_at: Cell<Option<Instant>>,
+}
+
+impl<'a> Outlook<'a> {
+    pub fn new(core: &'a Core, id: FlowId, flow: &'a Flow) -> Self {
+        let hops = core.router.downhill(id.destination);
+        let lifts = hops.is_empty() && core.role == Role::Sensor && core.scheme.drains_islands();
+        let carrier = core.router.nearest_carrier().filter(|_| lifts);
+        let uplink = carrier.and_then(|carrier| core.router.route(carrier)).map(|hop| hop.via);
+        let (active, wake_at) = (flow.active(), Cell::new(None));
+        let mut outlook = Self { core, id, flow, active, hops, uplink, mirror: None, wake_at };
+        outlook.mirror = outlook.next_mirror();
+        outlook
+    }
+
+    pub fn next_hop(&self) -> Option<NodeId> {
+        self.hops.first().map(|hop| hop.via)
+    }
+
+    /// Whether `at` has come. If not, the flow is planned again when it does.
+    pub fn has_come(&self, at: Instant) -> bool {
+        let has_come = at <= self.core.now();
+        if !has_come {
+            self.wake_at.set(Some(self.wake_at.get().map_or(at, |planned| planned.min(at))));
+        }
+        has_come
+    }
+
+    /// Whether the neighbour has not lately refused this flow for this purpose.
+    pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
+        self.flow.dealing(peer).is_none_or(|dealing| self.has_come(dealing.retry_at[purpose as usize]))
+    }
+
+    pub fn step(&self, neighbour: &Neighbour, tier: Tier) -> Option<Step> {
+        neighbour.greeting.as_ref()?;
+        if tier == Tier::Fresh && self.flow.fresh.is_empty() {
+            return None;
+        }
+        let in_tier =
+            |pieces: &Ranges| if tier == Tier::Fresh { pieces.intersection(&self.flow.fresh) } else { pieces.clone() };
+        let dealing = self.flow.dealing(neighbour.node);
+        for transfer in dealing.iter().flat_map(|dealing| &dealing.transfers) {
+            let pieces = in_tier(&transfer.wanted);
+            if !pieces.is_empty() {
+                return Some(Step { errand: Errand::Send, purpose: transfer.purpose, pieces, min_age: Duration::ZERO });
+            }
+        }
+        let attempt = |purpose, pieces: &Ranges, min_age| {
+            let mut pieces = in_tier(pieces);
+            dealing.iter().flat_map(|dealing| &dealing.transfers).for_each(|transfer| pieces.subtract(&transfer.open));
+            if !self.is_old_enough(pieces.first()?, min_age) || !self.may_ask(neighbour.node, purpose) {
+                return None;
+            }
+            let unshared = pieces.intersection(&self.flow.unshared);
+            let skips_offer =
+                !unshared.is_empty() && matches!(purpose, Purpose::Forward | Purpose::Lift | Purpose::Mirror);
+            let (errand, pieces) = if skips_offer { (Errand::Send, unshared) } else { (Errand::Offer, pieces) };
+            Some(Step { errand, purpose, pieces, min_age })
+        };
+        let custody = || {
+            let (purpose, pieces) = self.custody_for(neighbour, tier)?;
+            attempt(purpose, &pieces, Duration::ZERO)
+        };
+        let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
+        let copy = || {
+            let (purpose, pieces, min_age) = self.copies_for(neighbour)?;
+            attempt(purpose, &pieces, min_age)
+        };
+        if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy) }
+    }
+
+    fn custody_for(&self, neighbour: &Neighbour, tier: Tier) -> Option<(Purpose, Ranges)> {
+        let yields = matches!(tier, Tier::Backlog | Tier::Bulk);
+        if self.active.is_empty() || (yields && neighbour.holds.contains(&(self.id.destination, self.id.class))) {
+            return None;
+        }
+        if self.uplink == Some(neighbour.node) {
+            // A file has so few copies that it gives up its last rather than stay on an island.
+            let barred = if self.id.class == Class::Bulk { &self.flow.shareless } else { self.spent() };
+            return Some((Purpose::Lift, self.active.without(barred)));
+        }
+        let best = self.hops.first()?;
+        let hop = self.hops.iter().find(|hop| hop.via == neighbour.node)?;
+        let best_is_shut = || {
+            let holds = |best: &Neighbour| best.holds.contains(&(self.id.destination, self.id.class));
+            !self.may_ask(best.via, Purpose::Forward)
+                || (yields && self.core.neighbours.get(&best.via).is_some_and(|one| holds(one)))
+        };
+        let is_near = hop.cost <= best.cost.saturating_add(best.cost / 2);
+        let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
+        (hop == best || (is_near && is_large) || (is_near && best_is_shut()))
+            .then(|| (Purpose::Forward, self.active.clone()))
+    }
+
+    fn mirror_for(&self, peer: NodeId) -> Option<Ranges> {
+        let chosen = self.mirror.as_ref().filter(|(partner, _)| *partner == peer).map(|(_, pieces)| pieces.clone());
+        self.reunion(peer).or(chosen)
+    }
+
+    fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
+        if !self.hops.is_empty() || self.flow.held == self.flow.shareless {
+            return None;
+        }
+        let (core, id) = (self.core, &self.id);
+        let appetite =
+            core.scheme.appetite(id, core.keyring.is_post(id.destination), neighbour.encounter()?, core.now());
+        let second_uplink = Appetite { min_age: SECOND_UPLINK_AFTER, hand_over: false };
+        let appetite = appetite.or((self.uplink == Some(neighbour.node)).then_some(second_uplink))?;
+        let mut lacking = self.flow.sendable().without(&self.flow.shareless);
+        if let Some(dealing) = self.flow.dealing(neighbour.node) {
+            lacking.subtract(&dealing.has);
+        }
+        if lacking.is_empty() || !self.has_come(neighbour.met_at + ROUTES_SETTLE + neighbour.round_trip) {
+            return None;
+        }
+        let splittable = lacking.without(self.spent());
+        match splittable.is_empty() {
+            true => appetite.hand_over.then_some((Purpose::Move, lacking, appetite.min_age)),
+            false => Some((Purpose::Copy, splittable, appetite.min_age)),
+        }
+    }
+
+    /// The pieces at their depth limit. Asking makes the flow wake when the limit may have risen.
+    fn spent(&self) -> &Ranges {
+        let (spent, reviewed_at) = &self.flow.spent;
+        if *spent != self.flow.shareless {
+            self.has_come(*reviewed_at + SHARES_REVIEWED_EVERY);
+        }
+        spent
+    }
+
+    fn is_old_enough(&self, seq: u64, min_age: Duration) -> bool {
+        let age = || self.flow.get(seq).map_or(0, |held| self.core.clock.age(held.stamp).least);
+        min_age.is_zero() || self.has_come(self.core.now() + min_age.saturating_sub(Duration::from_millis(age())))
+    }
+}
+
+impl Core {
+    /// Brings a flow up to date, queues it wherever it has something to send, and sets its alarm.
+    pub fn plan(&mut self, id: FlowId) {
+        let now = self.now();
+        if self.flows.get(&id).is_some_and(|flow| flow.sweep_at.is_some_and(|at| at <= now)) {
+            self.sweep(id);
+        }
+        let wake_at = if id.destination == self.me { self.plan_arrivals(id) } else { self.plan_departures(id) };
+        let is_live = id.destination != self.me && self.router.route(id.destination).is_some();
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        if flow.held.is_empty() && flow.lingers_until.get_or_insert(now + LINGER) <= &mut { now } {
+            flow.dealings.iter_mut().for_each(|dealing| dealing.forget(&Ranges::from(0..u64::MAX)));
+        } else if !flow.held.is_empty() {
+            flow.lingers_until = None;
+        }
+        flow.dealings.retain_mut(|dealing| {
+            // On a live route, a neighbour that has silently gone must be noticed in seconds.
+            let awaited = dealing.transfers.iter().any(|transfer| !transfer.open.is_empty());
+            let relied_on = awaited || (is_live && !(dealing.succeeds.is_empty() && dealing.shadows.is_empty()));
+            if relied_on != dealing.watched
+                && let Some(neighbour) = self.neighbours.get_mut(&dealing.peer)
+            {
+                dealing.watched = relied_on;
+                neighbour.watchers = if relied_on { neighbour.watchers + 1 } else { neighbour.watchers - 1 };
+                if neighbour.watchers == usize::from(relied_on) {
+                    self.link_calls.push(LinkCall::Watch(dealing.peer, relied_on));
+                }
+            }
+            relied_on || !dealing.is_idle(now)
+        });
+        let is_over = flow.held.is_empty() && flow.dealings.is_empty();
+        let lingering = flow.lingers_until.map(|until| until.max(now + LINGER / 30));
+        let alarm = [wake_at, flow.sweep_at, lingering].into_iter().flatten().min().filter(|_| !is_over);
+        if alarm != flow.alarm {
+            if let Some(old) = std::mem::replace(&mut flow.alarm, alarm) {
+                self.alarms.remove(&(old, id));
+            }
+            self.alarms.extend(alarm.map(|at| (at, id)));
+        }
+        if is_over {
+            self.flows.remove(&id);
+        }
+    }
+
+    fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
+        self.review_ages(id);
+        let suspicion_at = self.review_successors(id);
+        let flow = self.flows.get(&id).filter(|flow| !flow.held.is_empty())?;
+        let outlook = Outlook::new(self, id, flow);
+        let mut turns: SmallVec<[(NodeId, Tier, Errand); 4]> = SmallVec::new();
+        for neighbour in self.neighbours.values() {
+            for &tier in Tier::of(id.class) {
+                turns.extend(outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand)));
+            }
+        }
+        let (wake_at, is_lost) = (outlook.wake_at.get(), outlook.hops.is_empty() && flow.needs_route());
+        drop(outlook);
+        for (peer, tier, errand) in turns {
+            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id)) {
+                self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
+            }
+        }
+        if is_lost {
+            self.router.seek(id.destination, self.keyring.is_post(id.destination), self.clock.now());
+        }
+        wake_at.into_iter().chain(suspicion_at).min()
+    }
+
+    /// Updates what depends on age: which pieces are still fresh, and which may be split again.
+    fn review_ages(&mut self, id: FlowId) {
+        let now = self.now();
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let age = |stamp| self.clock.age(stamp).least;
+        let stale = flow.among(&flow.fresh).take_while(|held| age(held.stamp) >= FRESH_FOR_MS).last();
+        if let Some(seq) = stale.map(|held| held.seq) {
+            flow.fresh.remove(0..seq + 1);
+        }
+        if now >= flow.spent.1 + SHARES_REVIEWED_EVERY {
+            let waiting = flow.spent.0.without(&flow.shareless);
+            let may_split =
+                |held: &&crate::flow::Held| may_split(self.tuning.policy, id.class, held.depth, age(held.stamp));
+            let freed: Ranges = flow.among(&waiting).filter(may_split).map(|held| held.seq).collect();
+            flow.spent = (flow.spent.0.without(&freed), now);
+        }
+    }
+}
+
+pub fn may_split(policy: embermesh_routing::Policy, class: Class, depth: u8, age_ms: u64) -> bool {
+    depth != NO_SHARE && policy.depth_limit(class, Duration::from_millis(age_ms)).is_none_or(|limit| depth < limit)
+}

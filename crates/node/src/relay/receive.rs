@@ -1,0 +1,266 @@
+//! The taking side: offers are answered, runs are stored, and custody is signalled once they are synced.
+
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges};
+use embermesh_link::Lane;
+use embermesh_store::Full;
+
+use super::plan::may_split;
+use crate::clock::Age;
+use crate::config::Custody;
+use crate::core::{Core, LinkCall};
+use crate::flow::Held;
+use crate::neighbour::lane_of;
+use crate::notes::{Origin, StoredPiece};
+use crate::piece::{NO_SHARE, Piece};
+use crate::wire::{Answer, MOST_RANGES, Offer, Purpose, Reason, Record, RunHeader, RunReader, Terms};
+
+/// How long pieces that were asked of one neighbour are not asked of another.
+const EXPECTED_FOR: Duration = Duration::from_secs(4);
+/// How long a relay on a live path waits for a notice before it syncs and takes custody.
+const NOTICE_MAY_COME_WITHIN: Duration = Duration::from_secs(1);
+const FAIR_TRANSIT: Duration = Duration::from_millis(700);
+const HELLOS_APART: Duration = Duration::from_secs(2);
+
+impl From<Full> for Reason {
+    fn from(full: Full) -> Self {
+        match full {
+            Full::Cap => Self::StoreFull,
+            Full::Disk => Self::DiskFull,
+        }
+    }
+}
+
+impl Answer {
+    fn refuse(&mut self, reason: Reason, pieces: &Ranges) {
+        if !pieces.is_empty() {
+            let earlier = self.refused.take().map(|(_, earlier)| earlier).unwrap_or_default();
+            self.refused = Some((reason, earlier.union(pieces)));
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn hear_offer(&mut self, from: NodeId, offer: &Offer) {
+        let (Terms { flow: id, purpose, .. }, now) = (offer.terms, self.now());
+        let mut answer = Answer { offered_bytes: offer.bytes, ..Answer::new(offer.terms) };
+        let mut missing = offer.pieces.clone();
+        answer.refuse(Reason::Needless, &missing.extract(&self.answer_with_notice(from, id, &offer.pieces)));
+        let here = missing.extract(&self.already_here(id));
+        let flow = self.flow_mut(id);
+        for other in flow.dealings.iter().filter(|other| other.peer != from && other.expected.1 > now) {
+            answer.refuse(Reason::Needless, &missing.extract(&other.expected.0));
+        }
+        if let Some(first) = missing.first() {
+            // Room for the first piece is enough: the run is refused from wherever the room ends.
+            let bytes_each = u64::from(offer.bytes) / offer.pieces.count();
+            match self.admit(id, purpose, first, bytes_each) {
+                Ok(()) => {
+                    let (affordable, rest) = self.affordable(offer.terms, missing, bytes_each);
+                    answer.refuse(Reason::StoreFull, &rest);
+                    let round = self.relay.rounds;
+                    let expected = &mut self.flow_mut(id).deal(from, round).expected;
+                    let earlier = if expected.1 > now { expected.0.clone() } else { Ranges::default() };
+                    *expected = (earlier.union(&affordable), now + EXPECTED_FOR);
+                    answer.wanted = affordable;
+                }
+                Err(full) => answer.refuse(full.into(), &missing),
+            }
+        }
+        self.take(from, &here, &Ranges::default(), Some(offer.mirrors), &mut answer);
+        self.send_answer(from, answer);
+    }
+
+    pub(super) fn hear_run(&mut self, from: NodeId, header: RunHeader, mut run: RunReader) -> Result<(), Malformed> {
+        let id = header.terms.flow;
+        let transit_ms = self.bound_transit(from, header.takers_ms);
+        let mut answer = Answer::new(header.terms);
+        let (known, already_here) = (self.known_outcomes(id), self.already_here(id));
+        let (mut all, mut here, mut new) = (Ranges::default(), Ranges::default(), Ranges::default());
+        let mut bytes = 0;
+        while let Some((piece, mut age)) = run.next_piece()? {
+            let seq = piece.seq;
+            age.most = age.most.saturating_add(transit_ms);
+            all.insert_one(seq);
+            bytes += piece.sealed.len() as u64;
+            self.counters.pieces_received += 1;
+            if known.contains(seq) || already_here.contains(seq) {
+                self.counters.duplicates_received += 1;
+                here.insert_one(seq);
+                continue;
+            }
+            match self.store_received(header.terms, piece, age) {
+                Ok(()) => new.insert_one(seq),
+                Err(reason) => answer.refuse(reason, &(seq..seq + 1).into()),
+            }
+        }
+        answer.refuse(Reason::Needless, &here.extract(&self.answer_with_notice(from, id, &here)));
+        let round = self.relay.rounds;
+        let flow = self.flow_mut(id);
+        flow.deal(from, round).expected.0.subtract(&all);
+        let stored = new.intersection(&flow.held);
+        if header.unshared {
+            flow.unshared.add(&stored);
+        }
+        if header.fresh {
+            flow.fresh.add(&stored);
+        }
+        self.take(from, &here.union(&new), &new, None, &mut answer);
+        if answer != Answer::new(header.terms) {
+            self.send_answer(from, answer);
+        }
+        if header.terms.purpose.moves_custody() && !header.fresh {
+            self.consider_holding(from, id, bytes);
+        }
+        Ok(())
+    }
+
+    /// Sends the custody signals whose pieces are now synced.
+    pub fn send_custody_signals(&mut self) {
+        while let Some(entry) = self.relay.signals.first_entry().filter(|entry| self.vault.is_synced(entry.key().0)) {
+            let ((_, peer, terms), pieces) = entry.remove_entry();
+            let taken = self.still_unsettled(peer, terms.flow, &pieces);
+            if !taken.is_empty() {
+                self.send_answer(peer, Answer { taken, ..Answer::new(terms) });
+            }
+        }
+    }
+
+    pub(super) fn sync_for_signals(&mut self) {
+        let mut signals = std::mem::take(&mut self.relay.signals);
+        signals.retain(|&(_, peer, terms), pieces| !self.still_unsettled(peer, terms.flow, pieces).is_empty());
+        if let Some((&(ticket, ..), _)) = signals.last_key_value() {
+            self.vault.demand(ticket);
+        }
+        self.relay.signals = signals;
+    }
+
+    /// A signal is needless for pieces whose notice has gone to that neighbour meanwhile.
+    fn still_unsettled(&self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
+        let dealing = self.flows.get(&id).and_then(|flow| flow.dealing(peer));
+        dealing.map(|dealing| dealing.has.intersection(pieces)).unwrap_or_default()
+    }
+
+    fn already_here(&self, id: FlowId) -> Ranges {
+        let held = self.flows.get(&id).map(|flow| flow.held.without(&flow.damaged)).unwrap_or_default();
+        match self.inbox.ledgers.get(&id) {
+            Some(ledger) => held.union(&ledger.tally.arrived()),
+            None => held,
+        }
+    }
+
+    /// Splits what is missing into the part that there is room for and the rest.
+    fn affordable(&self, terms: Terms, mut missing: Ranges, bytes_each: u64) -> (Ranges, Ranges) {
+        let (first, mut count) = (missing.first().unwrap_or(0), missing.count());
+        while count > 1 && self.admit(terms.flow, terms.purpose, first, count.saturating_mul(bytes_each)).is_err() {
+            count /= 2;
+        }
+        let end = if count == missing.count() { u64::MAX } else { first + count };
+        (missing.extract(&(first..end).into()), missing)
+    }
+
+    fn store_received(&mut self, terms: Terms, mut piece: Piece, age: Age) -> Result<(), Reason> {
+        let (id, seq, now) = (terms.flow, piece.seq, self.now());
+        let Some(left_ms) = u64::from(piece.head.lifetime_ms).checked_sub(age.least).filter(|&left| left > 0) else {
+            return Err(Reason::Needless);
+        };
+        self.admit(id, terms.purpose, seq, piece.sealed.len() as u64 + 64)?;
+        if id.destination == self.me {
+            self.vet_arrival(id, &piece)?;
+            piece.travel.depth = NO_SHARE;
+        }
+        let flow = self.flows.entry(id).or_default();
+        let origin = flow.get(seq).map_or(Origin::Received, |damaged| damaged.origin);
+        let stored = StoredPiece { flow: id, stamp: self.clock.stamp(age), origin, piece };
+        let (record, bytes) = self.vault.put_piece(&stored)?;
+        flow.written = self.vault.ticket();
+        if let Some(damaged) = flow.get_mut(seq) {
+            self.vault.remove(std::mem::replace(&mut damaged.record, record));
+            flow.damaged.remove(seq..seq + 1);
+            return Ok(());
+        }
+        let held = Held::new(&stored, record, bytes);
+        flow.insert(held);
+        flow.note_share(seq, held.depth, may_split(self.tuning.policy, id.class, held.depth, age.least));
+        flow.sweep_by(now + Duration::from_millis(left_ms));
+        Ok(())
+    }
+
+    /// Makes the promise that `answer`'s terms ask for about `pieces`, of which `new` have only just arrived.
+    fn take(&mut self, from: NodeId, pieces: &Ranges, new: &Ranges, mirrors: Option<u8>, answer: &mut Answer) {
+        let (Terms { flow: id, purpose, .. }, me, now) = (answer.terms, self.me, self.now());
+        if pieces.is_empty() {
+            return;
+        }
+        if purpose == Purpose::Mirror && id.destination != me && !self.become_mirror(id, from, pieces, mirrors) {
+            return answer.refuse(self.vault.store().limit().into(), pieces);
+        }
+        if purpose == Purpose::Forward && !self.keyring.is_post(id.destination) {
+            self.router.check_turn(from, id.destination);
+        }
+        let flow = self.flows.entry(id).or_default();
+        let held = pieces.intersection(&flow.held);
+        flow.unshared.subtract(&held.without(new));
+        if id.source == me {
+            flow.kept.add(&held);
+        }
+        if purpose.moves_custody() || id.destination == me {
+            flow.take_custody(&held, || self.relay.new_round());
+            flow.deal(from, self.relay.rounds).precedes.add(pieces);
+        } else if id.source != me {
+            // While the giver is in earshot it answers for the copy, so a heal does not send both.
+            let rests_on_source = purpose == Purpose::Mirror && from == id.source;
+            let resting = if rests_on_source { held.intersection(&flow.active()) } else { new.clone() };
+            let resting = resting.without(&flow.custody);
+            flow.deal(from, self.relay.rounds).shadows.add(&resting);
+        }
+        flow.deal(from, self.relay.rounds).has.add(pieces);
+        if self.vault.is_synced(flow.written) {
+            return answer.taken.add(pieces);
+        }
+        self.relay.signals.entry((flow.written, from, answer.terms)).or_default().add(pieces);
+        let can_wait = purpose == Purpose::Forward && self.tuning.custody == Custody::AtBreaks;
+        if can_wait && self.router.route(id.destination).is_some() {
+            self.relay.signals_at.get_or_insert(now + NOTICE_MAY_COME_WITHIN);
+        } else {
+            self.vault.demand(flow.written);
+        }
+    }
+
+    fn send_answer(&mut self, peer: NodeId, mut answer: Answer) {
+        let refused_for_room = matches!(answer.refused, Some((Reason::StoreFull | Reason::DiskFull, _)));
+        self.counters.custody_refused += u64::from(refused_for_room);
+        let lane = lane_of(answer.terms.flow.class);
+        // A badly fragmented answer goes in several records.
+        loop {
+            let mut part =
+                Answer { offered_bytes: std::mem::take(&mut answer.offered_bytes), ..Answer::new(answer.terms) };
+            (part.wanted, part.taken) =
+                (answer.wanted.split_lowest(MOST_RANGES), answer.taken.split_lowest(MOST_RANGES));
+            part.refused = answer.refused.as_mut().map(|(reason, pieces)| (*reason, pieces.split_lowest(MOST_RANGES)));
+            answer.refused.take_if(|(_, pieces)| pieces.is_empty());
+            self.tell(peer, lane, Record::Answer(part));
+            if answer == Answer::new(answer.terms) {
+                return;
+            }
+        }
+    }
+
+    /// The longest that a run can have been on its way. If that is implausibly long, the sender's idea of this
+    /// node's clock is out of date, and a new hello corrects it.
+    fn bound_transit(&mut self, from: NodeId, takers_ms: u64) -> u64 {
+        let now = self.now();
+        let transit_ms = now.as_millis().saturating_sub(takers_ms);
+        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+            let run_airtime = Duration::from_micros(4 * u64::from(neighbour.cost));
+            let fair = FAIR_TRANSIT + 2 * neighbour.round_trip + run_airtime;
+            let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair;
+            if is_off && now - neighbour.greeted.0 > HELLOS_APART {
+                neighbour.hello_due = true;
+                self.link_calls.push(LinkCall::Wake(from, Lane::Urgent));
+            }
+        }
+        transit_ms
+    }
+}

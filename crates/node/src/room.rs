@@ -1,0 +1,130 @@
+//! Who may use how much of the store.
+//!
+//! Each kind of traffic stops at its own level, so that what matters more, or will leave sooner, still fits when
+//! the rest has been refused. Above the highest level there is room only for bookkeeping, which is what lets a
+//! full node record releases and recover.
+
+use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_store::Full;
+
+use crate::api::Refusal;
+use crate::core::{Core, flows_to};
+use crate::wire::Purpose;
+
+/// Levels, in percent of the store.
+const COPIES: u64 = 42;
+const SPARES_EVICTED_TO: u64 = 45;
+const SPARES_EVICTED_FROM: u64 = 50;
+const IN_TRANSIT: u64 = 55;
+const MIRRORS: u64 = 68;
+const OWN: u64 = 80;
+const PASSING: u64 = 86;
+const URGENT: u64 = 91;
+const FILLS_A_GAP: u64 = 94;
+/// What one reachable destination may have queued here when the store is otherwise full.
+const PASSING_SHARE: u64 = 3;
+/// What another node's readings may take, so that one noisy source leaves room for the rest.
+const ONE_FLOW_SHARE: u64 = 40;
+
+impl From<Full> for Refusal {
+    fn from(full: Full) -> Self {
+        match full {
+            Full::Cap => Self::StoreFull,
+            Full::Disk => Self::DiskFull,
+        }
+    }
+}
+
+impl Core {
+    pub fn largest_message(&self) -> u64 {
+        // Each piece of 2 KiB is stored with up to 10% more.
+        self.share(OWN) * 9 / 10
+    }
+
+    pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
+        let level = if id.class.is_urgent() { URGENT } else { OWN };
+        self.fits(level, bytes).or_else(|_| {
+            self.evict_spares(bytes);
+            self.fits(if self.is_passing(id) { level.max(PASSING) } else { level }, bytes)
+        })
+    }
+
+    /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
+    pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
+        let flow = self.flows.get(&id);
+        let flow_bytes = flow.map_or(0, |flow| flow.bytes);
+        let level = match purpose {
+            // Later tasks, or the rest of a file, may be all that fills the store, and they wait for this.
+            _ if id.destination == self.me && flow.is_some_and(|flow| flow.held.last() > Some(first)) => FILLS_A_GAP,
+            Purpose::Copy if id.destination != self.me => COPIES,
+            _ if id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => URGENT,
+            _ if id.destination == self.me => PASSING,
+            Purpose::Mirror if id.class == Class::Bulk => OWN,
+            _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
+            Purpose::Mirror => MIRRORS,
+            _ => IN_TRANSIT,
+        };
+        self.fits(level, bytes).or_else(|full| match purpose {
+            Purpose::Forward if self.is_passing(id) => self.fits(PASSING, bytes),
+            _ => Err(full),
+        })
+    }
+
+    /// Whether a whole message for this node fits beside the others that have begun to arrive.
+    pub fn admit_whole(&self, bytes: u64) -> Result<(), Full> {
+        self.fits(FILLS_A_GAP, bytes + bytes / 16 + self.bytes_still_to_come())
+    }
+
+    /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
+    pub fn evict_spares(&mut self, needed: u64) {
+        let used = |core: &Self| core.vault.store().used_bytes() + needed;
+        if used(self) <= self.share(SPARES_EVICTED_FROM) {
+            return;
+        }
+        let foreign = self.flows.iter().filter(|(id, _)| id.destination != self.me);
+        let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
+        for (&id, flow) in foreign {
+            let mut spare = flow.held.without(&flow.owed());
+            let still_useful = spare.extract(&flow.active());
+            spares.extend([(false, id, spare), (true, id, still_useful)].into_iter().filter(|one| !one.2.is_empty()));
+        }
+        spares.sort_by_key(|&(still_useful, ..)| still_useful);
+        for (_, id, pieces) in spares {
+            if used(self) <= self.share(SPARES_EVICTED_TO) {
+                break;
+            }
+            self.counters.spares_evicted += pieces.count();
+            self.flows.entry(id).or_default().discard(&pieces, &mut self.vault);
+            self.dirty.insert(id);
+        }
+    }
+
+    /// Checks that one step of bookkeeping fits.
+    pub fn room_to_note(&self, extra_bytes: usize) -> Result<(), Refusal> {
+        if self.vault.can_note(extra_bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
+    }
+
+    /// The destination can be reached, and little is waiting here for it.
+    fn is_passing(&self, id: FlowId) -> bool {
+        let owed = self.flows.range(flows_to(id.destination)).map(|(_, flow)| flow.bytes_of(&flow.active()));
+        self.router.route(id.destination).is_some() && owed.sum::<u64>() < self.share(PASSING_SHARE)
+    }
+
+    fn share(&self, percent: u64) -> u64 {
+        self.vault.store().capacity_bytes() / 100 * percent
+    }
+
+    fn fits(&self, level: u64, bytes: u64) -> Result<(), Full> {
+        let store = self.vault.store();
+        // Files in mid-upload have their room already, and the disk may give out before the cap does.
+        let bytes = bytes + self.outbox.bytes_reserved();
+        let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
+        if store.used_bytes() + bytes > self.share(level) {
+            Err(Full::Cap)
+        } else if store.free_bytes() < bytes + kept_back {
+            Err(store.limit())
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What has become of a flow, as its destination knows it.
+
+use embermesh_bundle::{Ranges, Seq, wire_struct};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// The source already knows every outcome below this, so they have been forgotten.
+    pub floor: Seq,
+    pub delivered: Ranges,
+    pub expired: Ranges,
+    /// A disk that is now lost may have delivered these.
+    pub in_doubt: Ranges,
+}
+wire_struct!(Tally { floor, delivered, expired, in_doubt });
+
+impl Tally {
+    /// The pieces whose outcome is final.
+    pub fn closed(&self) -> Ranges {
+        let mut closed = self.delivered.union(&self.expired);
+        closed.insert(0..self.floor);
+        closed
+    }
+
+    /// The pieces that need not travel any further.
+    pub fn arrived(&self) -> Ranges {
+        self.closed().union(&self.in_doubt)
+    }
+
+    pub fn is_closed(&self, seq: Seq) -> bool {
+        seq < self.floor || self.delivered.contains(seq) || self.expired.contains(seq)
+    }
+
+    pub fn tells_more_than(&self, other: &Self) -> bool {
+        !self.closed().without(&other.closed()).is_empty() || !self.in_doubt.without(&other.arrived()).is_empty()
+    }
+
+    pub fn raise_floor(&mut self, floor: Seq) {
+        self.floor = self.floor.max(floor);
+        for set in [&mut self.delivered, &mut self.expired, &mut self.in_doubt] {
+            set.remove(0..floor);
+        }
+    }
+
+    /// Keeps the lowest ranges. The rest are told once those have raised the floor.
+    #[must_use]
+    pub fn truncated(mut self, most_ranges: usize) -> Self {
+        for set in [&mut self.delivered, &mut self.expired, &mut self.in_doubt] {
+            *set = set.split_lowest(most_ranges);
+        }
+        self
+    }
+
+    #[must_use]
+    pub fn about(&self, pieces: &Ranges) -> Self {
+        let [delivered, expired, in_doubt] =
+            [&self.delivered, &self.expired, &self.in_doubt].map(|set| set.intersection(pieces));
+        Self { floor: self.floor, delivered, expired, in_doubt }
+    }
+}

@@ -1,0 +1,138 @@
+//! The store as the node uses it: typed records, and tickets that say when they are synced.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Wire};
+use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Store};
+
+use crate::notes::{Note, StoredPiece};
+
+/// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
+const TIDY_WITHIN: Duration = Duration::from_secs(45);
+/// Enough for the few fixed-size notes that any one step writes.
+const STEP_BYTES: u64 = 1536;
+
+/// The number of the commit that makes a write durable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+/// Where a note is. It is written twice, because a damaged piece can be fetched again and a note cannot.
+#[derive(Debug, Default)]
+pub struct Twins([Option<RecordId>; 2]);
+
+impl Twins {
+    pub fn adopt(&mut self, record: RecordId) {
+        self.0 = [Some(record), self.0[0]];
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.0[0].is_some()
+    }
+}
+
+pub struct Vault {
+    store: Box<dyn Store>,
+    begun: Ticket,
+    synced: Ticket,
+    /// The latest commit that something waits for.
+    demanded: Ticket,
+    untidy: bool,
+    tidy_at: Option<Instant>,
+    buffer: Vec<u8>,
+}
+
+impl Vault {
+    pub fn new(store: Box<dyn Store>) -> Self {
+        let none = Ticket::default();
+        Self { store, begun: none, synced: none, demanded: none, untidy: false, tidy_at: None, buffer: Vec::new() }
+    }
+
+    pub fn store(&self) -> &dyn Store {
+        &*self.store
+    }
+
+    /// Covers everything written so far.
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.begun.0 + 1)
+    }
+
+    pub fn is_synced(&self, ticket: Ticket) -> bool {
+        ticket <= self.synced
+    }
+
+    pub fn demand(&mut self, ticket: Ticket) {
+        self.demanded = self.demanded.max(ticket);
+    }
+
+    /// Asks for everything written so far to be synced as soon as possible.
+    pub fn sync(&mut self) -> Ticket {
+        self.demand(self.ticket());
+        self.ticket()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.tidy_at.filter(|_| self.begun == self.synced)
+    }
+
+    pub fn poll_commit(&mut self, now: Instant) -> Option<Commit> {
+        if self.untidy && self.tidy_at.is_none() {
+            self.tidy_at = Some(now + TIDY_WITHIN);
+        }
+        let due = self.demanded > self.begun || self.tidy_at.is_some_and(|at| at <= now);
+        if self.begun > self.synced || !(due || self.store.wants_commit()) {
+            return None;
+        }
+        (self.begun, self.untidy, self.tidy_at) = (self.ticket(), false, None);
+        Some(self.store.begin_commit())
+    }
+
+    pub fn handle_committed(&mut self, done: Committed) -> Result<(), Failed> {
+        self.store.end_commit(done)?;
+        self.synced = self.begun;
+        Ok(())
+    }
+
+    /// Returns the record and the room that it takes.
+    pub fn put_piece(&mut self, stored: &StoredPiece) -> Result<(RecordId, usize), Full> {
+        self.buffer.clear();
+        stored.encode(&mut self.buffer);
+        self.untidy = true;
+        Ok((self.store.put(&self.buffer)?, self.buffer.len()))
+    }
+
+    /// `None` if the record is damaged.
+    pub fn get_piece(&mut self, record: RecordId) -> Option<StoredPiece<'_>> {
+        self.store.get(record, &mut self.buffer).ok()?;
+        StoredPiece::decode(&self.buffer).ok()
+    }
+
+    pub fn remove(&mut self, record: RecordId) {
+        self.store.remove(record);
+        self.untidy = true;
+    }
+
+    /// Whether one step of bookkeeping fits, along with `extra_bytes` of notes whose size varies.
+    ///
+    /// A step must ask first, because it has to write all its notes or none.
+    pub fn can_note(&self, extra_bytes: usize) -> bool {
+        self.store.free_bytes() >= STEP_BYTES + 2 * (extra_bytes as u64 + RECORD_OVERHEAD)
+    }
+
+    /// Writes `note` in place of whatever `twins` held. The caller has checked [`Vault::can_note`].
+    pub fn rewrite(&mut self, twins: &mut Twins, note: &Note) {
+        let old = std::mem::replace(twins, self.write(note));
+        self.erase(old);
+    }
+
+    pub fn write(&mut self, note: &Note) -> Twins {
+        self.buffer.clear();
+        note.encode(&mut self.buffer);
+        self.untidy = true;
+        // Going on without the note could break a promise. A restart from the last commit cannot.
+        Twins([(); 2].map(|()| Some(self.store.put(&self.buffer).expect("room for a note was checked"))))
+    }
+
+    pub fn erase(&mut self, twins: Twins) {
+        twins.0.into_iter().flatten().for_each(|record| self.remove(record));
+    }
+}

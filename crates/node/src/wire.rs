@@ -1,0 +1,245 @@
+//! The records that neighbours exchange over a link's lanes.
+
+use std::sync::Arc;
+
+use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Wire, wire_enum, wire_struct};
+use embermesh_routing::{Gossip, Profile};
+use embermesh_trust::{Certificate, Decree, Signature};
+
+use crate::clock::{Age, Testimony};
+use crate::piece::{Head, MAX_SEQ, Piece, Travel};
+use crate::tally::Tally;
+
+/// The most ranges in one set on air, which keeps every record within the link's limit.
+pub const MOST_RANGES: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Record {
+    /// The pieces follow, as [`RunWriter`] packs them.
+    Run(RunHeader),
+    Hello(Hello),
+    Gossip(Gossip),
+    Offer(Offer),
+    Answer(Answer),
+    Notice(SharedNotice),
+    /// The sender no longer has these pieces and knows of nobody who does.
+    Returned {
+        flow: FlowId,
+        pieces: Ranges,
+    },
+    /// The sender has enough backlog queued for this destination, or no longer has.
+    Hold {
+        destination: NodeId,
+        class: Class,
+        held: bool,
+    },
+    Decree(Box<Decree>),
+}
+wire_enum!(Record {
+    0 => Run(header),
+    1 => Hello(hello),
+    2 => Gossip(gossip),
+    3 => Offer(offer),
+    4 => Answer(answer),
+    5 => Notice(notice),
+    6 => Returned { flow, pieces },
+    7 => Hold { destination, class, held },
+    8 => Decree(decree),
+});
+
+/// Opens a meeting, and is repeated when something in it has changed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub time: Testimony,
+    pub monotonic_ms: u64,
+    pub profile: Profile,
+    /// A digest of the decrees that the sender holds.
+    pub decrees: u64,
+}
+wire_struct!(Hello { time, monotonic_ms, profile, decrees });
+
+/// Why pieces are being sent, and so what the taker promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// Custody, along a live route.
+    Forward,
+    /// Custody, toward the nearest carrier.
+    Lift,
+    /// Custody, to a node with better prospects, along with the sender's whole share of the copies.
+    Move,
+    /// A second disk: keep it until it is settled, and watch the sender.
+    Mirror,
+    /// No promise; it may be evicted.
+    Copy,
+}
+wire_enum!(Purpose { 0 => Forward, 1 => Lift, 2 => Move, 3 => Mirror, 4 => Copy });
+
+impl Purpose {
+    pub const COUNT: usize = 5;
+
+    pub fn moves_custody(self) -> bool {
+        matches!(self, Self::Forward | Self::Lift | Self::Move)
+    }
+}
+
+/// What an offer, a run and their answers have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Terms {
+    pub flow: FlowId,
+    pub purpose: Purpose,
+    /// Rises when the sender takes custody back, so that an older answer cannot release it.
+    pub round: u32,
+}
+wire_struct!(Terms { flow, purpose, round });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub terms: Terms,
+    pub pieces: Ranges,
+    pub bytes: u32,
+    /// For a mirror that has the pieces already: how many more mirrors it may make.
+    pub mirrors: u8,
+}
+wire_struct!(Offer { terms, pieces, bytes, mirrors });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub terms: Terms,
+    /// The `bytes` of the offer that this is the first answer to, or zero.
+    pub offered_bytes: u32,
+    pub wanted: Ranges,
+    /// The custody signal: these are synced, and taken on the terms given.
+    pub taken: Ranges,
+    pub refused: Option<(Reason, Ranges)>,
+}
+wire_struct!(Answer { terms, offered_bytes, wanted, taken, refused });
+
+impl Answer {
+    pub fn new(terms: Terms) -> Self {
+        Self { terms, offered_bytes: 0, wanted: Ranges::default(), taken: Ranges::default(), refused: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// They are on their way from another neighbour, or a notice has settled them.
+    Needless,
+    Invalid,
+    StoreFull,
+    DiskFull,
+}
+wire_enum!(Reason { 0 => Needless, 1 => Invalid, 2 => StoreFull, 3 => DiskFull });
+
+/// A destination's signed word on what has become of a flow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notice {
+    pub flow: FlowId,
+    pub tally: Tally,
+    /// Left out by posts, whose certificates every node has.
+    pub certificate: Option<Box<Certificate>>,
+    pub signature: Signature,
+}
+wire_struct!(Notice { flow, tally, certificate, signature });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SharedNotice(pub Arc<Notice>);
+
+impl Wire for SharedNotice {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        input.get().map(Arc::new).map(Self)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunHeader {
+    pub terms: Terms,
+    /// No other node can be sending these, so the taker may pass them on without asking first.
+    pub unshared: bool,
+    pub fresh: bool,
+    /// The taker's monotonic clock read at least this when the ages were written, which bounds their transit.
+    pub takers_ms: u64,
+}
+wire_struct!(RunHeader { terms, unshared, fresh, takers_ms });
+
+const SKIPS: u8 = 1;
+const NEW_HEAD: u8 = 2;
+const NEW_TRAVEL: u8 = 4;
+const NEW_AGE: u8 = 8;
+
+/// What the next piece of a run shares with the last, unless its flags say otherwise.
+#[derive(Default)]
+struct Context {
+    next_seq: Seq,
+    head: Option<Head>,
+    travel: (Travel, u32),
+    least_age: u64,
+}
+
+/// Packs pieces in rising order. In a backlog each costs its body, its seal and one to four bytes.
+#[derive(Default)]
+pub struct RunWriter(Context);
+
+impl RunWriter {
+    pub fn push(&mut self, piece: Piece, age: Age, out: &mut Vec<u8>) {
+        let (last, flags_at) = (&mut self.0, out.len());
+        out.push(0);
+        if piece.seq != last.next_seq {
+            out[flags_at] |= SKIPS;
+            (piece.seq - last.next_seq).encode(out);
+        }
+        if last.head.as_ref() != Some(&piece.head) {
+            out[flags_at] |= NEW_HEAD;
+            piece.head.encode(out);
+        }
+        let travel = (piece.travel, age.slack());
+        if travel != last.travel {
+            out[flags_at] |= NEW_TRAVEL;
+            travel.encode(out);
+        }
+        if age.least != last.least_age {
+            out[flags_at] |= NEW_AGE;
+            age.least.wrapping_sub(last.least_age).cast_signed().encode(out);
+        }
+        out.extend_from_slice(piece.sealed);
+        *last = Context { next_seq: piece.seq + 1, head: Some(piece.head), travel, least_age: age.least };
+    }
+}
+
+pub struct RunReader<'a> {
+    input: Reader<'a>,
+    last: Context,
+}
+
+impl<'a> RunReader<'a> {
+    pub fn new(input: Reader<'a>) -> Self {
+        Self { input, last: Context::default() }
+    }
+
+    pub fn next_piece(&mut self) -> Result<Option<(Piece<'a>, Age)>, Malformed> {
+        if self.input.is_empty() {
+            return Ok(None);
+        }
+        let (input, last) = (&mut self.input, &mut self.last);
+        let flags: u8 = input.get()?;
+        let skipped: u64 = if flags & SKIPS != 0 { input.get()? } else { 0 };
+        let seq = last.next_seq + skipped.min(MAX_SEQ);
+        if flags & NEW_HEAD != 0 {
+            last.head = Some(input.get()?);
+        }
+        if flags & NEW_TRAVEL != 0 {
+            last.travel = input.get()?;
+        }
+        if flags & NEW_AGE != 0 {
+            last.least_age = last.least_age.wrapping_add_signed(input.get()?);
+        }
+        let head = last.head.clone().ok_or(Malformed("a run starts without a head"))?;
+        let sealed = input.take(head.sealed_len(seq)?)?;
+        last.next_seq = seq + 1;
+        let (travel, slack) = last.travel;
+        Ok(Some((Piece { seq, head, travel, sealed }, Age::with_slack(last.least_age, slack))))
+    }
+}
