@@ -1,0 +1,153 @@
+//! The loop around the state machine: inputs go in, outputs come out, and then it sleeps.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use embermesh_node::Node;
+use embermesh_node::api::{Reply, Request, RequestId};
+use embermesh_store::{Committed, Failed};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{self, JoinHandle};
+
+use crate::alarm::Alarm;
+use crate::clock::Clock;
+use crate::handle::Call;
+use crate::radio::{BUFFER_BYTES, Radio};
+
+/// A busy node always has something to commit, so a stop waits for only this many commits.
+const COMMITS_AT_STOP: usize = 3;
+
+/// What outlives a node that has to be opened again.
+pub struct Surroundings {
+    pub clock: Clock,
+    pub alarm: Alarm,
+    pub radios: Vec<Radio>,
+    pub calls: mpsc::UnboundedReceiver<Call>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Halt {
+    #[error(transparent)]
+    Store(#[from] Failed),
+    #[error("a socket or timer failed: {0}")]
+    System(#[from] io::Error),
+}
+
+/// Dropping it closes the node, and every request that still waits fails as unavailable.
+pub struct Driver<'a> {
+    node: Node,
+    world: &'a mut Surroundings,
+    waiting: HashMap<RequestId, oneshot::Sender<Reply>>,
+    requests_made: u64,
+    commit: Option<JoinHandle<Committed>>,
+    incoming: Box<[u8; BUFFER_BYTES]>,
+    outgoing: Vec<u8>,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(node: Node, world: &'a mut Surroundings) -> Self {
+        let (incoming, outgoing) = (Box::new([0; BUFFER_BYTES]), Vec::new());
+        Self { node, world, waiting: HashMap::new(), requests_made: 0, commit: None, incoming, outgoing }
+    }
+
+    /// May be cancelled at any point, and followed by [`Self::finish`].
+    pub async fn run(&mut self) -> Halt {
+        loop {
+            if self.send_replies() {
+                // An application hears 'accepted' before its message can be heard anywhere else.
+                task::yield_now().await;
+            }
+            self.transmit();
+            self.start_commit();
+            task::coop::consume_budget().await;
+            if let Err(halt) = poll_fn(|cx| self.poll_inputs(cx)).await {
+                return halt;
+            }
+        }
+    }
+
+    /// Takes no more input, and answers the requests that were only waiting for the disk.
+    pub async fn finish(mut self) -> Result<(), Failed> {
+        for _ in 0..COMMITS_AT_STOP {
+            self.start_commit();
+            let Some(commit) = self.commit.take() else { break };
+            self.end_commit(commit.await)?;
+            self.send_replies();
+            task::yield_now().await;
+            self.transmit();
+        }
+        Ok(())
+    }
+
+    /// Feeds the node all that is ready, so that one commit and one round of signals cover it.
+    fn poll_inputs(&mut self, cx: &mut Context) -> Poll<Result<(), Halt>> {
+        let mut fed = false;
+        if let Some(Poll::Ready(done)) = self.commit.as_mut().map(|commit| Pin::new(commit).poll(cx)) {
+            self.commit = None;
+            self.end_commit(done)?;
+            fed = true;
+        }
+        for (index, radio) in self.world.radios.iter().enumerate() {
+            fed |= radio.receive(cx, &mut self.incoming, |from, datagram| {
+                self.node.handle_datagram(self.world.clock.now(), index, from, datagram);
+            })?;
+        }
+        while let Poll::Ready(Some(Call { request, reply })) = self.world.calls.poll_recv(cx) {
+            let id = self.request(request);
+            self.waiting.insert(id, reply);
+            fed = true;
+        }
+        let now = self.world.clock.now();
+        match self.node.poll_deadline() {
+            Some(deadline) if deadline <= now.mono => {
+                self.node.handle_timeout(now);
+                fed = true;
+            }
+            Some(deadline) if !fed => self.world.alarm.wake_by(deadline, cx)?,
+            _ => {}
+        }
+        if fed { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn request(&mut self, request: Request) -> RequestId {
+        self.requests_made += 1;
+        let id = RequestId(self.requests_made);
+        self.node.handle_request(self.world.clock.now(), id, request);
+        id
+    }
+
+    /// Returns whether there were any.
+    fn send_replies(&mut self) -> bool {
+        let mut any = false;
+        while let Some((id, reply)) = self.node.poll_reply() {
+            any = true;
+            if let Some(Err(Reply::Uploading(upload))) = self.waiting.remove(&id).map(|caller| caller.send(reply)) {
+                // The caller left without learning the upload's name, so nobody else can free its space.
+                self.request(Request::AbortUpload(upload));
+            }
+        }
+        any
+    }
+
+    fn transmit(&mut self) {
+        loop {
+            self.outgoing.clear();
+            let Some(transmit) = self.node.poll_transmit(self.world.clock.now(), &mut self.outgoing) else { return };
+            self.world.radios[transmit.radio].send(transmit.to, &self.outgoing);
+        }
+    }
+
+    fn start_commit(&mut self) {
+        if self.commit.is_none() {
+            let commit = self.node.poll_commit(self.world.clock.now());
+            self.commit = commit.map(|commit| task::spawn_blocking(|| commit.run()));
+        }
+    }
+
+    fn end_commit(&mut self, done: Result<Committed, task::JoinError>) -> Result<(), Failed> {
+        self.node.handle_committed(self.world.clock.now(), done.map_err(io::Error::other)?)
+    }
+}

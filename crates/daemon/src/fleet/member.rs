@@ -1,0 +1,83 @@
+//! Lists of nodes: those that an operator wants enrolled, and the fleet's own record of those that are.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::str::FromStr;
+
+use embermesh_bundle::{NodeId, Role};
+use embermesh_workload::{Error, Row, Table};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Member {
+    pub node: NodeId,
+    pub role: Role,
+    /// Whether it may issue tasks.
+    pub issuer: bool,
+    /// How many times its keys have been changed.
+    pub generation: u16,
+    pub position: Option<Position>,
+}
+
+/// In degrees, on WGS 84.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Position {
+    pub latitude: f64,
+    pub longitude: f64,
+}
+
+impl Position {
+    fn new(latitude: f64, longitude: f64) -> Result<Self, String> {
+        if latitude.abs() <= 90.0 && longitude.abs() <= 180.0 {
+            Ok(Self { latitude, longitude })
+        } else {
+            Err(format!("{latitude}, {longitude} is not a latitude from -90 to 90 and a longitude from -180 to 180"))
+        }
+    }
+}
+
+impl FromStr for Position {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let numbers = text.split_once(',').and_then(|(a, b)| a.trim().parse().ok().zip(b.trim().parse().ok()));
+        let (latitude, longitude) = numbers.ok_or("a position is a latitude and a longitude, such as 38.5,-122.7")?;
+        Self::new(latitude, longitude)
+    }
+}
+
+/// Reads a CSV list. `node` and `role` are required; `issuer`, `latitude`, `longitude` and `generation` are not.
+pub fn read_members(path: &Path) -> Result<Vec<Member>, Error> {
+    let mut seen = BTreeSet::new();
+    Table::open(path, &["node", "role"])?.rows(|row| {
+        let (node, role) = (row.node("node")?, row.parse("role")?);
+        if !seen.insert(node) {
+            return Err(row.error(format!("node {node} is listed twice")));
+        }
+        let issuer = if row.optional("issuer").is_some() { row.flag("issuer")? } else { role == Role::Post };
+        let generation = if row.optional("generation").is_some() { row.parse("generation")? } else { 0 };
+        Ok(Member { node, role, issuer, generation, position: position(row)? })
+    })
+}
+
+fn position(row: &Row) -> Result<Option<Position>, Error> {
+    // Degrees never reach a thousand, so a comma can only be the decimal mark.
+    let degrees = |names: &[&str]| {
+        let Some((name, text)) = names.iter().find_map(|name| Some((name, row.optional(name)?))) else { return Ok(None) };
+        let number = text.replacen(',', ".", 1).parse();
+        number.map(Some).map_err(|_| row.error(format!("`{name}`: {text:?} is not in decimal degrees")))
+    };
+    match (degrees(&["latitude", "lat"])?, degrees(&["longitude", "lon", "long", "lng"])?) {
+        (None, None) => Ok(None),
+        (Some(latitude), Some(longitude)) => Position::new(latitude, longitude).map(Some).map_err(|bad| row.error(bad)),
+        _ => Err(row.error("a position needs both `latitude` and `longitude`")),
+    }
+}
+
+pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::Result<Vec<u8>> {
+    let mut table = csv::Writer::from_writer(Vec::new());
+    table.write_record(["node", "role", "issuer", "generation", "latitude", "longitude"])?;
+    for &Member { node, role, issuer, generation, position } in members {
+        table.serialize((node, role, issuer, generation, position.map(|at| at.latitude), position.map(|at| at.longitude)))?;
+    }
+    Ok(table.into_inner()?)
+}

@@ -1,0 +1,177 @@
+//! The fleet's folder, which stays with whoever enrols nodes and never goes into the field.
+//!
+//! ```text
+//! authority      the secret from which every key derives
+//! members.csv    who is enrolled
+//! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, for a post, members.csv
+//! ```
+
+mod member;
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use embermesh_bundle::{NodeId, Role};
+use embermesh_trust::{Authority, Roster};
+pub use member::{Member, Position, read_members};
+
+use crate::enrol::{create_data_folder, mark_data_folder};
+use crate::settings::Settings;
+
+const AUTHORITY: &str = "authority";
+const MEMBERS: &str = "members.csv";
+const SETTINGS: &str = "node.toml";
+
+pub struct Fleet {
+    folder: PathBuf,
+    authority: Authority,
+    members: BTreeMap<NodeId, Member>,
+    settings_for_new_nodes: String,
+    _lock: File,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    /// These have a new folder.
+    pub enrolled: Vec<NodeId>,
+    /// These have new credentials or a new list of members, to be copied over the ones that they have.
+    pub updated: Vec<NodeId>,
+}
+
+impl Fleet {
+    pub fn create(folder: &Path) -> Result<Self> {
+        let exists = folder.join(AUTHORITY).exists() || folder.join(MEMBERS).exists();
+        ensure!(!exists, "{} already holds a fleet, and a new authority would disown its nodes", folder.display());
+        DirBuilder::new().recursive(true).mode(0o700).create(folder).with_context(|| folder.display().to_string())?;
+        Authority::generate().save(&folder.join(AUTHORITY))?;
+        replace_file(&folder.join(MEMBERS), &member::to_csv([].iter())?)?;
+        Self::open(folder)
+    }
+
+    /// Waits for any other enrolment in this folder to end.
+    pub fn open(folder: &Path) -> Result<Self> {
+        let path = folder.join(AUTHORITY);
+        ensure!(path.exists(), "{0} holds no fleet; create one with `embermesh init {0}`", folder.display());
+        let authority = Authority::load(&path)?;
+        let lock = File::open(&path)?;
+        lock.lock()?;
+        let members = read_members(&folder.join(MEMBERS))?.into_iter().map(|member| (member.node, member)).collect();
+        let settings_for_new_nodes = include_str!("node.toml").to_owned();
+        Ok(Self { folder: folder.to_owned(), authority, members, settings_for_new_nodes, _lock: lock })
+    }
+
+    pub fn authority(&self) -> &Authority {
+        &self.authority
+    }
+
+    pub fn member(&self, node: NodeId) -> Result<Member> {
+        self.members.get(&node).copied().with_context(|| format!("node {node} is not enrolled"))
+    }
+
+    pub fn folder_of(&self, node: NodeId) -> PathBuf {
+        self.folder.join("nodes").join(node.to_string())
+    }
+
+    pub fn give_new_nodes_these_settings(&mut self, text: String) {
+        self.settings_for_new_nodes = text;
+    }
+
+    /// Enrols those that are new, and takes only a position from the rest. So a list can be run again as it grows.
+    pub fn enrol(&mut self, wanted: &[Member]) -> Result<Changes> {
+        let mut members = self.members.clone();
+        for new in wanted {
+            let member = members.entry(new.node).or_insert(*new);
+            if (member.role, member.issuer) != (new.role, new.issuer) {
+                let tasks = if member.issuer { "issues tasks" } else { "issues no tasks" };
+                bail!("node {} is already enrolled as a {} that {tasks}; nothing was changed", new.node, member.role);
+            }
+            member.position = new.position.or(member.position);
+        }
+        self.save(members)
+    }
+
+    /// Makes a folder for the successor of a lost node. Its data folder has no mark, so the successor knows that
+    /// messages may have been delivered before it.
+    pub fn replace(&mut self, node: NodeId) -> Result<()> {
+        let member = self.member(node)?;
+        let data = self.folder_of(node).join(Settings::default().data);
+        ensure!(!data.exists(), "{} is in the way; move it aside, since it may hold messages", data.display());
+        self.write_identity(&member, &self.roster(&self.members), &member::to_csv(self.members.values())?)?;
+        self.write_settings(node)?;
+        create_data_folder(&data)
+    }
+
+    /// Gives a node the next generation of keys. Its data folder stays as it is.
+    pub fn rotate_keys(&mut self, node: NodeId) -> Result<Changes> {
+        let member = self.member(node)?;
+        let generation = member.generation.checked_add(1).context("its keys cannot be changed any more times")?;
+        let mut members = self.members.clone();
+        members.insert(node, Member { generation, ..member });
+        self.save(members)
+    }
+
+    /// The list is written last, so an interrupted enrolment is finished by repeating it.
+    fn save(&mut self, members: BTreeMap<NodeId, Member>) -> Result<Changes> {
+        let mut changes = Changes::default();
+        if members == self.members {
+            return Ok(changes);
+        }
+        let (roster, list) = (self.roster(&members), member::to_csv(members.values())?);
+        let has_new_keys = |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
+        // Every node holds the posts' certificates, and posts hold everyone's.
+        let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
+        for member in members.values().filter(|it| posts_changed || it.role == Role::Post || has_new_keys(it)) {
+            self.write_identity(member, &roster, &list)?;
+            if self.members.contains_key(&member.node) {
+                changes.updated.push(member.node);
+                continue;
+            }
+            self.write_settings(member.node)?;
+            let data = self.folder_of(member.node).join(Settings::default().data);
+            if !data.exists() {
+                mark_data_folder(&data)?;
+            }
+            changes.enrolled.push(member.node);
+        }
+        replace_file(&self.folder.join(MEMBERS), &list)?;
+        self.members = members;
+        Ok(changes)
+    }
+
+    fn roster(&self, members: &BTreeMap<NodeId, Member>) -> Roster {
+        members.values().map(|it| self.authority.certify(it.node, it.role, it.issuer, it.generation)).collect()
+    }
+
+    fn write_identity(&self, member: &Member, roster: &Roster, list: &[u8]) -> Result<()> {
+        let (folder, names) = (self.folder_of(member.node), Settings::default());
+        fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
+        let credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
+        credentials.save(&folder.join(names.credentials))?;
+        if member.role == Role::Post {
+            replace_file(&folder.join(names.members), list)?;
+        }
+        Ok(())
+    }
+
+    fn write_settings(&self, node: NodeId) -> Result<()> {
+        let path = self.folder_of(node).join(SETTINGS);
+        if path.exists() { Ok(()) } else { replace_file(&path, self.settings_for_new_nodes.as_bytes()) }
+    }
+}
+
+/// A crash leaves the old file or the new one.
+fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
+    let write = || {
+        let draft = path.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(content)?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(path.with_file_name("."))?.sync_all()
+    };
+    write().with_context(|| path.display().to_string())
+}

@@ -1,0 +1,34 @@
+//! How the rest of the process talks to the node.
+
+use embermesh_node::api::{Reply, Request};
+use tokio::sync::{mpsc, oneshot};
+
+/// Carries requests to the node, in the order in which they were made. It is cheap to clone.
+#[derive(Clone)]
+pub struct Handle(mpsc::UnboundedSender<Call>);
+
+pub(crate) struct Call {
+    pub request: Request,
+    pub reply: oneshot::Sender<Reply>,
+}
+
+/// The request may have taken effect. Repeat a submission under the same key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the node is stopping, or is reopening its store after a disk error")]
+pub struct Unavailable;
+
+impl Handle {
+    /// The queue needs no bound of its own: each caller waits for its reply, and callers are bounded.
+    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Call>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    /// The request is made at once, and goes ahead even if the future is dropped.
+    pub fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Unavailable>> + Send + use<> {
+        let (reply, replied) = oneshot::channel();
+        // If the node is gone, this drops `reply`, and that is how the caller learns of it.
+        let _ = self.0.send(Call { request, reply });
+        async { replied.await.map_err(|_| Unavailable) }
+    }
+}

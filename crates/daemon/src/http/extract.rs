@@ -1,0 +1,98 @@
+//! Like axum's extractors of the same names, but within the interface's limits, and failing with a [`Failure`].
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use embermesh_client::json::limits::{IDLE_CONNECTION, MAX_JSON_BYTES, MAX_LARGE_REQUESTS, SMALL_JSON_BYTES};
+use futures_util::TryStreamExt;
+use http_body_util::BodyExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::Failure;
+
+const DISCARD_FOR: Duration = Duration::from_secs(2);
+
+static LARGE_REQUESTS: Semaphore = Semaphore::const_new(MAX_LARGE_REQUESTS);
+
+/// A JSON body. Its content type is not checked, so `curl -d` works as it is.
+pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Failure> {
+        let (parts, mut body) = request.into_parts();
+        if body.size_hint().lower() > MAX_JSON_BYTES as u64 {
+            discard_unless_withheld(&parts.headers, body).await;
+            return Err(too_large());
+        }
+        let small = body.size_hint().upper().is_some_and(|len| len <= SMALL_JSON_BYTES as u64);
+        let _turn = if small { None } else { LARGE_REQUESTS.acquire().await.ok() };
+        let bytes = timeout(IDLE_CONNECTION, read(&mut body)).await.map_err(|_| Failure::too_slow())??;
+        serde_json::from_slice(&bytes).map(Self).map_err(Failure::bad_request)
+    }
+}
+
+impl<T: Serialize> IntoResponse for Json<T> {
+    fn into_response(self) -> Response {
+        // Into a `Vec`, which takes serde's many small writes faster than the buffer that axum uses.
+        let json = serde_json::to_vec(&self.0).expect("replies have only string keys");
+        ([(header::CONTENT_TYPE, header::HeaderValue::from_static("application/json"))], json).into_response()
+    }
+}
+
+async fn read(body: &mut Body) -> Result<Vec<u8>, Failure> {
+    let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
+    let mut chunks = BodyExt::into_data_stream(body);
+    while let Some(chunk) = chunks.try_next().await.map_err(Failure::bad_request)? {
+        if bytes.len() + chunk.len() > MAX_JSON_BYTES {
+            return Err(too_large());
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(bytes)
+}
+
+fn too_large() -> Failure {
+    Failure::too_large(format!("a request may have {MAX_JSON_BYTES} bytes of JSON; split it, or use /v1/files"))
+}
+
+/// Many clients read no reply until they have sent their whole body, and would see only a broken pipe.
+pub(super) async fn discard(mut body: Body) {
+    let _ = timeout(DISCARD_FOR, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+}
+
+/// A client that waits for "100 Continue" sends nothing unless the body is read.
+pub(super) async fn discard_unless_withheld(headers: &HeaderMap, body: Body) {
+    if !headers.contains_key(header::EXPECT) {
+        discard(body).await;
+    }
+}
+
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        axum::extract::Query::try_from_uri(&parts.uri).map(|query| Self(query.0)).map_err(Failure::bad_request)
+    }
+}
+
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let path = axum::extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(Failure::bad_request)
+    }
+}

@@ -1,0 +1,76 @@
+//! The node's status, for Prometheus.
+
+use std::sync::atomic::AtomicU64;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use embermesh_node::status::Status;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use serde_json::json;
+
+use super::{Failure, Json};
+use crate::Handle;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The status as Prometheus metrics
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = 200, body = String, content_type = "application/openmetrics-text"), Failure),
+)]
+pub async fn metrics(node: State<Handle>) -> Result<impl IntoResponse, Failure> {
+    let Json(status) = super::state::status(node).await?;
+    let mut registry = Registry::with_prefix("embermesh");
+    add_gauges(&mut registry, &status);
+    add_families(&mut registry, &status);
+    // By way of JSON, so that a counter added to the node appears here under the same name.
+    for (name, count) in json!(status.counters).as_object().into_iter().flatten() {
+        registry.register(name, "Since the node started", ConstCounter::new(count.as_u64().unwrap_or(0)));
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+fn add_gauges(registry: &mut Registry, status: &Status) {
+    let mut add = |name: &str, help: &str, value: f64| registry.register(name, help, ConstGauge::new(value));
+    add("uptime_seconds", "Since the node started", status.uptime_s);
+    add("store_capacity_bytes", "The part of the cap that records can use", status.store_capacity_bytes as f64);
+    add("store_free_bytes", "What the store can take now", status.store_free_bytes as f64);
+    add("damaged_records", "Records that failed their checksum since the start", status.damaged_records as f64);
+    add("oldest_owed_seconds", "Age of the oldest message that it must keep", status.oldest_owed_s.unwrap_or(0.0));
+    add("messages_on_one_disk", "Its own messages that no neighbour is known to hold", status.on_one_disk as f64);
+    add("messages_in_doubt", "Messages that it may have delivered before a disk was lost", status.in_doubt as f64);
+    add("tasks_behind_a_gap", "Tasks that wait for a missing predecessor", status.tasks_behind_a_gap as f64);
+    add("inbox_unread", "Entries that the application has not acknowledged", status.inbox_unread as f64);
+    add("reports_unread", "Reports that the application has not acknowledged", status.reports_unread as f64);
+    add("over_capacity", "1 if a live path has not cleared its queue in 30 s", status.over_capacity.into());
+    add("time_is_guessed", "1 until a neighbour confirms how long it was off", status.time_is_guessed.into());
+    add("reachable_posts", "Posts that it has a live route to", status.reachable_posts.len() as f64);
+    add("neighbours", "Nodes in contact", status.neighbours.len() as f64);
+}
+
+fn add_families(registry: &mut Registry, status: &Status) {
+    let mut add = |name: &str, help: &str, label: &'static str, values: Vec<(String, f64)>| {
+        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        for (key, value) in values {
+            family.get_or_create(&[(label, key)]).set(value);
+        }
+        registry.register(name, help, family);
+    };
+    let owed = status.owed.iter();
+    let messages = owed.clone().map(|it| (it.class.to_string(), it.messages as f64));
+    add("owed_messages", "Messages that it must keep", "class", messages.collect());
+    let bytes = owed.map(|it| (it.class.to_string(), it.bytes as f64));
+    add("owed_bytes", "Bytes that it must keep", "class", bytes.collect());
+
+    let neighbours = status.neighbours.iter();
+    let idle = neighbours.clone().map(|it| (it.node.to_string(), it.last_progress_s_ago.unwrap_or(it.met_s_ago)));
+    add("neighbour_idle_seconds", "Since its last custody or delivery notice", "neighbour", idle.collect());
+    let suspect = neighbours.map(|it| (it.node.to_string(), it.suspect.into()));
+    add("neighbour_suspect", "1 if nothing that it takes is ever delivered", "neighbour", suspect.collect());
+}

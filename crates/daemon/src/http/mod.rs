@@ -1,0 +1,69 @@
+//! The HTTP interface. docs/api.md describes it, and [`openapi`] specifies it.
+
+mod extract;
+mod failure;
+mod files;
+mod metrics;
+mod receiving;
+mod sending;
+mod server;
+mod state;
+
+use axum::Router;
+use axum::routing::{get, post};
+pub use extract::{Json, Path, Query};
+pub use failure::Failure;
+pub(crate) use server::Server;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+
+use crate::Handle;
+pub use crate::secrets::Token;
+
+fn routes(node: Handle) -> Router {
+    Router::new()
+        .route("/v1/messages", post(sending::submit))
+        .route("/v1/batches", post(sending::submit_batch))
+        .route("/v1/files", post(files::upload))
+        .route("/v1/inbox", get(receiving::inbox))
+        .route("/v1/reports", get(receiving::reports))
+        .route("/v1/doubts", get(receiving::doubts).post(receiving::settle_doubts))
+        .route("/v1/messages/{id}", get(state::trace))
+        .route("/v1/messages/{id}/body", get(files::download))
+        .route("/v1/messages/{id}/cancel", post(sending::cancel))
+        .route("/v1/messages/{id}/result", post(sending::finish))
+        .route("/v1/status", get(state::status))
+        .route("/v1/openapi.json", get(async || Json(openapi())))
+        .route("/metrics", get(metrics::metrics))
+        .with_state(node)
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "embermesh", description = "What an application asks of its node."),
+    paths(
+        sending::submit,
+        sending::submit_batch,
+        files::upload,
+        receiving::inbox,
+        receiving::reports,
+        receiving::doubts,
+        receiving::settle_doubts,
+        state::trace,
+        files::download,
+        sending::cancel,
+        sending::finish,
+        state::status,
+        metrics::metrics,
+    ),
+    components(schemas(embermesh_client::json::Problem)),
+    security((), ("token" = [])),
+)]
+struct Document;
+
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    let mut document = Document::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    document
+}

@@ -1,0 +1,75 @@
+//! Submitting messages, and following them up.
+
+use axum::extract::State;
+use embermesh_bundle::MessageId;
+use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
+use embermesh_client::json::{Accepted, Batch, BatchResults, Done, Message, TaskResult};
+use embermesh_node::api::{Reply, Request, Submission};
+
+use super::{Failure, Json, Path};
+use crate::Handle;
+
+/// Submit one message
+///
+/// The reply comes once the message is synced to this node's disk.
+#[utoipa::path(post, path = "/v1/messages", request_body = Message, responses((status = 200, body = Accepted), Failure))]
+pub async fn submit(State(node): State<Handle>, Json(message): Json<Message>) -> Result<Json<Accepted>, Failure> {
+    let submission = message.try_into().map_err(Failure::bad_request)?;
+    accepted(node.call(Request::Submit(vec![submission])).await?)
+}
+
+/// Submit many messages under one sync
+///
+/// After a refusal, the later messages for the same destination and class are refused too, so a retry keeps their
+/// order. If any message is malformed, none is submitted.
+#[utoipa::path(post, path = "/v1/batches", request_body = Batch, responses((status = 200, body = BatchResults), Failure))]
+pub async fn submit_batch(State(node): State<Handle>, Json(batch): Json<Batch>) -> Result<Json<BatchResults>, Failure> {
+    if batch.messages.len() > MAX_BATCH_MESSAGES {
+        return Err(Failure::too_large(format!("a batch may have {MAX_BATCH_MESSAGES} messages; split it")));
+    }
+    let submissions = batch.messages.into_iter().enumerate().map(|(index, message)| {
+        Submission::try_from(message).map_err(|cause| Failure::bad_request(format!("messages[{index}]: {cause}")))
+    });
+    match node.call(Request::Submit(submissions.collect::<Result<_, _>>()?)).await? {
+        Reply::Submitted(results) => Ok(Json(BatchResults { results: results.into_iter().map(Into::into).collect() })),
+        other => Err(other.into()),
+    }
+}
+
+/// End a message's lifetime now
+///
+/// Whether it had already been delivered comes as a report.
+#[utoipa::path(
+    post, path = "/v1/messages/{id}/cancel", params(("id" = String, Path)),
+    responses((status = 200, body = Done), Failure),
+)]
+pub async fn cancel(State(node): State<Handle>, Path(id): Path<MessageId>) -> Result<Json<Done>, Failure> {
+    done(node.call(Request::Cancel(id)).await?)
+}
+
+/// Tell a task's issuer how it went
+#[utoipa::path(
+    post, path = "/v1/messages/{id}/result", params(("id" = String, Path)), request_body = TaskResult,
+    responses((status = 200, body = Done), Failure),
+)]
+pub async fn finish(
+    State(node): State<Handle>,
+    Path(task): Path<MessageId>,
+    Json(result): Json<TaskResult>,
+) -> Result<Json<Done>, Failure> {
+    done(node.call(Request::Finish { task, result: result.into() }).await?)
+}
+
+pub(super) fn accepted(reply: Reply) -> Result<Json<Accepted>, Failure> {
+    match reply {
+        Reply::Submitted(mut results) if results.len() == 1 => Ok(Json(Accepted { id: results.remove(0)? })),
+        other => Err(other.into()),
+    }
+}
+
+pub(super) fn done(reply: Reply) -> Result<Json<Done>, Failure> {
+    match reply {
+        Reply::Done => Ok(Json(Done {})),
+        other => Err(other.into()),
+    }
+}

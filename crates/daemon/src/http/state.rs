@@ -1,0 +1,30 @@
+//! What the node knows of itself and of one message.
+
+use axum::extract::State;
+use embermesh_bundle::MessageId;
+use embermesh_node::api::{Reply, Request};
+use embermesh_node::status::{Status, Trace};
+
+use super::{Failure, Json, Path};
+use crate::Handle;
+
+/// The node's store, backlog, neighbours and counters
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Object), Failure))]
+pub async fn status(State(node): State<Handle>) -> Result<Json<Box<Status>>, Failure> {
+    match node.call(Request::Status).await? {
+        Reply::Status(status) => Ok(Json(status)),
+        other => Err(other.into()),
+    }
+}
+
+/// Where a message is known to be, and why it waits
+#[utoipa::path(
+    get, path = "/v1/messages/{id}", params(("id" = String, Path)),
+    responses((status = 200, body = Object), Failure),
+)]
+pub async fn trace(State(node): State<Handle>, Path(id): Path<MessageId>) -> Result<Json<Trace>, Failure> {
+    match node.call(Request::Trace(id)).await? {
+        Reply::Trace(trace) => Ok(Json(trace)),
+        other => Err(other.into()),
+    }
+}

@@ -1,0 +1,20 @@
+//! A node as a process: the thin shell that gives the state machine real sockets, a real disk and real time.
+//!
+//! One thread runs the node, its radios and its HTTP interface. A second exists only while commits are being made.
+//! Everything else in the process talks to the node through a [`Handle`].
+
+mod alarm;
+mod clock;
+mod daemon;
+mod driver;
+pub mod emulated;
+pub mod enrol;
+pub mod fleet;
+mod handle;
+pub mod http;
+mod radio;
+mod secrets;
+pub mod settings;
+
+pub use daemon::Daemon;
+pub use handle::{Handle, Unavailable};

@@ -1,0 +1,95 @@
+//! A node's settings. docs/settings.md describes each.
+
+mod file;
+mod radio;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use embermesh_node::Tuning;
+pub use file::{SettingsError, SettingsFile};
+pub use radio::{Emulator, Radio};
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+pub const MIN_STORAGE_BYTES: u64 = 128_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub credentials: PathBuf,
+    pub data: PathBuf,
+    #[serde(deserialize_with = "storage_bytes")]
+    pub storage_bytes: u64,
+    /// The fleet's list of members with their positions, which enrolment gives to posts.
+    pub members: PathBuf,
+    pub api: Api,
+    #[serde(deserialize_with = "radio::checked")]
+    pub radios: BTreeMap<String, Radio>,
+    pub tuning: Tuning,
+    pub faults: Faults,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            credentials: "credentials".into(),
+            data: "data".into(),
+            storage_bytes: 1 << 30,
+            members: "members.csv".into(),
+            api: Api::default(),
+            radios: BTreeMap::new(),
+            tuning: Tuning::default(),
+            faults: Faults::default(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Api {
+    pub socket: PathBuf,
+    pub tcp: Option<Tcp>,
+}
+
+impl Default for Api {
+    fn default() -> Self {
+        Self { socket: "api.sock".into(), tcp: None }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tcp {
+    pub listen: SocketAddr,
+    pub token_file: PathBuf,
+}
+
+/// Lets a test harness break things that it cannot reach from outside the process.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    /// Holds a number of seconds to add to the wall clock. It is read at the start and on SIGUSR1.
+    pub clock_offset_file: Option<PathBuf>,
+}
+
+impl Settings {
+    pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        toml::to_string(self)
+    }
+
+    fn resolve_paths(&mut self, folder: &Path) {
+        let always = [&mut self.credentials, &mut self.data, &mut self.members, &mut self.api.socket];
+        let optional = [self.api.tcp.as_mut().map(|tcp| &mut tcp.token_file), self.faults.clock_offset_file.as_mut()];
+        for path in always.into_iter().chain(optional.into_iter().flatten()) {
+            *path = folder.join(&path);
+        }
+    }
+}
+
+fn storage_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    match u64::deserialize(deserializer)? {
+        ..MIN_STORAGE_BYTES => Err(de::Error::custom(format!("`storage_bytes` must be at least {MIN_STORAGE_BYTES}"))),
+        bytes => Ok(bytes),
+    }
+}
