@@ -3,6 +3,23 @@
 mod compile;
 mod completions;
 mod import;
+mod cancel;
+mod check;
+mod completions;
+mod doubt;
+mod enrol;
+mod finish;
+mod init;
+mod man;
+mod node;
+mod openapi;
+mod reader;
+mod recv;
+mod reports;
+mod send;
+mod status;
+mod target;
+mod trace;
 
 use std::process::ExitCode;
 
@@ -22,6 +39,34 @@ enum Command {
     Compile(compile::Args),
     /// Turn recorded contacts or GPX tracks into a workload folder
     Import(import::Args),
+    /// Create a fleet's authority
+    Init(init::Args),
+    /// Make credentials and a data folder for one node, or for a list
+    Enrol(enrol::Args),
+    /// Check a node's settings, credentials and data folder
+    Check(check::Args),
+    /// Run a node
+    Node(node::Args),
+    /// Submit a message or a file, and print its id once it is on disk
+    Send(send::Args),
+    /// Print what is in the inbox, and acknowledge it
+    Recv(recv::Args),
+    /// Print what became of this node's messages, and acknowledge it
+    Reports(reports::Args),
+    /// End a message's lifetime now
+    Cancel(cancel::Args),
+    /// Tell a task's issuer how it went
+    Finish(finish::Args),
+    /// Say where a message is known to be, and why it waits
+    Trace(trace::Args),
+    /// Settle messages that may have been delivered before a disk was lost
+    Doubt(doubt::Args),
+    /// Show a node's store, backlog and neighbours
+    Status(status::Args),
+    /// Print the OpenAPI document of the HTTP interface
+    Openapi,
+    /// Write the manual pages
+    Man(man::Args),
     /// Print completions for a shell
     Completions(completions::Args),
 }
@@ -30,6 +75,20 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Compile(args) => compile::run(args),
         Command::Import(args) => import::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Enrol(args) => enrol::run(args),
+        Command::Check(args) => check::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Send(args) => send::run(args),
+        Command::Recv(args) => recv::run(args),
+        Command::Reports(args) => reports::run(args),
+        Command::Cancel(args) => cancel::run(args),
+        Command::Finish(args) => finish::run(args),
+        Command::Trace(args) => trace::run(args),
+        Command::Doubt(args) => doubt::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Openapi => openapi::run(),
+        Command::Man(args) => man::run(args),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {

@@ -39,6 +39,20 @@ impl Error {
         }
     }
 
+    /// The same in the form that the node uses, for programs that pass it on.
+    pub fn problem(&self) -> Problem {
+        let cause = match self {
+            Self::Refused(refusal) => return refusal.clone().into(),
+            Self::Rejected(problem) => return problem.clone(),
+            Self::Unreachable { .. } => "unreachable",
+            Self::Interrupted(_) => "interrupted",
+            Self::BadReply(_) => "bad_reply",
+            Self::BadRequest(_) => "bad_request",
+            Self::Local(_) => "local_file",
+        };
+        Problem { cause: cause.into(), message: self.to_string(), retry: self.is_temporary(), detail: None }
+    }
+
     pub(crate) fn bad_reply(cause: impl ToString) -> Self {
         Self::BadReply(cause.to_string())
     }

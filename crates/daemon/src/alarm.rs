@@ -19,7 +19,10 @@ pub struct Alarm {
 impl Alarm {
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        Ok(Self { timer: AsyncFd::with_interest(timer, Interest::READABLE)?, set_for: None })
+        // SAFETY: an `OwnedFd` keeps one descriptor open for as long as it lives.
+        #[expect(unsafe_code)]
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        Ok(Self { timer, set_for: None })
     }
 
     /// Wakes the task no later than `deadline`, which is in the future.
@@ -33,7 +36,8 @@ impl Alarm {
         }
         if self.set_for.is_none_or(|set_for| deadline < set_for) {
             let micros = deadline.as_micros();
-            let it_value = Timespec { tv_sec: (micros / 1_000_000) as i64, tv_nsec: (micros % 1_000_000 * 1000) as i64 };
+            let it_value =
+                Timespec { tv_sec: (micros / 1_000_000) as i64, tv_nsec: (micros % 1_000_000 * 1000) as i64 };
             let once = Itimerspec { it_value, it_interval: Timespec::default() };
             timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
             self.set_for = Some(deadline);

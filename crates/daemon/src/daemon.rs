@@ -74,9 +74,7 @@ impl Daemon {
         let world = Surroundings { clock, alarm: Alarm::new()?, radios: radios.collect::<Result<_>>()?, calls };
         let server = Server::bind(&settings.api, handle.clone())?;
         info!(node = %me.node, role = %me.role, socket = %settings.api.socket.display(), "started");
-        if settings.radios.is_empty() {
-            warn!("the settings name no radio, so this node will meet no neighbour");
-        }
+        settings.warnings().iter().for_each(|warning| warn!("{warning}"));
         Ok(Self { settings, credentials, node, world, handle, server, services, stop_signals })
     }
 
@@ -143,7 +141,11 @@ fn open_node(settings: &Settings, credentials: &Credentials, clock: &Clock) -> R
     let radios = settings.radios.values().map(|radio| radio.spec()).collect();
     let config = Config { credentials: credentials.clone(), radios, tuning: settings.tuning };
     let open = || {
-        let store = LogStore::open(FolderDisk::open(&settings.data)?, settings.storage_bytes)?;
+        let mut disk = FolderDisk::open(&settings.data)?;
+        if let Some(journal) = &settings.faults.undo_journal {
+            disk = disk.with_undo_journal(journal)?;
+        }
+        let store = LogStore::open(disk, settings.storage_bytes)?;
         anyhow::Ok(Node::open(config, Box::new(store), clock.now(), rand::random())?)
     };
     open().with_context(|| format!("cannot open the data folder {}", settings.data.display()))

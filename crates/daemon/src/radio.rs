@@ -42,6 +42,10 @@ impl Radio {
             _ => (Ipv4Addr::UNSPECIFIED, 0).into(),
         });
         let mut sockets = vec![listen(address, false)?];
+        if let Some(emulator) = settings.emulator {
+            // So that the kernel drops datagrams from anywhere else.
+            sockets[0].get_ref().connect(emulator.address)?;
+        }
         if let Some(broadcast) = settings.broadcast {
             sockets[0].get_ref().set_broadcast(true)?;
             if !address.ip().is_unspecified() || address.port() != broadcast.port() {
@@ -64,7 +68,7 @@ impl Radio {
             let envelope = Envelope { channel: emulator.channel, from: self.node, to: to.and_then(emulated::node_at) };
             envelope.write(&mut self.enveloped);
             self.enveloped.extend_from_slice(datagram);
-            let _ = socket.send_to(&self.enveloped, emulator.address);
+            let _ = socket.send(&self.enveloped);
         } else if let Some(to) = to {
             let _ = socket.send_to(datagram, to);
         } else {
@@ -91,7 +95,9 @@ impl Radio {
             heard = true;
             for _ in 0..DATAGRAMS_PER_TURN {
                 let Ok(received) = ready.try_io(|socket| socket.get_ref().recv_from(buffer)) else { break };
-                if let Some((from, datagram)) = received.ok().and_then(|(len, from)| self.unwrap(from, &mut buffer[..len])) {
+                if let Some((from, datagram)) =
+                    received.ok().and_then(|(len, from)| self.unwrap(from, &mut buffer[..len]))
+                {
                     each(from, datagram);
                 }
             }
@@ -116,5 +122,7 @@ fn bind(address: SocketAddr, shared: bool) -> io::Result<AsyncFd<UdpSocket>> {
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     // With an interest in writing too, every datagram sent would wake the runtime.
-    AsyncFd::with_interest(socket.into(), Interest::READABLE)
+    // SAFETY: a `UdpSocket` keeps one descriptor open for as long as it lives.
+    #[expect(unsafe_code)]
+    Ok(unsafe { AsyncFd::register_with_interest(socket.into(), Interest::READABLE) }?)
 }

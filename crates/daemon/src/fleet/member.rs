@@ -18,6 +18,13 @@ pub struct Member {
     pub position: Option<Position>,
 }
 
+impl Member {
+    /// Posts issue tasks, and other nodes do not, unless they are enrolled otherwise.
+    pub fn new(node: NodeId, role: Role) -> Self {
+        Self { node, role, issuer: role == Role::Post, generation: 0, position: None }
+    }
+}
+
 /// In degrees, on WGS 84.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Position {
@@ -53,16 +60,23 @@ pub fn read_members(path: &Path) -> Result<Vec<Member>, Error> {
         if !seen.insert(node) {
             return Err(row.error(format!("node {node} is listed twice")));
         }
-        let issuer = if row.optional("issuer").is_some() { row.flag("issuer")? } else { role == Role::Post };
-        let generation = if row.optional("generation").is_some() { row.parse("generation")? } else { 0 };
-        Ok(Member { node, role, issuer, generation, position: position(row)? })
+        let mut member = Member { position: position(row)?, ..Member::new(node, role) };
+        if row.optional("issuer").is_some() {
+            member.issuer = row.flag("issuer")?;
+        }
+        if row.optional("generation").is_some() {
+            member.generation = row.parse("generation")?;
+        }
+        Ok(member)
     })
 }
 
 fn position(row: &Row) -> Result<Option<Position>, Error> {
     // Degrees never reach a thousand, so a comma can only be the decimal mark.
     let degrees = |names: &[&str]| {
-        let Some((name, text)) = names.iter().find_map(|name| Some((name, row.optional(name)?))) else { return Ok(None) };
+        let Some((name, text)) = names.iter().find_map(|name| Some((name, row.optional(name)?))) else {
+            return Ok(None);
+        };
         let number = text.replacen(',', ".", 1).parse();
         number.map(Some).map_err(|_| row.error(format!("`{name}`: {text:?} is not in decimal degrees")))
     };
@@ -77,7 +91,14 @@ pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::R
     let mut table = csv::Writer::from_writer(Vec::new());
     table.write_record(["node", "role", "issuer", "generation", "latitude", "longitude"])?;
     for &Member { node, role, issuer, generation, position } in members {
-        table.serialize((node, role, issuer, generation, position.map(|at| at.latitude), position.map(|at| at.longitude)))?;
+        table.serialize((
+            node,
+            role,
+            issuer,
+            generation,
+            position.map(|at| at.latitude),
+            position.map(|at| at.longitude),
+        ))?;
     }
     Ok(table.into_inner()?)
 }

@@ -121,7 +121,8 @@ impl Fleet {
             return Ok(changes);
         }
         let (roster, list) = (self.roster(&members), member::to_csv(members.values())?);
-        let has_new_keys = |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
+        let has_new_keys =
+            |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
         // Every node holds the posts' certificates, and posts hold everyone's.
         let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
         for member in members.values().filter(|it| posts_changed || it.role == Role::Post || has_new_keys(it)) {

@@ -61,7 +61,8 @@ impl Server {
 
     pub fn bind(api: &Api, node: Handle) -> Result<Self> {
         let tcp = api.tcp.as_ref().map(|tcp| {
-            let listener = std::net::TcpListener::bind(tcp.listen).with_context(|| format!("cannot listen on {}", tcp.listen))?;
+            let listener =
+                std::net::TcpListener::bind(tcp.listen).with_context(|| format!("cannot listen on {}", tcp.listen))?;
             listener.set_nonblocking(true)?;
             anyhow::Ok((TcpListener::from_std(listener)?, Token::read(&tcp.token_file)?))
         });
@@ -110,7 +111,8 @@ impl Server {
 fn bind_unix(path: &Path) -> Result<UnixListener> {
     if let Ok(existing) = fs::symlink_metadata(path) {
         ensure!(existing.file_type().is_socket(), "a file that is not a socket is in the way");
-        let dead = std::os::unix::net::UnixStream::connect(path).is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+        let dead = std::os::unix::net::UnixStream::connect(path)
+            .is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
         ensure!(dead, "another process is listening there");
         fs::remove_file(path)?;
     }

@@ -8,11 +8,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use embermesh_node::Tuning;
+use embermesh_store::MIN_CAP_BYTES;
 pub use file::{SettingsError, SettingsFile};
 pub use radio::{Emulator, Radio};
 use serde::{Deserialize, Deserializer, Serialize, de};
-
-pub const MIN_STORAGE_BYTES: u64 = 128_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -71,6 +70,8 @@ pub struct Tcp {
 pub struct Faults {
     /// Holds a number of seconds to add to the wall clock. It is read at the start and on SIGUSR1.
     pub clock_offset_file: Option<PathBuf>,
+    /// Records how to undo each unsynced write, so that a harness can turn a kill into a loss of power.
+    pub undo_journal: Option<PathBuf>,
 }
 
 impl Settings {
@@ -78,9 +79,27 @@ impl Settings {
         toml::to_string(self)
     }
 
+    /// What is allowed, but probably not meant.
+    pub fn warnings(&self) -> Vec<String> {
+        let mute = self.radios.iter().filter(|(_, it)| it.emulator.is_none() && it.beacon_addresses().next().is_none());
+        let mut warnings: Vec<_> =
+            mute.map(|(name, _)| format!("radio `{name}` has no `broadcast` or `peers`, so it only answers")).collect();
+        if self.radios.is_empty() {
+            warnings.push("there is no radio, so this node will meet no neighbour".into());
+        }
+        if self.api.tcp.as_ref().is_some_and(|tcp| !tcp.listen.ip().is_loopback()) {
+            warnings.push("`api.tcp` is not encrypted, so its token can be read on that network".into());
+        }
+        warnings
+    }
+
     fn resolve_paths(&mut self, folder: &Path) {
         let always = [&mut self.credentials, &mut self.data, &mut self.members, &mut self.api.socket];
-        let optional = [self.api.tcp.as_mut().map(|tcp| &mut tcp.token_file), self.faults.clock_offset_file.as_mut()];
+        let optional = [
+            self.api.tcp.as_mut().map(|tcp| &mut tcp.token_file),
+            self.faults.clock_offset_file.as_mut(),
+            self.faults.undo_journal.as_mut(),
+        ];
         for path in always.into_iter().chain(optional.into_iter().flatten()) {
             *path = folder.join(&path);
         }
@@ -89,7 +108,7 @@ impl Settings {
 
 fn storage_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     match u64::deserialize(deserializer)? {
-        ..MIN_STORAGE_BYTES => Err(de::Error::custom(format!("`storage_bytes` must be at least {MIN_STORAGE_BYTES}"))),
+        ..MIN_CAP_BYTES => Err(de::Error::custom(format!("`storage_bytes` must be at least {MIN_CAP_BYTES}"))),
         bytes => Ok(bytes),
     }
 }

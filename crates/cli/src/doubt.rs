@@ -1,0 +1,105 @@
+//! `embermesh doubt`
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use embermesh_bundle::MessageId;
+use embermesh_client::Client;
+use embermesh_client::json::limits::MAX_PAGE_ENTRIES;
+use serde_json::json;
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the first 10,000 messages in doubt
+    List {
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Write the body of one to standard output, leaving it in doubt
+    Show {
+        id: MessageId,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Say which of them the application already has
+    Settle {
+        #[command(flatten)]
+        verdicts: Verdicts,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+struct Verdicts {
+    /// These count as delivered
+    #[arg(long, value_name = "ID", num_args = 1..)]
+    had: Vec<MessageId>,
+    /// These join the inbox
+    #[arg(long, value_name = "ID", num_args = 1..)]
+    lacks: Vec<MessageId>,
+    /// Settle all of them, from a file with the id of every message that the application has, one a line
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["had", "lacks"])]
+    record: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.action {
+        Action::List { target } => target.run(async |client| {
+            let ids = client.in_doubt(MAX_PAGE_ENTRIES).await?;
+            ids.iter().try_for_each(|id| target.print(&json!({ "id": id }), || id.to_string()))
+        }),
+        Action::Show { id, target } => {
+            target.run(async |client| Ok(client.download(id, &mut tokio::io::stdout()).await.map(drop)?))
+        }
+        Action::Settle { verdicts, target } => target.run(async |client| {
+            let (had, lacks) = match verdicts.record {
+                Some(path) => settle_all(&client, &read_record(&path)?).await?,
+                None => settle(&client, verdicts.had, verdicts.lacks).await?,
+            };
+            let text = || format!("{had} count as delivered, and {lacks} join the inbox");
+            target.print(&json!({ "had": had, "lacks": lacks }), text)
+        }),
+    }
+}
+
+async fn settle(client: &Client, had: Vec<MessageId>, lacks: Vec<MessageId>) -> Result<(usize, usize)> {
+    let counts = (had.len(), lacks.len());
+    client.settle_doubt(had, lacks).await?;
+    Ok(counts)
+}
+
+async fn settle_all(client: &Client, record: &HashSet<MessageId>) -> Result<(usize, usize)> {
+    let mut totals = (0, 0);
+    loop {
+        let ids = client.in_doubt(MAX_PAGE_ENTRIES).await?;
+        let last_page = ids.len() < MAX_PAGE_ENTRIES;
+        let (had, lacks) = ids.into_iter().partition(|id| record.contains(id));
+        let counts = settle(client, had, lacks).await?;
+        totals = (totals.0 + counts.0, totals.1 + counts.1);
+        if last_page {
+            return Ok(totals);
+        }
+    }
+}
+
+/// Takes each line's first word, so the saved output of `embermesh recv` will do. A line that is not understood
+/// stops everything, because passing over it would deliver its message twice.
+fn read_record(path: &Path) -> Result<HashSet<MessageId>> {
+    let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    let lines = text.trim_start_matches('\u{feff}').lines().zip(1..);
+    let ids = lines.filter_map(|(line, number)| Some((line.split_whitespace().next()?, number)));
+    ids.map(|(id, number)| id.parse().with_context(|| format!("{}:{number}", path.display()))).collect()
+}

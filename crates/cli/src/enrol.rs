@@ -1,0 +1,100 @@
+//! `embermesh enrol`
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use embermesh_bundle::{NodeId, Role};
+use embermesh_daemon::fleet::{Changes, Fleet, Member, Position, read_members};
+
+use crate::node::Plan;
+use crate::status::list;
+
+const MOST_NODES_NAMED: usize = 20;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("who").required(true).args(["node", "list", "replace", "rotate_keys"]))]
+pub struct Args {
+    /// The folder made by `embermesh init`
+    fleet: PathBuf,
+    /// Enrol one node under this number
+    #[arg(long, requires = "role", value_parser = clap::value_parser!(u32).range(1..))]
+    node: Option<u32>,
+    /// sensor, drone, truck or post
+    #[arg(long, conflicts_with_all = ["list", "replace", "rotate_keys"])]
+    role: Option<Role>,
+    /// Whether it may issue tasks [default: yes for a post, no for the others]
+    #[arg(long, value_name = "YES|NO", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(num_args = 0..=1, default_missing_value = "yes", conflicts_with_all = ["list", "replace", "rotate_keys"])]
+    issuer: Option<bool>,
+    /// Where it stands, in degrees
+    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true)]
+    #[arg(conflicts_with_all = ["list", "replace", "rotate_keys"])]
+    position: Option<Position>,
+    /// Enrol the nodes of a CSV file: node, role, and optionally issuer, latitude and longitude
+    #[arg(long, value_name = "PATH")]
+    list: Option<PathBuf>,
+    /// Enrol the successor of a node that is lost, under the same number
+    #[arg(long, value_name = "NODE")]
+    replace: Option<u32>,
+    /// Give a node new keys
+    #[arg(long, value_name = "NODE")]
+    rotate_keys: Option<u32>,
+    /// Give each new node a copy of this settings file
+    #[arg(long, value_name = "PATH")]
+    settings: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut fleet = Fleet::open(&args.fleet)?;
+    if let Some(path) = &args.settings {
+        Plan::read(path)?;
+        fleet.give_new_nodes_these_settings(fs::read_to_string(path)?);
+    }
+    let changes = if let Some(node) = args.replace.map(NodeId) {
+        fleet.replace(node)?;
+        Changes { enrolled: vec![node], updated: Vec::new() }
+    } else if let Some(node) = args.rotate_keys {
+        fleet.rotate_keys(NodeId(node))?
+    } else {
+        fleet.enrol(&wanted(&args)?)?
+    };
+    report(&changes, &fleet);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn wanted(args: &Args) -> Result<Vec<Member>> {
+    if let Some(path) = &args.list {
+        let members = read_members(path)?;
+        ensure!(!members.is_empty(), "{}: the list has no nodes", path.display());
+        return Ok(members);
+    }
+    let one = args.node.zip(args.role).map(|(node, role)| {
+        let member = Member::new(NodeId(node), role);
+        Member { issuer: args.issuer.unwrap_or(member.issuer), position: args.position, ..member }
+    });
+    Ok(one.into_iter().collect())
+}
+
+fn report(Changes { enrolled, updated }: &Changes, fleet: &Fleet) {
+    let name = |nodes: &[NodeId]| match nodes {
+        [node] => format!("node {node}"),
+        _ if nodes.len() <= MOST_NODES_NAMED => format!("nodes {}", list(nodes)),
+        _ => format!("{} nodes", nodes.len()),
+    };
+    if let Some(&first) = enrolled.first() {
+        println!("enrolled {}", name(enrolled));
+        println!(
+            "  Move each one's folder, such as {}, to its machine, and keep no copy.",
+            fleet.folder_of(first).display()
+        );
+    }
+    if !updated.is_empty() {
+        println!("updated {}", name(updated));
+        println!("  If one is deployed, copy its credentials (and a post's members.csv) to it and restart it.");
+    }
+    if enrolled.is_empty() && updated.is_empty() {
+        println!("already enrolled; for the successor of a lost node, use --replace");
+    }
+}

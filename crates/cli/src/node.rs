@@ -1,0 +1,55 @@
+//! `embermesh node`
+
+use std::env;
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use embermesh_daemon::Daemon;
+use embermesh_daemon::settings::{Settings, SettingsFile};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's settings file
+    #[arg(long, value_name = "PATH", default_value = "/etc/embermesh/node.toml")]
+    pub settings: PathBuf,
+}
+
+/// All that a settings file holds: the node's own settings, and a table for each service that runs beside it.
+pub struct Plan {
+    pub settings: Settings,
+}
+
+impl Plan {
+    pub fn read(path: &Path) -> Result<Self> {
+        let file = SettingsFile::read(path)?;
+        Ok(Self { settings: file.settings()? })
+    }
+
+    async fn start(self) -> Result<Daemon> {
+        Daemon::open(self.settings)
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    start_logging()?;
+    let plan = Plan::read(&args.settings)?;
+    Daemon::runtime()?.block_on(async {
+        let daemon = plan.start().await?;
+        sd_notify::notify(false, &[sd_notify::NotifyState::Ready])?;
+        daemon.run().await
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn start_logging() -> Result<()> {
+    let levels = env::var("EMBERMESH_LOG").unwrap_or_else(|_| "info".into());
+    let levels: Targets =
+        levels.parse().context("EMBERMESH_LOG should be like `warn` or `info,embermesh_node=debug`")?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+    // Otherwise a log on a full disk is reported with `eprintln!`, which panics for the same reason.
+    Ok(tracing_subscriber::registry().with(lines.log_internal_errors(false)).with(levels).try_init()?)
+}

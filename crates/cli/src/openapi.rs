@@ -1,0 +1,9 @@
+//! `embermesh openapi`
+
+use std::io::Write;
+use std::process::ExitCode;
+
+pub fn run() -> anyhow::Result<ExitCode> {
+    writeln!(std::io::stdout(), "{}", embermesh_daemon::http::openapi().to_pretty_json()?)?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,104 @@
+//! Reads the inbox or the reports, and acknowledges only what has been handled.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use embermesh_client::Error;
+use embermesh_client::json::limits::DEFAULT_PAGE_ENTRIES;
+use embermesh_node::api::{Page, Position, Read};
+use tempfile::NamedTempFile;
+
+const FOLLOW_WAIT: Duration = Duration::from_secs(30);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Reader {
+    /// Go on waiting for more, across restarts of the node
+    #[arg(long, short)]
+    follow: bool,
+    /// How long to wait if there is nothing yet, such as 30s
+    #[arg(long, short, value_name = "TIME", default_value = "0s", conflicts_with = "follow")]
+    wait: humantime::Duration,
+    /// Stop after this many. Until then, each has the whole of --wait to come
+    #[arg(long, short = 'n', value_name = "N")]
+    count: Option<usize>,
+    /// Keep the position in this file. Only then can the node tell that it was restored from an old disk
+    #[arg(long, value_name = "PATH")]
+    position: Option<PathBuf>,
+}
+
+impl Reader {
+    pub async fn each<T>(
+        &self,
+        read: impl AsyncFn(Read) -> Result<Page<T>, Error>,
+        mut handle: impl AsyncFnMut(T, Position) -> Result<()>,
+    ) -> Result<()> {
+        let mut from = self.load_position()?;
+        let mut left = self.count.unwrap_or(usize::MAX);
+        let mut wait = if self.follow { FOLLOW_WAIT } else { *self.wait };
+        loop {
+            let page = match read(Read { from, max_entries: left.min(DEFAULT_PAGE_ENTRIES), wait }).await {
+                Err(error) if self.follow && error.is_temporary() => {
+                    eprintln!("{error}; trying again");
+                    tokio::time::sleep(RETRY_EVERY).await;
+                    continue;
+                }
+                page => page?,
+            };
+            if page.items.is_empty() {
+                self.save_position(from.insert(page.next))?;
+                if self.follow && left > 0 { continue } else { return Ok(()) }
+            }
+            left -= page.items.len();
+            for (item, next) in page.items {
+                if let Err(failure) = handle(item, next).await {
+                    from.iter().try_for_each(|handled| self.save_position(handled))?;
+                    read(Read { from, max_entries: 0, wait: Duration::ZERO }).await?;
+                    return Err(failure);
+                }
+                from = Some(next);
+            }
+            self.save_position(from.insert(page.next))?;
+            if left == 0 || (!self.follow && self.count.is_none()) {
+                wait = Duration::ZERO;
+            }
+        }
+    }
+
+    fn load_position(&self) -> Result<Option<Position>> {
+        let Some(path) = &self.position else { return Ok(None) };
+        let load = || {
+            // A folder that cannot be written must show now, not after messages have been printed.
+            NamedTempFile::new_in(folder_of(path))?;
+            match fs::read_to_string(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
+                text => Ok(Some(text?.trim().parse()?)),
+            }
+        };
+        load().with_context(|| path.display().to_string())
+    }
+
+    fn save_position(&self, position: &Position) -> Result<()> {
+        let Some(path) = &self.position else { return Ok(()) };
+        let save = || {
+            let mut draft = NamedTempFile::new_in(folder_of(path))?;
+            writeln!(draft, "{position}")?;
+            keep(draft, path)
+        };
+        save().with_context(|| path.display().to_string())
+    }
+}
+
+/// Puts a finished file in its place, durably.
+pub fn keep(draft: NamedTempFile, path: &Path) -> Result<()> {
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    Ok(fs::File::open(folder_of(path))?.sync_all()?)
+}
+
+fn folder_of(path: &Path) -> PathBuf {
+    path.with_file_name(".")
+}

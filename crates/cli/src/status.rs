@@ -1,0 +1,83 @@
+//! `embermesh status`
+
+use std::fmt::Display;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use embermesh_node::status::{NeighbourStatus, Status};
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { target }: Args) -> anyhow::Result<ExitCode> {
+    target.run(async |client| {
+        let status = client.status().await?;
+        target.print(&status, || describe(&status))
+    })
+}
+
+fn describe(status: &Status) -> String {
+    let mut lines = vec![format!("node {} ({}), up {}", status.node, status.role, span(status.uptime_s))];
+    let mut row = |name: &str, value: String| lines.push(format!("{name:<12}{value}"));
+    let (free, capacity, counters) = (status.store_free_bytes, status.store_capacity_bytes, &status.counters);
+    row("store", format!("{} free of {}", ByteSize(free), ByteSize(capacity)));
+
+    let owed = status.owed.iter().filter(|it| it.messages > 0);
+    let owed = list(owed.map(|it| format!("{} {} ({})", it.messages, it.class, ByteSize(it.bytes))));
+    row("owed", owed + &status.oldest_owed_s.map_or(String::new(), |age| format!("; the oldest is {} old", span(age))));
+    row("unread", format!("{} in the inbox, {} in the reports", status.inbox_unread, status.reports_unread));
+    row(
+        "totals",
+        format!("{} accepted, {} delivered, {} expired", counters.accepted, counters.delivered, counters.expired),
+    );
+    let (submissions, custody) = (counters.submissions_refused, counters.custody_refused);
+    let by_neighbours = counters.custody_refused_by_neighbours;
+    row("refusals", format!("{submissions} of submissions, {custody} of custody, {by_neighbours} by neighbours"));
+    row("posts", list(&status.reachable_posts) + " in reach");
+
+    if status.neighbours.is_empty() {
+        row("neighbours", "none".into());
+    }
+    status.neighbours.iter().for_each(|neighbour| row("neighbour", describe_neighbour(neighbour)));
+    warnings(status).for_each(|warning| row("warning", warning));
+    lines.join("\n")
+}
+
+fn describe_neighbour(neighbour: &NeighbourStatus) -> String {
+    let progress = neighbour.last_progress_s_ago.map_or("none".into(), |ago| span(ago) + " ago");
+    let suspect = if neighbour.suspect { "; SUSPECT: nothing that it takes is delivered" } else { "" };
+    let NeighbourStatus { node, role, met_s_ago, .. } = *neighbour;
+    format!("{node} ({role}), met {} ago, last progress {progress}{suspect}", span(met_s_ago))
+}
+
+fn warnings(status: &Status) -> impl Iterator<Item = String> {
+    let counted = [
+        (status.on_one_disk, "messages on this disk only"),
+        (status.in_doubt, "messages in doubt (see `embermesh doubt`)"),
+        (status.tasks_behind_a_gap, "tasks held behind a missing one"),
+        (status.damaged_records, "damaged records on disk"),
+        (status.counters.rejected, "malformed or forged items heard"),
+    ];
+    let flagged = [
+        (status.over_capacity, "over capacity: the links cannot carry the queue in time"),
+        (status.time_is_guessed, "no neighbour has yet confirmed how long this node was off"),
+    ];
+    let counted = counted.into_iter().filter(|&(count, _)| count > 0).map(|(count, what)| format!("{what}: {count}"));
+    counted.chain(flagged.into_iter().filter(|&(raised, _)| raised).map(|(_, what)| what.to_owned()))
+}
+
+/// Whole seconds, such as `2h 5m 3s`.
+pub fn span(seconds: f64) -> String {
+    humantime::format_duration(Duration::from_secs(seconds as u64)).to_string()
+}
+
+pub fn list(items: impl IntoIterator<Item: Display>) -> String {
+    let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "none".into() } else { items.join(", ") }
+}

@@ -1,0 +1,61 @@
+//! What the commands that talk to a running node have in common.
+
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use embermesh_client::json::Problem;
+use embermesh_client::{Address, Client, Error};
+use serde::Serialize;
+
+/// `EX_TEMPFAIL`, which tells a script that the same command can succeed later.
+const TRY_AGAIN: u8 = 75;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Node")]
+pub struct Target {
+    /// The node's Unix socket
+    #[arg(long, short, value_name = "PATH", env = "EMBERMESH_SOCKET", default_value = "/run/embermesh/api.sock")]
+    socket: PathBuf,
+    /// Connect over TCP instead
+    #[arg(long, value_name = "HOST:PORT", requires = "token_file")]
+    tcp: Option<String>,
+    /// The file that holds the token for --tcp
+    #[arg(long, value_name = "PATH", requires = "tcp")]
+    token_file: Option<PathBuf>,
+    /// Print JSON, one value a line
+    #[arg(long)]
+    json: bool,
+}
+
+impl Target {
+    pub fn run(&self, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<ExitCode> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let Err(failure) = runtime.block_on(command(Client::new(self.address()?))) else {
+            return Ok(ExitCode::SUCCESS);
+        };
+        let Some(error) = failure.downcast_ref::<Error>() else { return Err(failure) };
+        let problem = Problem { message: format!("{failure:#}"), ..error.problem() };
+        if self.json {
+            self.print(&problem, String::new)?;
+        }
+        eprintln!("error: {}{}", problem.message, if problem.retry { "; try again later" } else { "" });
+        Ok(if problem.retry { ExitCode::from(TRY_AGAIN) } else { ExitCode::FAILURE })
+    }
+
+    /// Prints the value as JSON or as text, whichever was asked for.
+    pub fn print(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        let line = if self.json { serde_json::to_string(value)? } else { text() };
+        Ok(writeln!(std::io::stdout(), "{line}")?)
+    }
+
+    fn address(&self) -> Result<Address> {
+        let (Some(host_and_port), Some(path)) = (self.tcp.clone(), &self.token_file) else {
+            return Ok(Address::Unix(self.socket.clone()));
+        };
+        let token = fs::read_to_string(path).with_context(|| path.display().to_string())?;
+        Ok(Address::Tcp { host_and_port, token: token.trim().to_owned() })
+    }
+}
