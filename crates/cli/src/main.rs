@@ -1,14 +1,13 @@
 //! The `embermesh` command. Each subcommand is one file, with its `Args` and its `run`.
 
-mod compile;
-mod completions;
-mod import;
 mod cancel;
 mod check;
+mod compile;
 mod completions;
 mod doubt;
 mod enrol;
 mod finish;
+mod import;
 mod init;
 mod man;
 mod node;
@@ -35,10 +34,6 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Turn a scenario into a workload folder, or just check it
-    Compile(compile::Args),
-    /// Turn recorded contacts or GPX tracks into a workload folder
-    Import(import::Args),
     /// Create a fleet's authority
     Init(init::Args),
     /// Make credentials and a data folder for one node, or for a list
@@ -63,6 +58,10 @@ enum Command {
     Doubt(doubt::Args),
     /// Show a node's store, backlog and neighbours
     Status(status::Args),
+    /// Turn a scenario into a workload folder, or just check it
+    Compile(compile::Args),
+    /// Turn recorded contacts or GPX tracks into a workload folder
+    Import(import::Args),
     /// Print the OpenAPI document of the HTTP interface
     Openapi,
     /// Write the manual pages
@@ -73,8 +72,6 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
-        Command::Compile(args) => compile::run(args),
-        Command::Import(args) => import::run(args),
         Command::Init(args) => init::run(args),
         Command::Enrol(args) => enrol::run(args),
         Command::Check(args) => check::run(args),
@@ -87,6 +84,8 @@ fn main() -> ExitCode {
         Command::Trace(args) => trace::run(args),
         Command::Doubt(args) => doubt::run(args),
         Command::Status(args) => status::run(args),
+        Command::Compile(args) => compile::run(args),
+        Command::Import(args) => import::run(args),
         Command::Openapi => openapi::run(),
         Command::Man(args) => man::run(args),
         Command::Completions(args) => completions::run(args),

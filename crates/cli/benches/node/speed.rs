@@ -1,0 +1,66 @@
+//! Messages a second.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::time::Instant;
+
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+
+use crate::load::{self, BODY_BYTES, FAST_RADIO_BPS, per_second};
+use crate::rig::Rig;
+use crate::row;
+
+const BATCHED: usize = 500_000;
+const ROUNDS: usize = 10;
+const SINGLY_A_ROUND: usize = 500;
+
+pub async fn accepts() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let sensor = rig.start(2, "").await;
+    // In turns, because a disk's speed drifts.
+    let (mut disk, mut node) = (Vec::new(), Vec::new());
+    for _ in 0..ROUNDS {
+        disk.push(syncs_per_second(&rig.path(2, "probe")));
+        let started = Instant::now();
+        for _ in 0..SINGLY_A_ROUND {
+            sensor.client.submit(load::message()).await.unwrap();
+        }
+        node.push(per_second(SINGLY_A_ROUND, started));
+    }
+    let (disk, node) = (median(disk), median(node));
+    row("the disk's own appends with fdatasync, a second", format_args!("{disk:.0}"), "");
+    row("accepts/s, one at a time", format_args!("{node:.0} ({:.2} of the disk's)", node / disk), "≥ 0.5");
+
+    let started = Instant::now();
+    load::submit(&sensor.client, BATCHED).await;
+    row("accepts/s, batched", format_args!("{:.0}", per_second(BATCHED, started)), "≥ 100,000");
+}
+
+pub async fn backlog() {
+    let rig = Rig::new(&[Post, Truck, Sensor]);
+    let post = rig.start(1, &rig.radio(1, FAST_RADIO_BPS, &[2])).await;
+    let sensor = rig.start(3, &rig.radio(3, FAST_RADIO_BPS, &[2])).await;
+    load::submit(&sensor.client, BATCHED).await;
+
+    let healed = Instant::now();
+    let _truck = rig.start(2, &rig.radio(2, FAST_RADIO_BPS, &[1, 3])).await;
+    let first = load::receive(&post.client, BATCHED).await;
+    let (rate, discovery) = (per_second(BATCHED, healed), first - healed);
+    let measured = format_args!("{rate:.0} (from the relay's start; the first came after {discovery:.2?})");
+    row("backlog through three nodes into the application, messages/s", measured, "≥ 100,000");
+}
+
+fn syncs_per_second(path: &Path) -> f64 {
+    let mut file = File::create(path).unwrap();
+    let started = Instant::now();
+    for _ in 0..SINGLY_A_ROUND {
+        file.write_all(&[7; BODY_BYTES]).and_then(|()| file.sync_data()).unwrap();
+    }
+    per_second(SINGLY_A_ROUND, started)
+}
+
+fn median(mut rates: Vec<f64>) -> f64 {
+    rates.sort_by(f64::total_cmp);
+    rates[rates.len() / 2]
+}

@@ -1,0 +1,85 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use tempfile::TempDir;
+
+use crate::shell::{fails, run};
+
+const LIST: &str = "node,role,latitude,longitude\n1,post,38.5,-122.125\n7,drone,,\n4000000000,sensor,38.625,-122.5\n";
+
+fn enrolled(list: &str) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("list.csv"), list).unwrap();
+    run(folder.path(), "init fleet");
+    run(folder.path(), "enrol fleet --list list.csv");
+    folder
+}
+
+fn members(folder: &TempDir) -> String {
+    fs::read_to_string(folder.path().join("fleet/members.csv")).unwrap()
+}
+
+fn is_marked(data: &Path) -> bool {
+    fs::read_dir(data).unwrap().any(|file| file.unwrap().metadata().unwrap().len() > 0)
+}
+
+#[test]
+fn a_list_from_a_spreadsheet_enrols_the_same_nodes_as_a_clean_one() {
+    let saved = "\u{feff}Role;Node;Notes;Lat;Lon\r\nPOST;1;\"HQ; north\";38,5;-122,125\r\n;;;;\r\n\
+                 Drone ;7;;;\r\nsensor;4000000000;;38,625;-122,5\r\n\r\n";
+    assert_eq!(members(&enrolled(saved)), members(&enrolled(LIST)));
+}
+
+#[test]
+fn a_mistake_in_a_list_is_named_by_line_and_enrols_nobody() {
+    let folder = enrolled(LIST);
+    let before = members(&folder);
+    for (row, cause) in [
+        ("9,sensr,,", "more.csv:3: `role`"),
+        ("8,sensor,,", "more.csv:3: node 8 is listed twice"),
+        ("9,sensor,-122.5,38.5", "more.csv:3: -122.5, 38.5 is not a latitude"),
+        ("9,sensor,38.5,", "more.csv:3: a position needs both"),
+        ("7,truck,,", "node 7 is already enrolled as a drone"),
+    ] {
+        fs::write(folder.path().join("more.csv"), format!("node,role,lat,lon\n8,sensor,,\n{row}\n")).unwrap();
+        fails(folder.path(), "enrol fleet --list more.csv", cause);
+    }
+    assert_eq!(members(&folder), before);
+    assert!(!folder.path().join("fleet/nodes/8").exists());
+}
+
+#[test]
+fn secrets_are_for_their_owner_alone() {
+    let folder = enrolled(LIST);
+    let mode = |path| fs::metadata(folder.path().join(path)).unwrap().permissions().mode() & 0o777;
+    assert_eq!(["fleet/authority", "fleet/nodes/7/credentials", "fleet/nodes/7/data"].map(mode), [0o600, 0o600, 0o700]);
+}
+
+#[test]
+fn an_authority_is_never_overwritten() {
+    fails(enrolled(LIST).path(), "init fleet", "already holds a fleet");
+}
+
+#[test]
+fn a_data_folder_is_marked_once_and_a_successor_gets_none() {
+    let folder = enrolled(LIST);
+    let node = folder.path().join("fleet/nodes/7");
+    assert!(is_marked(&node.join("data")));
+    fails(folder.path(), "enrol fleet --replace 7", "may hold messages");
+    let credentials = fs::read(node.join("credentials")).unwrap();
+
+    fs::remove_dir_all(&node).unwrap();
+    run(folder.path(), "enrol fleet --list list.csv");
+    assert!(!node.exists());
+    run(folder.path(), "enrol fleet --replace 7");
+    assert!(!is_marked(&node.join("data")));
+    assert_eq!(fs::read(node.join("credentials")).unwrap(), credentials);
+}
+
+#[test]
+fn a_later_post_is_added_to_the_credentials_of_every_node() {
+    let folder = enrolled(LIST);
+    run(folder.path(), "enrol fleet --node 2 --role post --position -33.9,151.2");
+    assert!(run(folder.path(), "check --settings fleet/nodes/7/node.toml").contains("posts: 1, 2"));
+}

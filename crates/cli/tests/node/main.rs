@@ -1,0 +1,9 @@
+//! The `embermesh` binary as its users meet it: real processes, sockets and disks.
+
+mod enrolment;
+mod interface;
+mod life;
+mod plain_udp;
+mod rig;
+mod settings;
+mod shell;

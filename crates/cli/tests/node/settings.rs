@@ -1,0 +1,42 @@
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use embermesh_bundle::Role::Sensor;
+
+use crate::rig::Rig;
+use crate::shell::{fails, run};
+
+const CHECK: &str = "check --settings node.toml";
+const RADIO: &str = "[radios.a]\nrate_bps = 9600\nmtu = 240\nbind = \"127.0.0.1:4556\"\n";
+
+#[test]
+fn a_mistake_is_named_by_file_line_and_cause() {
+    let rig = Rig::new(&[Sensor]);
+    for (settings, expected) in [
+        ("\nstorage = 5".to_owned(), "node.toml:2: unknown field `storage`"),
+        ("\n\nstorage_bytes = 5".to_owned(), "node.toml:3: `storage_bytes` must be at least"),
+        ("\ndata = \"open".to_owned(), "node.toml:2: "),
+        ("\n[api.tcp]\nlisten = \"127.0.0.1:7400\"".to_owned(), "node.toml:2: missing field `token_file`"),
+        (RADIO.replace(":4556", ""), "node.toml:4: invalid socket address"),
+        (format!("{RADIO}[radios.b]\nrate_bps = 9600\nmtu = 100"), "node.toml:5: `mtu` must be from 240"),
+        (format!("{RADIO}peers = [\"[::1]:4556\"]"), "node.toml:1: nothing can be sent from"),
+        ("data = \"dtaa\"".to_owned(), "dtaa: there is no such data folder"),
+    ] {
+        fs::write(rig.path(1, "node.toml"), settings).unwrap();
+        fails(&rig.path(1, ""), CHECK, expected);
+    }
+}
+
+#[test]
+fn a_file_saved_on_windows_is_read() {
+    let rig = Rig::new(&[Sensor]);
+    fs::write(rig.path(1, "node.toml"), format!("\u{feff}{}", RADIO.replace('\n', "\r\n"))).unwrap();
+    assert!(run(&rig.path(1, ""), CHECK).contains("radios: a"));
+}
+
+#[test]
+fn credentials_that_anyone_can_read_are_refused() {
+    let rig = Rig::new(&[Sensor]);
+    fs::set_permissions(rig.path(1, "credentials"), Permissions::from_mode(0o644)).unwrap();
+    fails(&rig.path(1, ""), CHECK, "chmod 600");
+}
