@@ -14,6 +14,7 @@ pub struct Allowance {
 }
 
 pub const MESSAGES: Allowance = Allowance::new("messages", 500_000_000);
+pub const RADIOS: Allowance = Allowance::new("radios", 64);
 pub const NODES: Allowance = Allowance::new("nodes", 100_000);
 pub const FIXES: Allowance = Allowance::new("turns and stops", 10_000_000);
 pub const BURSTS: Allowance = Allowance::new("bursts", 10_000_000);

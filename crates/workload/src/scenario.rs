@@ -17,8 +17,9 @@ use toml::Spanned;
 
 use self::fleet::Fleet;
 use self::spec::Spec;
+use crate::model::radio_index;
 use crate::source::Source;
-use crate::{Error, Radio, Scene, Workload};
+use crate::{Error, Radio, Scene, Workload, limits};
 
 const DEMO: &str = include_str!("../../../scenarios/demo.toml");
 
@@ -68,7 +69,7 @@ impl Scenario<'_> {
     }
 
     fn radio(&self, name: &Spanned<String>) -> Result<usize, Error> {
-        crate::model::radio_index(&self.radios, name.get_ref()).map_err(|cause| self.error(name, cause))
+        radio_index(&self.radios, name.get_ref()).map_err(|cause| self.error(name, cause))
     }
 
     /// The named radios, or all of them if there is no list.
@@ -83,10 +84,11 @@ impl Scenario<'_> {
 
 fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let spec: Spec = source.parse_toml()?;
+    let mut allowance = limits::RADIOS;
     let radios = spec.radios.iter().map(|(name, entry)| {
         let spec = entry.get_ref();
         let radio = Radio { name: name.clone(), rate_bps: spec.rate_bps, delay_ms: spec.delay_ms, mtu: spec.mtu };
-        radio.check().map_err(|cause| source.error_at(entry.span().start, cause))?;
+        radio.check().and_then(|()| allowance.spend(1)).map_err(|cause| source.error_at(entry.span().start, cause))?;
         Ok(radio)
     });
     let radios = radios.collect::<Result<_, Error>>()?;
