@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::fs;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
@@ -27,6 +27,8 @@ struct Args {
     /// How many readings to put. The default suits the experiment.
     #[arg(long)]
     count: Option<usize>,
+    #[arg(long, default_value_t = 1000)]
+    batch: usize,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -38,7 +40,7 @@ enum Engine {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Experiment {
-    /// A million readings, a thousand to a commit.
+    /// A million readings, `--batch` to a commit.
     Batch,
     /// Opens and scans what `batch` left.
     Reopen,
@@ -57,14 +59,15 @@ fn main() -> Result<()> {
         #[cfg(feature = "redb")]
         Engine::Redb => Box::new(embermesh_store::RedbStore::open(args.folder.join("redb"), args.cap_bytes)?),
     };
-    let mut run = Run { store: &mut *store, args: &args, commit_micros: Vec::new(), peak_bytes: 0 };
+    let mut run =
+        Run { store: &mut *store, args: &args, commit_micros: Vec::new(), peak_bytes: 0, observing: Duration::ZERO };
     let records = match args.experiment {
         Experiment::Batch => run.batch(args.count.unwrap_or(1_000_000))?,
         Experiment::Reopen => run.scan(),
         Experiment::Sensor => run.sensor(args.count.unwrap_or(5_000))?,
         Experiment::Brim => run.brim(args.count.unwrap_or(20_000))?,
     };
-    let seconds = started.elapsed().as_secs_f64();
+    let seconds = (started.elapsed() - run.observing).as_secs_f64();
 
     print!("{records} records in {seconds:.3} s, {:.0}/s", records as f64 / seconds);
     run.commit_micros.sort_unstable();
@@ -87,13 +90,15 @@ struct Run<'a> {
     args: &'a Args,
     commit_micros: Vec<u32>,
     peak_bytes: u64,
+    /// The time spent measuring files, which is not the store's.
+    observing: Duration,
 }
 
 impl Run<'_> {
     fn batch(&mut self, count: usize) -> Result<usize> {
         for serial in 1..=count {
             self.store.put(&READING)?;
-            if serial % 1000 == 0 || serial == count {
+            if serial % self.args.batch == 0 || serial == count {
                 self.commit()?;
             }
         }
@@ -139,8 +144,10 @@ impl Run<'_> {
             let commit = self.store.begin_commit();
             self.store.end_commit(commit.run())?;
             self.commit_micros.push(started.elapsed().as_micros() as u32);
+            let committed = Instant::now();
             let sizes = fs::read_dir(&self.args.folder)?.map(|file| Ok(file?.metadata()?.len()));
             self.peak_bytes = self.peak_bytes.max(sizes.sum::<Result<u64>>()?);
+            self.observing += committed.elapsed();
             if !self.store.wants_commit() {
                 return Ok(());
             }

@@ -44,6 +44,7 @@ struct State {
 struct Faults {
     size_limit: Option<u64>,
     steps_until_cut: Option<u64>,
+    fail_next_read: bool,
     fail_next_write: bool,
     fail_next_sync: bool,
     ignore_syncs: bool,
@@ -93,6 +94,10 @@ impl SimDisk {
     pub fn set_size_limit(&self, limit_bytes: Option<u64>) {
         let state = &mut *self.state();
         state.faults.size_limit = limit_bytes.map(|limit| limit.max(state.size_bytes()));
+    }
+
+    pub fn fail_next_read(&self) {
+        self.state().faults.fail_next_read = true;
     }
 
     /// The next write stops half way, with an error.
@@ -187,7 +192,11 @@ impl Disk for SimDisk {
     }
 
     fn read(&self, file: u64, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        self.state().files.read(file, offset, out)
+        let state = &mut *self.state();
+        if mem::take(&mut state.faults.fail_next_read) {
+            return Err(io::Error::other("the read failed"));
+        }
+        state.files.read(file, offset, out)
     }
 
     fn create(&self, file: u64) -> io::Result<()> {

@@ -105,6 +105,23 @@ fn damage_under_a_running_store_is_confined_through_compaction() {
 }
 
 #[test]
+fn a_passing_read_error_loses_nothing() {
+    for during_compaction in [false, true] {
+        let disk = SimDisk::new();
+        let mut store = open(&disk, SMALL_CAP);
+        let ids = fill(&mut store, 350, 1000);
+        disk.fail_next_read();
+        if !during_compaction {
+            assert_eq!(store.get(ids[0], &mut Vec::new()), Err(Damaged));
+        }
+        ids.iter().step_by(2).for_each(|&id| store.remove(id));
+        let commit = store.begin_commit();
+        assert!(store.end_commit(commit.run()).is_err());
+        assert_eq!(contents(&mut open(&disk, SMALL_CAP)).len(), ids.len());
+    }
+}
+
+#[test]
 fn damage_to_the_last_commit_does_not_undo_a_compaction() {
     let disk = SimDisk::new();
     let mut store = open(&disk, SMALL_CAP);
@@ -135,6 +152,8 @@ fn a_record_that_holds_a_copy_of_a_log_is_not_mistaken_for_entries() {
 }
 
 proptest! {
+    #![proptest_config(crate::cases(256))]
+
     #[test]
     fn garbage_files_take_nothing_from_the_log(
         garbage in prop::collection::vec((any::<u64>(), 0..64_u32, prop::collection::vec(any::<u8>(), 0..3000)), 1..4),

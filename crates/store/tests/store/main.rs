@@ -8,9 +8,15 @@ mod power_cuts;
 mod space;
 
 use embermesh_store::{Disk, LogStore, RECORD_OVERHEAD, RecordId, Store};
+use proptest::test_runner::{Config, RngSeed};
 
 const SMALL_CAP: u64 = 128_000;
 const LARGE_CAP: u64 = 1 << 30;
+
+/// The same cases on every run. `PROPTEST_RNG_SEED` and `PROPTEST_CASES` search further.
+fn cases(cases: u32) -> Config {
+    Config { cases, rng_seed: RngSeed::Fixed(1), ..Config::default() }
+}
 
 /// A record that differs from every other of its length, if it has the room.
 fn record(serial: u64, length: usize) -> Vec<u8> {

@@ -160,6 +160,8 @@ impl Model {
 }
 
 proptest! {
+    #![proptest_config(crate::cases(256))]
+
     #[test]
     fn the_store_behaves_like_a_list_and_stays_under_its_cap(cap in caps(), steps in steps(300)) {
         let mut model = Model::new(cap);

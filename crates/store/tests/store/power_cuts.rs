@@ -24,7 +24,7 @@ fn survives_cut(mut model: Model, steps: &[Step], cut: u64, seed: u64) -> Option
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 4))]
+    #![proptest_config(crate::cases(64))]
 
     #[test]
     fn a_power_cut_at_any_write_or_sync_leaves_a_whole_commit(cap in caps(), steps in steps(40), seed: u64) {
@@ -36,6 +36,17 @@ proptest! {
 }
 
 proptest! {
+    #![proptest_config(crate::cases(256))]
+
+    #[test]
+    fn between_commits_nothing_is_unsynced(cap in caps(), steps in steps(60)) {
+        let mut model = Model::new(cap);
+        for step in &steps {
+            model.step(step).unwrap();
+            prop_assert_eq!(model.disk.snapshot().power_loss(0).unsynced, 0);
+        }
+    }
+
     #[test]
     fn failed_writes_and_syncs_lose_nothing_that_was_acknowledged(
         cap in caps(),
