@@ -4,7 +4,9 @@ mod cancel;
 mod check;
 mod compile;
 mod completions;
+mod demo;
 mod doubt;
+mod emulator;
 mod enrol;
 mod finish;
 mod import;
@@ -15,10 +17,12 @@ mod openapi;
 mod reader;
 mod recv;
 mod reports;
+mod run;
 mod send;
 mod status;
 mod target;
 mod trace;
+mod tuning;
 
 use std::process::ExitCode;
 
@@ -34,6 +38,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a few dozen real nodes carry readings and tasks across a jammed valley
+    Demo(demo::Args),
+    /// Play a workload on real processes, in real time, and judge it
+    Run(run::Args),
+    /// Stand in for the radios of a run that is spread over machines
+    Emulator(emulator::Args),
     /// Create a fleet's authority
     Init(init::Args),
     /// Make credentials and a data folder for one node, or for a list
@@ -88,6 +98,9 @@ fn main() -> ExitCode {
         Command::Import(args) => import::run(args),
         Command::Openapi => openapi::run(),
         Command::Man(args) => man::run(args),
+        Command::Demo(args) => demo::run(args),
+        Command::Run(args) => run::run(args),
+        Command::Emulator(args) => emulator::run(args),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {

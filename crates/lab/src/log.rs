@@ -53,6 +53,11 @@ impl Log {
         self.zero_micros = zero.as_micros();
     }
 
+    /// In the order in which they were noted. Some may not know their message's number yet.
+    pub fn events(&self) -> &[Event] {
+        &self.events
+    }
+
     pub fn accepted_count(&self) -> u64 {
         self.accepted
     }

@@ -1,0 +1,49 @@
+//! `embermesh demo`
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use embermesh_lab::Script;
+use embermesh_node::Tuning;
+use embermesh_runner::demo::LiveView;
+use embermesh_runner::{Options, Share};
+use embermesh_workload::Workload;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the workload and the record go; by default, a new temporary folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let out = match args.out {
+        Some(out) => out,
+        None => tempfile::Builder::new().prefix("embermesh-demo-").tempdir()?.keep(),
+    };
+    let workload = out.join("jammed-valley");
+    Workload::demo().save(&workload)?;
+    let script = Arc::new(Script::new(Workload::load(&workload)?));
+    let (nodes, duration_s) = (script.workload.nodes.len(), script.workload.duration_s);
+    writeln!(
+        stdout(),
+        "{nodes} nodes run for {duration_s} s, each a real process with its own disk; only the radios are emulated.\n\
+         Readings flow to the command post and tasks flow back, until a jammer cuts the valley.\n\
+         The record goes in {}\n",
+        out.display()
+    )?;
+    let options = Options {
+        program: std::env::current_exe()?,
+        workload,
+        out,
+        tuning: Tuning::default(),
+        share: Share::WHOLE,
+        emulator: None,
+        keep_nodes: false,
+    };
+    let outcome = embermesh_runner::run(&script, &options, &mut LiveView::new(&script))?;
+    writeln!(stdout())?;
+    crate::run::conclude(&outcome)
+}

@@ -1,0 +1,28 @@
+//! The options that `run` and `sim` share, for comparing the mesh with other designs.
+
+use embermesh_node::{Custody, Policy, Tuning};
+
+#[derive(clap::Args)]
+#[group(id = "tuning")]
+pub struct Args {
+    /// How to route across gaps: ember (the default), epidemic, spray or prophet
+    #[arg(long)]
+    policy: Option<Policy>,
+    /// Turn off delivery notices
+    #[arg(long)]
+    no_notices: bool,
+    /// Where custody moves: every-hop or at-breaks
+    #[arg(long)]
+    custody: Option<Custody>,
+}
+
+impl From<Args> for Tuning {
+    fn from(Args { policy, no_notices, custody }: Args) -> Self {
+        let default = Self::default();
+        Self {
+            policy: policy.unwrap_or(default.policy),
+            notices: !no_notices,
+            custody: custody.unwrap_or(default.custody),
+        }
+    }
+}
