@@ -18,6 +18,7 @@ impl Core {
     pub fn handle_link_event(&mut self, event: Event) {
         match event {
             Event::Up { peer, certificate, cost, min_round_trip } => {
+                tracing::debug!(%peer, cost, "a meeting begins");
                 let neighbour = Neighbour::new(peer, certificate.role, cost, min_round_trip, self.now());
                 self.neighbours.insert(peer, Box::new(neighbour));
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
@@ -125,7 +126,9 @@ impl Core {
         let now = self.now();
         let neighbour = self.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
         let mut input = Reader::new(bytes);
-        match input.get()? {
+        let record = input.get()?;
+        tracing::trace!(%from, ?record);
+        match record {
             Record::Run(header) => return self.hear_run(from, header, RunReader::new(input)),
             Record::Hello(hello) => self.hear_hello(from, hello),
             Record::Gossip(gossip) => self.router.hear(from, gossip, now),
@@ -189,6 +192,7 @@ impl Core {
     }
 
     fn part(&mut self, peer: NodeId) {
+        tracing::debug!(%peer, "a meeting ends");
         self.neighbours.remove(&peer);
         self.router.part(peer);
         self.relay.signals.retain(|&(_, to, _), _| to != peer);
