@@ -19,6 +19,7 @@ mod recv;
 mod reports;
 mod run;
 mod send;
+mod sim;
 mod status;
 mod target;
 mod trace;
@@ -68,6 +69,8 @@ enum Command {
     Doubt(doubt::Args),
     /// Show a node's store, backlog and neighbours
     Status(status::Args),
+    /// Play a workload on simulated nodes in virtual time, or search for faults
+    Sim(sim::Args),
     /// Turn a scenario into a workload folder, or just check it
     Compile(compile::Args),
     /// Turn recorded contacts or GPX tracks into a workload folder
@@ -94,6 +97,7 @@ fn main() -> ExitCode {
         Command::Trace(args) => trace::run(args),
         Command::Doubt(args) => doubt::run(args),
         Command::Status(args) => status::run(args),
+        Command::Sim(args) => sim::run(args),
         Command::Compile(args) => compile::run(args),
         Command::Import(args) => import::run(args),
         Command::Openapi => openapi::run(),

@@ -7,12 +7,14 @@
 mod airspace;
 mod application;
 pub mod check;
+pub mod explore;
 pub mod faults;
 mod log;
 mod payload;
 mod progress;
 mod record;
 mod script;
+pub mod sim;
 mod summary;
 
 pub use airspace::{Airspace, Landing};

@@ -4,8 +4,9 @@
 //! needed, or on another machine, so it is made when the log becomes a record.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use embermesh_bundle::{Instant, MessageId, NodeId};
+use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Seq};
 use embermesh_node::status::Holding;
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +123,20 @@ impl Log {
         Record { events, air }
     }
 
+    pub fn events(&self) -> &[Event] {
+        &self.events
+    }
+
+    /// Every id that has been learnt, with its message.
+    pub(crate) fn ids(&self) -> impl Iterator<Item = (MessageId, Msg)> {
+        self.numbers.iter().map(|(&id, &msg)| (id, msg))
+    }
+
+    pub(crate) fn ids_in(&self, flow: FlowId, pieces: Range<Seq>) -> impl Iterator<Item = (MessageId, Msg)> {
+        let [first, end] = [pieces.start, pieces.end].map(|seq| MessageId { flow, seq });
+        self.numbers.range(first..end).map(|(&id, &msg)| (id, msg))
+    }
+
     pub(crate) fn note_accepted(&mut self, now: Instant, node: NodeId, msg: Msg, id: MessageId, first_try: Instant) {
         self.accepted += 1;
         self.numbers.insert(id, msg);
@@ -155,6 +170,7 @@ impl Log {
     }
 
     fn push(&mut self, now: Instant, kind: EventKind, node: NodeId, msg: Option<Msg>, value: f64) {
+        tracing::debug!(?kind, msg, "the application saw");
         self.events.push(Event { t_s: self.seconds(now), kind, node, msg, value });
     }
 

@@ -85,7 +85,8 @@ impl Summary {
 
         let workload = &script.workload;
         let messages = || workload.messages().zip(&lives).filter(|(sent, _)| sent.at_s < workload.duration_s);
-        let kinds = Class::ALL.iter().filter(|&&kind| workload.traffic.iter().any(|row| row.kind == kind));
+        let kinds =
+            Class::ALL.iter().filter(|&&kind| workload.traffic.iter().any(|row| row.kind == kind && row.count > 0));
         let waits = |kind| Waits::of(messages().filter(|(sent, _)| sent.kind == kind), workload.duration_s);
         let backlog = messages().filter(|(sent, life)| sent.at_s < 0.0 && life.delivered_s.is_finite());
         Self {

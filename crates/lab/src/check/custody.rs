@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use super::history::Story;
 use super::topology::{HOPELESS_LOSS, working_spans};
 use super::{Case, Findings, Promise, SLACK_S};
+use crate::Script;
 
 /// Given a neighbour with room, a message is on two disks within this, plus the time to send it.
 const SECOND_COPY_S: f64 = 30.0;
@@ -16,7 +17,7 @@ const NOTICING_A_LOSS_S: f64 = 90.0;
 const OVERHEAD_BYTES: u64 = 100;
 
 pub(super) fn check(case: &Case, findings: &mut Findings) {
-    let mut losses = Losses { case, last_chances: FxHashMap::default() };
+    let mut losses = Losses { case, last_chances: FxHashMap::default(), reach: FxHashMap::default() };
     let end_s = case.script.workload.duration_s;
     for story in case.accepted().filter(|story| !story.delivered() && !story.life.held) {
         if losses.was_owed(&story, end_s) {
@@ -43,6 +44,8 @@ struct Losses<'a> {
     case: &'a Case<'a>,
     /// By node, time of loss, and size of message.
     last_chances: FxHashMap<(NodeId, u64, u64), f64>,
+    /// By node and time of loss: for each node, the latest time from which a message could have got to that disk.
+    reach: FxHashMap<(NodeId, u64), Vec<f64>>,
 }
 
 impl Losses<'_> {
@@ -61,8 +64,15 @@ impl Losses<'_> {
         story.life.accepted_s > self.last_chance_s(source_loss, bytes)
             || others.any(|other| {
                 let (first, second) = if other.0 < source_loss.0 { (other, source_loss) } else { (source_loss, other) };
-                first.0 + NOTICING_A_LOSS_S >= self.last_chance_s(second, bytes)
+                self.could_reach(story, other) && first.0 + NOTICING_A_LOSS_S >= self.last_chance_s(second, bytes)
             })
+    }
+
+    fn could_reach(&mut self, story: &Story, (lost_s, node): (f64, NodeId)) -> bool {
+        let script = self.case.script;
+        let latest_s =
+            self.reach.entry((node, lost_s.to_bits())).or_insert_with(|| latest_departures_s(script, node, lost_s));
+        story.life.offered_s <= latest_s[script.index_of(story.sent.from)]
     }
 
     fn last_chance_s(&mut self, (lost_s, node): (f64, NodeId), bytes: u64) -> f64 {
@@ -94,6 +104,25 @@ fn last_chance_s(case: &Case, node: NodeId, lost_s: f64, bytes: u64) -> f64 {
                 let from_s = span.end.min(lost_s) - SECOND_COPY_S - sending_s;
                 if from_s >= span.start {
                     latest_s = latest_s.max(from_s);
+                }
+            }
+        }
+    }
+    latest_s
+}
+
+/// For each node, the latest time from which any chain of contacts reaches `to` by `by_s`.
+fn latest_departures_s(script: &Script, to: NodeId, by_s: f64) -> Vec<f64> {
+    let mut latest_s = vec![f64::NEG_INFINITY; script.workload.nodes.len()];
+    latest_s[script.index_of(to)] = by_s;
+    let mut improved = true;
+    while std::mem::take(&mut improved) {
+        for contact in script.workload.contacts.iter().rev() {
+            let [a, b] = [contact.a, contact.b].map(|node| script.index_of(node));
+            for (from, next) in [(a, b), (b, a)] {
+                let departure_s = contact.end_s.min(latest_s[next]);
+                if departure_s >= contact.start_s && departure_s > latest_s[from] {
+                    (latest_s[from], improved) = (departure_s, true);
                 }
             }
         }

@@ -1,0 +1,173 @@
+//! `embermesh sim`: plays a workload in virtual time, or searches for faults.
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Instant;
+use std::{fs, io, panic, thread};
+
+use anyhow::Context;
+use embermesh_bundle::Class;
+use embermesh_lab::explore::{Case, Search, Trial, search};
+use embermesh_lab::sim::{Mesh, Options, Spotlight};
+use embermesh_lab::{Progress, Record, Script, Summary};
+use embermesh_node::Tuning;
+use embermesh_workload::Workload;
+use tracing_subscriber::filter::{Targets, dynamic_filter_fn};
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::prelude::*;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("mode").required(true))]
+pub struct Args {
+    /// A workload folder or a scenario file
+    #[arg(group = "mode", requires = "out")]
+    workload: Option<PathBuf>,
+    /// The folder for the run record and the summary
+    #[arg(long, value_name = "DIR", conflicts_with = "explore")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    tuning: crate::tuning::Args,
+    /// Log only these nodes. EMBERMESH_LOG says what is logged, such as `debug`
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+    log_nodes: Vec<u32>,
+    /// Search small random meshes for broken promises
+    #[arg(long, group = "mode")]
+    explore: bool,
+    /// Play one seed of the search; with --out, write it as a workload beside its record
+    #[arg(long, value_name = "SEED", group = "mode")]
+    replay: Option<u64>,
+    /// Before replaying, take away whatever the symptom that contains this text does not need
+    #[arg(long, value_name = "SYMPTOM", num_args = 0..=1, default_missing_value = "")]
+    #[arg(conflicts_with_all = ["workload", "explore"])]
+    shrink: Option<String>,
+    #[command(flatten)]
+    search: SearchArgs,
+}
+
+#[derive(clap::Args)]
+#[group(conflicts_with_all = ["workload", "replay"])]
+struct SearchArgs {
+    /// How many seeds to explore
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The seed to explore first
+    #[arg(long, value_name = "SEED", default_value_t = 0)]
+    first_seed: u64,
+    /// How many threads explore [default: one for each core]
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let tuning = args.tuning.into();
+    let passed = match (&args.workload, args.out.as_deref(), args.replay) {
+        (Some(workload), Some(out), _) => simulate(workload, out, tuning, args.log_nodes)?,
+        (_, out, Some(seed)) => replay(shrunk(Case::from_seed(seed, tuning), args.shrink)?, out, args.log_nodes)?,
+        _ => explore(&args.search, tuning)?,
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn simulate(workload: &Path, out: &Path, tuning: Tuning, log_nodes: Vec<u32>) -> anyhow::Result<bool> {
+    let script = Arc::new(Script::new(Workload::load(workload)?));
+    fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+    log_in_virtual_time(log_nodes)?;
+
+    let (began, duration_s) = (Instant::now(), script.workload.duration_s);
+    let mut progress = Progress::default();
+    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() })?;
+    while mesh.now_s() + 1.0 < duration_s {
+        mesh.run_until(mesh.now_s() + 1.0)?;
+        progress.show_run(mesh.now_s(), duration_s, mesh.log().accepted_count(), mesh.log().delivered_count());
+    }
+    mesh.run_until(duration_s)?;
+    drop(progress);
+    eprintln!("Simulated {} events in {:.1} s.", mesh.events(), began.elapsed().as_secs_f64());
+
+    let (record, inside) = mesh.finish()?;
+    let summary = Summary::new(&script, &record, Some(&inside));
+    save(&script, &record, &summary, out)?;
+    println!("{summary}");
+    Ok(summary.kept())
+}
+
+fn save(script: &Script, record: &Record, summary: &Summary, out: &Path) -> anyhow::Result<()> {
+    record.save(script, out)?;
+    Ok(summary.save(out)?)
+}
+
+fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
+    let threads = args.jobs.map_or_else(thread::available_parallelism, Ok)?.get();
+    let seeds = args.first_seed..args.first_seed.saturating_add(args.seeds);
+    let (began, mut progress) = (Instant::now(), Progress::default());
+    let show = move |so_far: &Search| {
+        progress.show(|| format!("{} of {} seeds, {} failed", so_far.tried, args.seeds, so_far.failed));
+    };
+    let found = with_quiet_panics(|| search(seeds, tuning, threads, show));
+
+    for (name, failures) in &found.failures {
+        println!("{name}: {} seeds, such as {}\n    {}", failures.count, failures.seed, failures.detail);
+    }
+    println!("{} of {} seeds failed, in {:.0} s.", found.failed, found.tried, began.elapsed().as_secs_f64());
+    if found.failed > 0 {
+        println!("To see one: embermesh sim --replay SEED --shrink");
+    }
+    Ok(found.failed == 0)
+}
+
+fn shrunk(case: Case, symptom: Option<String>) -> anyhow::Result<Case> {
+    let Some(text) = symptom else { return Ok(case) };
+    let shrunk = with_quiet_panics(|| {
+        let symptom = case.symptoms().into_iter().find(|symptom| symptom.name.contains(&text))?;
+        Some(case.shrink(&symptom.name))
+    });
+    shrunk.context("this seed shows no such symptom")
+}
+
+/// A node's panic is a symptom, and is reported with its seed.
+fn with_quiet_panics<T>(work: impl FnOnce() -> T) -> T {
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(|_| {}));
+    let outcome = work();
+    panic::set_hook(report_panic);
+    outcome
+}
+
+fn replay(case: Case, out: Option<&Path>, log_nodes: Vec<u32>) -> anyhow::Result<bool> {
+    println!("{case}");
+    if let Some(out) = out {
+        let mut workload = case.workload.clone();
+        workload.traffic.iter_mut().filter(|row| row.kind == Class::Alert).for_each(|row| row.kind = Class::Reading);
+        workload.save(&out.join("workload"))?;
+    }
+    log_in_virtual_time(log_nodes)?;
+    let Trial { script, record, summary } = case.play()?;
+    if let Some(out) = out {
+        save(&script, &record, &summary, out)?;
+    }
+    println!("{summary}");
+    Ok(summary.kept())
+}
+
+/// Stamps log lines and panics with the node that was running, and its time.
+fn log_in_virtual_time(nodes: Vec<u32>) -> anyhow::Result<()> {
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        let Spotlight { node, t_s } = Spotlight::current();
+        eprintln!("\nwhile running node {node} at {t_s:.6} s:");
+        report_panic(info);
+    }));
+    if let Ok(wanted) = std::env::var("EMBERMESH_LOG") {
+        let stamp: fn(&mut Writer) -> std::fmt::Result = |line| {
+            let Spotlight { node, t_s } = Spotlight::current();
+            write!(line, "{t_s:11.6} node {node}")
+        };
+        let chosen = dynamic_filter_fn(move |_, _| nodes.is_empty() || nodes.contains(&Spotlight::current().node.0));
+        let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(false).with_timer(stamp);
+        let wanted: Targets = wanted.parse().context("EMBERMESH_LOG")?;
+        tracing_subscriber::registry().with(wanted).with(lines.with_filter(chosen)).init();
+    }
+    Ok(())
+}

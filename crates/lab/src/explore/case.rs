@@ -1,0 +1,239 @@
+//! One case of the search: playing it, and what is demanded at its end.
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use embermesh_bundle::{Class, NodeId};
+use embermesh_node::api::{Reply, Request};
+use embermesh_radio::Mischief;
+use embermesh_workload::{Contact, FaultKind, Workload};
+
+use crate::check::{Findings, Promise};
+use crate::sim::{Mesh, Options, Spotlight, Stuck};
+use crate::{EventKind, Msg, Record, Script, Summary};
+
+/// The end of each case, in which nothing but beacons and keep-alives may be on air.
+pub(super) const QUIET_S: f64 = 60.0;
+/// For each node, radios together. A carrier's beacons and its neighbours' answers take about half of this.
+const QUIET_BYTES_A_SECOND: f64 = 1000.0;
+
+#[derive(Clone, Debug)]
+pub struct Case {
+    pub workload: Workload,
+    pub options: Options,
+    /// From here on there are no faults, and the surviving nodes are connected.
+    pub(super) heal_s: f64,
+    /// Lasts until the heal.
+    pub(super) mischief: Mischief,
+    /// In each, only `b` hears `a`.
+    pub(super) one_way: Vec<Contact>,
+    /// In order of time.
+    pub(super) twists: Vec<(f64, Twist)>,
+    /// Whether the links and disks are fast enough for the 30 s promise to be possible.
+    pub(super) timely: bool,
+}
+
+/// What a workload cannot express.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Twist {
+    /// The first message of this row of traffic.
+    Cancel {
+        row: usize,
+    },
+    FailWrite(NodeId),
+    FailSync(NodeId),
+    FillDisk {
+        node: NodeId,
+        for_s: f64,
+    },
+}
+
+/// A case that ran to its end.
+pub struct Trial {
+    pub script: Arc<Script>,
+    pub record: Record,
+    pub summary: Summary,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Symptom {
+    /// The same for every case that fails in this way.
+    pub name: String,
+    pub detail: String,
+}
+
+impl Case {
+    /// Empty if the case passes. A panic in a node is a symptom.
+    pub fn symptoms(&self) -> Vec<Symptom> {
+        let stuck = match catch_unwind(AssertUnwindSafe(|| self.play())) {
+            Ok(Ok(trial)) => {
+                let broken = trial.summary.broken();
+                return broken
+                    .map(|one| Symptom { name: one.what.to_owned(), detail: one.examples[0].clone() })
+                    .collect();
+            }
+            Ok(Err(stuck)) => stuck,
+            Err(panic) => {
+                let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+                Spotlight::stuck(format!("panicked: {}", text.unwrap_or_default()))
+            }
+        };
+        vec![Symptom { name: stuck.cause.replace(|c: char| c.is_ascii_digit(), ""), detail: stuck.to_string() }]
+    }
+
+    pub fn play(&self) -> Result<Trial, Stuck> {
+        let script = Arc::new(Script::new(self.workload.clone()));
+        let mut mesh = Mesh::new(Arc::clone(&script), self.options)?;
+        self.storm(&mut mesh)?;
+        let mut findings = self.settle(&mut mesh)?;
+        let (record, mut inside) = mesh.finish()?;
+        self.check_outcomes(&script, &record, &mut findings);
+        inside.findings.0.extend(findings.0);
+
+        let mut summary = Summary::new(&script, &record, Some(&inside));
+        summary.verdicts.retain(|verdict| self.timely || verdict.promise != Promise::Prompt);
+        Ok(Trial { script, record, summary })
+    }
+
+    /// Roughly how much there is to read when it fails.
+    pub(super) fn size(&self) -> usize {
+        let Workload { nodes, faults, traffic, .. } = &self.workload;
+        2 * (nodes.len() + faults.len() + self.twists.len()) + traffic.len()
+    }
+
+    fn storm(&self, mesh: &mut Mesh) -> Result<(), Stuck> {
+        mesh.airspace().set_mischief(self.mischief);
+        self.one_way.iter().for_each(|contact| mesh.airspace().add_contact(contact, true));
+        let mut agenda = Vec::new();
+        for &(at_s, twist) in &self.twists {
+            agenda.push((at_s, twist, true));
+            if let Twist::FillDisk { for_s, .. } = twist {
+                agenda.push((at_s + for_s, twist, false));
+            }
+        }
+        agenda.sort_by(|one, other| one.0.total_cmp(&other.0));
+        for (at_s, twist, begins) in agenda {
+            mesh.run_until(at_s)?;
+            tracing::info!(?twist, begins);
+            match twist {
+                Twist::Cancel { row } if self.workload.traffic[row].count > 0 => {
+                    mesh.cancel(self.workload.traffic[..row].iter().map(|row| row.count as Msg).sum())?;
+                }
+                Twist::Cancel { .. } => {}
+                Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
+                Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
+                Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
+            }
+        }
+        mesh.run_until(self.heal_s)?;
+        mesh.airspace().set_mischief(Mischief::default());
+        Ok(())
+    }
+
+    /// What goes to or comes from a node that lost its disk may stay for good: in doubt, or with nobody to take it.
+    fn kept_its_disk(&self, node: NodeId) -> bool {
+        let loses = |kind| matches!(kind, FaultKind::Destroy | FaultKind::Wipe | FaultKind::Rollback);
+        !self.workload.faults.iter().any(|fault| fault.node == node && loses(fault.kind))
+    }
+
+    fn settle(&self, mesh: &mut Mesh) -> Result<Findings, Stuck> {
+        mesh.run_until(self.workload.duration_s - QUIET_S)?;
+        let before = self.pieces_sent(mesh)?;
+        mesh.run_until(self.workload.duration_s)?;
+        let mut findings = Findings::default();
+        for ((node, before), after) in self.workload.nodes.iter().zip(before).zip(self.pieces_sent(mesh)?) {
+            let node = node.id;
+            if after > before {
+                let example = || format!("node {node} sent {} pieces in the last minute", after - before);
+                findings.add(Promise::Settles, "messages still on air", example);
+            }
+            for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default() {
+                let flow = holding.flow;
+                if !holding.held.is_empty() && self.kept_its_disk(flow.source) && self.kept_its_disk(flow.destination) {
+                    let what =
+                        if holding.owed.is_empty() { "a spare is never dropped" } else { "still owed at the end" };
+                    findings.add(Promise::Settles, what, || format!("node {node}: {holding:?}"));
+                }
+            }
+        }
+        Ok(findings)
+    }
+
+    fn pieces_sent(&self, mesh: &mut Mesh) -> Result<Vec<u64>, Stuck> {
+        let of_node = |node| {
+            let id = mesh.request(node, Request::Status)?;
+            Ok(if let Some(Some(Reply::Status(status))) = mesh.take_reply(id) {
+                status.counters.pieces_sent
+            } else {
+                0
+            })
+        };
+        self.workload.nodes.iter().map(|node| node.id).map(of_node).collect()
+    }
+
+    fn check_outcomes(&self, script: &Script, record: &Record, findings: &mut Findings) {
+        let happened = |msg, kind| record.events.iter().any(|event| event.msg == Some(msg) && event.kind == kind);
+        for (sent, msg) in self.workload.messages().zip(0..) {
+            if !(self.kept_its_disk(sent.from) && self.kept_its_disk(sent.to) && happened(msg, EventKind::Accepted)) {
+                continue;
+            }
+            let example = || format!("message {msg}: {:?}", script.message(msg));
+            if !happened(msg, EventKind::Delivered) && !happened(msg, EventKind::ReportExpired) {
+                findings.add(Promise::Settles, "neither delivered nor reported expired", example);
+            } else if matches!(sent.kind, Class::Task | Class::Bulk)
+                && !happened(msg, EventKind::ReportDelivered)
+                && !happened(msg, EventKind::ReportExpired)
+            {
+                findings.add(Promise::Settles, "no receipt by the end", example);
+            }
+        }
+        for node in &self.workload.nodes {
+            let last = record.air.iter().filter(|row| f64::from(row.start_s) >= self.workload.duration_s - QUIET_S);
+            let bytes: u64 = last.filter(|row| row.node == node.id).map(|row| row.sent_bytes).sum();
+            if bytes as f64 > QUIET_BYTES_A_SECOND * QUIET_S {
+                let example = || format!("node {} sent {bytes} bytes in the last minute", node.id);
+                findings.add(Promise::Settles, "the air never goes quiet", example);
+            }
+        }
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (workload, Options { commit_time, call_time, .. }) = (&self.workload, self.options);
+        writeln!(
+            f,
+            "heals at {} s, ends at {} s; commits take {commit_time:?}, calls {call_time:?}",
+            self.heal_s, workload.duration_s
+        )?;
+        if self.mischief != Mischief::default() {
+            writeln!(f, "{:?}", self.mischief)?;
+        }
+        for (radio, index) in workload.radios.iter().zip(0..) {
+            writeln!(f, "radio {index}: {} bit/s, {} ms, MTU {}", radio.rate_bps, radio.delay_ms, radio.mtu)?;
+        }
+        for node in &workload.nodes {
+            writeln!(f, "node {}: {}, radios {:?}, {} bytes", node.id, node.role, node.radios, node.storage_bytes)?;
+        }
+
+        let contact = |how: &str, Contact { start_s, end_s, a, b, radio, loss }: &Contact| {
+            (*start_s, format!("{a} {how} {b} until {end_s} on radio {radio}, loss {loss}"))
+        };
+        let mut lines: Vec<(f64, String)> = workload.contacts.iter().map(|one| contact("meets", one)).collect();
+        lines.extend(self.one_way.iter().map(|one| contact("is heard by", one)));
+        lines.extend(workload.traffic.iter().filter(|row| row.count > 0).map(|row| {
+            let what = format!("{} x {} of {} B, every {} s", row.count, row.kind, row.bytes, row.every_s);
+            (row.at_s, format!("{} sends {} {what}, lifetime {} s", row.from, row.to, row.lifetime_s))
+        }));
+        lines.extend(workload.faults.iter().map(|fault| {
+            (fault.at_s, format!("{}: {} for {} s, value {}", fault.node, fault.kind, fault.for_s, fault.value))
+        }));
+        lines.extend(self.twists.iter().map(|&(at_s, twist)| match twist {
+            Twist::Cancel { row } => (at_s, format!("cancel the first message sent at {}", workload.traffic[row].at_s)),
+            _ => (at_s, format!("{twist:?}")),
+        }));
+        lines.sort_by(|one, other| one.0.total_cmp(&other.0));
+        lines.iter().try_for_each(|(at_s, line)| writeln!(f, "{at_s:9.3} {line}"))
+    }
+}

@@ -1,0 +1,222 @@
+//! Draws a case from a seed. Each case switches only some kinds of trouble on, so that the rest cannot mask them.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_node::Tuning;
+use embermesh_radio::Mischief;
+use embermesh_workload::{Contact, Fault, FaultKind, Node, Radio, Traffic, Workload};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::case::{Case, QUIET_S, Twist};
+use crate::sim::Options;
+
+const DAY_S: f64 = 86_400.0;
+/// For routes to form, silent holders to be noticed, and short lifetimes to end and be reported.
+const SETTLE_S: f64 = 300.0;
+/// A full disk that lasted longer would keep a source waiting for longer than the checker allows.
+const MOST_FULL_S: f64 = 15.0;
+
+impl Case {
+    pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
+        let mut dice = ChaCha8Rng::seed_from_u64(seed);
+        let heal_s = *[20.0, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty");
+        let mut draw = Draw { dice, heal_s, workload: Workload { seed, ..Workload::default() } };
+        draw.mesh();
+        draw.traffic();
+        draw.faults();
+        draw.workload.contacts = draw.contacts(2 * draw.workload.nodes.len());
+        let one_way = if draw.chance(0.3) { draw.contacts(3) } else { Vec::new() };
+        let twists = draw.twists();
+        let mischief = Mischief {
+            duplicate: draw.pick(&[0.0, 0.0, 0.05, 0.3]),
+            reorder: draw.pick(&[0.0, 0.0, 0.05, 0.3]),
+            most_lateness: Duration::from_millis(draw.pick(&[20, 1000, 20_000])),
+        };
+        // Slow commits and calls widen the windows that a fault must hit.
+        let commit_time = Duration::from_millis(draw.pick(&[1, 1, 30, 400]));
+        let call_time = Duration::from_micros(draw.pick(&[100, 100, 20_000, 300_000]));
+        let timely =
+            draw.heal() && commit_time.max(call_time).as_millis() < 100 && mischief.most_lateness.as_secs() < 5;
+        let options = Options { tuning, commit_time, call_time };
+        Self { workload: draw.workload, options, heal_s, mischief, one_way, twists, timely }
+    }
+}
+
+struct Draw {
+    dice: ChaCha8Rng,
+    heal_s: f64,
+    workload: Workload,
+}
+
+impl Draw {
+    fn mesh(&mut self) {
+        for index in 0..self.pick(&[1, 1, 2]) {
+            let radio = Radio {
+                name: format!("radio{index}"),
+                rate_bps: self.pick(&[20_000, 50_000, 250_000, 1_000_000, 1_000_000, 20_000_000, 100_000_000]),
+                delay_ms: self.pick(&[0.0, 2.0, 5.0, 5.0, 50.0, 300.0, 1000.0]),
+                mtu: self.pick(&[240, 576, 1200, 1400]),
+            };
+            self.workload.radios.push(radio);
+        }
+        let (count, sparse) = (self.pick(&[2, 3, 3, 4, 4, 5, 6, 8]), self.chance(0.2));
+        for index in 0..count {
+            let roles = [Role::Sensor, Role::Sensor, Role::Sensor, Role::Drone, Role::Truck, Role::Post];
+            let node = Node {
+                id: NodeId(1 + index + if sparse { 8 * self.dice.random_range(0..u32::MAX / 8) } else { 0 }),
+                role: if index == 0 { Role::Post } else { self.pick(&roles) },
+                radios: (0..self.workload.radios.len()).filter(|&radio| radio == 0 || self.chance(0.6)).collect(),
+                storage_bytes: self.pick(&[128_000, 256_000, 4_000_000, 4_000_000, 8_000_000_000]),
+            };
+            self.workload.nodes.push(node);
+        }
+    }
+
+    fn traffic(&mut self) {
+        let heavy = self.chance(0.15);
+        for _ in 0..self.dice.random_range(1..=6) {
+            let kind =
+                self.pick(&[Class::Task, Class::Task, Class::Reading, Class::Reading, Class::Alert, Class::Bulk]);
+            let (post, [mut from, mut to]) = (self.workload.nodes[0].id, self.pair());
+            if ![from, to].contains(&post) && self.chance(0.7) {
+                *(if kind == Class::Task { &mut from } else { &mut to }) = post;
+            }
+            let (bytes, count) = match kind {
+                Class::Bulk if heavy => (self.pick(&[70_000, 300_000]), 1),
+                Class::Bulk => (self.pick(&[2048, 5000, 20_000]), self.pick(&[1, 2])),
+                Class::Task if heavy => (self.pick(&[100, 5000, 65_536]), self.pick(&[1, 2])),
+                Class::Reading if heavy => (self.pick(&[300, 2000]), 100),
+                _ => (self.pick(&[4, 40, 300, 300, 2049]), self.pick(&[1, 2, 3, 8])),
+            };
+            // Several rows between one pair give one flow mixed lifetimes, which is what order is about.
+            for _ in 0..if kind == Class::Task { self.pick(&[1, 2, 3]) } else { 1 } {
+                let at_s = if self.chance(0.1) { -100.0 } else { self.moment() };
+                let every_s = milliseconds((self.heal_s - at_s.max(0.0)) / count as f64 * self.pick(&[0.0, 0.1, 1.0]));
+                let lifetime_s = self.pick(&[5.0, 20.0, 60.0, 3600.0, 30.0 * DAY_S]);
+                self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s });
+            }
+        }
+    }
+
+    fn faults(&mut self) {
+        let kinds: Vec<FaultKind> = FaultKind::ALL.into_iter().filter(|_| self.dice.random_bool(0.4)).collect();
+        let mut may_destroy = self.workload.nodes.len() > 2;
+        for _ in 0..self.pick(&[0, 1, 2, 4, 8]) {
+            let Some(&kind) = kinds.choose(&mut self.dice) else { return };
+            if kind == FaultKind::Destroy && !std::mem::take(&mut may_destroy) {
+                continue;
+            }
+            let at_s = self.busy_moment();
+            let for_s = milliseconds(self.pick(&[0.0f64, 0.3, 3.0, 15.0, 100.0]).min(self.heal_s - at_s));
+            let value = match kind {
+                FaultKind::Rollback => milliseconds(at_s * self.dice.random::<f64>()),
+                FaultKind::Clock => self.pick(&[30.0, 3600.0, 40.0 * DAY_S, 7000.0 * DAY_S]) * self.pick(&[-1.0, 1.0]),
+                _ => 0.0,
+            };
+            let node = self.pair()[0];
+            self.workload.faults.push(Fault { at_s, node, kind, for_s, value });
+        }
+    }
+
+    fn contacts(&mut self, most: usize) -> Vec<Contact> {
+        let mut contacts = Vec::new();
+        for _ in 0..self.dice.random_range(0..=most) {
+            let [a, b] = self.pair();
+            let (radio, loss) = (self.shared_radio(a, b), self.pick(&[0.0, 0.02, 0.1, 0.3, 0.6]));
+            let mut start_s = if self.chance(0.3) { 0.0 } else { self.moment() };
+            let length_s = self.pick(&[0.5, 3.0, 3.0, 10.0, 40.0, 300.0]);
+            let flaps = if length_s < 5.0 { self.pick(&[1, 1, 6]) } else { 1 };
+            for _ in 0..flaps {
+                let end_s = milliseconds(self.heal_s.min(start_s + length_s * self.dice.random_range(0.5..1.5)));
+                contacts.extend((start_s < end_s).then_some(Contact { start_s, end_s, a, b, radio, loss }));
+                start_s = milliseconds(end_s + self.dice.random_range(0.5..4.0));
+            }
+        }
+        contacts
+    }
+
+    fn twists(&mut self) -> Vec<(f64, Twist)> {
+        let mut twists = Vec::new();
+        for row in 0..self.workload.traffic.len() {
+            if self.chance(0.1) {
+                let at_s = self.workload.traffic[row].at_s.max(0.0) + self.pick(&[0.01, 1.0, 10.0]);
+                twists.push((milliseconds(at_s.min(self.heal_s)), Twist::Cancel { row }));
+            }
+        }
+        // The checker cannot see a full disk, and would expect second copies on it.
+        let may_fill = self.workload.faults.is_empty();
+        for _ in 0..self.pick(&[0, 0, 0, 1, 2]) {
+            let (at_s, node) = (self.busy_moment(), self.pair()[0]);
+            let fill = Twist::FillDisk { node, for_s: milliseconds(MOST_FULL_S.min(self.heal_s - at_s)) };
+            let choices = [Twist::FailWrite(node), Twist::FailSync(node), fill];
+            twists.push((at_s, self.pick(&choices[..2 + usize::from(may_fill)])));
+        }
+        twists
+    }
+
+    /// Joins the survivors by a random tree and a few more links. Returns whether it can keep the 30 s promise.
+    fn heal(&mut self) -> bool {
+        let destroyed =
+            |node: &NodeId| self.workload.faults.iter().any(|f| f.node == *node && f.kind == FaultKind::Destroy);
+        let mut nodes: Vec<NodeId> =
+            self.workload.nodes.iter().map(|node| node.id).filter(|node| !destroyed(node)).collect();
+        nodes.shuffle(&mut self.dice);
+        let loss = self.pick(&[0.0, 0.02, 0.02, 0.1, 0.29]);
+
+        let slowest_bps = self.workload.radios.iter().map(|radio| radio.rate_bps).fold(u64::MAX, u64::min);
+        let bytes: u64 = self.workload.traffic.iter().map(|row| row.count * (row.bytes + 200)).sum();
+        let one_hop_s = 8.0 * bytes as f64 / slowest_bps as f64 / (1.0 - loss);
+        let round_trips_s =
+            self.workload.radios.iter().map(|radio| radio.delay_ms).fold(0.0, f64::max) * bytes as f64 / 4e6;
+        let end_s = ((self.heal_s + SETTLE_S + 8.0 * (one_hop_s + round_trips_s) + QUIET_S) / 10.0).ceil() * 10.0;
+        self.workload.duration_s = end_s;
+
+        for index in 1..nodes.len() {
+            for _ in 0..self.pick(&[1, 1, 1, 2]) {
+                let (a, b) = (self.pick(&nodes[..index]), nodes[index]);
+                let radio = self.shared_radio(a, b);
+                self.workload.contacts.push(Contact { start_s: self.heal_s, end_s, a, b, radio, loss });
+            }
+        }
+        one_hop_s * nodes.len() as f64 <= 10.0 && self.workload.radios.iter().all(|radio| radio.delay_ms <= 300.0)
+    }
+
+    fn shared_radio(&mut self, a: NodeId, b: NodeId) -> usize {
+        let ends = self.workload.nodes.iter().filter(|node| [a, b].contains(&node.id));
+        let shared = ends.map(|node| node.radios.len()).fold(usize::MAX, usize::min);
+        self.dice.random_range(0..shared)
+    }
+
+    fn pair(&mut self) -> [NodeId; 2] {
+        let mut nodes: Vec<NodeId> = self.workload.nodes.iter().map(|node| node.id).collect();
+        nodes.shuffle(&mut self.dice);
+        [nodes[0], nodes[1]]
+    }
+
+    fn moment(&mut self) -> f64 {
+        milliseconds(self.dice.random_range(0.0..self.heal_s))
+    }
+
+    /// Often just after a message is sent or expires, while commits and signals are under way.
+    fn busy_moment(&mut self) -> f64 {
+        let row = *self.workload.traffic.choose(&mut self.dice).expect("traffic is drawn first");
+        let event_s = row.at_s.max(0.0) + self.pick(&[0.0, 0.0, row.lifetime_s]);
+        let at_s = milliseconds(event_s + self.pick(&[0.003, 0.1, 1.0, 5.0]) * self.dice.random::<f64>());
+        if at_s < self.heal_s && self.chance(0.6) { at_s } else { self.moment() }
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.dice).expect("there is a choice")
+    }
+
+    fn chance(&mut self, probability: f64) -> bool {
+        self.dice.random_bool(probability)
+    }
+}
+
+fn milliseconds(seconds: f64) -> f64 {
+    (seconds * 1000.0).floor() / 1000.0
+}

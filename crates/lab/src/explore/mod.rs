@@ -1,0 +1,65 @@
+//! The fault search: small random meshes go through a storm of faults, are healed, and must then settle.
+
+mod case;
+mod generate;
+mod shrink;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
+use embermesh_node::Tuning;
+
+pub use self::case::{Case, Symptom, Trial};
+
+/// What a search found.
+#[derive(Debug, Default)]
+pub struct Search {
+    pub tried: u64,
+    pub failed: u64,
+    /// By the symptom's name.
+    pub failures: BTreeMap<String, Failures>,
+}
+
+#[derive(Debug)]
+pub struct Failures {
+    pub count: u64,
+    /// The seed of the smallest case that showed it.
+    pub seed: u64,
+    pub detail: String,
+    size: usize,
+}
+
+/// Tries every seed, and calls `watch` after each. The result does not depend on the number of threads.
+pub fn search(seeds: Range<u64>, tuning: Tuning, threads: usize, watch: impl FnMut(&Search) + Send) -> Search {
+    let next = AtomicU64::new(seeds.start);
+    let shared = Mutex::new((Search::default(), watch));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
+            let case = Case::from_seed(seed, tuning);
+            let symptoms = case.symptoms();
+            let (search, watch) = &mut *shared.lock().expect("nothing panics under the lock");
+            search.note(seed, case.size(), symptoms);
+            watch(search);
+        }
+    };
+    thread::scope(|scope| (0..threads.max(1)).for_each(|_| _ = scope.spawn(work)));
+    shared.into_inner().expect("nothing panics under the lock").0
+}
+
+impl Search {
+    fn note(&mut self, seed: u64, size: usize, symptoms: Vec<Symptom>) {
+        self.tried += 1;
+        self.failed += u64::from(!symptoms.is_empty());
+        for Symptom { name, detail } in symptoms {
+            let none_yet = Failures { count: 0, seed, detail: String::new(), size: usize::MAX };
+            let failures = self.failures.entry(name).or_insert(none_yet);
+            failures.count += 1;
+            if (size, seed) < (failures.size, failures.seed) {
+                (failures.size, failures.seed, failures.detail) = (size, seed, detail);
+            }
+        }
+    }
+}

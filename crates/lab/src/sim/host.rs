@@ -1,0 +1,350 @@
+//! One simulated machine: a disk, a clock, the node's process, and its application.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use embermesh_bundle::{Instant, NodeId, Now};
+use embermesh_node::api::{Reply, Request, RequestId};
+use embermesh_node::status::Holding;
+use embermesh_node::{Config, Node, holdings_on};
+use embermesh_store::{Commit, LogStore, SimDisk};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::{Options, Spotlight, Stuck};
+use crate::faults::Action;
+use crate::{Airspace, Application, Failure, Log};
+
+/// Some day in 2027.
+const WALL_AT_START_MS: i64 = 1_800_000_000_000;
+/// What a socket keeps for a process that is paused.
+const SOCKET_BUFFER_BYTES: usize = 200_000;
+/// Four times the frames of the fastest radio at the smallest MTU. More is a node that spins.
+const MOST_TURNS_A_SECOND: u32 = 200_000;
+/// Requests from here up come from a test, not from the application.
+pub const FIRST_DIRECT_REQUEST: u64 = 1 << 63;
+
+/// What all hosts share.
+pub struct World {
+    pub now: Instant,
+    /// The workload's time 0. Until it is set, the backlog is being loaded and there is no air.
+    pub zero: Option<Instant>,
+    pub options: Options,
+    pub airspace: Airspace,
+    pub log: Log,
+    pub dice: SmallRng,
+    /// `None` if the node stopped before it answered.
+    pub direct_replies: BTreeMap<RequestId, Option<Reply>>,
+    pub outgoing: Vec<u8>,
+}
+
+impl World {
+    /// The time since the clock started.
+    pub fn elapsed(&self) -> Instant {
+        Instant::ZERO + (self.now - self.zero.unwrap_or(self.now))
+    }
+}
+
+pub struct Host {
+    pub id: NodeId,
+    process: Option<Process>,
+    /// For each of its radios, the index in the workload.
+    channels: Vec<usize>,
+    clock_offset_ms: i64,
+    application_due: Option<Instant>,
+    /// The disk may have changed since the inspector last read it.
+    pub disk_changed: bool,
+    pub application: Box<Application>,
+    config: Box<Config>,
+    pub disk: SimDisk,
+    cap_bytes: u64,
+    /// Of the disks that it had before this one.
+    earlier_peak_bytes: u64,
+    snapshots: BTreeMap<usize, SimDisk>,
+    /// The commit that was under way at the last kill. A power loss may still tear it.
+    interrupted: Option<Commit>,
+}
+
+struct Process {
+    node: Box<Node>,
+    /// Its monotonic clock counts from here, so nothing of it survives a restart.
+    started_at: Instant,
+    deadline: Option<Instant>,
+    commit: Option<(Instant, Commit)>,
+    unanswered: Vec<RequestId>,
+    paused: Option<Box<Backed>>,
+    /// Timeouts and transmissions in this second.
+    turns: (u64, u32),
+}
+
+/// What waits for a paused process.
+#[derive(Default)]
+struct Backed {
+    datagrams: Vec<(usize, NodeId, Vec<u8>)>,
+    bytes: usize,
+    requests: Vec<(RequestId, Request)>,
+}
+
+impl Host {
+    pub fn enrol(
+        config: Config,
+        channels: Vec<usize>,
+        cap_bytes: u64,
+        application: Application,
+    ) -> Result<Self, Stuck> {
+        let disk = SimDisk::new();
+        Node::enrol(&mut LogStore::open(disk.clone(), cap_bytes).map_err(Spotlight::stuck)?)
+            .map_err(Spotlight::stuck)?;
+        Ok(Self {
+            id: config.credentials.certificate().node,
+            process: None,
+            channels,
+            clock_offset_ms: 0,
+            application_due: Some(Instant::ZERO),
+            disk_changed: true,
+            application: Box::new(application),
+            config: Box::new(config),
+            disk,
+            cap_bytes,
+            earlier_peak_bytes: 0,
+            snapshots: BTreeMap::new(),
+            interrupted: None,
+        })
+    }
+
+    pub fn node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &*process.node)
+    }
+
+    pub fn peak_disk_bytes(&self) -> u64 {
+        self.earlier_peak_bytes.max(self.disk.stats().peak_size_bytes)
+    }
+
+    /// What a power loss now would leave.
+    pub fn synced_holdings(&self) -> Result<Vec<Holding>, Stuck> {
+        let copy = self.disk.snapshot();
+        copy.power_loss(copy.stats().writes);
+        Ok(holdings_on(&mut LogStore::open(copy, self.cap_bytes).map_err(Spotlight::stuck)?))
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let running = self.process.as_ref().filter(|process| process.paused.is_none());
+        let of_process =
+            running.map_or([None; 2], |process| [process.deadline, process.commit.as_ref().map(|(at, _)| *at)]);
+        of_process.into_iter().chain([self.application_due]).flatten().min()
+    }
+
+    /// Does the first thing that is due.
+    pub fn wake(&mut self, world: &mut World) -> Result<(), Stuck> {
+        if self.application_due.is_some_and(|due| due <= world.now) {
+            return self.run_application(world);
+        }
+        let Some((process, now)) = self.running(world) else { return Ok(()) };
+        if let Some((_, commit)) = process.commit.take_if(|(done_at, _)| *done_at <= world.now) {
+            let outcome = process.node.handle_committed(now, commit.run());
+            self.disk_changed = true;
+            if let Err(failed) = outcome {
+                tracing::info!(%failed, "reopening");
+                self.kill(world);
+                return self.start(world);
+            }
+        } else {
+            process.count_turn(world.now, "its deadline never moves on")?;
+            process.node.handle_timeout(now);
+        }
+        self.drain(world)
+    }
+
+    pub fn receive(
+        &mut self,
+        world: &mut World,
+        channel: usize,
+        from: NodeId,
+        datagram: &mut [u8],
+    ) -> Result<(), Stuck> {
+        let radio = self.channels.iter().position(|&own| own == channel).expect("it landed on one of our radios");
+        let Some((process, now)) = self.running(world) else { return Ok(()) };
+        if let Some(backed) = &mut process.paused {
+            backed.bytes += datagram.len();
+            if backed.bytes <= SOCKET_BUFFER_BYTES {
+                backed.datagrams.push((channel, from, datagram.to_vec()));
+            }
+            return Ok(());
+        }
+        tracing::trace!(%from, len = datagram.len(), "received");
+        process.node.handle_datagram(now, radio, SocketAddr::from((Ipv4Addr::from(from.0), 1)), datagram);
+        self.drain(world)
+    }
+
+    pub fn request(&mut self, world: &mut World, id: RequestId, request: Request) -> Result<(), Stuck> {
+        let Some((process, now)) = self.running(world) else {
+            self.answer(world, id, Err(Failure::Unsent));
+            return Ok(());
+        };
+        process.unanswered.push(id);
+        if let Some(backed) = &mut process.paused {
+            backed.requests.push((id, request));
+            return Ok(());
+        }
+        process.node.handle_request(now, id, request);
+        self.drain(world)
+    }
+
+    pub fn act(&mut self, world: &mut World, action: Action) -> Result<(), Stuck> {
+        tracing::info!(?action, "fault");
+        match action {
+            Action::Kill => self.kill(world),
+            Action::LoseUnsynced => {
+                match self.interrupted.take() {
+                    Some(commit) => self.disk.power_loss_during(commit, world.dice.random()),
+                    None => self.disk.power_loss(world.dice.random()),
+                };
+                self.disk_changed = true;
+            }
+            Action::Erase => self.replace_disk(SimDisk::new()),
+            Action::Snapshot(number) => _ = self.snapshots.insert(number, self.disk.snapshot()),
+            Action::Restore(number) => self.replace_disk(self.snapshots[&number].snapshot()),
+            Action::Start => self.start(world)?,
+            Action::Pause => self.process.iter_mut().for_each(|process| _ = process.paused.get_or_insert_default()),
+            Action::Resume => self.resume(world)?,
+            Action::SetClock { offset_s } => self.clock_offset_ms = (offset_s * 1000.0) as i64,
+            Action::StopApplication | Action::StartApplication => {
+                self.application.set_down(action == Action::StopApplication);
+                self.prompt_application(world.now);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn prompt_application(&mut self, at: Instant) {
+        self.application_due = Some(self.application_due.map_or(at, |due| due.min(at)));
+    }
+
+    pub fn start(&mut self, world: &mut World) -> Result<(), Stuck> {
+        // A kill does not stop writes that the kernel already has.
+        if let Some(commit) = self.interrupted.take().filter(|_| world.dice.random()) {
+            drop(commit.run());
+        }
+        self.disk_changed = true;
+        // A fault that was planted in the disk may strike while it is being opened. A supervisor would try again.
+        let node = self.open(world).or_else(|_| self.open(world)).or_else(|_| self.open(world))?;
+        self.process = Some(Process {
+            node: Box::new(node),
+            started_at: world.now,
+            deadline: None,
+            commit: None,
+            unanswered: Vec::new(),
+            paused: None,
+            turns: (0, 0),
+        });
+        self.drain(world)
+    }
+
+    fn open(&self, world: &mut World) -> Result<Node, Stuck> {
+        let store = LogStore::open(self.disk.clone(), self.cap_bytes).map_err(Spotlight::stuck)?;
+        let now = clocks(world.now, world.now, self.clock_offset_ms);
+        Node::open((*self.config).clone(), Box::new(store), now, world.dice.random()).map_err(Spotlight::stuck)
+    }
+
+    fn kill(&mut self, world: &mut World) {
+        let Some(process) = self.process.take() else { return };
+        self.interrupted = process.commit.map(|(_, commit)| commit);
+        process.unanswered.into_iter().for_each(|id| self.answer(world, id, Err(Failure::Unanswered)));
+    }
+
+    fn resume(&mut self, world: &mut World) -> Result<(), Stuck> {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let backed = process.paused.take().unwrap_or_default();
+        process.unanswered.retain(|id| backed.requests.iter().all(|(waiting, _)| waiting != id));
+        for (channel, from, mut datagram) in backed.datagrams {
+            self.receive(world, channel, from, &mut datagram)?;
+        }
+        backed.requests.into_iter().try_for_each(|(id, request)| self.request(world, id, request))
+    }
+
+    fn replace_disk(&mut self, disk: SimDisk) {
+        self.earlier_peak_bytes = self.peak_disk_bytes();
+        (self.disk, self.interrupted, self.disk_changed) = (disk, None, true);
+    }
+
+    fn run_application(&mut self, world: &mut World) -> Result<(), Stuck> {
+        // Gathered first, so that a node which replies at once cannot keep time from passing.
+        let requests: Vec<_> = std::iter::from_fn(|| self.application.poll_request(world.now)).collect();
+        self.application_due = self.application.poll_deadline();
+        requests.into_iter().try_for_each(|(id, request)| self.request(world, id, request))
+    }
+
+    fn answer(&mut self, world: &mut World, id: RequestId, outcome: Result<Reply, Failure>) {
+        if id.0 >= FIRST_DIRECT_REQUEST {
+            world.direct_replies.insert(id, outcome.ok());
+            return;
+        }
+        match outcome {
+            Ok(reply) => self.application.handle_reply(world.now, id, reply, &mut world.log),
+            Err(failure) => self.application.handle_failure(world.now, id, failure),
+        }
+        self.prompt_application(world.now + world.options.call_time);
+    }
+
+    /// Carries out whatever the node has to say, as the daemon does after each input.
+    fn drain(&mut self, world: &mut World) -> Result<(), Stuck> {
+        self.pass_replies(world)?;
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let now = clocks(world.now, process.started_at, self.clock_offset_ms);
+        while let Some(transmit) = {
+            world.outgoing.clear();
+            process.node.poll_transmit(now, &mut world.outgoing)
+        } {
+            process.count_turn(world.now, "it never stops transmitting")?;
+            let to = transmit.to.map(|address| match address {
+                SocketAddr::V4(address) => NodeId(address.ip().to_bits()),
+                SocketAddr::V6(_) => NodeId(0),
+            });
+            tracing::trace!(to = to.map(|to| to.0), len = world.outgoing.len(), "sent");
+            if world.zero.is_some() {
+                let channel = self.channels[transmit.radio];
+                world
+                    .airspace
+                    .send(world.elapsed(), channel, self.id, to, &world.outgoing)
+                    .map_err(Spotlight::stuck)?;
+            }
+        }
+        if let Some(commit) = process.node.poll_commit(now) {
+            let done_at = world.now + world.options.commit_time.mul_f64(world.dice.random_range(0.5..1.5));
+            if process.commit.replace((done_at, commit)).is_some() {
+                return Err(Spotlight::stuck("it began a commit while another was running"));
+            }
+        }
+        process.deadline = process.node.poll_deadline().map(|at| process.started_at + (at - Instant::ZERO));
+        self.pass_replies(world)
+    }
+
+    fn pass_replies(&mut self, world: &mut World) -> Result<(), Stuck> {
+        while let Some(process) = &mut self.process
+            && let Some((id, reply)) = process.node.poll_reply()
+        {
+            let asked = process.unanswered.iter().position(|&asked| asked == id);
+            process.unanswered.remove(asked.ok_or_else(|| Spotlight::stuck("it answered a request twice"))?);
+            self.answer(world, id, Ok(reply));
+        }
+        Ok(())
+    }
+
+    fn running(&mut self, world: &World) -> Option<(&mut Process, Now)> {
+        let process = self.process.as_mut()?;
+        let now = clocks(world.now, process.started_at, self.clock_offset_ms);
+        Some((process, now))
+    }
+}
+
+impl Process {
+    fn count_turn(&mut self, now: Instant, complaint: &str) -> Result<(), Stuck> {
+        let second = now.as_millis() / 1000;
+        self.turns = (second, if self.turns.0 == second { self.turns.1 + 1 } else { 1 });
+        if self.turns.1 > MOST_TURNS_A_SECOND { Err(Spotlight::stuck(complaint)) } else { Ok(()) }
+    }
+}
+
+fn clocks(now: Instant, started_at: Instant, offset_ms: i64) -> Now {
+    Now { mono: Instant::ZERO + (now - started_at), wall_ms: WALL_AT_START_MS + now.as_millis() as i64 + offset_ms }
+}

@@ -1,0 +1,161 @@
+//! Reads the nodes' synced disks during a run, to see what applications cannot.
+//!
+//! In a small run it looks after every commit, fault and acceptance. In a large one it makes a few dozen rounds.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+use embermesh_node::status::{Holding, PIECE_BYTES};
+use embermesh_node::{Node, Tuning};
+use rustc_hash::FxHashMap;
+
+use super::Stuck;
+use super::host::Host;
+use crate::check::{Inside, Promise, Sighting};
+use crate::{EventKind, Log, Msg, Script};
+
+/// Each look reads a whole disk, so looking at every step costs the square of the traffic.
+const SMALL_RUN_PIECES: u64 = 400;
+const SMALL_RUN_NODES: usize = 16;
+const ROUNDS: f64 = 30.0;
+const LEAST_ROUND_GAP_S: f64 = 10.0;
+/// About how many messages are followed from holder to holder.
+const SIGHTED_MESSAGES: usize = 100_000;
+
+pub struct Inspector {
+    script: Arc<Script>,
+    tuning: Tuning,
+    every_step: bool,
+    round_gap_s: f64,
+    next_round_s: f64,
+    /// An old disk brings back copies that had been handed on, so no bound can hold after a rollback.
+    counts_copies: bool,
+    /// By host.
+    holdings: Vec<Vec<Holding>>,
+    /// By message: nobody owes it any more, or its loss has been noted already.
+    closed: Vec<bool>,
+    events_read: usize,
+    inside: Inside,
+}
+
+impl Inspector {
+    pub fn new(script: &Arc<Script>, tuning: Tuning) -> Self {
+        let workload = &script.workload;
+        let pieces: u64 = workload.traffic.iter().map(|row| row.count * piece_count(row.bytes)).sum();
+        let every_step = (1..=SMALL_RUN_PIECES).contains(&pieces) && workload.nodes.len() <= SMALL_RUN_NODES;
+        let round_gap_s = LEAST_ROUND_GAP_S.max(workload.duration_s / ROUNDS);
+        Self {
+            script: Arc::clone(script),
+            tuning,
+            every_step,
+            round_gap_s,
+            next_round_s: if pieces > 0 { round_gap_s } else { f64::INFINITY },
+            counts_copies: true,
+            holdings: vec![Vec::new(); workload.nodes.len()],
+            closed: vec![false; script.message_count()],
+            events_read: 0,
+            inside: Inside::default(),
+        }
+    }
+
+    pub fn watches_every_step(&self) -> bool {
+        self.every_step
+    }
+
+    pub fn has_news(&self, log: &Log) -> bool {
+        log.events().len() > self.events_read
+    }
+
+    pub fn next_round_s(&self) -> f64 {
+        self.next_round_s
+    }
+
+    pub fn note_rollback(&mut self) {
+        self.counts_copies = false;
+    }
+
+    pub fn step(&mut self, t_s: f64, hosts: &mut [Host], log: &Log) -> Result<(), Stuck> {
+        for (host, holdings) in hosts.iter_mut().zip(&mut self.holdings) {
+            if std::mem::take(&mut host.disk_changed) {
+                *holdings = host.synced_holdings()?;
+            }
+        }
+        for event in &log.events()[self.events_read..] {
+            if let (EventKind::Delivered | EventKind::ReportDelivered, Some(msg)) = (event.kind, event.msg) {
+                self.closed[msg as usize] = true;
+            }
+        }
+        self.events_read = log.events().len();
+        self.find_custodians(t_s, log);
+        if self.counts_copies {
+            self.count_copies(t_s);
+        }
+        Ok(())
+    }
+
+    pub fn round(&mut self, t_s: f64, hosts: &mut [Host], log: &Log) -> Result<(), Stuck> {
+        self.next_round_s += self.round_gap_s;
+        self.step(t_s, hosts, log)?;
+        let one_in = self.closed.len().div_ceil(SIGHTED_MESSAGES).max(1);
+        for (holder, holdings) in hosts.iter().map(|host| host.id).zip(&self.holdings) {
+            for holding in
+                holdings.iter().filter(|holding| ![holding.flow.source, holding.flow.destination].contains(&holder))
+            {
+                for range in holding.owed.union(&holding.copies).iter() {
+                    let followed = log.ids_in(holding.flow, range.clone()).filter(|&(id, msg)| {
+                        (msg as usize).is_multiple_of(one_in)
+                            && !self.closed[msg as usize]
+                            && pieces(&self.script, id, msg).end <= range.end
+                    });
+                    self.inside.sightings.extend(followed.map(|(_, msg)| Sighting { t_s, holder, msg }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Inside {
+        self.inside
+    }
+
+    fn find_custodians(&mut self, t_s: f64, log: &Log) {
+        let mut owed: FxHashMap<FlowId, Ranges> = FxHashMap::default();
+        for holding in self.holdings.iter().flatten() {
+            owed.entry(holding.flow).or_default().add(&holding.owed);
+        }
+        for (id, msg) in log.ids() {
+            let closed = &mut self.closed[msg as usize];
+            if !*closed && !owed.get(&id.flow).is_some_and(|owed| owed.covers(pieces(&self.script, id, msg))) {
+                *closed = true;
+                self.inside.without_custodian.push((t_s, msg));
+            }
+        }
+    }
+
+    fn count_copies(&mut self, t_s: f64) {
+        let mut edges: Vec<(FlowId, Seq, i64)> = Vec::new();
+        for Holding { flow, copies, .. } in self.holdings.iter().flatten() {
+            edges.extend(copies.iter().flat_map(|range| [(*flow, range.start, 1), (*flow, range.end, -1)]));
+        }
+        edges.sort_unstable();
+        let mut copies = 0;
+        for (flow, seq, change) in edges {
+            copies += change;
+            if let Some(bound) =
+                Node::copy_bound(flow.class, self.tuning).filter(|&bound| change > 0 && copies == i64::from(bound) + 1)
+            {
+                let example = || format!("at {t_s:.3} s, more than {bound} of {}", MessageId { flow, seq });
+                self.inside.findings.add(Promise::BoundedCopies, "too many copies", example);
+            }
+        }
+    }
+}
+
+fn piece_count(bytes: u64) -> u64 {
+    bytes.div_ceil(PIECE_BYTES as u64).max(1)
+}
+
+fn pieces(script: &Script, id: MessageId, msg: Msg) -> Range<Seq> {
+    id.seq..id.seq + piece_count(script.message(msg).bytes)
+}

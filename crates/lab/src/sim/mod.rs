@@ -1,0 +1,65 @@
+//! The simulator: real nodes on real stores, in virtual time. The same seed gives the same bytes.
+//!
+//! [`Mesh`] plays a workload. [`Harness`] scripts a few nodes directly, for tests.
+
+mod harness;
+mod host;
+mod inspector;
+mod mesh;
+mod timers;
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use embermesh_bundle::NodeId;
+use embermesh_node::Tuning;
+
+pub use self::harness::Harness;
+pub use self::mesh::Mesh;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub tuning: Tuning,
+    /// A commit takes from half of this to one and a half times it.
+    pub commit_time: Duration,
+    /// From a reply to the application's next request.
+    pub call_time: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { tuning: Tuning::default(), commit_time: Duration::from_millis(1), call_time: Duration::from_micros(100) }
+    }
+}
+
+/// A node did something that no run can go on from.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("node {node} at {t_s:.6} s: {cause}")]
+pub struct Stuck {
+    pub node: NodeId,
+    pub t_s: f64,
+    pub cause: String,
+}
+
+/// Which node the simulator is running, and when. The backlog is loaded at time 0.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Spotlight {
+    pub node: NodeId,
+    pub t_s: f64,
+}
+
+thread_local! {
+    static SPOTLIGHT: Cell<Spotlight> = const { Cell::new(Spotlight { node: NodeId(0), t_s: 0.0 }) };
+}
+
+impl Spotlight {
+    /// On this thread; for stamping log lines and panics.
+    pub fn current() -> Self {
+        SPOTLIGHT.get()
+    }
+
+    pub(crate) fn stuck(cause: impl ToString) -> Stuck {
+        let Self { node, t_s } = Self::current();
+        Stuck { node, t_s, cause: cause.to_string() }
+    }
+}

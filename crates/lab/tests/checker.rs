@@ -1,0 +1,279 @@
+//! Plants one fault at a time in a faultless record, and sees that it is caught, and that its excuse is honoured.
+
+use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_lab::EventKind::{self, *};
+use embermesh_lab::check::{Inside, Sighting};
+use embermesh_lab::sim::Harness;
+use embermesh_lab::{AirRow, Event, Msg, Record, Script, Summary};
+use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
+
+const POST: NodeId = NodeId(1);
+const RELAY: NodeId = NodeId(2);
+const SENSOR: NodeId = NodeId(3);
+const NOTHING: [&str; 0] = [];
+
+const READING: Msg = 0;
+const SHORT_TASK: Msg = 1;
+const TASK: Msg = 2;
+const NEXT_TASK: Msg = 3;
+
+struct Run {
+    workload: Workload,
+    record: Record,
+    inside: Inside,
+}
+
+/// The sensor always hears the relay, which reaches the post from 100 s on. The first task expires before then.
+fn faultless() -> Run {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor]);
+    workload.duration_s = 600.0;
+    let contact = |start_s, a, b| Contact { start_s, end_s: 600.0, a, b, radio: 0, loss: 0.0 };
+    workload.contacts = vec![contact(0.0, SENSOR, RELAY), contact(100.0, RELAY, POST)];
+    let row = |at_s, from, to, kind, lifetime_s| Traffic {
+        at_s,
+        from,
+        to,
+        kind,
+        bytes: 300,
+        lifetime_s,
+        count: 1,
+        every_s: 0.0,
+    };
+    workload.traffic = vec![
+        row(10.0, SENSOR, POST, Class::Reading, 3600.0),
+        row(11.0, POST, SENSOR, Class::Task, 20.0),
+        row(12.0, POST, SENSOR, Class::Task, 3600.0),
+        row(13.0, POST, SENSOR, Class::Task, 3600.0),
+    ];
+    let air = vec![AirRow { start_s: 100, node: RELAY, radio: 0, busy_s: 0.5, sent_bytes: 3600, dropped: 0 }];
+    let mut run = Run { workload, record: Record { events: Vec::new(), air }, inside: Inside::default() };
+    for (msg, sent) in (0..).zip(run.workload.messages()) {
+        run.record.events.push(Event {
+            t_s: sent.at_s,
+            kind: Accepted,
+            node: sent.from,
+            msg: Some(msg),
+            value: sent.at_s,
+        });
+    }
+    for node in [POST, RELAY, SENSOR] {
+        run.record.events.push(Event { t_s: 600.0, kind: Disk, node, msg: None, value: 10_000.0 });
+    }
+    run.add(31.0, ReportOverdue, SHORT_TASK)
+        .add(102.0, Delivered, READING)
+        .add(103.0, Skipped, SHORT_TASK)
+        .add(104.0, Delivered, TASK)
+        .add(105.0, Delivered, NEXT_TASK)
+        .add(106.0, ReportExpired, SHORT_TASK)
+        .add(107.0, ReportDelivered, TASK)
+        .add(107.0, ReportDelivered, NEXT_TASK)
+}
+
+impl Run {
+    fn add(mut self, t_s: f64, kind: EventKind, msg: Msg) -> Self {
+        let sent = self.workload.traffic[msg as usize];
+        let node = if matches!(kind, Delivered | Skipped) { sent.to } else { sent.from };
+        self.record.events.push(Event {
+            t_s,
+            kind,
+            node,
+            msg: Some(msg),
+            value: if kind == Delivered { 2.0 } else { 0.0 },
+        });
+        self
+    }
+
+    fn without(mut self, kind: EventKind, msg: Msg) -> Self {
+        self.record.events.retain(|event| (event.kind, event.msg) != (kind, Some(msg)));
+        self
+    }
+
+    fn edit(mut self, kind: EventKind, msg: Option<Msg>, change: impl FnOnce(&mut Event)) -> Self {
+        change(self.record.events.iter_mut().find(|event| (event.kind, event.msg) == (kind, msg)).unwrap());
+        self
+    }
+
+    fn moved(self, t_s: f64, kind: EventKind, msg: Msg) -> Self {
+        self.edit(kind, Some(msg), |event| event.t_s = t_s)
+    }
+
+    fn fault(mut self, at_s: f64, node: NodeId, kind: FaultKind, for_s: f64) -> Self {
+        self.workload.faults.push(Fault { at_s, node, kind, for_s, value: 0.0 });
+        self
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
+        change(&mut self);
+        self
+    }
+
+    fn summary(mut self) -> Summary {
+        self.record.events.sort_by(|one, other| one.t_s.total_cmp(&other.t_s));
+        Summary::new(&Script::new(self.workload), &self.record, Some(&self.inside))
+    }
+
+    fn broken(self) -> Vec<&'static str> {
+        let summary = self.summary();
+        assert_eq!(summary.kept(), summary.broken().count() == 0);
+        summary.broken().map(|finding| finding.what).collect()
+    }
+}
+
+#[test]
+fn a_faultless_record_passes_with_its_waits_against_the_floor() {
+    let summary = faultless().summary();
+    assert!(summary.kept(), "{summary}");
+    let (readings, tasks) = (&summary.kinds[&Class::Reading], &summary.kinds[&Class::Task]);
+    assert_eq!((readings.wait_s.max, readings.floor_s.max, readings.over_floor_s.max), (92.0, 90.0, 2.0));
+    assert_eq!((tasks.accepted, tasks.delivered, tasks.missed, tasks.over_floor_s.mean), (3, 2, 0, 4.5));
+    assert_eq!((summary.air.per_delivered_byte, summary.air.per_delivered_byte_and_link), (4.0, 2.0));
+}
+
+#[test]
+fn the_floor_carries_messages_across_contacts_that_never_overlap() {
+    let ferried = faultless().with(|run| {
+        let (near, far) = (run.workload.contacts[0], run.workload.contacts[1]);
+        let spans = [(near, 5.0, 20.0), (far, 40.5, 50.0), (near, 70.0, 80.0)];
+        run.workload.contacts = spans.map(|(link, start_s, end_s)| Contact { start_s, end_s, ..link }).into();
+    });
+    assert_eq!(ferried.summary().lives.iter().map(|life| life.floor_s).collect::<Vec<_>>(), [41.0, 70.0, 70.0, 70.0]);
+}
+
+#[test]
+fn wrong_deliveries_are_caught() {
+    assert_eq!(faultless().add(110.0, Delivered, READING).broken(), ["delivered twice"]);
+    let astray = faultless().edit(Delivered, Some(READING), |event| event.node = RELAY);
+    assert_eq!(astray.broken(), ["delivered to the wrong node"]);
+    let garbled =
+        faultless().add(110.0, Delivered, READING).with(|run| run.record.events.last_mut().unwrap().msg = None);
+    assert_eq!(garbled.broken(), ["delivered bytes that nobody sent"]);
+}
+
+fn stranded_reading() -> Run {
+    faultless().without(Delivered, READING).with(|run| run.workload.contacts[1].end_s = 110.0)
+}
+
+#[test]
+fn a_message_on_no_disk_is_lost() {
+    assert_eq!(stranded_reading().broken(), ["lost"]);
+    assert_eq!(stranded_reading().add(600.0, Held, READING).broken(), NOTHING);
+}
+
+#[test]
+fn a_burnt_source_excuses_a_loss_only_before_the_second_copy_was_due() {
+    assert_eq!(stranded_reading().fault(35.0, SENSOR, FaultKind::Wipe, 1.0).broken(), NOTHING);
+    assert_eq!(stranded_reading().fault(45.0, SENSOR, FaultKind::Wipe, 1.0).broken(), ["lost"]);
+    let neighbour_was_off = stranded_reading().fault(20.0, RELAY, FaultKind::Kill, 5.0);
+    assert_eq!(neighbour_was_off.fault(45.0, SENSOR, FaultKind::Wipe, 1.0).broken(), NOTHING);
+}
+
+#[test]
+fn two_lost_disks_excuse_a_loss_only_without_time_for_a_repair() {
+    let both = |second_s| {
+        stranded_reading().fault(200.0, RELAY, FaultKind::Wipe, 1.0).fault(second_s, SENSOR, FaultKind::Wipe, 1.0)
+    };
+    assert_eq!(both(260.0).broken(), NOTHING);
+    assert_eq!(both(400.0).broken(), ["lost"]);
+    let out_of_reach = stranded_reading().fault(50.0, POST, FaultKind::Wipe, 1.0);
+    assert_eq!(out_of_reach.fault(60.0, SENSOR, FaultKind::Wipe, 1.0).broken(), ["lost"]);
+}
+
+#[test]
+fn a_gap_in_custody_is_caught_even_if_the_message_turns_up() {
+    let gap = |msg| faultless().with(|run| run.inside.without_custodian.push((50.0, msg)));
+    assert_eq!(gap(READING).broken(), ["owed by no synced disk"]);
+    assert_eq!(gap(SHORT_TASK).broken(), NOTHING);
+}
+
+#[test]
+fn overrun_limits_are_caught() {
+    assert_eq!(faultless().edit(Disk, None, |event| event.value = 4_000_001.0).broken(), ["store over its cap"]);
+    assert_eq!(faultless().with(|run| _ = run.record.events.remove(4)).broken(), ["no disk figure"]);
+    assert_eq!(faultless().with(|run| run.record.air[0].busy_s = 9.01).broken(), ["radio saturated"]);
+}
+
+#[test]
+fn a_source_with_room_must_accept_unless_it_is_down() {
+    let slow = || faultless().moved(50.0, Accepted, READING);
+    assert_eq!(slow().broken(), ["kept waiting by a source with room"]);
+    assert_eq!(slow().fault(9.0, SENSOR, FaultKind::Pause, 40.0).broken(), NOTHING);
+}
+
+#[test]
+fn untrue_reports_are_caught() {
+    assert_eq!(faultless().moved(20.0, ReportOverdue, SHORT_TASK).broken(), ["expired early"]);
+    assert_eq!(
+        faultless().add(200.0, ReportExpired, TASK).broken(),
+        ["expired early", "reported expired but delivered"]
+    );
+    assert_eq!(faultless().add(200.0, ReportDelivered, SHORT_TASK).broken(), ["reported delivered but not"]);
+    assert_eq!(faultless().without(ReportOverdue, SHORT_TASK).broken(), ["no expiry report"]);
+    let stale = faultless().without(ReportExpired, SHORT_TASK).add(103.5, Delivered, SHORT_TASK);
+    let stale = stale.add(107.0, ReportDelivered, SHORT_TASK);
+    assert_eq!(stale.broken(), ["delivered after its lifetime", "both skipped and delivered"]);
+}
+
+#[test]
+fn a_cancelled_task_may_expire_early() {
+    assert_eq!(faultless().add(15.0, Cancelled, SHORT_TASK).moved(15.0, ReportOverdue, SHORT_TASK).broken(), NOTHING);
+}
+
+#[test]
+fn disorder_is_caught() {
+    assert_eq!(faultless().moved(106.0, Delivered, TASK).broken(), ["task out of order"]);
+    let unannounced = faultless().without(Skipped, SHORT_TASK);
+    assert_eq!(unannounced.broken(), ["task ran before its predecessor was reported expired"]);
+    let issuer_knew = faultless().without(Skipped, SHORT_TASK).moved(32.0, ReportExpired, SHORT_TASK);
+    assert_eq!(issuer_knew.broken(), NOTHING);
+}
+
+#[test]
+fn lateness_counts_from_when_the_path_is_a_minute_old() {
+    assert_eq!(faultless().moved(189.0, Delivered, READING).broken(), NOTHING);
+    let late = || faultless().moved(191.0, Delivered, READING);
+    assert_eq!(late().broken(), ["reading late on a connected path"]);
+    assert_eq!(late().fault(150.0, RELAY, FaultKind::Kill, 1.0).broken(), NOTHING);
+    assert_eq!(late().fault(150.0, POST, FaultKind::AppDown, 1.0).broken(), NOTHING);
+    assert_eq!(late().with(|run| run.workload.capacity_bound = true).broken(), NOTHING);
+}
+
+#[test]
+fn a_lack_of_capacity_does_not_excuse_a_late_task() {
+    let late = faultless().moved(191.0, Delivered, NEXT_TASK).with(|run| run.workload.capacity_bound = true);
+    assert_eq!(late.broken(), ["task late on a connected path"]);
+}
+
+#[test]
+fn a_path_that_changes_still_counts() {
+    let late = faultless().moved(191.0, Delivered, READING).with(|run| {
+        run.workload.contacts[1].end_s = 150.0;
+        run.workload.contacts.push(Contact { start_s: 140.0, a: SENSOR, b: POST, ..run.workload.contacts[0] });
+    });
+    assert_eq!(late.broken(), ["reading late on a connected path"]);
+}
+
+#[test]
+fn a_path_from_any_holder_counts() {
+    let source_gone =
+        || faultless().moved(191.0, Delivered, READING).with(|run| run.workload.contacts[0].end_s = 110.0);
+    assert_eq!(source_gone().broken(), NOTHING);
+    let seen =
+        source_gone().with(|run| run.inside.sightings.push(Sighting { t_s: 160.0, holder: RELAY, msg: READING }));
+    assert_eq!(seen.broken(), ["reading late from a holder"]);
+}
+
+#[test]
+fn missing_outcomes_on_a_connected_path_are_caught() {
+    assert_eq!(faultless().without(ReportDelivered, TASK).broken(), ["no receipt on a connected path"]);
+    assert_eq!(faultless().without(ReportExpired, SHORT_TASK).broken(), ["no final expiry report on a connected path"]);
+    let unsent = faultless().without(Accepted, READING).without(Delivered, READING);
+    assert_eq!(unsent.broken(), ["kept waiting by a source with room", "never accepted on a connected path"]);
+}
+
+#[test]
+fn a_record_reads_back_as_it_was_saved() {
+    let (Run { workload, record, .. }, folder) = (faultless(), tempfile::tempdir().unwrap());
+    let script = Script::new(workload);
+    record.save(&script, folder.path()).unwrap();
+    assert_eq!(Record::load(&script, folder.path()).unwrap(), record);
+}
