@@ -123,10 +123,6 @@ impl Log {
         Record { events, air }
     }
 
-    pub fn events(&self) -> &[Event] {
-        &self.events
-    }
-
     /// Every id that has been learnt, with its message.
     pub(crate) fn ids(&self) -> impl Iterator<Item = (MessageId, Msg)> {
         self.numbers.iter().map(|(&id, &msg)| (id, msg))
