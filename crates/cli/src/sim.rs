@@ -13,6 +13,7 @@ use embermesh_lab::explore::{Case, Search, Trial, search};
 use embermesh_lab::sim::{Mesh, Options, Spotlight};
 use embermesh_lab::{Progress, Record, Script, Summary};
 use embermesh_node::Tuning;
+use embermesh_report::{Played, Run};
 use embermesh_workload::Workload;
 use tracing_subscriber::filter::{Targets, dynamic_filter_fn};
 use tracing_subscriber::fmt::format::Writer;
@@ -89,7 +90,9 @@ fn simulate(workload: &Path, out: &Path, tuning: Tuning, log_nodes: Vec<u32>) ->
     let (record, inside) = mesh.finish()?;
     let summary = Summary::new(&script, &record, Some(&inside));
     save(&script, &record, &summary, out)?;
-    println!("{summary}");
+    let run =
+        Run { source: workload, played: Played::InSimulation, script: &script, record: &record, summary: &summary };
+    println!("{summary}\nReport: {}", run.write_report(out)?.display());
     Ok(summary.kept())
 }
 

@@ -91,6 +91,9 @@ impl Draw {
                 Class::Reading if heavy => (self.pick(&[300, 2000]), 100),
                 _ => (self.pick(&[4, 40, 300, 300, 2049]), self.pick(&[1, 2, 3, 8])),
             };
+            // A destination must hold a message whole, so a larger one could never settle.
+            let destination = self.workload.nodes.iter().find(|node| node.id == to).expect("it was drawn from them");
+            let bytes = (destination.storage_bytes / 3).min(bytes);
             // Several rows between one pair give one flow mixed lifetimes, which is what order is about.
             for _ in 0..if kind == Class::Task { self.pick(&[1, 2, 3]) } else { 1 } {
                 let at_s = if self.chance(0.1) { -100.0 } else { self.moment() };

@@ -1,4 +1,4 @@
-//! Reads the nodes' synced disks during a run, to see what applications cannot.
+//! Reads the nodes' synced disks, and asks the running ones for their copies, to see what applications cannot.
 //!
 //! In a small run it looks after every commit, fault and acceptance. In a large one it makes a few dozen rounds.
 
@@ -31,8 +31,8 @@ pub struct Inspector {
     next_round_s: f64,
     /// An old disk brings back copies that had been handed on, so no bound can hold after a rollback.
     counts_copies: bool,
-    /// By host.
-    holdings: Vec<Vec<Holding>>,
+    /// By host, as last read from its disk.
+    synced: Vec<Vec<Holding>>,
     /// By message: nobody owes it any more, or its loss has been noted already.
     closed: Vec<bool>,
     events_read: usize,
@@ -52,7 +52,7 @@ impl Inspector {
             round_gap_s,
             next_round_s: if pieces > 0 { round_gap_s } else { f64::INFINITY },
             counts_copies: true,
-            holdings: vec![Vec::new(); workload.nodes.len()],
+            synced: vec![Vec::new(); workload.nodes.len()],
             closed: vec![false; script.message_count()],
             events_read: 0,
             inside: Inside::default(),
@@ -76,7 +76,7 @@ impl Inspector {
     }
 
     pub fn step(&mut self, t_s: f64, hosts: &mut [Host], log: &Log) -> Result<(), Stuck> {
-        for (host, holdings) in hosts.iter_mut().zip(&mut self.holdings) {
+        for (host, holdings) in hosts.iter_mut().zip(&mut self.synced) {
             if std::mem::take(&mut host.disk_changed) {
                 *holdings = host.synced_holdings()?;
             }
@@ -89,7 +89,7 @@ impl Inspector {
         self.events_read = log.events().len();
         self.find_custodians(t_s, log);
         if self.counts_copies {
-            self.count_copies(t_s);
+            self.count_copies(t_s, hosts);
         }
         Ok(())
     }
@@ -98,7 +98,7 @@ impl Inspector {
         self.next_round_s += self.round_gap_s;
         self.step(t_s, hosts, log)?;
         let one_in = self.closed.len().div_ceil(SIGHTED_MESSAGES).max(1);
-        for (holder, holdings) in hosts.iter().map(|host| host.id).zip(&self.holdings) {
+        for (holder, holdings) in hosts.iter().filter_map(|host| Some((host.id, host.node()?.holdings()))) {
             for holding in
                 holdings.iter().filter(|holding| ![holding.flow.source, holding.flow.destination].contains(&holder))
             {
@@ -121,7 +121,7 @@ impl Inspector {
 
     fn find_custodians(&mut self, t_s: f64, log: &Log) {
         let mut owed: FxHashMap<FlowId, Ranges> = FxHashMap::default();
-        for holding in self.holdings.iter().flatten() {
+        for holding in self.synced.iter().flatten() {
             owed.entry(holding.flow).or_default().add(&holding.owed);
         }
         for (id, msg) in log.ids() {
@@ -133,10 +133,10 @@ impl Inspector {
         }
     }
 
-    fn count_copies(&mut self, t_s: f64) {
+    fn count_copies(&mut self, t_s: f64, hosts: &[Host]) {
         let mut edges: Vec<(FlowId, Seq, i64)> = Vec::new();
-        for Holding { flow, copies, .. } in self.holdings.iter().flatten() {
-            edges.extend(copies.iter().flat_map(|range| [(*flow, range.start, 1), (*flow, range.end, -1)]));
+        for Holding { flow, copies, .. } in hosts.iter().filter_map(Host::node).flat_map(Node::holdings) {
+            edges.extend(copies.iter().flat_map(|range| [(flow, range.start, 1), (flow, range.end, -1)]));
         }
         edges.sort_unstable();
         let mut copies = 0;

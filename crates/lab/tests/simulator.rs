@@ -1,0 +1,94 @@
+use std::sync::Arc;
+
+use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_lab::explore::search;
+use embermesh_lab::faults::Action::{Kill, LoseUnsynced, Start};
+use embermesh_lab::sim::{Harness, Mesh, Options};
+use embermesh_lab::{Record, Script, Summary};
+use embermesh_node::Tuning;
+use embermesh_node::api::Outcome;
+use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
+
+const POST: NodeId = NodeId(1);
+const TRUCK: NodeId = NodeId(2);
+const SENSOR: NodeId = NodeId(3);
+
+/// A sensor with a backlog, whose truck reaches the post after 20 s.
+fn line(seed: u64) -> Workload {
+    let contact = |start_s, a, b| Contact { start_s, end_s: 240.0, a, b, radio: 0, loss: 0.1 };
+    let row = |at_s, from, to, kind, bytes, count| Traffic {
+        at_s,
+        from,
+        to,
+        kind,
+        bytes,
+        lifetime_s: 3600.0,
+        count,
+        every_s: 2.0,
+    };
+    Workload {
+        seed,
+        duration_s: 240.0,
+        contacts: vec![contact(0.0, SENSOR, TRUCK), contact(20.0, TRUCK, POST)],
+        traffic: vec![
+            row(-10.0, SENSOR, POST, Class::Reading, 300, 30),
+            row(1.0, POST, SENSOR, Class::Task, 2, 10),
+            row(5.0, SENSOR, POST, Class::Bulk, 300_000, 1),
+        ],
+        ..Harness::workload(&[Role::Post, Role::Truck, Role::Sensor])
+    }
+}
+
+fn play(workload: Workload, meddle: impl FnOnce(&mut Mesh)) -> (Record, Summary) {
+    let script = Arc::new(Script::new(workload));
+    let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
+    meddle(&mut mesh);
+    mesh.run_until(script.workload.duration_s).unwrap();
+    let (record, inside) = mesh.finish().unwrap();
+    let summary = Summary::new(&script, &record, Some(&inside));
+    (record, summary)
+}
+
+#[test]
+fn the_same_seed_gives_the_same_record() {
+    let record = |seed| play(line(seed), |_| {}).0;
+    assert_eq!(record(1), record(1));
+    assert_ne!(record(1), record(2));
+}
+
+#[test]
+fn everything_arrives_through_each_fault_of_a_relay() {
+    for kind in FaultKind::ALL {
+        let mut workload = line(1);
+        workload.faults = vec![Fault { at_s: 21.0, node: TRUCK, kind, for_s: 10.0, value: 15.0 }];
+        workload.contacts.push(Contact { start_s: 100.0, a: SENSOR, b: POST, ..workload.contacts[0] });
+        let (_, summary) = play(workload, |_| {});
+        assert!(summary.kept() && summary.kinds.values().all(|kind| kind.delivered == kind.due), "{kind}: {summary}");
+    }
+}
+
+#[test]
+fn a_disk_that_ignores_syncs_is_seen_without_any_power_loss() {
+    let (_, summary) = play(line(1), |mesh| mesh.disk(POST).ignore_syncs(true));
+    assert!(summary.broken().any(|finding| finding.what == "owed by no synced disk"), "{summary}");
+}
+
+#[test]
+fn an_accepted_reading_survives_a_power_loss_only_because_it_was_synced() {
+    for syncs in [true, false] {
+        let mut mesh = Harness::new(&[Role::Post, Role::Sensor]);
+        mesh.disk(2).ignore_syncs(!syncs);
+        let ids: Vec<_> = (0..20).map(|_| mesh.send(2, 1, Class::Reading, &[7; 300], 600.0).unwrap()).collect();
+        mesh.act(2, [Kill, LoseUnsynced, Start]);
+        mesh.connect(1, 2);
+        mesh.run_for(90.0);
+        assert_eq!(mesh.delivered(1) == ids, syncs);
+        assert_eq!(ids.iter().all(|&id| mesh.outcomes(id) == [Outcome::Delivered]), syncs);
+    }
+}
+
+#[test]
+fn the_first_seeds_of_the_fault_search_find_nothing() {
+    let found = search(0..300, Tuning::default(), 2, |_| {});
+    assert_eq!((found.tried, found.failed), (300, 0), "{:#?}", found.failures);
+}
