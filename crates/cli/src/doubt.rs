@@ -69,7 +69,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 Some(path) => settle_all(&client, &read_record(&path)?).await?,
                 None => settle(&client, verdicts.had, verdicts.lacks).await?,
             };
-            let text = || format!("{had} count as delivered, and {lacks} join the inbox");
+            let text = || format!("told the node of {had} that the application has, and {lacks} that it lacks");
             target.print(&json!({ "had": had, "lacks": lacks }), text)
         }),
     }

@@ -2,8 +2,9 @@
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Role};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub node: NodeId,
     pub role: Role,
@@ -30,14 +31,14 @@ pub struct Status {
     pub counters: Counters,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Backlog {
     pub class: Class,
     pub messages: u64,
     pub bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NeighbourStatus {
     pub node: NodeId,
     pub role: Role,
@@ -49,7 +50,7 @@ pub struct NeighbourStatus {
 }
 
 /// Totals since this start. A piece is a whole message, or 2 KiB of a larger one.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
     pub accepted: u64,
     pub delivered: u64,
@@ -66,7 +67,7 @@ pub struct Counters {
 }
 
 /// Where one message is, as far as this node knows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Trace {
     pub id: MessageId,
     pub state: State,
@@ -77,7 +78,7 @@ pub struct Trace {
     pub waiting_for: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     /// On this node's disk, and no other node has taken custody.

@@ -50,11 +50,8 @@ pub struct Inbox {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Entry {
     pub kind: EntryKind,
-    #[schema(value_type = String)]
     pub id: MessageId,
-    #[schema(value_type = u32)]
     pub source: NodeId,
-    #[schema(value_type = String)]
     pub class: Class,
     /// The length of the body. This and the next three fields are absent from a skipped entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -150,7 +147,6 @@ pub struct Reports {
 /// News of a message that this node accepted.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Report {
-    #[schema(value_type = String)]
     pub id: MessageId,
     #[serde(flatten)]
     pub outcome: Outcome,
@@ -229,7 +225,6 @@ impl DoubtQuery {
 /// Messages that this node may have delivered before it lost its disk.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Doubts {
-    #[schema(value_type = Vec<String>)]
     pub ids: Vec<MessageId>,
 }
 
@@ -239,10 +234,8 @@ pub struct Doubts {
 pub struct Settlement {
     /// These count as delivered.
     #[serde(default)]
-    #[schema(value_type = Vec<String>)]
     pub had: Vec<MessageId>,
     /// These join the inbox.
     #[serde(default)]
-    #[schema(value_type = Vec<String>)]
     pub lacks: Vec<MessageId>,
 }

@@ -13,9 +13,7 @@ use super::{Base64, Problem, Seconds};
 #[serde(deny_unknown_fields)]
 pub struct Message {
     /// The destination's node number.
-    #[schema(value_type = u32, minimum = 1)]
     pub to: NodeId,
-    #[schema(value_type = String, pattern = "^(task|alert|reading|bulk)$", example = "reading")]
     pub class: Class,
     pub lifetime_s: Seconds,
     /// A retry under the same key yields the same message.
@@ -94,7 +92,6 @@ impl TryFrom<FileQuery> for Envelope {
 /// The message is synced to the node's disk.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {
-    #[schema(value_type = String, example = "41-1-reading-00c0ffee1234-7")]
     pub id: MessageId,
 }
 
@@ -113,7 +110,6 @@ pub struct BatchResults {
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BatchResult {
-    #[schema(value_type = String)]
     Id(MessageId),
     Refused(Problem),
 }

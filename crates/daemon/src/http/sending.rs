@@ -20,8 +20,8 @@ pub async fn submit(State(node): State<Handle>, Json(message): Json<Message>) ->
 
 /// Submit many messages under one sync
 ///
-/// After a refusal, the later messages for the same destination and class are refused too, so a retry keeps their
-/// order. If any message is malformed, none is submitted.
+/// After a temporary refusal, the later messages for the same destination and class are refused too, so a retry
+/// keeps their order. If any message is malformed, none is submitted.
 #[utoipa::path(post, path = "/v1/batches", request_body = Batch, responses((status = 200, body = BatchResults), Failure))]
 pub async fn submit_batch(State(node): State<Handle>, Json(batch): Json<Batch>) -> Result<Json<BatchResults>, Failure> {
     if batch.messages.len() > MAX_BATCH_MESSAGES {

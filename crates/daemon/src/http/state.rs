@@ -9,7 +9,7 @@ use super::{Failure, Json, Path};
 use crate::Handle;
 
 /// The node's store, backlog, neighbours and counters
-#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Object), Failure))]
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status), Failure))]
 pub async fn status(State(node): State<Handle>) -> Result<Json<Box<Status>>, Failure> {
     match node.call(Request::Status).await? {
         Reply::Status(status) => Ok(Json(status)),
@@ -20,7 +20,7 @@ pub async fn status(State(node): State<Handle>) -> Result<Json<Box<Status>>, Fai
 /// Where a message is known to be, and why it waits
 #[utoipa::path(
     get, path = "/v1/messages/{id}", params(("id" = String, Path)),
-    responses((status = 200, body = Object), Failure),
+    responses((status = 200, body = Trace), Failure),
 )]
 pub async fn trace(State(node): State<Handle>, Path(id): Path<MessageId>) -> Result<Json<Trace>, Failure> {
     match node.call(Request::Trace(id)).await? {
