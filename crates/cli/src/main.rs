@@ -9,6 +9,7 @@ mod doubt;
 mod emulator;
 mod enrol;
 mod finish;
+mod gateway;
 mod import;
 mod init;
 mod man;
@@ -53,6 +54,8 @@ enum Command {
     Check(check::Args),
     /// Run a node
     Node(node::Args),
+    /// Exchange standard bundles with other DTN nodes, beside a running node
+    Gateway(gateway::Args),
     /// Submit a message or a file, and print its id once it is on disk
     Send(send::Args),
     /// Print what is in the inbox, and acknowledge it
@@ -89,6 +92,7 @@ fn main() -> ExitCode {
         Command::Enrol(args) => enrol::run(args),
         Command::Check(args) => check::run(args),
         Command::Node(args) => node::run(args),
+        Command::Gateway(args) => gateway::run(args),
         Command::Send(args) => send::run(args),
         Command::Recv(args) => recv::run(args),
         Command::Reports(args) => reports::run(args),

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn start_logging() -> Result<()> {
+pub fn start_logging() -> Result<()> {
     let levels = env::var("EMBERMESH_LOG").unwrap_or_else(|_| "info".into());
     let levels: Targets =
         levels.parse().context("EMBERMESH_LOG should be like `warn` or `info,embermesh_node=debug`")?;
