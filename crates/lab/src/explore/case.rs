@@ -7,7 +7,7 @@ use std::sync::Arc;
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{Reply, Request};
 use embermesh_radio::Mischief;
-use embermesh_workload::{Contact, FaultKind, Workload};
+use embermesh_workload::{Contact, Fault, FaultKind, Workload};
 
 use crate::check::{Findings, Promise};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
@@ -51,7 +51,7 @@ pub(super) enum Twist {
 
 /// A case that ran to its end.
 pub struct Trial {
-    pub script: Arc<Script>,
+    pub script: Script,
     pub record: Record,
     pub summary: Summary,
 }
@@ -83,10 +83,14 @@ impl Case {
     }
 
     pub fn play(&self) -> Result<Trial, Stuck> {
-        let script = Arc::new(Script::new(self.workload.clone()));
-        let mut mesh = Mesh::new(Arc::clone(&script), self.options)?;
+        let mut mesh = Mesh::new(Arc::new(Script::new(self.workload.clone())), self.options)?;
         self.storm(&mut mesh)?;
         let mut findings = self.settle(&mut mesh)?;
+        // A failed commit is a crash like any other, but only the run can say when it struck.
+        let crash = |&Spotlight { node, t_s }| Fault { at_s: t_s, node, kind: FaultKind::Kill, for_s: 0.0, value: 0.0 };
+        let mut as_played = self.workload.clone();
+        as_played.faults.extend(mesh.reopenings().iter().map(crash));
+        let script = Script::new(as_played);
         let (record, mut inside) = mesh.finish()?;
         self.check_outcomes(&script, &record, &mut findings);
         inside.findings.0.extend(findings.0);

@@ -36,6 +36,7 @@ pub struct World {
     /// `None` if the node stopped before it answered.
     pub direct_replies: BTreeMap<RequestId, Option<Reply>>,
     pub outgoing: Vec<u8>,
+    pub reopenings: Vec<Spotlight>,
 }
 
 impl World {
@@ -145,6 +146,7 @@ impl Host {
             self.disk_changed = true;
             if let Err(failed) = outcome {
                 tracing::info!(%failed, "reopening");
+                world.reopenings.push(Spotlight::current());
                 self.kill(world);
                 return self.start(world);
             }

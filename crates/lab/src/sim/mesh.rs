@@ -122,6 +122,11 @@ impl Mesh {
         &self.world.log
     }
 
+    /// Each time that a node was restarted because a commit had failed.
+    pub fn reopenings(&self) -> &[Spotlight] {
+        &self.world.reopenings
+    }
+
     /// How many times a host has been run.
     pub fn events(&self) -> u64 {
         self.events
@@ -171,6 +176,7 @@ impl Mesh {
                 dice,
                 direct_replies: BTreeMap::new(),
                 outgoing: Vec::new(),
+                reopenings: Vec::new(),
             },
             timers: Timers::new(workload.nodes.len()),
             faults: faults::steps(&workload.faults).into(),
