@@ -17,11 +17,11 @@ pub enum Gossip {
         hops_left: u8,
     },
     Seek(Seek),
-    /// The sender has a trail to `destination`. An answer to a search travels on toward its `seeker`.
+    /// The sender has a trail to `destination`. One that `answers` a search travels on toward its seeker.
     Trail {
         destination: NodeId,
         cost: u32,
-        seeker: Option<NodeId>,
+        answers: Option<SeekId>,
     },
     /// The sender has no trail to these.
     TrailsLost(Vec<NodeId>),
@@ -31,7 +31,7 @@ wire_enum!(Gossip {
     1 => Retractions(destinations),
     2 => Refresh { destination, serial, hops_left },
     3 => Seek(seek),
-    4 => Trail { destination, cost, seeker },
+    4 => Trail { destination, cost, answers },
     5 => TrailsLost(destinations),
 });
 
@@ -73,13 +73,18 @@ impl Serial {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeekId {
+    pub seeker: NodeId,
+    pub number: u16,
+}
+wire_struct!(SeekId { seeker, number });
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Seek {
-    pub seeker: NodeId,
-    /// Tells one of the seeker's searches from another.
-    pub number: u16,
+    pub id: SeekId,
     /// A search that skips the sensors costs a few percent of one that does not.
     pub hubs_only: bool,
     pub wanted: Vec<NodeId>,
 }
-wire_struct!(Seek { seeker, number, hubs_only, wanted });
+wire_struct!(Seek { id, hubs_only, wanted });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
-use crate::gossip::{Advert, Distance, Gossip, MAX_ENTRIES, Seek, Serial};
+use crate::gossip::{Advert, Distance, Gossip, MAX_ENTRIES, Seek, SeekId, Serial};
 use crate::gradient::{Candidate, Gradient};
 use crate::search::Search;
 use crate::trails::Trails;
@@ -164,8 +164,8 @@ impl Router {
                 self.hear_refresh(from, destination, serial, hops_left, now);
             }
             Gossip::Seek(seek) => self.hear_seek(from, seek, now),
-            Gossip::Trail { destination, cost, seeker } => {
-                self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, seeker, now);
+            Gossip::Trail { destination, cost, answers } => {
+                self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, answers, now);
             }
             Gossip::TrailsLost(destinations) => {
                 for destination in destinations {
@@ -193,7 +193,7 @@ impl Router {
             self.trails.tell(source, next).then(|| self.trails.get(source).map_or(0, |trail| trail.cost))
         };
         if let Some(cost) = cost {
-            self.say(next, Gossip::Trail { destination: source, cost, seeker: None });
+            self.say(next, Gossip::Trail { destination: source, cost, answers: None });
         }
     }
 
@@ -231,17 +231,22 @@ impl Router {
         let unsettled = std::mem::take(&mut self.unsettled);
         for &destination in &unsettled {
             let Some(gradient) = self.gradients.get_mut(&destination) else { continue };
+            let had_route = gradient.selected.is_some();
             gradient.select();
             gradient.changed_at = now;
-            if gradient.selected.is_some() {
-                self.search.end(destination);
-            }
+            let has_route = gradient.selected.is_some();
             if let Some((via, serial)) = gradient.starved() {
                 let due = gradient.should_request(serial, now);
                 self.retry_at = self.retry_at.into_iter().chain(gradient.retry_at()).min();
                 if due {
                     self.say(via, Gossip::Refresh { destination, serial, hops_left: REFRESH_HOPS });
                 }
+            }
+            if has_route {
+                self.search.end(destination);
+            } else if had_route {
+                // A search may have been answered from this gradient.
+                self.drop_trail(destination);
             }
         }
         self.gradients.retain(|_, one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);
@@ -351,10 +356,10 @@ impl Router {
     }
 
     fn hear_seek(&mut self, from: NodeId, mut seek: Seek, now: Instant) {
-        if seek.seeker == self.me || !self.search.admit(&seek, from, now) {
+        if seek.id.seeker == self.me || !self.search.admit(&seek, from, now) {
             return;
         }
-        let seeker = Some(seek.seeker);
+        let answers = Some(seek.id);
         seek.wanted.truncate(MAX_ENTRIES);
         seek.wanted.retain(|&destination| {
             // The full search exists to get past wrong second-hand answers, so only the destination ends it.
@@ -364,38 +369,40 @@ impl Router {
                 self.trails.tell(destination, from);
             }
             let cost = if destination == self.me { Some(0) } else { known.map(|hop| hop.cost) };
-            cost.map(|cost| self.say(from, Gossip::Trail { destination, cost, seeker })).is_none()
+            cost.map(|cost| self.say(from, Gossip::Trail { destination, cost, answers })).is_none()
         });
         if !seek.wanted.is_empty() {
             self.flood(seek, from);
         }
     }
 
-    fn hear_trail(&mut self, hop: Hop, destination: NodeId, seeker: Option<NodeId>, now: Instant) {
-        if destination == self.me || (seeker.is_none() && self.trails.is_full()) {
+    fn hear_trail(&mut self, hop: Hop, destination: NodeId, answers: Option<SeekId>, now: Instant) {
+        if destination == self.me || (answers.is_none() && self.trails.is_full()) {
             return;
         }
-        let improved = self.learn_trail(destination, hop, now);
-        let Some(back) = seeker.and_then(|seeker| self.search.way_back(seeker)) else { return };
-        let untold = self.trails.tell(destination, back);
-        if let Some(trail) = self.trails.get(destination).filter(|trail| trail.via != back && (untold || improved)) {
-            self.say(back, Gossip::Trail { destination, cost: trail.cost, seeker });
+        let back = answers.and_then(|id| self.search.way_back(id));
+        if back.is_some() && self.trails.get(destination).map(|trail| trail.via) == back {
+            // The search came from there, so that way leads nowhere.
+            self.drop_trail(destination);
+        }
+        self.learn_trail(destination, hop, now);
+        if let (Some(back), Some(cost)) = (back, self.trails.get(destination).map(|trail| trail.cost)) {
+            self.trails.tell(destination, back);
+            self.say(back, Gossip::Trail { destination, cost, answers });
         }
     }
 
-    fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) -> bool {
+    fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) {
         if self.trails.is_full()
             && self.trails.get(destination).is_none()
             && let Some(oldest) = self.trails.oldest()
         {
             self.drop_trail(oldest);
         }
-        let improved = self.trails.learn(destination, hop.via, hop.cost, now);
-        if improved {
+        if self.trails.learn(destination, hop.via, hop.cost, now) {
             self.search.end(destination);
             self.changed.insert(destination);
         }
-        improved
     }
 
     fn drop_trail(&mut self, destination: NodeId) {

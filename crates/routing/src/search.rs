@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 
-use crate::gossip::{MAX_ENTRIES, Seek};
+use crate::gossip::{MAX_ENTRIES, Seek, SeekId};
 
 /// The wait after each try. The last repeats, and is what finds a path within the promised 60 s + 30 s.
 const WAITS: [Duration; 4] =
@@ -25,8 +25,7 @@ struct Quest {
 
 #[derive(Debug)]
 struct Passed {
-    seeker: NodeId,
-    number: u16,
+    id: SeekId,
     from: NodeId,
     at: Instant,
 }
@@ -87,7 +86,11 @@ impl Search {
         for (hubs_only, destinations) in [(true, first_tries), (false, retries)] {
             for wanted in destinations.chunks(MAX_ENTRIES) {
                 self.next_number = self.next_number.wrapping_add(1);
-                seeks.push(Seek { seeker: me, number: self.next_number, hubs_only, wanted: wanted.to_vec() });
+                seeks.push(Seek {
+                    id: SeekId { seeker: me, number: self.next_number },
+                    hubs_only,
+                    wanted: wanted.to_vec(),
+                });
             }
         }
         seeks
@@ -98,16 +101,16 @@ impl Search {
         while self.passed.len() >= REMEMBERED || self.passed.front().is_some_and(|old| now - old.at > MEMORY) {
             self.passed.pop_front();
         }
-        let earlier = || self.passed.iter().filter(|passed| passed.seeker == seek.seeker);
+        let earlier = || self.passed.iter().filter(|passed| passed.id.seeker == seek.id.seeker);
         let recent = earlier().filter(|passed| now - passed.at < Duration::from_secs(1)).count();
-        let admitted = recent < MOST_PER_SEEKER_IN_A_SECOND && earlier().all(|passed| passed.number != seek.number);
+        let admitted = recent < MOST_PER_SEEKER_IN_A_SECOND && earlier().all(|passed| passed.id != seek.id);
         if admitted {
-            self.passed.push_back(Passed { seeker: seek.seeker, number: seek.number, from, at: now });
+            self.passed.push_back(Passed { id: seek.id, from, at: now });
         }
         admitted
     }
 
-    pub fn way_back(&self, seeker: NodeId) -> Option<NodeId> {
-        self.passed.iter().rev().find(|passed| passed.seeker == seeker).map(|passed| passed.from)
+    pub fn way_back(&self, id: SeekId) -> Option<NodeId> {
+        self.passed.iter().rev().find(|passed| passed.id == id).map(|passed| passed.from)
     }
 }
