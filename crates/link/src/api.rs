@@ -12,6 +12,9 @@ pub const MAX_RECORD_BYTES: usize = 16 * 1024;
 /// The smallest MTU that holds a handshake.
 pub const MIN_MTU: usize = 240;
 
+/// The most neighbours that are known at once. Calls from further strangers are ignored.
+pub const MAX_PEERS: usize = 8192;
+
 /// All that a node is told about one of its radios.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RadioSpec {

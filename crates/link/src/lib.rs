@@ -21,5 +21,5 @@ mod radio;
 mod session;
 mod wire;
 
-pub use api::{Event, Lane, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit};
+pub use api::{Event, Lane, MAX_PEERS, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit};
 pub use link::Link;

@@ -33,6 +33,8 @@ pub struct Path {
     pub route: Route,
     pub heard: Instant,
     beacon_interval: Duration,
+    /// How many neighbours the peer has on this radio.
+    pub crowd: u32,
     last_call: Option<(Incarnation, u32)>,
     /// Whether it counts toward the radio's crowd.
     pub present: bool,
@@ -45,7 +47,16 @@ pub struct Path {
 impl Path {
     pub fn new(route: Route, now: Instant) -> Self {
         let beacon_interval = Duration::from_secs(1);
-        Self { route, heard: now, beacon_interval, last_call: None, present: false, trial_after: now, queued: 0 }
+        Self {
+            route,
+            heard: now,
+            beacon_interval,
+            crowd: 0,
+            last_call: None,
+            present: false,
+            trial_after: now,
+            queued: 0,
+        }
     }
 
     pub fn is_replay(&self, now: Instant, call: &Call, in_meeting: bool) -> bool {
@@ -56,6 +67,7 @@ impl Path {
     pub fn called(&mut self, now: Instant, call: &Call) {
         self.heard = now;
         self.beacon_interval = call.interval();
+        self.crowd = call.crowd();
         self.last_call = Some((call.incarnation, call.counter));
     }
 
@@ -126,7 +138,7 @@ impl Greeting {
 
     pub fn sent(&mut self, now: Instant, channel: &Channel) {
         // The peer may have its whole crowd to greet first.
-        let crowd = self.last_call.map_or(0, |call| call.crowd.get()).clamp(4, 1000);
+        let crowd = self.last_call.map_or(0, |call| call.crowd()).clamp(4, 1000);
         let first = Duration::from_millis(150) + Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)) * 3 * crowd;
         self.quiet_until = now + first * (self.tries + 1).min(20);
         self.expires = self.expires.max(self.quiet_until + GREETING_LIFE / 2);
@@ -212,6 +224,16 @@ impl Peer {
             path.trial_after = now + PATIENCE;
             meeting.vigil.challenge(PATIENCE);
             meeting.trial_radio = Some(radio);
+        }
+    }
+
+    /// The peer has probed on this radio, so it knows this node's address there, which it may not have before.
+    pub fn follow(&mut self, now: Instant, radio: usize, radios: &[Radio]) {
+        if self.meeting.as_ref().is_some_and(|meeting| meeting.send_radio != radio && meeting.vigil.probes == 0)
+            && let Some(path) = self.path(radio)
+        {
+            path.trial_after = now;
+            self.consider(now, radio, radios);
         }
     }
 

@@ -9,7 +9,8 @@
 
 use embermesh_bundle::NodeId;
 
-use super::{Link, MAX_PEERS};
+use super::Link;
+use crate::MAX_PEERS;
 use crate::handshake::Party;
 use crate::meeting::PATIENCE;
 use crate::peer::{Greeting, Path, Route, Step};

@@ -19,8 +19,6 @@ use crate::radio::{Radio, Turn};
 use crate::wire::CallSeal;
 use crate::{Event, Lane, RadioSpec};
 
-/// Calls from further strangers are ignored.
-pub const MAX_PEERS: usize = 8192;
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
 const MAX_ABSENT_PEERS: usize = 1024;
 
@@ -113,14 +111,10 @@ impl Link {
     }
 
     fn expire(&mut self, id: NodeId) {
-        let (now, role) = (self.now, self.role);
+        let now = self.now;
         let peer = self.peers.get_mut(&id).expect("a peer's timer is removed with it");
-        let silence = peer.silence(role).filter(|(overdue, _)| *overdue <= now);
         let greeting_is_over = peer.greeting.as_mut().is_some_and(|greeting| greeting.tick(now));
-        let meeting_is_over = peer.meeting.as_mut().is_some_and(|meeting| {
-            silence.inspect(|(_, patience)| meeting.vigil.challenge(*patience));
-            meeting.vigil.tick(now)
-        });
+        let meeting_is_over = peer.meeting.as_mut().is_some_and(|meeting| meeting.vigil.tick(now));
         peer.spread_probes(now);
         if meeting_is_over {
             for path in peer.paths.iter().filter(|_| peer.is_sensor()) {
@@ -138,6 +132,11 @@ impl Link {
     /// Brings the radios' queues and the timers up to date with a peer. It follows every change to one.
     fn plan(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        if let Some((_, patience)) = peer.silence(self.role).filter(|(overdue, _)| *overdue <= self.now)
+            && let Some(meeting) = &mut peer.meeting
+        {
+            meeting.vigil.challenge(patience);
+        }
         let mut needs = smallvec::SmallVec::<[(usize, Turn); 6]>::new();
         let meeting_deadline = peer
             .meeting
@@ -216,12 +215,12 @@ impl Link {
     /// Starts the meeting that the peer's session names.
     fn begin_meeting(&mut self, id: NodeId, route: Route) {
         let now = self.now;
-        if let Some(path) = self.locate(id, route) {
-            path.heard = now;
-        }
+        let Some(path) = self.locate(id, route) else { return };
+        path.heard = now;
+        let meeting = Box::new(Meeting::new(route.radio, path.crowd));
         self.end_greeting(id);
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.meeting = Some(Box::new(Meeting::new(route.radio)));
+            peer.meeting = Some(meeting);
         }
     }
 

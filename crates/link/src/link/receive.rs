@@ -56,10 +56,13 @@ impl Link {
         if let Some(path) = peer.path(route.radio) {
             path.heard = self.now;
         }
+        let is_probe = arrival.is_probe();
         if let (Some(session), Some(meeting)) = (&peer.session, &mut peer.meeting)
             && meeting.receive(self.now, route.radio, arrival, session, &mut self.radios, &mut self.events).is_err()
         {
             self.end_meeting(id);
+        } else if is_probe {
+            peer.follow(self.now, route.radio, &self.radios);
         }
     }
 

@@ -17,28 +17,30 @@ impl Link {
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         self.now = self.now.max(now);
-        let transmit = (0..self.radios.len()).find_map(|radio| self.poll_radio(radio, source, out))?;
+        let transmit = self.write_beacon(out).or_else(|| self.write_for_peer(source, out))?;
         let radio = &mut self.radios[transmit.radio];
         radio.airtime.sent(self.now, radio.channel.airtime(out.len()));
         Some(transmit)
     }
 
-    fn poll_radio(&mut self, index: usize, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
-        let radio = &mut self.radios[index];
-        if radio.beacon_gate() <= self.now {
-            radio.beacons.schedule(self.now, &radio.channel, radio.crowd, self.dice.random());
-            let purpose = radio.beacons.purpose();
-            self.call(index, purpose, out);
-            return Some(Transmit { radio: index, to: None });
-        }
-        while let Some((turn, id)) = self.radios[index].next_turn(self.now) {
+    fn write_beacon(&mut self, out: &mut Vec<u8>) -> Option<Transmit> {
+        let (index, radio) = self.radios.iter_mut().enumerate().find(|(_, radio)| radio.beacon_gate() <= self.now)?;
+        radio.beacons.schedule(self.now, &radio.channel, radio.crowd, self.dice.random());
+        let purpose = radio.beacons.purpose();
+        self.call(index, purpose, out);
+        Some(Transmit { radio: index, to: None })
+    }
+
+    fn write_for_peer(&mut self, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
+        loop {
+            let mut radios = self.radios.iter_mut().enumerate();
+            let (index, (turn, id)) = radios.find_map(|(index, radio)| Some((index, radio.next_turn(self.now)?)))?;
             let to = self.take_turn(index, turn, id, source, out);
             self.plan(id);
             if to.is_some() {
                 return Some(Transmit { radio: index, to });
             }
         }
-        None
     }
 
     /// Returns where to send `out`, if the turn filled it.

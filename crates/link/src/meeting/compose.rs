@@ -41,18 +41,16 @@ impl Meeting {
         // A lost segment would no longer fit beside an acknowledgement, and its tail would need a frame of its own.
         let repeating = self.sending.iter().any(|lane| lane.has_lost());
         let sendable = if repeating && ack_is_due { [None, None] } else { sendable };
+        let has_company = probing || asking || sendable != [None, None] && !repeating;
+        let has_ack = ack_is_due || ack_due.is_some() && has_company;
         out.resize(HEADER_BYTES, 0);
-        let before_ack = (ack_due.is_some() && (ack_is_due || !repeating)).then(|| self.receipts.clone());
-        if before_ack.is_some() {
+        if has_ack {
             self.acknowledge(now, radio).encode(out);
         }
         let carried = self.load(session.certificate.node, sendable, supply, out);
         let has_segment = [0, 1].map(|lane| !carried[lane].is_empty());
         let has_data = has_segment != [false, false];
-        if !(has_data || probing || asking || ack_is_due) {
-            if let Some(receipts) = before_ack {
-                self.receipts = receipts;
-            }
+        if !(has_data || probing || asking || has_ack) {
             return false;
         }
 
@@ -73,11 +71,11 @@ impl Meeting {
             Reply::Soon
         };
         self.last_number = number;
-        self.await_reply(now, reply, probing, &channel);
+        self.await_reply(now, reply, probing, radio);
         if reply != Reply::Never {
             self.recovery.sent(Sent { number, at: now, bytes, carried });
         }
-        out[0] = Flags { reply, wants, has_ack: before_ack.is_some(), has_segment }.to_byte();
+        out[0] = Flags { reply, wants, has_ack, has_segment }.to_byte();
         out[1..HEADER_BYTES].copy_from_slice(&(number as u16).to_le_bytes());
         session.seal(number, out);
         true
@@ -101,7 +99,6 @@ impl Meeting {
         Supply { source, record }: Supply<impl Outbound>,
         out: &mut Vec<u8>,
     ) -> [Range<u64>; 2] {
-        let shared = sendable.iter().all(Option::is_some);
         let mut order = sendable;
         if self.urgent_streak >= URGENT_STREAK {
             order.reverse();
@@ -119,9 +116,12 @@ impl Meeting {
             let range = sending.take(room as u64, record, |record| source.pull(peer, lane, record));
             if !range.is_empty() {
                 used += head + (range.end - range.start) as usize;
-                self.urgent_streak = if shared { streak_after(lane, self.urgent_streak) } else { 0 };
+                self.urgent_streak = streak_after(lane, self.urgent_streak);
                 carried[lane as usize] = range;
             }
+        }
+        if !self.sending[Lane::Normal as usize].has_work(u64::MAX) {
+            self.urgent_streak = 0;
         }
         let mut segments = self.sending.iter().zip(carried.clone()).filter(|(_, range)| !range.is_empty()).peekable();
         while let Some((lane, range)) = segments.next() {
@@ -142,13 +142,15 @@ impl Meeting {
         self.credit.ask(number, waiting, blocked)
     }
 
-    fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, channel: &Channel) {
+    fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, radio: &Radio) {
+        let channel = &radio.channel;
         let timeout = self.recovery.timeout(channel);
         match reply {
             Reply::Never => {}
             Reply::Now if probing => {
-                let eager = self.waiting(channel).is_some() || self.is_lossy();
-                self.vigil.probed(now, Pace { timeout, spacing: channel.probe_spacing(self.credit.crowd), eager });
+                let (backlog, lossy) = (self.waiting(channel).is_some(), self.is_lossy());
+                let spacing = channel.probe_spacing(self.credit.crowd.max(radio.crowd));
+                self.vigil.probed(now, Pace { timeout, spacing, backlog, lossy });
                 self.trial_radio = None;
             }
             Reply::Now => self.vigil.expect_ack(self.last_number, now + timeout),

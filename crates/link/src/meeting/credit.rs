@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use embermesh_bundle::Instant;
 
-use crate::Lane;
+use super::recovery::{HEAVY_LOSS, LOSS_MEMORY};
 use crate::radio::{Channel, Radio};
 use crate::wire::{Ack, FRAME_OVERHEAD};
+use crate::{Lane, MAX_PEERS};
 
 const ALLOWANCE_REFILL: Duration = Duration::from_secs(3);
 /// Less than this is not worth a frame.
@@ -29,6 +30,7 @@ pub struct Credit {
     pub asked: Option<Lane>,
     /// When the next grant can be expected.
     pub wait: Duration,
+    /// How many neighbours share the receiver's radio.
     pub crowd: u32,
     open: bool,
     allowance: usize,
@@ -39,6 +41,10 @@ pub struct Credit {
 }
 
 impl Credit {
+    pub fn new(crowd: u32) -> Self {
+        Self { crowd, ..Self::default() }
+    }
+
     pub fn covers(&self, number: u64) -> bool {
         number <= self.limit
     }
@@ -89,10 +95,10 @@ impl Credit {
         if largest >= self.given_up_by {
             self.limit = largest + u64::from(ack.credit);
         }
-        let first = self.crowd == 0;
+        let first = self.allowance == 0;
         (self.spare, self.spare_at) = (self.spare(now), now);
         self.wait = Duration::from_millis(ack.wait_ms.get().into()).min(Duration::from_secs(30));
-        self.crowd = ack.crowd.get().clamp(1, crate::link::MAX_PEERS as u32);
+        self.crowd = ack.crowd.get().clamp(1, MAX_PEERS as u32);
         self.allowance = channel.allowance(self.crowd);
         self.open = ack.open;
         if ack.open || first {
@@ -120,14 +126,19 @@ pub struct Grant {
     pub wanted: Option<Lane>,
     /// The length of the last frame with data. Lost frames are taken to be as long.
     data_bytes: usize,
+    /// The recent share of frames lost, cuts aside.
+    loss: f32,
 }
 
 impl Grant {
     pub fn is_due(&self, channel: &Channel, round_trip: Duration) -> Option<Lane> {
-        self.wanted.filter(|_| self.outstanding <= channel.lead(round_trip))
+        // Grants add up, so with two under way the loss of one stalls nothing, and no turn is missed.
+        let cover = if self.loss > HEAVY_LOSS || self.wanted == Some(Lane::Urgent) { channel.batch } else { 0 };
+        self.wanted.filter(|_| self.outstanding <= channel.lead(round_trip) + cover)
     }
 
-    pub fn extend(&mut self, now: Instant, radio: &mut Radio) {
+    pub fn extend(&mut self, now: Instant, round_trip: Duration, radio: &mut Radio) {
+        radio.airtime.allow_for(now, round_trip);
         self.outstanding += radio.channel.batch;
         radio.airtime.granted(now, radio.channel.batch_airtime());
     }
@@ -136,6 +147,7 @@ impl Grant {
     pub fn redeem(&mut self, now: Instant, missing: u64, bytes: usize, has_data: bool, radio: &mut Radio) {
         if has_data {
             self.data_bytes = bytes;
+            radio.airtime.took_in(radio.channel.airtime_of_frames(bytes));
         }
         let credited = missing.min(self.outstanding);
         // Past its credit, a sender that wants more can only probe.
@@ -145,6 +157,9 @@ impl Grant {
         let was_cut = missing > credited + 4;
         radio.airtime.spend(now, others + if was_cut { 0 } else { credited.min(16) * radio.channel.frame });
         radio.airtime.book(now, others);
+        if !was_cut {
+            self.loss += (missing.min(4) as f32 * (1.0 - self.loss) - self.loss) / LOSS_MEMORY;
+        }
         if missing < self.outstanding {
             radio.airtime.refund(radio.channel.frame);
         }

@@ -19,7 +19,7 @@ pub use self::compose::Supply;
 use self::credit::{Credit, Grant};
 use self::lane::{ReceiveLane, SendLane};
 use self::receipts::Receipts;
-use self::recovery::Recovery;
+use self::recovery::{HEAVY_LOSS, Recovery};
 pub use self::vigil::PATIENCE;
 use self::vigil::Vigil;
 use crate::radio::{Channel, Radio, Turn};
@@ -56,6 +56,10 @@ pub struct Arrival<'a> {
 }
 
 impl<'a> Arrival<'a> {
+    pub fn is_probe(&self) -> bool {
+        self.frame.flags.reply == Reply::Now
+    }
+
     /// `meeting` is `None` for one that has yet to start.
     pub fn open(session: &Session, meeting: Option<&Meeting>, datagram: &'a mut [u8]) -> Option<Self> {
         let &[flags, low, high] = datagram.first_chunk::<HEADER_BYTES>()?;
@@ -68,7 +72,7 @@ impl<'a> Arrival<'a> {
 }
 
 impl Meeting {
-    pub fn new(radio: usize) -> Self {
+    pub fn new(radio: usize, peer_crowd: u32) -> Self {
         let mut vigil = Vigil::default();
         vigil.challenge(FIRST_PATIENCE);
         Self {
@@ -82,7 +86,7 @@ impl Meeting {
             urgent_streak: 0,
             receipts: Receipts::default(),
             recovery: Recovery::default(),
-            credit: Credit::default(),
+            credit: Credit::new(peer_crowd),
             grant: Grant::default(),
             vigil,
         }
@@ -93,7 +97,7 @@ impl Meeting {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.recovery.loss > 0.08
+        self.recovery.loss > HEAVY_LOSS
     }
 
     /// Returns whether the lane was asleep.
@@ -115,7 +119,7 @@ impl Meeting {
         let newest = number > self.receipts.largest;
         if let Some(ack) = &frame.ack {
             self.acknowledged(now, radio, ack, newest, radios)?;
-            self.report_cost(session, &mut radios[self.send_radio], events);
+            self.report_cost(session, &radios[self.send_radio].channel, events);
         }
         // Data that cannot be taken is left unacknowledged, and comes again.
         let window = radios.iter().map(|radio| radio.channel.lane_window()).max().unwrap_or_default();
@@ -125,6 +129,9 @@ impl Meeting {
         }
         if newest {
             self.account(now, radio, number, bytes, &frame, radios);
+        }
+        if frame.flags.reply == Reply::Now && self.vigil.suspects_cut() {
+            self.vigil.stir();
         }
         self.receipts.record(now, number, frame.flags.reply, &radios[radio].channel);
         frame.segments.iter().try_for_each(|segment| {
@@ -153,13 +160,13 @@ impl Meeting {
         radio: usize,
         ack: &Ack,
         newest: bool,
-        radios: &[Radio],
+        radios: &mut [Radio],
     ) -> Result<(), Malformed> {
         let largest = expand(u16::from_le_bytes(ack.largest), self.last_number);
         if largest > self.last_number {
             return Err(Malformed("acknowledges a frame that was never sent"));
         }
-        let channel = &radios[radio].channel;
+        let channel = radios[radio].channel;
         let better = channel.cost(0.0) < radios[self.send_radio].channel.cost(0.0);
         let progress = largest > self.recovery.largest_acked;
         if radio != self.send_radio && progress && (better || self.vigil.suspects_cut()) {
@@ -168,19 +175,26 @@ impl Meeting {
             self.credit.forget();
         }
         let after_cut = self.vigil.probes > 3;
-        let arrived = self.recovery.settle(now, largest, ack, after_cut, &mut self.sending);
-        if radio == self.send_radio && newest {
-            self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, channel);
+        let arrived_bytes = self.recovery.settle(now, largest, ack, after_cut, &mut self.sending);
+        if arrived_bytes > 0 {
+            radios[radio].airtime.passed_on(channel.airtime_of_frames(arrived_bytes));
         }
-        if progress || arrived || self.vigil.probes == 0 && !self.vigil.probe_due {
+        if radio == self.send_radio && newest {
+            self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, &channel);
+        }
+        if progress || arrived_bytes > 0 || self.vigil.probes == 0 && !self.vigil.probe_due {
             self.vigil.answered(largest);
+            if self.recovery.round_trip.is_none() {
+                // The answer named a later frame than the probe, so it could not be timed.
+                self.vigil.challenge(FIRST_PATIENCE);
+            }
         }
         Ok(())
     }
 
-    fn report_cost(&mut self, session: &Session, radio: &mut Radio, events: &mut VecDeque<Event>) {
+    fn report_cost(&mut self, session: &Session, channel: &Channel, events: &mut VecDeque<Event>) {
         let Some(round_trip) = self.recovery.round_trip else { return };
-        let (peer, cost) = (session.certificate.node, radio.channel.cost(self.recovery.loss));
+        let (peer, cost) = (session.certificate.node, channel.cost(self.recovery.loss));
         events.push_back(match self.cost {
             None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip: round_trip.min },
             Some(known) if u64::from(cost.max(known)) * 10 > u64::from(cost.min(known)) * 13 => {
@@ -189,13 +203,12 @@ impl Meeting {
             Some(_) => return,
         });
         self.cost = Some(cost);
-        radio.airtime.allow_for(round_trip.min);
     }
 
     /// Grants a batch of credit, if the peer still wants it on this radio.
     pub fn grant(&mut self, now: Instant, index: usize, radio: &mut Radio) {
         if index == self.receive_radio && self.grant.is_due(&radio.channel, self.recovery.min_round_trip()).is_some() {
-            self.grant.extend(now, radio);
+            self.grant.extend(now, self.recovery.min_round_trip(), radio);
             self.receipts.ack_due = Some(now);
         }
     }

@@ -10,7 +10,7 @@ use crate::wire::{Ack, Level, Reply, Runs, expand};
 /// Each frame is named in this many acknowledgements, so that losing a few repeats nothing.
 const REPEATS: usize = 4;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Receipts {
     /// Frames are numbered from 1.
     pub largest: u64,

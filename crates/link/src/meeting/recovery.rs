@@ -10,6 +10,11 @@ use super::lane::SendLane;
 use crate::radio::Channel;
 use crate::wire::Ack;
 
+/// Above this share of frames lost, it pays to spend airtime on not stalling.
+pub const HEAVY_LOSS: f32 = 0.1;
+/// About how many frames an estimate of loss spans.
+pub const LOSS_MEMORY: f32 = 48.0;
+
 pub struct Sent {
     pub number: u64,
     pub at: Instant,
@@ -59,7 +64,7 @@ impl Recovery {
         }
     }
 
-    /// Settles the frames up to `largest`, as arrived or lost. Returns whether any had arrived.
+    /// Settles the frames up to `largest`, as arrived or lost. Returns how many bytes of them had arrived.
     pub fn settle(
         &mut self,
         now: Instant,
@@ -67,7 +72,7 @@ impl Recovery {
         ack: &Ack,
         after_cut: bool,
         lanes: &mut [SendLane; 2],
-    ) -> bool {
+    ) -> usize {
         self.largest_acked = self.largest_acked.max(largest);
         let covered = self.in_flight.partition_point(|frame| frame.number <= largest);
         let arrived = |frame: &Sent| ack.runs.has(largest - frame.number);
@@ -81,7 +86,7 @@ impl Recovery {
             Some(round_trip) if ack.reordering => round_trip.smoothed * 3 / 2 + 4 * round_trip.variation,
             _ => Duration::ZERO,
         };
-        let mut kept = 0;
+        let (mut kept, mut arrived_bytes) = (0, 0);
         for index in 0..covered {
             let frame = &self.in_flight[index];
             let lost = !arrived(frame);
@@ -94,23 +99,24 @@ impl Recovery {
                 if lost { lane.lose(range) } else { lane.acknowledge(range) }
             }
             self.bytes_in_flight -= frame.bytes;
+            arrived_bytes += if lost { 0 } else { frame.bytes };
             if !after_cut {
-                self.loss += (f32::from(u8::from(lost)) - self.loss) / 48.0;
+                self.loss += (f32::from(u8::from(lost)) - self.loss) / LOSS_MEMORY;
             }
         }
         self.in_flight.drain(kept..covered);
         if self.in_flight.is_empty() {
             self.in_flight.shrink_to(4);
         }
-        newest.is_some()
+        arrived_bytes
     }
 
     /// As in RFC 9002, section 5.3.
     fn sample(&mut self, elapsed: Duration, held: Duration) {
-        let net = elapsed.checked_sub(held).unwrap_or(elapsed);
-        let estimate = self.round_trip.get_or_insert(RoundTrip { min: net, smoothed: net, variation: net / 4 });
+        let first = RoundTrip { min: elapsed, smoothed: elapsed, variation: elapsed / 4 };
+        let estimate = self.round_trip.get_or_insert(first);
         estimate.min = estimate.min.min(elapsed);
-        let net = net.max(estimate.min);
+        let net = elapsed.saturating_sub(held).max(estimate.min);
         estimate.variation = (3 * estimate.variation + estimate.smoothed.abs_diff(net)) / 4;
         estimate.smoothed = (7 * estimate.smoothed + net) / 8;
     }

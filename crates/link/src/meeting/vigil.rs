@@ -6,10 +6,10 @@ use embermesh_bundle::Instant;
 
 /// Longer than the cuts of a flapping link.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// However slow the radio, the peer gets this many chances.
+/// However slow the radio, the peer gets this many chances, or twice as many where much is lost.
 const FEWEST_PROBES: u32 = 6;
 /// A backlog resumes this soon after a cut.
-const EAGER_INTERVAL: Duration = Duration::from_millis(70);
+const EAGER_INTERVAL: Duration = Duration::from_millis(45);
 const LAZIEST_INTERVAL: Duration = Duration::from_millis(450);
 
 /// What sets the pace of probing.
@@ -19,8 +19,8 @@ pub struct Pace {
     pub timeout: Duration,
     /// The least time between probes that the radio can bear.
     pub spacing: Duration,
-    /// Much is waiting, or much is lost: don't back off.
-    pub eager: bool,
+    pub backlog: bool,
+    pub lossy: bool,
 }
 
 #[derive(Default)]
@@ -89,14 +89,15 @@ impl Vigil {
     }
 
     pub fn probed(&mut self, now: Instant, pace: Pace) {
-        let backed_off = EAGER_INTERVAL * (self.probes.min(8) + 2);
-        let usual = if pace.eager { EAGER_INTERVAL } else { backed_off.min(LAZIEST_INTERVAL) };
+        let backed_off = EAGER_INTERVAL * (2 * self.probes.min(8) + 1);
+        let usual = if pace.backlog || pace.lossy { EAGER_INTERVAL } else { backed_off.min(LAZIEST_INTERVAL) };
         let spacing = pace.spacing.max(pace.timeout / 8);
         // The first probe usually follows plain loss, so it gets the time for an answer and no more.
         let interval = if self.probes == 0 { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
         if self.give_up_at.is_none() {
             let patience = self.patience.unwrap_or(PATIENCE);
-            self.give_up_at = Some(now + patience.max(pace.timeout + FEWEST_PROBES * spacing));
+            let probes = FEWEST_PROBES << u8::from(pace.lossy);
+            self.give_up_at = Some(now + patience.max(pace.timeout + probes * spacing));
         }
         self.probe_at = Some(now + interval.max(spacing));
         self.probes += 1;

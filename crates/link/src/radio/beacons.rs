@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, Role};
 
 use super::channel::Channel;
+use super::recent::RecentMax;
 use crate::wire::{CALL_BYTES, Call, Level, Purpose};
 
 /// Carriers pass in seconds, and posts are what they look for.
@@ -24,8 +25,8 @@ pub struct Beacons {
     /// The next interval, while it is shorter than the settled one. It doubles each time.
     hurried: Option<Duration>,
     /// The largest crowds that neighbours have reported: their radios have to bear these beacons too.
-    any_crowd: RecentMax,
-    sensor_crowd: RecentMax,
+    any_crowd: RecentMax<u32>,
+    sensor_crowd: RecentMax<u32>,
 }
 
 impl Beacons {
@@ -48,9 +49,9 @@ impl Beacons {
 
     pub fn heard(&mut self, now: Instant, call: &Call) {
         let until = now + (3 * call.interval()).min(Duration::from_secs(1800));
-        self.any_crowd.raise(now, call.crowd.get(), until);
+        self.any_crowd.raise(now, call.crowd(), until);
         if call.purpose == Purpose::SensorBeacon {
-            self.sensor_crowd.raise(now, call.crowd.get(), until);
+            self.sensor_crowd.raise(now, call.crowd(), until);
         }
     }
 
@@ -86,22 +87,4 @@ impl Beacons {
 
 fn tenths(interval: Duration) -> Level {
     Level::at_least(u32::try_from(interval.as_millis().div_ceil(100)).unwrap_or(u32::MAX))
-}
-
-#[derive(Default)]
-struct RecentMax {
-    value: u32,
-    until: Instant,
-}
-
-impl RecentMax {
-    fn raise(&mut self, now: Instant, value: u32, until: Instant) {
-        if value >= self.get(now) {
-            *self = Self { value: value.min(crate::link::MAX_PEERS as u32), until };
-        }
-    }
-
-    fn get(&self, now: Instant) -> u32 {
-        if now < self.until { self.value } else { 0 }
-    }
 }

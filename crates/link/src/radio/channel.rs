@@ -46,6 +46,11 @@ impl Channel {
         (datagram_bytes as u64 + FRAMING_BYTES) * self.picos_per_byte / 1000
     }
 
+    /// The airtime of frames that are this long in all, if they were full.
+    pub fn airtime_of_frames(&self, bytes: usize) -> Nanos {
+        bytes as u64 * self.frame / self.frame_bytes as u64
+    }
+
     pub fn bytes_in(&self, airtime: Nanos) -> u64 {
         airtime * 1000 / self.picos_per_byte
     }

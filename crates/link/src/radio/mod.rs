@@ -3,6 +3,7 @@
 mod airtime;
 mod beacons;
 mod channel;
+mod recent;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -75,6 +76,9 @@ impl Radio {
 
     /// Whose turn it is. Grants and data come before bare acknowledgements, since those can ride along.
     pub fn next_turn(&mut self, now: Instant) -> Option<(Turn, NodeId)> {
+        if self.is_idle() {
+            return None;
+        }
         let grant = self.lane_in_turn(Turn::Grant, self.grant_streak).filter(|_| self.grant_gate() <= now);
         let lowest = self.lowest_lane(now);
         let turn = if self.waits(Turn::Greeting) && lowest == Some(Lane::Normal) {
@@ -110,7 +114,7 @@ impl Radio {
 
     pub fn deadline(&self, now: Instant) -> Instant {
         let mut deadline = self.beacon_gate();
-        if self.queues.iter().all(VecDeque::is_empty) {
+        if self.is_idle() {
             return deadline;
         }
         for (turn, gate) in [
@@ -151,6 +155,10 @@ impl Radio {
     fn lane_in_turn(&self, turn: fn(Lane) -> Turn, streak: u8) -> Option<Lane> {
         let order = if streak < URGENT_STREAK { Lane::ALL } else { [Lane::Normal, Lane::Urgent] };
         order.into_iter().find(|lane| self.waits(turn(*lane)))
+    }
+
+    fn is_idle(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
     }
 
     fn waits(&self, turn: Turn) -> bool {

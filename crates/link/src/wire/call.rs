@@ -6,6 +6,7 @@ use embermesh_bundle::{NodeId, Wire, wire_enum, wire_struct};
 use subtle::ConstantTimeEq;
 
 use super::CALL;
+use crate::MAX_PEERS;
 
 /// The usual length of a beacon.
 pub const CALL_BYTES: usize = 20;
@@ -50,6 +51,10 @@ wire_enum!(Purpose { 0 => SensorBeacon, 1 => Beacon, 2 => Hello, 3 => Open { mee
 impl Call {
     pub fn interval(&self) -> Duration {
         Duration::from_millis(100) * self.interval.get()
+    }
+
+    pub fn crowd(&self) -> u32 {
+        self.crowd.get().min(MAX_PEERS as u32)
     }
 }
 

@@ -1,1 +1,67 @@
+use embermesh_bundle::{NodeId, Wire};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
+use super::*;
+use crate::Lane;
+
+prop_compose! {
+    fn acks()(largest: [u8; 2], runs: u128, levels: [u32; 3], credit: u16, open: bool, reordering: bool) -> Ack {
+        let [delay_ms, wait_ms, crowd] = levels.map(Level::at_least);
+        Ack { largest, runs: Runs(runs >> 1), delay_ms, credit, wait_ms, crowd, open, reordering }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 5000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn any_bytes_parse_or_are_refused(flags: u8, body in vec(any::<u8>(), 0..80)) {
+        if let Ok(frame) = Frame::parse(Flags::from_byte(flags), &body) {
+            prop_assert!(frame.segments.iter().map(|segment| segment.bytes.len()).sum::<usize>() <= body.len());
+        }
+    }
+
+    #[test]
+    fn a_frame_parses_as_it_was_written(ack in acks(), offset in 0..1u64 << 62, urgent: Vec<u8>, normal: Vec<u8>) {
+        let flags = Flags { reply: Reply::Soon, wants: Some(Lane::Normal), has_ack: true, has_segment: [true; 2] };
+        let mut body = ack.to_bytes();
+        Segment::encode_head(offset, Some(urgent.len()), &mut body);
+        body.extend(&urgent);
+        Segment::encode_head(offset / 3, None, &mut body);
+        body.extend(&normal);
+
+        let segments = [(Lane::Urgent, offset, &urgent), (Lane::Normal, offset / 3, &normal)];
+        let segments = segments.map(|(lane, offset, bytes)| Segment { lane, offset, bytes }).into();
+        prop_assert_eq!(Frame::parse(Flags::from_byte(flags.to_byte()), &body), Ok(Frame { flags, ack: Some(ack), segments }));
+        prop_assert_eq!(Segment::offset_bytes(offset), offset.to_bytes().len());
+    }
+
+    #[test]
+    fn frame_numbers_expand_from_their_low_bits(near in 0..1u64 << 40, ahead in -32_000..32_000i64) {
+        let number = near.saturating_add_signed(ahead);
+        prop_assert_eq!(expand(number as u16, near), number);
+    }
+
+    #[test]
+    fn levels_round_up_by_an_eighth_at_most(count in 0..240_000u32, shift in 0..18) {
+        let count = count >> shift;
+        prop_assert!((count..=count + count / 8).contains(&Level::at_least(count).get()));
+    }
+
+    #[test]
+    fn a_call_opens_only_intact_and_with_its_key(node: u32, counter: u32, meeting: u32, flipped: prop::sample::Index) {
+        let (interval, crowd) = (Level::at_least(50), Level::at_least(3));
+        let purpose = Purpose::Open { meeting, proof: [7; 16] };
+        let call = Call { node: NodeId(node), incarnation: [1; 4], counter, interval, crowd, purpose };
+        let (seal, mut datagram) = (CallSeal::new(&[1; 32]), Vec::new());
+        seal.seal(&call, &mut datagram);
+        let sealed = &mut datagram[1..];
+
+        prop_assert_eq!(seal.open(&mut sealed.to_vec()), Some(call));
+        prop_assert_eq!(CallSeal::new(&[2; 32]).open(&mut sealed.to_vec()), None);
+        *flipped.get_mut(sealed) ^= 1;
+        prop_assert_eq!(seal.open(sealed), None);
+    }
+}

@@ -1,0 +1,94 @@
+//! Neighbours find each other quickly, and cost little once they have.
+
+use embermesh_bundle::Role;
+use embermesh_radio::{Contact, Profile};
+
+use crate::mesh::*;
+
+/// Sorted seconds from the start of a contact until both ends are up, for 200 settled pairs.
+fn meeting_times(profile: Profile, roles: [Role; 2], loss: f64) -> Vec<f64> {
+    let mut mesh = Mesh::new(1);
+    let start = |pair: usize| 60.0 + pair as f64 / 7.0;
+    for pair in 0..200 {
+        let [a, b] = roles.map(|role| mesh.add(role, &[profile]));
+        mesh.connect(a, b, start(pair)..FOREVER, loss);
+    }
+    mesh.run_until(200.0);
+    let met = |pair: &[Node]| pair[0].ups[0].0.max(pair[1].ups[0].0);
+    let mut times: Vec<_> = mesh.nodes.chunks(2).enumerate().map(|(index, pair)| met(pair) - start(index)).collect();
+    times.sort_by(f64::total_cmp);
+    times
+}
+
+#[test]
+fn a_carrier_meets_a_sensor_in_about_a_second() {
+    within("p95", quantile(&meeting_times(FIELD, [Role::Drone, Role::Sensor], 0.02), 0.95), ..1.2);
+    within("p95, slow radio", quantile(&meeting_times(SLOW, [Role::Drone, Role::Sensor], 0.02), 0.95), ..2.0);
+}
+
+#[test]
+fn two_sensors_meet_within_eight_seconds() {
+    within("worst", quantile(&meeting_times(FIELD, [Role::Sensor; 2], 0.05), 1.0), ..8.0);
+    within("p80 at 30% loss", quantile(&meeting_times(FIELD, [Role::Sensor; 2], 0.3), 0.8), ..8.0);
+}
+
+#[test]
+fn strangers_meet_across_a_second_of_delay() {
+    within("worst", quantile(&meeting_times(profile(1_000_000, 1000, 240), [Role::Drone; 2], 0.0), 1.0), ..8.5);
+}
+
+#[test]
+fn a_one_way_link_is_never_up_and_costs_little() {
+    let mut mesh = Mesh::new(1);
+    let [a, b] = [Role::Drone, Role::Sensor].map(|role| mesh.add(role, &[FIELD]));
+    mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(a, b, 0, 0.0..FOREVER, 0.0) });
+    mesh.run_until(600.0);
+    assert!(mesh.nodes.iter().all(|node| node.ups.is_empty()));
+    within("bytes a second", mesh.sent_bytes as f64 / 600.0, ..35.0);
+
+    mesh.connect(a, b, 600.0..FOREVER, 0.0);
+    mesh.run_until(606.0);
+    assert!(mesh.nodes.iter().all(|node| node.ups.len() == 1));
+}
+
+#[test]
+fn an_idle_sensor_uses_under_a_thousandth_of_its_radio() {
+    for neighbours in [0, 5, 50, 500] {
+        let mut mesh = Mesh::star(FIELD, [Role::Sensor; 2], neighbours, 0.02);
+        mesh.run_until(1200.0);
+        mesh.usage();
+        mesh.run_until(3600.0);
+        let busy: f64 = mesh.usage().iter().filter(|one| one.radio.0 == 0).map(|one| one.busy.as_secs_f64()).sum();
+        assert_eq!(mesh.nodes[0].met.len(), neighbours);
+        within(&format!("percent busy with {neighbours} neighbours"), busy / 24.0, ..0.1);
+    }
+}
+
+#[test]
+fn an_idle_sensor_wakes_only_to_beacon() {
+    let mut mesh = Mesh::star(FIELD, [Role::Sensor, Role::Truck], 3, 0.0);
+    mesh.run_until(100.0);
+    let before = mesh.nodes[0].wake_ups;
+    mesh.run_until(1100.0);
+    within("wake-ups a second", (mesh.nodes[0].wake_ups - before) as f64 / 1000.0, ..0.21);
+}
+
+#[test]
+fn a_carrier_forgets_its_oldest_sessions_and_can_still_meet_their_owners() {
+    let mut mesh = Mesh::new(1);
+    let carrier = mesh.add(Role::Truck, &[FIELD]);
+    for visit in 0..1100 {
+        let (sensor, start) = (mesh.add(Role::Sensor, &[FIELD]), f64::from(visit) / 10.0);
+        mesh.connect(carrier, sensor, start..start + 3.0, 0.0);
+    }
+    let mut needs_handshake = |sensor, start: f64| {
+        mesh.connect(carrier, sensor, start..FOREVER, 0.0);
+        mesh.run_until(start);
+        mesh.tape = Some(Vec::new());
+        mesh.run_until(start + 5.0);
+        assert!(mesh.nodes[carrier].met.contains(&sensor));
+        mesh.tape.take().unwrap().iter().any(|datagram| datagram.bytes.len() > 100)
+    };
+    assert!(needs_handshake(1, 200.0));
+    assert!(!needs_handshake(1100, 210.0));
+}

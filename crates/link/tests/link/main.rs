@@ -1,0 +1,9 @@
+//! The link layer's promises, on the radio model. Add `-- --nocapture` to see the figures.
+
+mod airtime;
+mod cuts;
+mod discovery;
+mod lanes;
+mod mesh;
+mod radios;
+mod security;

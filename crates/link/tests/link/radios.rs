@@ -1,0 +1,60 @@
+//! Two nodes with several radios hold one meeting, on the best radio that works.
+
+use embermesh_bundle::Role;
+use embermesh_link::Lane;
+use embermesh_radio::Contact;
+
+use crate::mesh::*;
+
+fn joined_by_field_radio() -> Mesh {
+    let mut mesh = Mesh::new(1);
+    let [a, b] = [Role::Truck; 2].map(|role| mesh.add(role, &[FIELD, TRUNK]));
+    mesh.connect(a, b, 0.0..FOREVER, 0.02);
+    mesh
+}
+
+#[test]
+fn a_meeting_moves_to_a_better_radio_and_back() {
+    let mut mesh = joined_by_field_radio();
+    mesh.air.add_contact(mesh.contact(0, 1, 1, 10.0..20.0, 0.0));
+    mesh.flood(0, 1, Lane::Normal);
+    mesh.run_until(30.0);
+    let megabits =
+        |span: std::ops::Range<f64>| mesh.nodes[1].bytes_from(0, span.clone()) as f64 * 8e-6 / (span.end - span.start);
+    within("before", megabits(2.0..10.0), 0.75..0.9);
+    within("with the trunk", megabits(11.5..20.0), 16.0..18.0);
+    within("after", megabits(20.5..30.0), 0.75..0.9);
+    assert!(mesh.nodes.iter().all(|node| node.ups.len() == 1 && node.downs.is_empty()));
+    let costs = &mesh.nodes[0].costs;
+    assert!(costs.len() == 3 && costs[0] > 10 * costs[1] && costs[2] > 10 * costs[1], "{costs:?}");
+}
+
+#[test]
+fn an_idle_meeting_outlives_its_radio() {
+    let mut mesh = joined_by_field_radio();
+    mesh.air.add_contact(mesh.contact(0, 1, 1, 0.0..20.0, 0.0));
+    mesh.run_until(60.0);
+    assert!(mesh.nodes.iter().all(|node| node.downs.is_empty() && node.costs.last() > Some(&8000)));
+}
+
+#[test]
+fn a_better_radio_that_works_one_way_is_not_used() {
+    for (speaker, hearer) in [(0, 1), (1, 0)] {
+        let mut mesh = joined_by_field_radio();
+        mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(speaker, hearer, 1, 0.0..FOREVER, 0.0) });
+        mesh.flood(0, 1, Lane::Normal);
+        mesh.run_until(60.0);
+        assert!(mesh.nodes.iter().all(|node| node.ups.len() == 1 && node.costs.iter().all(|cost| *cost > 8000)));
+        within("Mbit/s", mesh.nodes[1].bytes_from(0, 10.0..60.0) as f64 * 8e-6 / 50.0, 0.75..);
+    }
+}
+
+#[test]
+fn cost_follows_loss_but_is_seldom_reported() {
+    let mut mesh = Mesh::pair(FIELD, 0.3);
+    mesh.flood(0, 1, Lane::Normal);
+    mesh.run_until(120.0);
+    let costs = &mesh.nodes[0].costs;
+    assert!(costs.len() <= 6, "{costs:?}");
+    within("cost", f64::from(*costs.last().unwrap()), 10_000.0..14_000.0);
+}
