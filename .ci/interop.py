@@ -11,6 +11,8 @@ It needs tshark and the right to capture, and builds dtn7 from crates.io if the 
 
 import argparse
 import base64
+import http.client
+import itertools
 import json
 import os
 import socket
@@ -24,6 +26,8 @@ from pathlib import Path
 DTN7_VERSION = "0.21.0"
 DEADLINE_S = 90
 PARTITION_S = 5
+LOAD_ROUNDS = 16
+MESSAGES_PER_ROUND = 500
 RADIO_NEIGHBOURS = {1: [2], 2: [1, 3, 4], 3: [2], 4: [2]}
 DTN7_GATEWAYS = {100: 1, 200: 3}
 GATEWAYS = [1, 3, 4]
@@ -160,7 +164,7 @@ class Bench:
             }
             (self.folder / f"{name}.jwk").touch(mode=0o600)
             (self.folder / f"{name}.jwk").write_text(json.dumps(key))
-        secure = f"custody = true\nintegrity_key = '{self.folder}/sign.jwk'\n"
+        secure = f"custody = true\ncustody_retry_s = 2\nintegrity_key = '{self.folder}/sign.jwk'\n"
         secure += f"confidentiality_key = '{self.folder}/seal.jwk'\n"
 
         def peer(node: int, more: str = "") -> str:
@@ -289,6 +293,22 @@ class Bench:
     def on_relay(self, *command: object) -> bytes:
         return run(self.embermesh, *command, "--socket", self.home(2) / "api.sock")
 
+    def relay_submits(self, to: int, texts: list[str]) -> None:
+        envelope = {"to": to, "class": "reading", "lifetime_s": 3600}
+        batch = {"messages": [{**envelope, "text": text} for text in texts]}
+        with closing(http.client.HTTPConnection("localhost")) as connection:
+            connection.sock = socket.socket(socket.AF_UNIX)
+            connection.sock.connect(str(self.home(2) / "api.sock"))
+            headers = {"Content-Type": "application/json"}
+            connection.request("POST", "/v1/batches", json.dumps(batch), headers)
+            results = json.load(connection.getresponse())["results"]
+        if not all("id" in result for result in results):
+            raise SystemExit(f"FAILED: the relay refused messages: {results[-1]}")
+
+    def relay_inbox(self) -> list[str]:
+        lines = self.on_relay("recv", "--json").splitlines()
+        return [base64.b64decode(json.loads(line)["base64"]).decode() for line in lines]
+
     def relay_receives(self) -> bytes:
         entry = self.on_relay(
             "recv", "--json", "--count", 1, "--wait", f"{DEADLINE_S}s"
@@ -382,6 +402,35 @@ def check_the_wire(bench: Bench) -> None:
     )
 
 
+def keep_custody_through_crashes(bench: Bench) -> None:
+    """Readings circle from the relay through gateways 3 and 4, which keep being killed."""
+    victims = itertools.cycle(
+        [("gateway", 3), ("gateway", 4), ("node", 3), ("node", 4)]
+    )
+    starters = {"gateway": bench.start_gateway, "node": bench.start_node}
+    sent: list[str] = []
+    for number, (kind, node) in zip(range(LOAD_ROUNDS), victims):
+        texts = [f"{len(sent) + index:0300}" for index in range(MESSAGES_PER_ROUND)]
+        bench.relay_submits(3, texts)
+        sent += texts
+        # Each kill lands at a different point of the batch's way round.
+        time.sleep(0.03 * number)
+        bench.stop(f"{kind}-{node}", crash=True)
+        starters[kind](node)
+        time.sleep(0.5)
+
+    arrived: list[str] = []
+
+    def all_are_back() -> bool:
+        arrived.extend(bench.relay_inbox())
+        return len(set(arrived)) >= len(sent)
+
+    wait_until(f"{len(sent)} readings pass despite {LOAD_ROUNDS} kills", all_are_back)
+    time.sleep(PARTITION_S)
+    arrived += bench.relay_inbox()
+    require("each arrived exactly once", sorted(arrived) == sent, len(arrived))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -416,6 +465,7 @@ def main() -> None:
             cross_the_partition(bench)
             reach_mesh_applications(bench)
             check_the_wire(bench)
+            keep_custody_through_crashes(bench)
         except SystemExit:
             for log in sorted(folder.glob("*.log")):
                 print(f"-- {log.name}", *log.read_text().splitlines()[-15:], sep="\n")
