@@ -39,7 +39,7 @@ fn describe(status: &Status) -> String {
     let (submissions, custody) = (counters.submissions_refused, counters.custody_refused);
     let by_neighbours = counters.custody_refused_by_neighbours;
     row("refusals", format!("{submissions} of submissions, {custody} of custody, {by_neighbours} by neighbours"));
-    row("posts", list(&status.reachable_posts) + " in reach");
+    row("in reach", format!("posts: {}", list(&status.reachable_posts)));
 
     if status.neighbours.is_empty() {
         row("neighbours", "none".into());

@@ -15,7 +15,8 @@ const BATCH: usize = 1000;
 
 /// A reading for node 1, with a random body and an idempotency key.
 pub fn message() -> Submission {
-    let mut submission = reading(1, &rand::random::<[u8; BODY_BYTES]>());
+    let mut submission = reading(1, &[0; BODY_BYTES]);
+    rand::fill(&mut submission.body[..]);
     submission.envelope.key = Some(format!("{:016x}", rand::random::<u64>()));
     submission
 }

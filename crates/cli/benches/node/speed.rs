@@ -1,6 +1,6 @@
 //! Messages a second.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::time::Instant;
@@ -8,7 +8,7 @@ use std::time::Instant;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 
 use crate::load::{self, BODY_BYTES, FAST_RADIO_BPS, per_second};
-use crate::rig::Rig;
+use crate::rig::{Process, Rig};
 use crate::row;
 
 const BATCHED: usize = 500_000;
@@ -32,9 +32,14 @@ pub async fn accepts() {
     row("the disk's own appends with fdatasync, a second", format_args!("{disk:.0}"), "");
     row("accepts/s, one at a time", format_args!("{node:.0} ({:.2} of the disk's)", node / disk), "≥ 0.5");
 
-    let started = Instant::now();
+    let (started, before) = (Instant::now(), cpu_us(&sensor.process));
     load::submit(&sensor.client, BATCHED).await;
     row("accepts/s, batched", format_args!("{:.0}", per_second(BATCHED, started)), "≥ 100,000");
+    row("CPU time for each", format_args!("{:.1} µs", (cpu_us(&sensor.process) - before) / BATCHED as f64), "");
+
+    let started = Instant::now();
+    tokio::join!(load::submit(&sensor.client, BATCHED / 2), load::submit(&sensor.client, BATCHED / 2));
+    row("accepts/s, with two batches in flight", format_args!("{:.0}", per_second(BATCHED, started)), "");
 }
 
 pub async fn backlog() {
@@ -43,12 +48,23 @@ pub async fn backlog() {
     let sensor = rig.start(3, &rig.radio(3, FAST_RADIO_BPS, &[2])).await;
     load::submit(&sensor.client, BATCHED).await;
 
-    let healed = Instant::now();
-    let _truck = rig.start(2, &rig.radio(2, FAST_RADIO_BPS, &[1, 3])).await;
+    let (healed, before) = (Instant::now(), cpu_us(&sensor.process));
+    let truck = rig.start(2, &rig.radio(2, FAST_RADIO_BPS, &[1, 3])).await;
     let first = load::receive(&post.client, BATCHED).await;
     let (rate, discovery) = (per_second(BATCHED, healed), first - healed);
     let measured = format_args!("{rate:.0} (from the relay's start; the first came after {discovery:.2?})");
     row("backlog through three nodes into the application, messages/s", measured, "≥ 100,000");
+    let spent = [cpu_us(&sensor.process) - before, cpu_us(&truck.process), cpu_us(&post.process)];
+    let [source, relay, destination] = spent.map(|total| total / BATCHED as f64);
+    let measured = format_args!("{source:.1}, {relay:.1} and {destination:.1} µs");
+    row("CPU time for each, at source, relay and destination", measured, "");
+}
+
+/// User and system time. Unlike a rate, it changes little when the machine is busy with something else.
+fn cpu_us(process: &Process) -> f64 {
+    const MICROS_PER_TICK: f64 = 10_000.0;
+    let stat = fs::read_to_string(format!("/proc/{}/stat", process.0.id())).unwrap();
+    stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<f64>().unwrap()).sum::<f64>() * MICROS_PER_TICK
 }
 
 fn syncs_per_second(path: &Path) -> f64 {

@@ -13,5 +13,5 @@ pub const MAX_PAGE_ENTRIES: usize = 10_000;
 pub const MAX_WAIT: Duration = Duration::from_secs(3600);
 /// For each of the Unix socket and TCP, so that strangers on the network cannot shut out local applications.
 pub const MAX_CONNECTIONS: usize = 128;
-/// How long a connection may take to send a request's headers or JSON, or the next part of a file.
+/// How long a connection may take to send its headers, its JSON or more of a file, or to take more of a reply.
 pub const IDLE_CONNECTION: Duration = Duration::from_secs(60);

@@ -23,6 +23,7 @@ use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use tokio_io_timeout::TimeoutWriter;
 use tracing::warn;
 
 use super::{Failure, Token};
@@ -168,6 +169,9 @@ impl Door {
         } else {
             return;
         };
+        // A client that stops reading would otherwise hold its place and its reply for ever.
+        let mut stream = Box::pin(TimeoutWriter::new(stream));
+        stream.as_mut().set_timeout_pinned(Some(IDLE_CONNECTION));
         let connection = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
         tokio::spawn(async move {
             // A client that goes away or talks nonsense harms only itself.
