@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Instant;
-use std::{fs, io, panic, thread};
+use std::{fs, io, panic};
 
 use anyhow::Context;
 use embermesh_bundle::Class;
@@ -19,6 +19,9 @@ use tracing_subscriber::filter::{Targets, dynamic_filter_fn};
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
 
+/// The virtual time between looks at the progress line.
+const STRIDE_S: f64 = 10.0;
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
 pub struct Args {
@@ -30,6 +33,9 @@ pub struct Args {
     out: Option<PathBuf>,
     #[command(flatten)]
     tuning: crate::tuning::Args,
+    /// How many threads to use, which changes no result [default: one for each core]
+    #[arg(long)]
+    jobs: Option<NonZero<usize>>,
     /// Log only these nodes. EMBERMESH_LOG says what is logged, such as `debug`
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     log_nodes: Vec<u32>,
@@ -56,13 +62,11 @@ struct SearchArgs {
     /// The seed to explore first
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     first_seed: u64,
-    /// How many threads explore [default: one for each core]
-    #[arg(long)]
-    jobs: Option<NonZero<usize>>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let tuning = args.tuning.into();
+    rayon::ThreadPoolBuilder::new().num_threads(args.jobs.map_or(0, NonZero::get)).build_global()?;
     let passed = match (&args.workload, args.out.as_deref(), args.replay) {
         (Some(workload), Some(out), _) => simulate(workload, out, tuning, args.log_nodes)?,
         (_, out, Some(seed)) => replay(shrunk(Case::from_seed(seed, tuning), args.shrink)?, out, args.log_nodes)?,
@@ -79,8 +83,8 @@ fn simulate(workload: &Path, out: &Path, tuning: Tuning, log_nodes: Vec<u32>) ->
     let (began, duration_s) = (Instant::now(), script.workload.duration_s);
     let mut progress = Progress::default();
     let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() })?;
-    while mesh.now_s() + 1.0 < duration_s {
-        mesh.run_until(mesh.now_s() + 1.0)?;
+    while mesh.now_s() + STRIDE_S < duration_s {
+        mesh.run_until(mesh.now_s() + STRIDE_S)?;
         progress.show_run(mesh.now_s(), duration_s, mesh.log().accepted_count(), mesh.log().delivered_count());
     }
     mesh.run_until(duration_s)?;
@@ -102,13 +106,12 @@ fn save(script: &Script, record: &Record, summary: &Summary, out: &Path) -> anyh
 }
 
 fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
-    let threads = args.jobs.map_or_else(thread::available_parallelism, Ok)?.get();
     let seeds = args.first_seed..args.first_seed.saturating_add(args.seeds);
     let (began, mut progress) = (Instant::now(), Progress::default());
     let show = move |so_far: &Search| {
         progress.show(|| format!("{} of {} seeds, {} failed", so_far.tried, args.seeds, so_far.failed));
     };
-    let found = with_quiet_panics(|| search(seeds, tuning, threads, show));
+    let found = with_quiet_panics(|| search(seeds, tuning, show));
 
     for (name, failures) in &found.failures {
         println!("{name}: {} seeds, such as {}\n    {}", failures.count, failures.seed, failures.detail);

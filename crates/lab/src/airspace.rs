@@ -1,5 +1,6 @@
 //! A workload's radios and contacts in the radio model, addressed by node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
@@ -12,8 +13,8 @@ use crate::{AirRow, after};
 /// A `channel` is an index into [`Workload::radios`]. Times count from the start of the run's clock.
 pub struct Airspace {
     air: Air,
-    radios: FxHashMap<(NodeId, usize), RadioId>,
-    owners: Vec<(NodeId, usize)>,
+    radios: Arc<FxHashMap<(NodeId, usize), RadioId>>,
+    owners: Arc<[(NodeId, usize)]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,15 +28,16 @@ pub struct Landing {
 
 impl Airspace {
     pub fn new(workload: &Workload) -> Self {
-        let mut airspace = Self { air: Air::new(workload.seed), radios: FxHashMap::default(), owners: Vec::new() };
+        let (mut air, mut radios, mut owners) = (Air::new(workload.seed), FxHashMap::default(), Vec::new());
         for node in &workload.nodes {
             for &channel in &node.radios {
                 let workload::Radio { rate_bps, delay_ms, mtu, .. } = workload.radios[channel];
                 let profile = Profile { rate_bps, delay: Duration::from_secs_f64(delay_ms / 1000.0), mtu };
-                airspace.radios.insert((node.id, channel), airspace.air.add_radio(profile));
-                airspace.owners.push((node.id, channel));
+                radios.insert((node.id, channel), air.add_radio(profile));
+                owners.push((node.id, channel));
             }
         }
+        let mut airspace = Self { air, radios: Arc::new(radios), owners: owners.into() };
         workload.contacts.iter().for_each(|contact| airspace.add_contact(contact, false));
         airspace
     }
@@ -91,6 +93,24 @@ impl Airspace {
     /// The windows that were over by `now` and have not been taken yet.
     pub fn take_rows(&mut self, now: Instant) -> Vec<AirRow> {
         rows(&self.owners, self.air.take_usage(now))
+    }
+
+    /// Every pair of nodes that could affect each other from `now` to `until`.
+    pub(crate) fn pairs_in_earshot(&mut self, now: Instant, until: Instant) -> impl Iterator<Item = [NodeId; 2]> {
+        self.air.pairs_in_earshot(now, until).into_iter().map(|(a, b)| [a, b].map(|radio| self.owners[radio.index()].0))
+    }
+
+    /// See [`Air::split`].
+    pub(crate) fn split(&mut self, until: Instant, parts: usize, part_of: impl Fn(NodeId) -> usize) -> Vec<Self> {
+        let parts = self.air.split(until, parts, |radio| part_of(self.owners[radio.index()].0));
+        parts
+            .into_iter()
+            .map(|air| Self { air, radios: Arc::clone(&self.radios), owners: Arc::clone(&self.owners) })
+            .collect()
+    }
+
+    pub(crate) fn join(&mut self, part: Self) {
+        self.air.join(part.air);
     }
 
     /// Ends the run at `now`, and returns every window that has not been taken yet.

@@ -9,6 +9,7 @@ mod application;
 pub mod check;
 pub mod explore;
 pub mod faults;
+mod islands;
 mod log;
 mod payload;
 mod progress;

@@ -123,6 +123,11 @@ impl Log {
         Record { events, air }
     }
 
+    /// An empty log on the same clock, to be merged later.
+    pub(crate) fn fork(&self) -> Self {
+        Self { zero_micros: self.zero_micros, ..Self::default() }
+    }
+
     /// Every id that has been learnt, with its message.
     pub(crate) fn ids(&self) -> impl Iterator<Item = (MessageId, Msg)> {
         self.numbers.iter().map(|(&id, &msg)| (id, msg))

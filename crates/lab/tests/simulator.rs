@@ -57,6 +57,23 @@ fn the_same_seed_gives_the_same_record() {
 }
 
 #[test]
+fn a_mesh_that_is_run_in_parts_gives_the_same_record_on_any_number_of_threads() {
+    let mut workload = line(1);
+    for index in 4..130 {
+        let (id, start_s) = (NodeId(index), f64::from(index));
+        workload.nodes.push(embermesh_workload::Node { id, ..workload.nodes[2].clone() });
+        workload.contacts.push(Contact { start_s, end_s: start_s + 25.0, a: id, ..workload.contacts[0] });
+        workload.traffic.push(Traffic { from: id, count: 2, ..workload.traffic[0] });
+    }
+    let on = |threads| {
+        rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| play(workload.clone(), |_| {}))
+    };
+    let (record, summary) = on(1);
+    assert!(summary.kept() && summary.kinds.values().all(|kind| kind.delivered == kind.due), "{summary}");
+    assert!(record == on(3).0);
+}
+
+#[test]
 fn everything_arrives_through_each_fault_of_a_relay() {
     for kind in FaultKind::ALL {
         let mut workload = line(1);
@@ -89,6 +106,6 @@ fn an_accepted_reading_survives_a_power_loss_only_because_it_was_synced() {
 
 #[test]
 fn the_first_seeds_of_the_fault_search_find_nothing() {
-    let found = search(0..300, Tuning::default(), 2, |_| {});
+    let found = search(0..300, Tuning::default(), |_| {});
     assert_eq!((found.tried, found.failed), (300, 0), "{:#?}", found.failures);
 }

@@ -2,13 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
 
 use crate::contacts::Contacts;
+use crate::flights::Flights;
 use crate::meter::Meter;
 use crate::{Contact, Nanos, Profile, RadioId, Usage, instant, nanos};
 
@@ -42,7 +45,7 @@ pub struct Mischief {
 
 /// Every radio of a mesh. The times passed to it must never go back.
 pub struct Air {
-    radios: Vec<Radio>,
+    radios: Radios,
     contacts: Contacts,
     /// For each radio with a queue: when its first datagram may next try, and that datagram's ticket.
     turns: BinaryHeap<Reverse<(Nanos, Ticket, RadioId)>>,
@@ -53,8 +56,8 @@ pub struct Air {
     mischief: Option<Mischief>,
 }
 
-/// Orders datagrams by how long they have waited.
-type Ticket = u64;
+/// Orders datagrams by how long they have waited. It follows the clock, so it holds across parts.
+pub(crate) type Ticket = u64;
 
 struct Radio {
     profile: Profile,
@@ -76,7 +79,7 @@ impl Air {
     /// `seed` decides which datagrams are lost.
     pub fn new(seed: u64) -> Self {
         Self {
-            radios: Vec::new(),
+            radios: Radios::default(),
             contacts: Contacts::default(),
             turns: BinaryHeap::new(),
             flights: Flights::default(),
@@ -88,15 +91,12 @@ impl Air {
     }
 
     pub fn add_radio(&mut self, profile: Profile) -> RadioId {
-        self.radios.push(Radio {
-            profile,
-            idle_at: 0,
-            queue: VecDeque::new(),
-            queued_airtime: 0,
-            meter: Meter::default(),
-        });
-        self.contacts.add_radio();
-        RadioId(self.radios.len() as u32 - 1)
+        let id = RadioId(self.radios.0.len() as u32);
+        self.radios.0.insert(
+            id,
+            Radio { profile, idle_at: 0, queue: VecDeque::new(), queued_airtime: 0, meter: Meter::default() },
+        );
+        id
     }
 
     /// Contacts may be added in any order, at any time.
@@ -118,7 +118,7 @@ impl Air {
     pub fn send(&mut self, now: Instant, from: RadioId, to: Option<RadioId>, datagram: &[u8]) -> Result<(), TooLarge> {
         let now = nanos(now);
         self.take_turns(now);
-        let radio = &mut self.radios[from.index()];
+        let radio = &mut self.radios[from];
         if datagram.len() > radio.profile.mtu {
             return Err(TooLarge { len: datagram.len(), mtu: radio.profile.mtu });
         }
@@ -128,7 +128,7 @@ impl Air {
             radio.meter.window(now).dropped += 1;
             return Ok(());
         }
-        self.tickets += 1;
+        self.tickets = now.max(self.tickets + 1);
         radio.queue.push_back(Queued { ticket: self.tickets, to, airtime, slot: self.flights.load(from, datagram) });
         radio.queued_airtime += airtime;
         if radio.queue.len() == 1 {
@@ -162,9 +162,55 @@ impl Air {
         self.close_windows(Nanos::MAX)
     }
 
+    /// Every pair of radios that could affect each other from `now` to `until`.
+    pub fn pairs_in_earshot(&mut self, now: Instant, until: Instant) -> Vec<(RadioId, RadioId)> {
+        self.take_turns(nanos(now));
+        self.contacts.pairs(nanos(now), nanos(until))
+    }
+
+    /// Moves every radio into one of `parts` airs, which can each run to `until` alone and must then be joined again.
+    ///
+    /// `part_of` must keep the [`Self::pairs_in_earshot`] together.
+    pub fn split(&mut self, until: Instant, parts: usize, part_of: impl Fn(RadioId) -> usize) -> Vec<Self> {
+        let mut parts: Vec<Self> =
+            (0..parts).map(|_| Self { mischief: self.mischief, ..Self::new(self.dice.random()) }).collect();
+        self.deal(nanos(until), &mut parts, part_of);
+        parts
+    }
+
+    pub fn join(&mut self, mut part: Self) {
+        part.deal(Nanos::MAX, std::slice::from_mut(self), |_| 0);
+        self.closed.extend(part.closed);
+    }
+
+    fn deal(&mut self, until: Nanos, parts: &mut [Self], part_of: impl Fn(RadioId) -> usize) {
+        self.contacts.deal(until, &mut parts.iter_mut().map(|part| &mut part.contacts).collect::<Vec<_>>(), &part_of);
+        for (id, mut radio) in self.radios.0.drain() {
+            let part = &mut parts[part_of(id)];
+            radio
+                .queue
+                .iter_mut()
+                .for_each(|queued| queued.slot = part.flights.load(id, &self.flights.slots[queued.slot].bytes));
+            part.radios.0.insert(id, radio);
+            part.tickets = part.tickets.max(self.tickets);
+        }
+        for turn @ Reverse((.., radio)) in self.turns.drain() {
+            parts[part_of(radio)].turns.push(turn);
+        }
+        let Flights { slots, landings, .. } = std::mem::take(&mut self.flights);
+        for Reverse((at, ticket, slot)) in landings {
+            for &to in &slots[slot].receivers {
+                let flights = &mut parts[part_of(to)].flights;
+                let copy = flights.load(slots[slot].from, &slots[slot].bytes);
+                flights.slots[copy].receivers.push(to);
+                flights.launch(at, ticket, copy);
+            }
+        }
+    }
+
     fn close_windows(&mut self, until: Nanos) -> Vec<Usage> {
-        for (radio, id) in self.radios.iter_mut().zip(0..) {
-            radio.meter.close(until, RadioId(id), &mut self.closed);
+        for (&id, radio) in &mut self.radios.0 {
+            radio.meter.close(until, id, &mut self.closed);
         }
         self.closed.sort_unstable_by_key(|usage| (usage.start_s, usage.radio));
         std::mem::take(&mut self.closed)
@@ -181,10 +227,10 @@ impl Air {
 
     /// Puts the first datagram of a queue on air, or sets a turn for when both of its ends will be idle.
     fn take_turn(&mut self, now: Nanos, from: RadioId) {
-        let first = self.radios[from.index()].queue[0];
+        let first = self.radios[from].queue[0];
         let receiver = first.to.and_then(|to| self.contacts.hearer(now, from, to));
-        let receiver_idle_at = receiver.map_or(0, |hearer| self.radios[hearer.radio.index()].idle_at);
-        let sender = &mut self.radios[from.index()];
+        let receiver_idle_at = receiver.map_or(0, |hearer| self.radios[hearer.radio].idle_at);
+        let sender = &mut self.radios[from];
         let both_idle_at = sender.idle_at.max(receiver_idle_at);
         if both_idle_at > now {
             self.turns.push(Reverse((both_idle_at, first.ticket, from)));
@@ -205,7 +251,7 @@ impl Air {
         let lands_at = last_bit_at + sender.profile.delay.as_nanos() as Nanos;
         let everyone = first.to.is_none().then(|| self.contacts.hearers(now, from));
         for hearer in everyone.into_iter().flatten().chain(receiver) {
-            self.radios[hearer.radio.index()].occupy(now, first.airtime, hearer.radio, &mut self.closed);
+            self.radios[hearer.radio].occupy(now, first.airtime, hearer.radio, &mut self.closed);
             if hearer.receives(last_bit_at, self.dice.random()) {
                 self.flights.slots[first.slot].receivers.push(hearer.radio);
             }
@@ -236,57 +282,20 @@ impl Radio {
     }
 }
 
-/// The bytes of every datagram that is queued or in flight. Slots are reused, so the steady state does not allocate.
+/// A map, since a part of the air has only some of the radios.
 #[derive(Default)]
-struct Flights {
-    slots: Vec<Slot>,
-    vacant: Vec<usize>,
-    landings: BinaryHeap<Reverse<(Nanos, Ticket, usize)>>,
+struct Radios(FxHashMap<RadioId, Radio>);
+
+impl Index<RadioId> for Radios {
+    type Output = Radio;
+
+    fn index(&self, id: RadioId) -> &Radio {
+        &self.0[&id]
+    }
 }
 
-#[derive(Clone)]
-struct Slot {
-    from: RadioId,
-    bytes: Vec<u8>,
-    /// Those who have yet to be handed it.
-    receivers: Vec<RadioId>,
-}
-
-impl Flights {
-    fn load(&mut self, from: RadioId, datagram: &[u8]) -> usize {
-        let index = self.vacant.pop().unwrap_or_else(|| {
-            self.slots.push(Slot { from, bytes: Vec::new(), receivers: Vec::new() });
-            self.slots.len() - 1
-        });
-        self.slots[index].from = from;
-        datagram.clone_into(&mut self.slots[index].bytes);
-        index
-    }
-
-    fn duplicate(&mut self, index: usize) -> usize {
-        let original = self.slots[index].clone();
-        let copy = self.load(original.from, &[]);
-        self.slots[copy] = original;
-        copy
-    }
-
-    fn launch(&mut self, lands_at: Nanos, ticket: Ticket, index: usize) {
-        if self.slots[index].receivers.is_empty() {
-            self.vacant.push(index);
-        } else {
-            self.landings.push(Reverse((lands_at, ticket, index)));
-        }
-    }
-
-    fn land(&mut self, now: Nanos, datagram: &mut Vec<u8>) -> Option<Arrival> {
-        let &Reverse((at, _, index)) = self.landings.peek().filter(|Reverse((at, ..))| *at <= now)?;
-        let slot = &mut self.slots[index];
-        let to = slot.receivers.pop().expect("only a datagram with receivers is launched");
-        datagram.clone_from(&slot.bytes);
-        if slot.receivers.is_empty() {
-            self.landings.pop();
-            self.vacant.push(index);
-        }
-        Some(Arrival { at: instant(at), from: slot.from, to })
+impl IndexMut<RadioId> for Radios {
+    fn index_mut(&mut self, id: RadioId) -> &mut Radio {
+        self.0.get_mut(&id).expect("the radio is in this air")
     }
 }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use embermesh_bundle::Instant;
+use rustc_hash::FxHashMap;
 
 use crate::{Nanos, RadioId, nanos};
 
@@ -42,19 +43,17 @@ impl Hearer {
     }
 }
 
+/// A contact's start, the speaker, its hearer, and whether the speaker hears it too.
+type Planned = (Nanos, RadioId, Hearer, bool);
+
 #[derive(Default)]
 pub(crate) struct Contacts {
-    /// By start: the speaker, its hearer, and whether the speaker hears it too.
-    future: BinaryHeap<Reverse<(Nanos, RadioId, Hearer, bool)>>,
+    future: BinaryHeap<Reverse<Planned>>,
     /// For each radio, sorted. Contacts that have ended are removed when the list is next walked.
-    hearers: Vec<Vec<Hearer>>,
+    hearers: FxHashMap<RadioId, Vec<Hearer>>,
 }
 
 impl Contacts {
-    pub fn add_radio(&mut self) {
-        self.hearers.push(Vec::new());
-    }
-
     pub fn add(&mut self, contact: Contact) {
         let passes = Reverse(((1.0 - contact.loss) * 2f64.powi(32)) as u64);
         let hearer = Hearer { radio: contact.b, passes, end: nanos(contact.end) };
@@ -63,27 +62,54 @@ impl Contacts {
 
     pub fn cut(&mut self, now: Nanos, a: RadioId, b: RadioId) {
         self.open_due(now);
-        self.hearers[a.index()].retain(|hearer| hearer.radio != b);
-        self.hearers[b.index()].retain(|hearer| hearer.radio != a);
+        self.hearers.entry(a).or_default().retain(|hearer| hearer.radio != b);
+        self.hearers.entry(b).or_default().retain(|hearer| hearer.radio != a);
     }
 
     pub fn hearer(&mut self, now: Nanos, from: RadioId, to: RadioId) -> Option<Hearer> {
         self.open_due(now);
-        self.hearers[from.index()].iter().find(|hearer| hearer.radio == to && hearer.end > now).copied()
+        self.hearers.get(&from)?.iter().find(|hearer| hearer.radio == to && hearer.end > now).copied()
     }
 
     pub fn hearers(&mut self, now: Nanos, from: RadioId) -> impl Iterator<Item = Hearer> {
         self.open_due(now);
-        let hearers = &mut self.hearers[from.index()];
+        let hearers = self.hearers.entry(from).or_default();
         hearers.retain(|hearer| hearer.end > now);
         hearers.chunk_by(|one, other| one.radio == other.radio).map(|overlapping| overlapping[0])
     }
 
+    /// Every pair of which one hears the other at some time from `now` to `until`.
+    pub fn pairs(&mut self, now: Nanos, until: Nanos) -> Vec<(RadioId, RadioId)> {
+        let soon: Vec<_> = std::iter::from_fn(|| self.pop_starting_by(until)).collect();
+        let open =
+            self.hearers.iter().flat_map(|(&speaker, hearers)| hearers.iter().map(move |&hearer| (speaker, hearer)));
+        let all = open.chain(soon.iter().map(|&(_, speaker, hearer, _)| (speaker, hearer)));
+        let pairs =
+            all.filter(|(_, hearer)| hearer.end > now).map(|(speaker, hearer)| (speaker, hearer.radio)).collect();
+        self.future.extend(soon.into_iter().map(Reverse));
+        pairs
+    }
+
+    /// Hands each contact that starts by `until` to the part that has its speaker.
+    pub fn deal(&mut self, until: Nanos, parts: &mut [&mut Self], part_of: impl Fn(RadioId) -> usize) {
+        while let Some(contact) = self.pop_starting_by(until) {
+            parts[part_of(contact.1)].future.push(Reverse(contact));
+        }
+        for (speaker, hearers) in self.hearers.drain() {
+            parts[part_of(speaker)].hearers.insert(speaker, hearers);
+        }
+    }
+
+    fn pop_starting_by(&mut self, until: Nanos) -> Option<Planned> {
+        self.future.peek().filter(|Reverse((start, ..))| *start <= until)?;
+        self.future.pop().map(|Reverse(contact)| contact)
+    }
+
     fn open_due(&mut self, now: Nanos) {
-        while let Some(&Reverse((start, speaker, hearer, mutual))) = self.future.peek()
-            && start <= now
-        {
-            self.future.pop();
+        while let Some((_, speaker, hearer, mutual)) = self.pop_starting_by(now) {
+            if hearer.end <= now {
+                continue;
+            }
             self.open(now, speaker, hearer);
             if mutual {
                 self.open(now, hearer.radio, Hearer { radio: speaker, ..hearer });
@@ -92,7 +118,7 @@ impl Contacts {
     }
 
     fn open(&mut self, now: Nanos, speaker: RadioId, hearer: Hearer) {
-        let hearers = &mut self.hearers[speaker.index()];
+        let hearers = self.hearers.entry(speaker).or_default();
         hearers.retain(|old| old.end > now);
         hearers.insert(hearers.partition_point(|old| *old < hearer), hearer);
     }

@@ -26,6 +26,7 @@
 
 mod air;
 mod contacts;
+mod flights;
 mod meter;
 
 use std::time::Duration;

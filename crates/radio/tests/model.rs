@@ -133,3 +133,29 @@ fn mischief_repeats_and_reorders() {
 fn a_datagram_over_the_mtu_is_refused() {
     assert_eq!(air(1, &[]).send(ms(0), A, None, &[0; 1201]), Err(TooLarge { len: 1201, mtu: 1200 }));
 }
+
+#[test]
+fn parts_that_run_alone_give_what_the_whole_would() {
+    let busy = || {
+        let mut air = air(1, &[(A, B)]);
+        air.add_contact(Contact { end: ms(12), ..Contact::lasting(A, C, ms(0)) });
+        air.add_contact(Contact::lasting(C, B, ms(45)));
+        (0..4).for_each(|mark| air.send(ms(0), A, None, &frame(mark)).unwrap());
+        (4..9).for_each(|mark| air.send(ms(0), C, Some(B), &frame(mark)).unwrap());
+        air
+    };
+    let (mut whole, mut split, mut seen) = (busy(), busy(), Vec::new());
+    assert!(split.pairs_in_earshot(ms(13), ms(30)).iter().all(|&(a, b)| a != C && b != C));
+    for mut part in split.split(ms(30), 2, |radio| usize::from(radio == C)) {
+        let mut datagram = Vec::new();
+        while let Some(arrival) = part.poll_arrival(ms(30), &mut datagram) {
+            seen.push((arrival.at.as_millis(), arrival.to, datagram[0]));
+        }
+        split.join(part);
+    }
+    seen.extend(arrivals(&mut split));
+    let mut expected = arrivals(&mut whole);
+    [&mut seen, &mut expected].into_iter().for_each(|list| list.sort());
+    assert_eq!((seen.len(), seen), (7, expected));
+    assert_eq!(split.finish(ms(200)), whole.finish(ms(200)));
+}

@@ -26,7 +26,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
     }
     for &(at_s, msg) in &case.inside.without_custodian {
         let story = case.story(msg);
-        if losses.was_owed(&story, at_s) {
+        // While it runs, the simulator cannot always tell which message was delivered. The record can.
+        if story.life.delivered_s.min(story.life.receipt_s) > at_s && losses.was_owed(&story, at_s) {
             findings.add(Promise::Kept, "owed by no synced disk", || format!("at {at_s:.3} s, {}", story.describe()));
         }
     }

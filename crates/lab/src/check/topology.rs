@@ -6,6 +6,7 @@ use embermesh_workload::Contact;
 
 use super::troubles::{Span, Troubles, without};
 use crate::Script;
+use crate::islands::label;
 
 /// Links that lose this much are not counted as paths.
 pub(super) const HOPELESS_LOSS: f64 = 0.3;
@@ -62,25 +63,8 @@ pub(super) fn for_each_era(
         let changes = up.iter().map(|link| link.seconds.end).chain(waiting.peek().map(|link| link.seconds.start));
         let next = changes.fold(seconds.end, i64::min);
 
-        islands.clear();
-        islands.extend(0..nodes as u32);
-        for link in &up {
-            let [one, other] = link.ends.map(|node| root(&mut islands, node));
-            islands[one.max(other) as usize] = one.min(other);
-        }
-        // Each node points to a lower one, so one pass upwards reaches every root.
-        for node in 0..nodes {
-            islands[node] = islands[islands[node] as usize];
-        }
+        label(nodes, up.iter().map(|link| link.ends), &mut islands);
         visit(now..next, &islands);
         now = next;
     }
-}
-
-fn root(parents: &mut [u32], mut node: u32) -> u32 {
-    while parents[node as usize] != node {
-        parents[node as usize] = parents[parents[node as usize] as usize];
-        node = parents[node as usize];
-    }
-    node
 }

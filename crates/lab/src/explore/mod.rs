@@ -7,10 +7,9 @@ mod shrink;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread;
 
 use embermesh_node::Tuning;
+use rayon::prelude::*;
 
 pub use self::case::{Case, Symptom, Trial};
 
@@ -32,20 +31,16 @@ pub struct Failures {
     size: usize,
 }
 
-/// Tries every seed, and calls `watch` after each. The result does not depend on the number of threads.
-pub fn search(seeds: Range<u64>, tuning: Tuning, threads: usize, watch: impl FnMut(&Search) + Send) -> Search {
-    let next = AtomicU64::new(seeds.start);
+/// Tries every seed on rayon's threads, and calls `watch` after each.
+pub fn search(seeds: Range<u64>, tuning: Tuning, watch: impl FnMut(&Search) + Send) -> Search {
     let shared = Mutex::new((Search::default(), watch));
-    let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
-            let case = Case::from_seed(seed, tuning);
-            let symptoms = case.symptoms();
-            let (search, watch) = &mut *shared.lock().expect("nothing panics under the lock");
-            search.note(seed, case.size(), symptoms);
-            watch(search);
-        }
-    };
-    thread::scope(|scope| (0..threads.max(1)).for_each(|_| _ = scope.spawn(work)));
+    seeds.par_bridge().for_each(|seed| {
+        let case = Case::from_seed(seed, tuning);
+        let symptoms = case.symptoms();
+        let (search, watch) = &mut *shared.lock().expect("nothing panics under the lock");
+        search.note(seed, case.size(), symptoms);
+        watch(search);
+    });
     shared.into_inner().expect("nothing panics under the lock").0
 }
 

@@ -44,6 +44,10 @@ impl World {
     pub fn elapsed(&self) -> Instant {
         Instant::ZERO + (self.now - self.zero.unwrap_or(self.now))
     }
+
+    pub fn elapsed_s(&self) -> f64 {
+        self.elapsed().as_micros() as f64 / 1e6
+    }
 }
 
 pub struct Host {

@@ -59,12 +59,8 @@ impl Inspector {
         }
     }
 
-    pub fn watches_every_step(&self) -> bool {
-        self.every_step
-    }
-
-    pub fn has_news(&self, log: &Log) -> bool {
-        log.events().len() > self.events_read
+    pub fn wants_a_look(&self, hosts: &[Host], log: &Log) -> bool {
+        self.every_step && (log.events().len() > self.events_read || hosts.iter().any(|host| host.disk_changed))
     }
 
     pub fn next_round_s(&self) -> f64 {

@@ -5,6 +5,7 @@
 mod harness;
 mod host;
 mod inspector;
+mod island;
 mod mesh;
 mod timers;
 
