@@ -18,6 +18,7 @@ pub struct BadName {
 
 /// A node's ipn number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[schema(format = Int64)]
 pub struct NodeId(pub u32);
 wire_struct!(NodeId { 0 });
 

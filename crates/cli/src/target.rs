@@ -1,7 +1,7 @@
 //! What the commands that talk to a running node have in common.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -36,6 +36,9 @@ impl Target {
         let Err(failure) = runtime.block_on(command(Client::new(self.address()?))) else {
             return Ok(ExitCode::SUCCESS);
         };
+        if failure.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            return Ok(ExitCode::FAILURE);
+        }
         let Some(error) = failure.downcast_ref::<Error>() else { return Err(failure) };
         let problem = Problem { message: format!("{failure:#}"), ..error.problem() };
         if self.json {
@@ -48,7 +51,7 @@ impl Target {
     /// Prints the value as JSON or as text, whichever was asked for.
     pub fn print(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text() };
-        Ok(writeln!(std::io::stdout(), "{line}")?)
+        Ok(writeln!(io::stdout(), "{line}")?)
     }
 
     fn address(&self) -> Result<Address> {

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_client::json::limits::{MAX_CONNECTIONS, MAX_JSON_BYTES};
+use embermesh_client::json::limits::{MAX_CONNECTIONS, MAX_JSON_BYTES, MAX_PAGES_UNDER_WAY};
 use embermesh_client::{Address, Client, Error};
 use embermesh_node::api::Refusal;
 use serde_json::Value;
@@ -118,6 +118,27 @@ async fn a_connection_over_the_limit_is_told_to_come_back() {
     assert!(problem.contains("too_many_connections"));
     drop(held);
     eventually(async || http(&rig, "GET /v1/status", "").0 == 200).await;
+}
+
+#[tokio::test]
+async fn readers_that_take_no_reply_hold_only_a_few_pages() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let post = rig.start(1, &rig.radio(1, 100_000_000, &[2])).await;
+    let sensor = rig.start(2, &rig.radio(2, 100_000_000, &[1])).await;
+    http(&rig, "GET /v1/inbox", "");
+    sensor.client.submit_batch(vec![reading(1, &[b'x'; 2000]); 1000]).await.unwrap();
+    eventually(async || post.client.status().await.unwrap().inbox_unread == 1000).await;
+
+    let mut stalled = Vec::new();
+    while stalled.len() < MAX_PAGES_UNDER_WAY {
+        let (mut stream, mut start) = (UnixStream::connect(rig.path(1, "api.sock")).unwrap(), [0; 512]);
+        stream.write_all(b"GET /v1/inbox?wait_s=100 HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_exact(&mut start).unwrap();
+        stalled.push(stream);
+    }
+    assert!(http(&rig, "GET /v1/inbox", "").1.contains("too_many_readers"));
+    drop(stalled);
+    eventually(async || http(&rig, "GET /v1/inbox", "").0 == 200).await;
 }
 
 #[tokio::test]

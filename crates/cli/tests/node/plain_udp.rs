@@ -41,6 +41,37 @@ async fn two_nodes_meet_by_broadcast() {
 }
 
 #[tokio::test]
+async fn a_node_with_new_keys_is_still_heard() {
+    let rig = Rig::new(&[Post, Sensor]);
+    assert!(run(rig.root(), "enrol . --rotate-keys 2").contains("updated nodes 1, 2"));
+    let _post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[])).await;
+    exchange_a_task_and_a_reading(&rig);
+}
+
+#[tokio::test]
+async fn a_cancelled_task_is_reported_expired_and_never_runs() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let (post, sensor) = (rig.path(1, ""), rig.path(2, ""));
+    let _post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    let cancelled = run(&post, "send --to 2 --class task photograph");
+    assert_eq!(json(&post, &format!("trace {cancelled}"))["state"], "accepted");
+    run(&post, &format!("cancel {cancelled}"));
+    let next = run(&post, "send --to 2 --class task land");
+    run(&post, "recv");
+
+    let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    let (mut received, mut reported) = (String::new(), String::new());
+    eventually(async || {
+        received += &run(&sensor, "recv --wait 200ms --position inbox.position");
+        reported += &run(&post, "reports --position reports.position");
+        reported.contains(&format!("{cancelled} expired")) && reported.contains(&format!("{next} delivered"))
+    })
+    .await;
+    assert!(received.contains("land") && !received.contains("photograph"), "{received}");
+}
+
+#[tokio::test]
 async fn a_file_crosses_a_relay_and_waits_in_the_inbox_until_it_is_saved() {
     let rig = Rig::new(&[Post, Truck, Sensor]);
     let _post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;

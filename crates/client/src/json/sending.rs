@@ -55,7 +55,7 @@ impl TryFrom<Message> for Submission {
 #[into_params(parameter_in = Query)]
 pub struct FileQuery {
     /// The destination's node number.
-    #[param(value_type = u32, minimum = 1)]
+    #[param(value_type = u64, minimum = 1)]
     pub to: NodeId,
     #[param(value_type = String, pattern = "^(task|alert|reading|bulk)$", example = "bulk")]
     pub class: Class,

@@ -6,11 +6,9 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
-use axum::response::{IntoResponse, Response};
 use embermesh_client::json::limits::{IDLE_CONNECTION, MAX_JSON_BYTES, MAX_LARGE_REQUESTS, SMALL_JSON_BYTES};
 use futures_util::TryStreamExt;
 use http_body_util::BodyExt;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -37,14 +35,6 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
         let _turn = if small { None } else { LARGE_REQUESTS.acquire().await.ok() };
         let bytes = timeout(IDLE_CONNECTION, read(&mut body)).await.map_err(|_| Failure::too_slow())??;
         serde_json::from_slice(&bytes).map(Self).map_err(Failure::bad_request)
-    }
-}
-
-impl<T: Serialize> IntoResponse for Json<T> {
-    fn into_response(self) -> Response {
-        // Into a `Vec`, which takes serde's many small writes faster than the buffer that axum uses.
-        let json = serde_json::to_vec(&self.0).expect("replies have only string keys");
-        ([(header::CONTENT_TYPE, header::HeaderValue::from_static("application/json"))], json).into_response()
     }
 }
 

@@ -5,6 +5,7 @@ mod failure;
 mod files;
 mod metrics;
 mod receiving;
+mod reply;
 mod sending;
 mod server;
 mod state;

@@ -1,9 +1,11 @@
 //! The inbox, the reports, and messages in doubt.
 
 use axum::extract::State;
+use axum::response::Response;
 use embermesh_client::json::{Done, DoubtQuery, Doubts, Inbox, ReadQuery, Reports, Settlement};
 use embermesh_node::api::{Reply, Request};
 
+use super::reply::PageTurn;
 use super::sending::done;
 use super::{Failure, Json, Query};
 use crate::Handle;
@@ -13,9 +15,10 @@ use crate::Handle;
 /// Acknowledges everything before `from`. To follow, repeat with each reply's `next` and a `wait_s`. The inbox has
 /// one reader: a new read ends a waiting one with an empty page.
 #[utoipa::path(get, path = "/v1/inbox", params(ReadQuery), responses((status = 200, body = Inbox), Failure))]
-pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) -> Result<Json<Inbox>, Failure> {
+pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) -> Result<Response, Failure> {
+    let turn = PageTurn::take()?;
     match node.call(Request::ReadInbox(read.into())).await? {
-        Reply::Inbox(page) => Ok(Json(page.into())),
+        Reply::Inbox(page) => Ok(turn.reply(&Inbox::from(page))),
         other => Err(other.into()),
     }
 }
@@ -24,9 +27,10 @@ pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) ->
 ///
 /// Positions and waiting work as they do for the inbox.
 #[utoipa::path(get, path = "/v1/reports", params(ReadQuery), responses((status = 200, body = Reports), Failure))]
-pub async fn reports(State(node): State<Handle>, Query(read): Query<ReadQuery>) -> Result<Json<Reports>, Failure> {
+pub async fn reports(State(node): State<Handle>, Query(read): Query<ReadQuery>) -> Result<Response, Failure> {
+    let turn = PageTurn::take()?;
     match node.call(Request::ReadReports(read.into())).await? {
-        Reply::Reports(page) => Ok(Json(page.into())),
+        Reply::Reports(page) => Ok(turn.reply(&Reports::from(page))),
         other => Err(other.into()),
     }
 }
