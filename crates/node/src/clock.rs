@@ -11,6 +11,8 @@ use embermesh_bundle::{Instant, Malformed, Now, Reader, Wire, wire_struct};
 /// Clocks that are this close agree.
 const TOLERANCE_MS: u64 = 2500;
 const MOST_GAPS: usize = 32;
+/// If nobody ever agreed with the calendar, a longer gap is as likely to be a clock that was set while off.
+const LONGEST_UNATTESTED_GAP_MS: u64 = 900_000;
 
 /// Bounds on how long ago something happened, in milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,11 +76,13 @@ pub struct Calendar {
     offset_ms: i64,
     /// Another node's clock has agreed with `offset_ms`.
     attested: bool,
+    /// Until then, how far the wall clock has jumped from it. Either of the two may be the right one.
+    jump_ms: i64,
     gaps: Vec<Gap>,
     /// How many of the last gaps still wait for a neighbour.
     unconfirmed: usize,
 }
-wire_struct!(Calendar { offset_ms, attested, gaps, unconfirmed });
+wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed });
 
 /// The time as one node tells it to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +92,21 @@ pub struct Testimony {
 }
 wire_struct!(Testimony { unix_ms, attested });
 
+/// A neighbour's clock. It is kept, because this node's own may be set right later.
+#[derive(Clone, Copy, Debug)]
+struct Witness {
+    offset_ms: i64,
+    attested: bool,
+    tolerance_ms: u64,
+}
+
+/// What has changed since [`Clock::take_news`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct News {
+    pub ages: bool,
+    pub testimony: bool,
+}
+
 #[derive(Debug)]
 pub struct Clock {
     now: Now,
@@ -96,6 +115,10 @@ pub struct Clock {
     calendar: Calendar,
     saved_offset_ms: i64,
     needs_saving: bool,
+    witness: Option<Witness>,
+    /// The wall clock less steady time, as it was after its last jump.
+    wall_offset_ms: i64,
+    news: News,
 }
 
 impl Clock {
@@ -106,8 +129,17 @@ impl Clock {
         let restarted = saved.is_some();
         let offset_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
         let calendar = saved.unwrap_or(Calendar { offset_ms, ..Calendar::default() });
-        let saved_offset_ms = calendar.offset_ms;
-        let mut clock = Self { now, started: now.mono, steady_at_start, calendar, saved_offset_ms, needs_saving: true };
+        let mut clock = Self {
+            now,
+            started: now.mono,
+            steady_at_start,
+            saved_offset_ms: calendar.offset_ms,
+            calendar,
+            needs_saving: true,
+            witness: None,
+            wall_offset_ms: offset_ms,
+            news: News::default(),
+        };
         if restarted {
             clock.open_gap();
         }
@@ -118,10 +150,23 @@ impl Clock {
         self.now = now;
         // Following small differences corrects the drift of the monotonic clock. Large ones are jumps.
         let drift = self.wall_lead_ms();
-        if self.calendar.unconfirmed == 0 && (20..1000).contains(&drift.unsigned_abs()) {
+        if !self.is_guessing() && (20..1000).contains(&drift.unsigned_abs()) {
             self.calendar.offset_ms += drift;
             self.needs_saving |= self.calendar.offset_ms.abs_diff(self.saved_offset_ms) > 500;
         }
+        let wall_offset_ms = now.wall_ms.saturating_sub_unsigned(self.steady_ms());
+        if wall_offset_ms.abs_diff(self.wall_offset_ms) > TOLERANCE_MS {
+            self.wall_offset_ms = wall_offset_ms;
+            self.news.testimony |= !self.is_attested();
+            if !self.is_guessing() && !self.calendar.attested {
+                (self.calendar.jump_ms, self.needs_saving) = (drift, true);
+            }
+            self.weigh();
+        }
+    }
+
+    pub fn take_news(&mut self) -> News {
+        std::mem::take(&mut self.news)
     }
 
     pub fn now(&self) -> Instant {
@@ -148,49 +193,36 @@ impl Clock {
         Stamp { at: self.steady_at_start, least: 0, slack: 0 }
     }
 
+    /// It is guessing, and has met nobody who could have put it right.
+    pub fn is_guessing_alone(&self) -> bool {
+        self.is_guessing() && self.witness.is_none()
+    }
+
+    /// Whether a gap that no neighbour has confirmed lies between `stamp` and now. It may be of any length.
+    pub fn is_unsure_of(&self, stamp: Stamp) -> bool {
+        self.is_guessing() && stamp.at < self.steady_at_start
+    }
+
     pub fn age(&self, stamp: Stamp) -> Age {
-        let mut age = Age::with_slack(stamp.least.into(), stamp.slack).plus(self.steady_ms().saturating_sub(stamp.at));
-        for gap in self.calendar.gaps.iter().rev().take_while(|gap| gap.at > stamp.at) {
-            age.least = age.least.saturating_add(gap.length.least);
-            age.most = age.most.saturating_add(gap.length.most);
-            age.guessed |= gap.length.guessed;
-        }
-        age
+        self.age_at(stamp, self.steady_ms())
+    }
+
+    /// Both ages as they were at the later stamp, which leaves out the uncertainty that they share.
+    pub fn ages_together(&self, one: Stamp, other: Stamp) -> (Age, Age) {
+        let at = one.at.max(other.at);
+        (self.age_at(one, at), self.age_at(other, at))
     }
 
     pub fn testify(&self) -> Testimony {
-        match self.is_guessing() {
-            true => Testimony { unix_ms: self.now.wall_ms, attested: false },
-            false => Testimony { unix_ms: self.unix_ms(), attested: self.calendar.attested },
-        }
+        let attested = self.is_attested();
+        Testimony { unix_ms: if attested { self.unix_ms() } else { self.now.wall_ms }, attested }
     }
 
-    /// Weighs a neighbour's time, heard up to `delay` late. Returns whether any age has changed.
-    pub fn hear(&mut self, witness: Testimony, delay: Duration) -> bool {
-        let tolerance_ms = TOLERANCE_MS + delay.as_millis() as u64;
-        let (own, theirs) = (self.wall_lead_ms(), witness.unix_ms.saturating_sub(self.unix_ms()));
-        let walls_agree = own.abs_diff(theirs) <= tolerance_ms;
-        if !self.is_guessing() {
-            if walls_agree && theirs.unsigned_abs() > tolerance_ms {
-                // Two witnesses against this node's calendar: it was set from a wrong clock.
-                self.shift(own, true);
-            } else if theirs.unsigned_abs() <= tolerance_ms && !self.calendar.attested {
-                self.shift(0, true);
-            }
-            return false;
-        }
-        // A gap cannot be negative, so a clock that says so is known to be wrong.
-        let believable = |ms: i64| (ms.saturating_add_unsigned(tolerance_ms) >= 0).then(|| ms.max(0).unsigned_abs());
-        let least = believable(own).into_iter().chain(believable(theirs)).min().unwrap_or(0);
-        if walls_agree {
-            self.close_gaps(Age { least: own.max(0).unsigned_abs(), most: own.max(0).unsigned_abs(), guessed: false });
-            self.shift(own, true);
-        } else if witness.attested {
-            let trusted = believable(theirs).filter(|_| self.calendar.attested);
-            self.close_gaps(Age { least, most: trusted.unwrap_or(least), guessed: trusted.is_none() });
-            self.shift(theirs, true);
-        }
-        walls_agree || witness.attested
+    /// Weighs a neighbour's time, heard up to `delay` late.
+    pub fn hear(&mut self, Testimony { unix_ms, attested }: Testimony, delay: Duration) {
+        let offset_ms = unix_ms.saturating_sub_unsigned(self.steady_ms());
+        self.witness = Some(Witness { offset_ms, attested, tolerance_ms: TOLERANCE_MS + delay.as_millis() as u64 });
+        self.weigh();
     }
 
     /// The calendar, if it has changed since [`Clock::mark_saved`].
@@ -210,9 +242,63 @@ impl Clock {
         self.now.wall_ms.saturating_sub(self.unix_ms())
     }
 
-    fn shift(&mut self, ms: i64, attested: bool) {
-        self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(ms);
-        (self.calendar.attested, self.needs_saving) = (attested, true);
+    fn is_attested(&self) -> bool {
+        self.calendar.attested && !self.is_guessing()
+    }
+
+    fn age_at(&self, stamp: Stamp, at: u64) -> Age {
+        let mut age = Age::with_slack(stamp.least.into(), stamp.slack).plus(at.saturating_sub(stamp.at));
+        let since = self.calendar.gaps.iter().rev().take_while(|gap| gap.at > stamp.at);
+        for gap in since.filter(|gap| gap.at <= at) {
+            age.least = age.least.saturating_add(gap.length.least);
+            age.most = age.most.saturating_add(gap.length.most);
+            age.guessed |= gap.length.guessed;
+        }
+        age
+    }
+
+    /// Compares the calendar, the wall clock and the witness. It takes two that agree, or one that is attested.
+    fn weigh(&mut self) {
+        let Some(Witness { offset_ms, attested, tolerance_ms }) = self.witness else { return };
+        let (own, theirs) = (self.wall_lead_ms(), offset_ms.saturating_sub(self.calendar.offset_ms));
+        let walls_agree = own.abs_diff(theirs) <= tolerance_ms;
+        if !self.is_guessing() {
+            if theirs.unsigned_abs() <= tolerance_ms {
+                self.attest(0);
+            } else if walls_agree && (attested || !self.calendar.attested) {
+                // Two witnesses against the calendar: it was set from a wrong clock.
+                self.attest(own);
+            }
+            return;
+        }
+        self.news.ages = true;
+        let leads = [own, if walls_agree { own } else { theirs }];
+        let shortest = self.shortest_gap(leads, tolerance_ms);
+        if walls_agree || attested {
+            let lead = if walls_agree { own } else { theirs };
+            let longest = believable(lead, tolerance_ms).filter(|&ms| self.calendar.attested || Some(ms) == shortest);
+            let least = shortest.unwrap_or(0);
+            self.close_gaps(Age { least, most: longest.unwrap_or(least), guessed: longest.is_none() });
+            self.attest(lead);
+            self.news.testimony = true;
+        } else {
+            self.guess_gaps(shortest.unwrap_or(0));
+        }
+    }
+
+    /// The least time off that clocks with these leads over the calendar can mean.
+    fn shortest_gap(&self, leads: [i64; 2], tolerance_ms: u64) -> Option<u64> {
+        let readings = leads.into_iter().flat_map(|lead| [lead, lead.saturating_sub(self.calendar.jump_ms)]);
+        let gaps = readings.filter_map(|ms| believable(ms, tolerance_ms));
+        gaps.filter(|&ms| self.calendar.attested || ms <= LONGEST_UNATTESTED_GAP_MS).min()
+    }
+
+    fn attest(&mut self, shift_ms: i64) {
+        let is_new = shift_ms != 0 || !self.calendar.attested;
+        self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(shift_ms);
+        (self.calendar.attested, self.calendar.jump_ms) = (true, 0);
+        self.needs_saving |= is_new;
+        self.news.testimony |= is_new;
     }
 
     fn unconfirmed_gaps(&mut self) -> &mut [Gap] {
@@ -221,10 +307,8 @@ impl Clock {
     }
 
     fn open_gap(&mut self) {
-        let counted: u64 = self.unconfirmed_gaps().iter().map(|gap| gap.length.most).sum();
-        let most = self.wall_lead_ms().max(0).unsigned_abs().saturating_sub(counted);
         let gaps = &mut self.calendar.gaps;
-        gaps.push(Gap { at: self.steady_at_start, length: Age { least: 0, most, guessed: true } });
+        gaps.push(Gap { at: self.steady_at_start, length: Age { guessed: true, ..Age::default() } });
         if gaps.len() > MOST_GAPS {
             // Moving the oldest gap later overstates some ages, which only the upper bound may do.
             let oldest = gaps.remove(0).length;
@@ -232,6 +316,17 @@ impl Clock {
             gaps[0].length.guessed |= oldest.guessed;
         }
         self.calendar.unconfirmed = (self.calendar.unconfirmed + 1).min(gaps.len());
+        self.guess_gaps(self.wall_lead_ms().max(0).unsigned_abs());
+    }
+
+    /// Earlier guesses stand as far as they fit in `total_ms`, and the last gap takes the rest.
+    fn guess_gaps(&mut self, mut total_ms: u64) {
+        let Some((last, earlier)) = self.unconfirmed_gaps().split_last_mut() else { return };
+        for gap in earlier {
+            gap.length.most = gap.length.most.min(total_ms);
+            total_ms -= gap.length.most;
+        }
+        last.length.most = total_ms;
     }
 
     /// Shares a confirmed total among the gaps that waited for it.
@@ -250,6 +345,11 @@ impl Clock {
                 last.length = Age { least: if alone { total.least } else { 0 }, ..total };
             }
         }
-        self.calendar.unconfirmed = 0;
+        (self.calendar.unconfirmed, self.needs_saving) = (0, true);
     }
+}
+
+/// A gap cannot be negative, so a clock that says so is known to be wrong.
+fn believable(lead_ms: i64, tolerance_ms: u64) -> Option<u64> {
+    (lead_ms.saturating_add_unsigned(tolerance_ms) >= 0).then(|| lead_ms.max(0).unsigned_abs())
 }

@@ -1,15 +1,16 @@
 //! What nodes say to each other end to end. It travels as messages, so it is carried, retried and sealed like any.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult};
-use crate::clock::Age;
+use crate::clock::Stamp;
 use crate::core::{Core, Effect};
 use crate::outbox::Draft;
 use crate::piece::Span;
-use crate::tally::Tally;
+use crate::wire::SharedNotice;
 
 /// A question that has had no answer by now is asked again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
@@ -21,12 +22,12 @@ const MOST_RANGES_TOLD: usize = 64;
 pub enum Control {
     /// From a source: these messages are over. Deliver none that has not been, and say how they ended.
     Close { flow: FlowId, spans: Vec<Span> },
-    /// From a destination: how some messages ended.
-    Outcomes { flow: FlowId, tally: Tally },
+    /// From a destination: how some messages ended. The source passes it on to its mirrors.
+    Outcomes(SharedNotice),
     /// From a device: its application has finished a task.
     Finished { task: MessageId, result: TaskResult },
 }
-wire_enum!(Control { 0 => Close { flow, spans }, 1 => Outcomes { flow, tally }, 2 => Finished { task, result } });
+wire_enum!(Control { 0 => Close { flow, spans }, 1 => Outcomes(notice), 2 => Finished { task, result } });
 
 impl Core {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
@@ -41,8 +42,8 @@ impl Core {
 
     pub fn tell_outcomes(&mut self, flow: FlowId, pieces: &Ranges) -> Result<(), Refusal> {
         let tally = self.inbox.ledgers.get(&flow).map(|ledger| ledger.tally.about(pieces)).unwrap_or_default();
-        self.send_control(flow.source, &Control::Outcomes { flow, tally: tally.truncated(MOST_RANGES_TOLD) })
-            .map(|_| ())
+        let notice = self.keyring.sign_notice(flow, tally.truncated(MOST_RANGES_TOLD));
+        self.send_control(flow.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
     }
 
     pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
@@ -59,13 +60,11 @@ impl Core {
     }
 
     /// Acts on a control message from `sender`. Returns false if it must be tried again later.
-    pub fn obey_control(&mut self, sender: NodeId, body: &[u8], age: Age) -> bool {
+    pub fn obey_control(&mut self, sender: NodeId, body: &[u8], sent: Stamp) -> bool {
         let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
         match Control::from_bytes(body) {
-            Ok(Control::Close { flow, spans }) if between(&flow, sender, self.me) => self.close(flow, &spans, age),
-            Ok(Control::Outcomes { flow, tally }) if between(&flow, self.me, sender) => {
-                self.hear_outcomes(flow, &tally)
-            }
+            Ok(Control::Close { flow, spans }) if between(&flow, sender, self.me) => self.close(flow, &spans, sent),
+            Ok(Control::Outcomes(notice)) if between(&notice.0.flow, self.me, sender) => self.hear_outcomes(notice),
             Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
                 self.report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
             }

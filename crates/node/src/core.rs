@@ -191,6 +191,7 @@ impl Core {
     }
 
     pub fn settle(&mut self) {
+        self.follow_clock();
         loop {
             self.follow_routes();
             if self.dirty.is_empty() {
@@ -220,6 +221,22 @@ impl Core {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
             neighbour.queue(lane, record);
             self.link_calls.push(LinkCall::Wake(peer, lane));
+        }
+    }
+
+    fn follow_clock(&mut self) {
+        let (news, now) = (self.clock.take_news(), self.now());
+        if news.ages {
+            self.flows.values_mut().for_each(|flow| flow.sweep_by(now));
+            self.dirty.extend(self.flows.keys());
+            self.serve_inbox();
+        }
+        if news.testimony {
+            self.save_calendar();
+            for (&peer, neighbour) in &mut self.neighbours {
+                neighbour.hello_due = true;
+                self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
+            }
         }
     }
 

@@ -257,7 +257,11 @@ impl Flow {
         let holds = [&mut self.embargoed, &mut self.in_doubt, &mut self.damaged];
         let hints = [&mut self.unshared, &mut self.fresh, &mut self.spent.0, &mut self.shareless];
         promises.into_iter().chain(holds).chain(hints).for_each(|set| set.subtract(&present));
-        self.dealings.iter_mut().for_each(|dealing| dealing.withdraw(&present));
+        for dealing in &mut self.dealings {
+            // What was on its way may have arrived, and then the neighbour needs the notice.
+            dealing.has.add(&dealing.open(|_| true).intersection(&present));
+            dealing.withdraw(&present);
+        }
         self.absences.retain_mut(|absence| {
             absence.pieces.subtract(&present);
             !absence.pieces.is_empty()

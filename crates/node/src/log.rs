@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, Instant, wire_struct};
+use embermesh_bundle::{Epoch, Instant, Wire, wire_struct};
 
 use crate::api::{Page, Position, Read, RequestId};
 use crate::notes::Note;
@@ -54,6 +54,7 @@ pub struct Waiter {
     pub request: RequestId,
     pub max_entries: usize,
     pub until: Instant,
+    revision: u64,
 }
 
 #[derive(Debug)]
@@ -92,6 +93,11 @@ impl<B: Batch> Log<B> {
         self.marks.starts.last().is_some_and(|start| start.epoch == self.epoch)
     }
 
+    /// Room for the marks after one more change.
+    pub fn marks_bytes(&self) -> usize {
+        self.marks.to_bytes().len() + 80
+    }
+
     pub fn unread(&self) -> u64 {
         self.unacknowledged().map(|(_, items)| items.end - items.start).sum()
     }
@@ -119,7 +125,7 @@ impl<B: Batch> Log<B> {
     /// Returns the reader that the new one displaces.
     pub fn wait(&mut self, request: RequestId, read: &Read, now: Instant) -> Option<Waiter> {
         let max_entries = read.max_entries.min(MOST_PER_PAGE);
-        self.waiter.replace(Waiter { request, max_entries, until: now + read.wait })
+        self.waiter.replace(Waiter { request, max_entries, until: now + read.wait, revision: self.marks.revision })
     }
 
     /// Each batch with the items of it that are not acknowledged, counted within the batch.
@@ -150,7 +156,9 @@ impl<B: Batch> Log<B> {
     pub fn page<T>(&self, items: Vec<(T, Position)>, now: Instant) -> Option<Page<T>> {
         let waiter = self.waiter.as_ref()?;
         let next = items.last().map_or(self.position(self.marks.acknowledged), |&(_, next)| next);
-        (!items.is_empty() || waiter.max_entries == 0 || waiter.until <= now).then_some(Page { items, next })
+        // Only an application that has the latest revision can show a disk from before it to be old.
+        let has_news = !items.is_empty() || waiter.revision < self.marks.revision;
+        (has_news || waiter.max_entries == 0 || waiter.until <= now).then_some(Page { items, next })
     }
 
     /// What a displaced reader gets, once everything written so far is synced.

@@ -26,6 +26,14 @@ const PASSING_SHARE: u64 = 3;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
 
+/// What a message is to its destination. One in doubt may stay for weeks, so it stops below the node's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    InDoubt,
+    Ordinary,
+    Urgent,
+}
+
 impl From<Full> for Refusal {
     fn from(full: Full) -> Self {
         match full {
@@ -42,7 +50,11 @@ impl Core {
     }
 
     pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let level = if id.class.is_urgent() { URGENT } else { OWN };
+        let level = match id.class {
+            Class::Control => FILLS_A_GAP,
+            Class::Task | Class::Alert => URGENT,
+            Class::Reading | Class::Bulk => OWN,
+        };
         self.fits(level, bytes).or_else(|_| {
             self.evict_spares(bytes);
             self.fits(if self.is_passing(id) { level.max(PASSING) } else { level }, bytes)
@@ -56,6 +68,9 @@ impl Core {
         let level = match purpose {
             // Later tasks, or the rest of a file, may be all that fills the store, and they wait for this.
             _ if id.destination == self.me && flow.is_some_and(|flow| flow.held.last() > Some(first)) => FILLS_A_GAP,
+            _ if id.destination == self.me && (id.class == Class::Control || self.is_arriving(id, first)) => {
+                FILLS_A_GAP
+            }
             Purpose::Copy if id.destination != self.me => COPIES,
             _ if id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => URGENT,
             _ if id.destination == self.me => PASSING,
@@ -71,8 +86,13 @@ impl Core {
     }
 
     /// Whether a whole message for this node fits beside the others that have begun to arrive.
-    pub fn admit_whole(&self, bytes: u64) -> Result<(), Full> {
-        self.fits(FILLS_A_GAP, bytes + bytes / 16 + self.bytes_still_to_come())
+    pub fn admit_whole(&self, arrival: Arrival, bytes: u64) -> Result<(), Full> {
+        let level = match arrival {
+            Arrival::InDoubt => MIRRORS,
+            Arrival::Ordinary => PASSING,
+            Arrival::Urgent => URGENT,
+        };
+        self.fits(level, bytes + self.bytes_still_to_come())
     }
 
     /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
@@ -102,6 +122,11 @@ impl Core {
     /// Checks that one step of bookkeeping fits.
     pub fn room_to_note(&self, extra_bytes: usize) -> Result<(), Refusal> {
         if self.vault.can_note(extra_bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
+    }
+
+    /// Checks that an acknowledgement fits. It asks for less than any other step leaves, since it is what frees room.
+    pub fn room_to_acknowledge(&self, bytes: usize) -> Result<(), Refusal> {
+        if self.vault.has_room_for(bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
     }
 
     /// The destination can be reached, and little is waiting here for it.

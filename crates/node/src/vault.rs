@@ -10,7 +10,7 @@ use crate::notes::{Note, StoredPiece};
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
 const TIDY_WITHIN: Duration = Duration::from_secs(45);
 /// Enough for the few fixed-size notes that any one step writes.
-const STEP_BYTES: u64 = 1536;
+const STEP_BYTES: usize = 1536;
 
 /// The number of the commit that makes a write durable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -115,7 +115,11 @@ impl Vault {
     ///
     /// A step must ask first, because it has to write all its notes or none.
     pub fn can_note(&self, extra_bytes: usize) -> bool {
-        self.store.free_bytes() >= STEP_BYTES + 2 * (extra_bytes as u64 + RECORD_OVERHEAD)
+        self.has_room_for(STEP_BYTES / 2 + extra_bytes)
+    }
+
+    pub fn has_room_for(&self, note_bytes: usize) -> bool {
+        self.store.free_bytes() >= 2 * (note_bytes as u64 + RECORD_OVERHEAD)
     }
 
     /// Writes `note` in place of whatever `twins` held. The caller has checked [`Vault::can_note`].

@@ -2,49 +2,120 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq, Wire};
+use embermesh_store::Full;
 
 use super::Run;
-use crate::core::{Core, STALL};
+use crate::clock::Age;
+use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
 use crate::piece::Piece;
+use crate::room::Arrival;
 use crate::status::PIECE_BYTES;
 use crate::wire::Reason;
 
+/// What storing a piece adds to its head and its sealed body.
+const RECORD_BYTES: u64 = 64;
+
+/// A message of several pieces that has begun to arrive. The room for the rest is kept for it.
+#[derive(Clone, Copy, Debug)]
+pub struct Arriving {
+    pieces: u64,
+    bytes_each: u64,
+}
+
+/// Pieces that were refused for what only their contents showed. Later offers of them need not be tried out.
+#[derive(Debug)]
+pub struct TurnedAway {
+    pieces: Ranges,
+    arrival: Arrival,
+    bytes: u64,
+}
+
 impl Core {
     /// Checks a piece that has reached its destination, before it is stored.
-    pub fn vet_arrival(&mut self, id: FlowId, piece: &Piece) -> Result<(), Reason> {
+    pub fn vet_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
         if !self.keyring.is_genuine(&id, piece) {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
-        }
-        let message = piece.head.message(piece.seq);
-        let key = MessageId { flow: id, seq: message.start };
-        if piece.head.first.is_some() && !self.inbox.arriving.contains_key(&key) {
-            // Two half-arrived files could otherwise fill the store and wait for each other for ever.
-            let here = self.flows.get(&id).map_or(0, |flow| flow.held.intersection(&message.clone().into()).count());
-            self.admit_whole(piece.head.len.saturating_sub(here * PIECE_BYTES as u64))?;
-            self.inbox.arriving.insert(key, message.end - message.start);
         }
         let ledger = self.ledger_mut(id);
         if piece.head.floor > ledger.tally.floor {
             ledger.tally.raise_floor(piece.head.floor);
             let forgotten = Ranges::from(0..piece.head.floor).without(&ledger.queued);
             self.flows.entry(id).or_default().discard(&forgotten, &mut self.vault);
+            self.reconsider(id);
+        }
+        if !self.is_arriving(id, piece.seq) {
+            self.begin_arrival(id, piece, age)?;
         }
         Ok(())
     }
 
+    pub fn is_arriving(&self, id: FlowId, seq: Seq) -> bool {
+        let latest = self.inbox.arriving.range(..=MessageId { flow: id, seq }).next_back();
+        latest.is_some_and(|(first, arriving)| first.flow == id && seq < first.seq + arriving.pieces)
+    }
+
     pub fn bytes_still_to_come(&self) -> u64 {
-        let missing = |(id, pieces): (&MessageId, &u64)| pieces - self.pieces_here(*id, *pieces);
-        self.inbox.arriving.iter().map(missing).sum::<u64>() * PIECE_BYTES as u64
+        let missing =
+            |(id, one): (&MessageId, &Arriving)| (one.pieces - self.pieces_here(*id, one.pieces)) * one.bytes_each;
+        self.inbox.arriving.iter().map(missing).sum()
+    }
+
+    /// The pieces that would be refused again if they were sent.
+    pub fn turned_away(&self, id: FlowId) -> Option<(Full, &Ranges)> {
+        let last = self.inbox.turned_away.get(&id)?;
+        self.admit_whole(last.arrival, last.bytes).err().map(|full| (full, &last.pieces))
+    }
+
+    /// Something has moved in this flow, so what was turned away may now be in turn.
+    pub(super) fn reconsider(&mut self, id: FlowId) {
+        self.inbox.turned_away.extract_if(every_epoch_of(id), |_, _| true).for_each(drop);
+    }
+
+    /// A message gets room whole or not at all, and a task leaves room for those that it waits for. Otherwise the
+    /// store could fill with things that all wait for something that does not fit.
+    fn begin_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Full> {
+        let message = piece.head.message(piece.seq);
+        let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
+        let is_doubtful = self.may_predate_loss(self.clock.stamp(age), 0);
+        let predecessors = piece.head.order.iter().flat_map(|order| &order.after);
+        let awaited = predecessors.filter(|span| !self.has_cleared(span.flow(id), span));
+        let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
+        if pieces == 1 && largest_awaited == 0 && !is_doubtful {
+            return Ok(());
+        }
+        let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
+        let bytes_each = piece.head.len.div_ceil(pieces) + extra;
+        let bytes =
+            (pieces - self.pieces_here(key, pieces)) * bytes_each + largest_awaited * (PIECE_BYTES as u64 + extra);
+        let arrival = match () {
+            () if is_doubtful => Arrival::InDoubt,
+            () if id.class.is_urgent() => Arrival::Urgent,
+            () => Arrival::Ordinary,
+        };
+        if let Err(full) = self.admit_whole(arrival, bytes) {
+            let alike = self.inbox.turned_away.remove(&id).filter(|last| last.arrival == arrival);
+            let (earlier, least) =
+                alike.map_or((Ranges::default(), bytes), |last| (last.pieces, last.bytes.min(bytes)));
+            self.inbox
+                .turned_away
+                .insert(id, TurnedAway { pieces: earlier.union(&message.into()), arrival, bytes: least });
+            return Err(full);
+        }
+        if pieces > 1 {
+            self.inbox.arriving.insert(key, Arriving { pieces, bytes_each });
+        }
+        Ok(())
     }
 
     /// Moves a flow that ends here as far on as it can go, and returns when to try again.
     pub fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
         let arriving =
             self.inbox.arriving.range(MessageId { flow: id, seq: 0 }..=MessageId { flow: id, seq: Seq::MAX });
-        let is_over = |(id, pieces): &(&MessageId, &u64)| [0, **pieces].contains(&self.pieces_here(**id, **pieces));
+        let is_over =
+            |(id, one): &(&MessageId, &Arriving)| [0, one.pieces].contains(&self.pieces_here(**id, one.pieces));
         for id in arriving.filter(is_over).map(|(id, _)| *id).collect::<Vec<_>>() {
             self.inbox.arriving.remove(&id);
         }
@@ -62,11 +133,13 @@ impl Core {
         let Some(flow) = self.flows.get(&id) else { return Vec::new() };
         let cleared = self.inbox.ledgers.get(&id).map(|ledger| ledger.cleared()).unwrap_or_default();
         let waiting = flow.held.without(&cleared);
-        flow.whole_messages(&waiting).filter(|held| self.is_in_time(held)).take(most).copied().collect()
+        flow.whole_messages(&waiting).filter(|held| self.is_in_time(id.class, held)).take(most).copied().collect()
     }
 
-    pub(super) fn is_in_time(&self, held: &Held) -> bool {
-        self.clock.age(held.stamp).most < held.lifetime_ms.into()
+    pub(super) fn is_in_time(&self, class: Class, held: &Held) -> bool {
+        // A board with no clock of its own resumes from the time at which it stopped, however long ago that was.
+        let may_be_stale = class == Class::Task && self.clock.is_unsure_of(held.stamp);
+        class == Class::Control || (!may_be_stale && self.clock.age(held.stamp).most < held.lifetime_ms.into())
     }
 
     /// Gives each message an entry. Returns whether there was room for all.
@@ -89,6 +162,7 @@ impl Core {
             if fits {
                 self.inbox.log.append(run, &mut self.vault);
                 self.ledger_mut(id).queued.insert(run.pieces(0..run.messages.into()));
+                self.reconsider(id);
             }
             fits
         })
@@ -100,8 +174,7 @@ impl Core {
 
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
         let waiting = self.waiting(id, usize::MAX).into_iter();
-        let (old, new): (Vec<Held>, Vec<Held>) =
-            waiting.partition(|held| self.may_predate_loss(self.clock.age(held.stamp)));
+        let (old, new): (Vec<Held>, Vec<Held>) = waiting.partition(|held| self.may_predate_loss(held.stamp, 0));
         let old = old.iter().fold(Ranges::default(), |mut all, held| {
             all.insert(held.onward());
             all
@@ -115,10 +188,7 @@ impl Core {
         for first in self.waiting(id, usize::MAX) {
             let Some((body, _)) = self.read_pieces(id, first.onward()) else { continue };
             // The room is checked on both sides, since obeying can use some.
-            if self.can_amend(id, 256)
-                && self.obey_control(id.source, &body, self.clock.age(first.stamp))
-                && self.can_amend(id, 1)
-            {
+            if self.can_amend(id, 256) && self.obey_control(id.source, &body, first.stamp) && self.can_amend(id, 1) {
                 self.amend(id, |tally| tally.delivered.insert(first.onward()));
             } else {
                 done = false;

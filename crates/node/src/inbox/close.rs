@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{Class, FlowId, Ranges};
 
-use crate::clock::Age;
+use crate::clock::Stamp;
 use crate::core::{Core, every_epoch_of};
 use crate::piece::Span;
 
@@ -10,8 +10,8 @@ use crate::piece::Span;
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;
 
 impl Core {
-    /// Answers a source's question, asked `age` ago. Returns false if it has to wait for the application or for room.
-    pub fn close(&mut self, id: FlowId, spans: &[Span], age: Age) -> bool {
+    /// Answers a source's question. Returns false if it has to wait for the application or for room.
+    pub fn close(&mut self, id: FlowId, spans: &[Span], asked_at: Stamp) -> bool {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return true;
         }
@@ -22,12 +22,18 @@ impl Core {
         for span in spans {
             let pieces = Ranges::from(span.pieces());
             let missing = pieces.without(&self.ledger_mut(id).cleared());
-            let done = if self.may_predate_loss(age.plus(u64::from(span.oldest_s) * 1000)) {
+            let done = if self.may_predate_loss(asked_at, span.oldest_s) {
                 self.cast_doubt(id, &missing)
             } else if id.class == Class::Task {
                 self.skip(id, span)
             } else {
-                self.expire(id, &missing)
+                // A cancelled message is still within its lifetime, so a disk from before this must show as old.
+                let is_early = span.ends_in_s > 0 && !missing.is_empty();
+                let expired = self.expire(id, &missing);
+                if expired && is_early {
+                    self.inbox.log.revise(&mut self.vault);
+                }
+                expired
             };
             if !(done && self.expire_entries(id, &pieces)) {
                 return false;

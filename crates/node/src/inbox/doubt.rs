@@ -3,16 +3,20 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use crate::api::Refusal;
-use crate::clock::Age;
+use crate::clock::Stamp;
 use crate::core::{Core, flows_to};
 use crate::notes::{FORMAT_VERSION, Note};
 
 impl Core {
-    pub(super) fn may_predate_loss(&self, age: Age) -> bool {
-        self.inbox.lost_at.is_some_and(|lost_at| !self.clock.age(lost_at).is_surely_older_than(age))
+    /// Whether a former self may have seen what was accepted `earlier_s` before the message with this stamp.
+    pub(super) fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32) -> bool {
+        self.inbox.lost_at.is_some_and(|lost_at| {
+            let (loss, message) = self.clock.ages_together(lost_at, stamp);
+            !loss.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))
+        })
     }
 
     /// Records that this start is the first on an empty or old disk.
@@ -30,6 +34,9 @@ impl Core {
         let fits = self.can_amend(id, pieces.iter().len());
         if fits {
             self.amend(id, |tally| tally.in_doubt.add(pieces));
+            if id.class == Class::Task {
+                self.reconsider(id);
+            }
         }
         fits
     }

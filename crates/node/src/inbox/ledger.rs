@@ -57,8 +57,12 @@ impl Core {
 
     /// Whether there is room to change a ledger in `ranges` places and the log's marks, in one step.
     pub(super) fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
-        let tally_bytes = self.inbox.ledgers.get(&id).map_or(0, |ledger| ledger.tally.to_bytes().len());
-        self.vault.can_note(tally_bytes + 12 * ranges + MARKS_BYTES)
+        self.vault.can_note(self.ledger_bytes(id, ranges) + MARKS_BYTES)
+    }
+
+    /// The size of a ledger's note after it has changed in `ranges` places.
+    pub(super) fn ledger_bytes(&self, id: FlowId, ranges: usize) -> usize {
+        self.inbox.ledgers.get(&id).map_or(0, |ledger| ledger.tally.to_bytes().len()) + 12 * ranges + 64
     }
 
     /// Changes a ledger on disk, and drops the pieces that it closes. The caller has checked [`Core::can_amend`].
@@ -124,5 +128,6 @@ impl Core {
         {
             self.vault.erase(ledger.twins);
         }
+        self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.contains_key(id));
     }
 }

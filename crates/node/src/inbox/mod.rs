@@ -20,6 +20,7 @@ use crate::clock::Stamp;
 use crate::log::{Batch, Log, Marks};
 use crate::notes::Note;
 use crate::vault::Twins;
+use admit::{Arriving, TurnedAway};
 pub use ledger::Ledger;
 pub use order::Issuer;
 
@@ -68,13 +69,13 @@ pub struct Inbox {
     pub mark_twins: Twins,
     /// What the last page held. The application may or may not have it, until it reads again.
     handed_out: BTreeMap<FlowId, Ranges>,
-    /// Large messages that have begun to arrive, with their number of pieces.
-    arriving: BTreeMap<MessageId, u64>,
+    arriving: BTreeMap<MessageId, Arriving>,
+    turned_away: BTreeMap<FlowId, TurnedAway>,
 }
 
 impl Inbox {
     pub fn new(epoch: Epoch) -> Self {
-        let (ledgers, issuers, lost_at, mark_twins, handed_out, arriving) = Default::default();
-        Self { log: Log::new(epoch), ledgers, issuers, lost_at, mark_twins, handed_out, arriving }
+        let (ledgers, issuers, lost_at, mark_twins, handed_out, arriving, turned_away) = Default::default();
+        Self { log: Log::new(epoch), ledgers, issuers, lost_at, mark_twins, handed_out, arriving, turned_away }
     }
 }

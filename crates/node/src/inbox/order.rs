@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Ranges, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, wire_struct};
 
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, STALL, every_epoch_of};
@@ -60,17 +60,21 @@ impl Core {
         })
     }
 
+    pub(super) fn has_cleared(&self, id: FlowId, span: &Span) -> bool {
+        self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.cleared().covers(span.pieces()))
+    }
+
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
         let (age, now) = (self.clock.age(task.stamp), self.now());
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
-        if self.may_predate_loss(age) {
+        if self.may_predate_loss(task.stamp, 0) {
             return taken_if(self.cast_doubt(id, &task.onward().into()));
         }
         let Some(order) = self.vault.get_piece(task.record).and_then(|stored| stored.piece.head.order) else {
             self.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Turn::Taken;
         };
-        if self.epoch_is_newest(id, &order, age) == Some(false) {
+        if self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
             // It is from before its issuer lost a disk, and a task from after that has run.
             let itself =
                 Span { epoch: None, first: task.seq, messages: 1, pieces_each: task.to_end, ends_in_s: 0, oldest_s: 0 };
@@ -78,12 +82,11 @@ impl Core {
         }
         for span in &order.after {
             let flow = span.flow(id);
-            let cleared = self.inbox.ledgers.get(&flow).map(|ledger| ledger.cleared()).unwrap_or_default();
-            if Ranges::from(span.pieces()).without(&cleared).is_empty() {
+            if self.has_cleared(flow, span) {
                 continue;
             }
             // A former self may have run it. Only its issuer's question says exactly how old it is.
-            if self.may_predate_loss(age.plus(u64::from(span.oldest_s) * 1000)) {
+            if self.may_predate_loss(task.stamp, span.oldest_s) {
                 return Turn::Waits(None);
             }
             let wait_ms = (u64::from(span.ends_in_s) * 1000 + SKIP_MARGIN_MS).saturating_sub(age.least);
@@ -94,7 +97,7 @@ impl Core {
                 return taken_if(false);
             }
         }
-        if self.epoch_is_newest(id, &order, age).is_none() {
+        if self.epoch_is_newest(id, &order, task.stamp).is_none() {
             return Turn::Waits(Some(now + UNCLEAR_RETRY));
         }
         if !self.can_amend(id, 32) {
@@ -114,12 +117,12 @@ impl Core {
     ///
     /// Starts do not overlap, so one came first if it began before any moment of the other. Only bounds that rest
     /// on monotonic clocks or confirmed gaps are used, so a wrong clock can delay the answer but not change it.
-    fn epoch_is_newest(&self, id: FlowId, order: &Order, age: Age) -> Option<bool> {
+    fn epoch_is_newest(&self, id: FlowId, order: &Order, task: Stamp) -> Option<bool> {
         let Some((last, _)) = self.inbox.issuers.get(&id.source) else { return Some(true) };
         if last.epoch == id.epoch || order.after.iter().any(|span| span.epoch == Some(last.epoch)) {
             return Some(true);
         }
-        let last_age = self.clock.age(last.task);
+        let (last_age, age) = self.clock.ages_together(last.task, task);
         let start_of = |age: Age, uptime_s: u32| age.plus(u64::from(uptime_s) * 1000);
         if start_of(last_age, last.uptime_s).is_surely_older_than(age) {
             Some(true)

@@ -9,7 +9,6 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use super::Run;
 use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Read, Refusal, Reply, RequestId};
 use crate::core::{Core, flows_to};
-use crate::log::MARKS_BYTES;
 use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
 
@@ -27,7 +26,7 @@ enum Standing {
 
 impl Core {
     pub fn read_inbox(&mut self, request: RequestId, read: &Read) -> Result<(), Refusal> {
-        self.room_to_note(2 * MARKS_BYTES)?;
+        self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
         let was_open = self.inbox.log.is_open();
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
@@ -127,7 +126,7 @@ impl Core {
         }
         let whole = self.flows.get(&id).filter(|flow| flow.held.covers(pieces.clone()));
         let Some(&first) = whole.and_then(|flow| flow.get(message.seq)) else { return Standing::Damaged };
-        if !self.is_in_time(&first) {
+        if !self.is_in_time(id.class, &first) {
             return Standing::Stale;
         }
         let is_inline = pieces.end - pieces.start <= pieces_in(MAX_INLINE_BYTES);
@@ -153,7 +152,7 @@ impl Core {
                 return Err(self.vault.store().limit().into());
             }
         }
-        self.room_to_note(MARKS_BYTES)?;
+        self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
         self.inbox.log.acknowledge(index, &mut self.vault);
         Ok(())
     }
@@ -162,7 +161,7 @@ impl Core {
         if pieces.is_empty() {
             return true;
         }
-        let fits = self.can_amend(id, pieces.iter().len());
+        let fits = self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len()));
         if fits {
             self.counters.delivered += self.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count() as u64);
             self.amend(id, |tally| {

@@ -1,6 +1,7 @@
 //! The source's promises: a message is accepted once, kept until its outcome is known, and truthfully reported.
 
 mod accept;
+mod awaited;
 mod keys;
 mod outcomes;
 mod predecessors;
@@ -16,10 +17,10 @@ use crate::log::Log;
 use crate::tally::Tally;
 use crate::vault::Twins;
 pub use accept::Draft;
+pub use awaited::Awaited;
+use awaited::Inquiry;
 pub use keys::{KeyBatch, Keys};
-pub use outcomes::Awaited;
-use outcomes::Inquiry;
-use upload::Upload;
+use upload::{Gathering, Upload};
 
 /// A flow that this start of the node is numbering.
 #[derive(Debug, Default)]
@@ -33,6 +34,8 @@ pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
     pub keys: Keys,
     uploads: BTreeMap<MessageId, Upload>,
+    gatherings: BTreeMap<MessageId, Gathering>,
+    gatherings_begun: u64,
     /// Messages whose lifetime is over and whose outcome is not yet known.
     pub awaited: BTreeMap<MessageId, (Awaited, Twins)>,
     inquiries: BTreeMap<FlowId, Inquiry>,
@@ -50,6 +53,8 @@ impl Outbox {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
             uploads: BTreeMap::new(),
+            gatherings: BTreeMap::new(),
+            gatherings_begun: 0,
             awaited: BTreeMap::new(),
             inquiries: BTreeMap::new(),
             close_at: None,

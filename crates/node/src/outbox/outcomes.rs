@@ -5,43 +5,24 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, wire_struct};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
+use super::awaited::{AWAITED_BYTES, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Refusal, Report};
-use crate::clock::Stamp;
-use crate::control::Control;
 use crate::core::Core;
 use crate::flow::Held;
-use crate::notes::{Note, Origin};
-use crate::piece::Span;
+use crate::log::MARKS_BYTES;
+use crate::notes::Origin;
 use crate::tally::Tally;
+use crate::wire::SharedNotice;
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A receipt that is only just late needs no question.
 const ASK_AFTER: Duration = Duration::from_secs(2);
-const SPANS_PER_QUESTION: usize = 60;
-/// Spans stay this narrow, so that a destination can tell which side of a lost disk they fall on.
-const SPAN_WIDTH_S: u32 = 3;
 /// After a start, a neighbour gets this long to correct the clock before a guess raises `overdue`.
 const GUESS_STANDS_AFTER: Duration = Duration::from_secs(25);
 const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;
-
-/// All that is kept of a message once its lifetime is over.
-#[derive(Clone, Debug)]
-pub struct Awaited {
-    pub id: MessageId,
-    pub pieces: u32,
-    pub stamp: Stamp,
-}
-wire_struct!(Awaited { id, pieces, stamp });
-
-#[derive(Debug)]
-pub struct Inquiry {
-    question: Option<MessageId>,
-    due: Instant,
-}
 
 impl Core {
     /// Reports what `tally` settles. The caller then releases the pieces, unless there was no room for that.
@@ -59,7 +40,8 @@ impl Core {
         let mut reports = Vec::new();
         if let Some(flow) = self.flows.get(&id) {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
-            for held in flow.among(&news).filter(|held| held.is_first) {
+            let is_awaited = |seq| self.outbox.awaited.contains_key(&MessageId { flow: id, seq });
+            for held in flow.among(&news).filter(|held| held.is_first && !is_awaited(held.seq)) {
                 // Whoever was told `overdue` or `in doubt` is owed the end of the story, receipts or not.
                 let was_warned = flow.overdue.contains(held.seq) || flow.in_doubt.contains(held.seq);
                 let asked = held.origin == Origin::AcceptedWithReceipt || id.class == Class::Task;
@@ -68,8 +50,12 @@ impl Core {
             }
         }
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(|one| arrived.contains(one.id.seq)).cloned().collect();
-        for awaited in &answered {
+        for awaited in answered.iter().filter(|awaited| awaited.told != Told::Expired) {
             let outcome = outcome_of(awaited.id.seq, true);
+            // Nothing more will be heard of it, and its lifetime was ended by the application.
+            if outcome == Some(Outcome::InDoubt) && awaited.told == Told::Nothing {
+                reports.push(Report { id: awaited.id, outcome: Outcome::Overdue });
+            }
             reports.extend(outcome.map(|outcome| Report { id: awaited.id, outcome }));
         }
         // In a tight store each batch makes room for the next, so progress is kept batch by batch.
@@ -77,34 +63,34 @@ impl Core {
             if !self.report(batch.to_vec()) {
                 return false;
             }
-            batch.iter().for_each(|report| self.retire(report.id, report.outcome == Outcome::InDoubt));
+            let outcomes = batch.iter().filter(|report| report.outcome != Outcome::Overdue);
+            outcomes.for_each(|report| self.retire(report.id, report.outcome == Outcome::InDoubt));
         }
         answered.iter().for_each(|awaited| self.retire(awaited.id, false));
         self.remember(id, tally);
         true
     }
 
-    pub fn hear_outcomes(&mut self, id: FlowId, tally: &Tally) -> bool {
-        if !self.conclude(id, tally) {
+    /// Takes in the answer to a question. Returns whether there was room to report it.
+    pub fn hear_outcomes(&mut self, notice: SharedNotice) -> bool {
+        let id = notice.0.flow;
+        if !self.conclude(id, &notice.0.tally) {
             return false;
         }
-        self.release(id, &tally.closed());
-        if let Some(inquiry) = self.outbox.inquiries.get_mut(&id) {
-            *inquiry = Inquiry { question: None, due: self.clock.now() };
-            self.outbox.close_at = Some(self.clock.now());
-        }
+        self.hear_notice(self.me, notice);
+        self.inquire_afresh(id);
         true
     }
 
     /// The lifetimes of `pieces` are over by the best guess, though perhaps not by the lower bound.
     pub fn raise_overdue(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let Some(flow) = self.flows.get(&id) else { return true };
-        let unreported = pieces.without(&flow.overdue).without(&flow.in_doubt);
-        if !unreported.is_empty() && self.clock.is_guessing() && self.clock.uptime() < GUESS_STANDS_AFTER {
+        let unreported = pieces.without(&flow.overdue);
+        if !unreported.is_empty() && !self.guess_stands() {
             return false;
         }
         self.for_each_batch(id, &unreported, |core, batch| {
-            let raised = core.report(reports_of(id, batch, &Outcome::Overdue));
+            let raised = core.warn_of(id, batch);
             batch.iter().filter(|_| raised).for_each(|held| core.flow_mut(id).overdue.insert(held.onward()));
             raised
         })
@@ -112,26 +98,15 @@ impl Core {
 
     /// The lifetimes of `pieces` are surely over.
     pub fn expire_own(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let Some(flow) = self.flows.get(&id).filter(|_| !pieces.is_empty()) else { return true };
-        let mut abroad = pieces.without(&flow.in_doubt);
-        // Only this start can vouch that no copy ever left: an old disk would not know.
-        let unshared = if id.epoch == self.epoch { abroad.intersection(&flow.unshared) } else { Ranges::default() };
-        let never_left =
-            flow.whole_messages(&unshared).fold(Ranges::default(), |all, held| all.union(&held.onward().into()));
-        abroad.subtract(&never_left);
-        let finished = self.for_each_batch(id, &never_left, |core, batch| {
-            let expired = batch.iter().fold(Ranges::default(), |all, held| all.union(&held.onward().into()));
-            core.conclude(id, &Tally { expired, ..Tally::default() })
-        }) && self.for_each_batch(id, &abroad, |core, batch| {
-            let overdue = &core.flow_mut(id).overdue;
-            let unreported: Vec<Held> = batch.iter().filter(|held| !overdue.contains(held.seq)).copied().collect();
-            let fits =
-                core.vault.can_note(batch.len() * 128) && core.report(reports_of(id, &unreported, &Outcome::Overdue));
-            batch.iter().filter(|_| fits).for_each(|held| core.await_outcome(id, held, ASK_AFTER));
-            fits
-        });
-        if finished {
-            self.release(id, pieces);
+        let never_left = self.never_left(id, pieces);
+        let finished = self.for_each_batch(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
+            && self.for_each_batch(id, &pieces.without(&never_left), |core, batch| {
+                let fits = core.vault.can_note(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
+                batch.iter().filter(|_| fits).for_each(|held| core.await_outcome(id, held, Told::Overdue, ASK_AFTER));
+                fits
+            });
+        if finished && let Some(flow) = self.flows.get_mut(&id) {
+            flow.release(pieces, &mut self.vault);
         }
         finished
     }
@@ -142,64 +117,53 @@ impl Core {
         }
         let is_own = id.flow.source == self.me && id.flow.class != Class::Control;
         let flow = self.flows.get(&id.flow).filter(|flow| is_own && !flow.embargoed.contains(id.seq));
-        let held = flow.and_then(|flow| flow.get(id.seq)).filter(|held| held.is_first);
-        let held = *held.ok_or(Refusal::UnknownMessage)?;
-        self.room_to_note(0)?;
-        self.await_outcome(id.flow, &held, Duration::ZERO);
-        self.outbox.inquiries.insert(id.flow, Inquiry { question: None, due: self.now() });
+        let flow = flow.ok_or(Refusal::UnknownMessage)?;
+        let held = *flow.get(id.seq).filter(|held| held.is_first).ok_or(Refusal::UnknownMessage)?;
+        let told = if flow.overdue.contains(id.seq) { Told::Overdue } else { Told::Nothing };
+        self.room_to_note(AWAITED_BYTES + MARKS_BYTES)?;
+        let pieces = held.onward().into();
+        if self.never_left(id.flow, &pieces).is_empty() || !self.expire_at_source(id.flow, &[held], &pieces) {
+            self.await_outcome(id.flow, &held, told, Duration::ZERO);
+        }
+        self.inquire_afresh(id.flow);
         Ok(())
     }
 
-    /// Asks each destination about what is awaited from it, one question at a time.
-    pub fn ask_for_outcomes(&mut self) {
-        let now = self.now();
-        let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
-        for (id, asked) in due.map(|(&id, inquiry)| (id, inquiry.question)).collect::<Vec<_>>() {
-            if self.outbox.awaited_in(id).next().is_none() {
-                self.outbox.inquiries.remove(&id);
-                continue;
-            }
-            let is_held = |one: &MessageId| self.flows.get(&one.flow).is_some_and(|flow| flow.held.contains(one.seq));
-            let question = asked.filter(is_held).or_else(|| {
-                let spans = self.spans_to_close(id);
-                self.send_control(id.destination, &Control::Close { flow: id, spans }).ok()
-            });
-            self.outbox.inquiries.insert(id, Inquiry { question, due: now + ASK_AGAIN_AFTER });
-        }
-        self.outbox.close_at = self.outbox.inquiries.values().map(|inquiry| inquiry.due).min();
+    pub(super) fn guess_stands(&self) -> bool {
+        !self.clock.is_guessing() || self.clock.uptime() >= GUESS_STANDS_AFTER
     }
 
-    pub fn inquire_within(&mut self, id: FlowId, delay: Duration) {
-        let due = self.now() + delay;
-        self.outbox.inquiries.entry(id).or_insert(Inquiry { question: None, due });
-        self.outbox.close_at = Some(self.outbox.close_at.map_or(due, |planned| planned.min(due)));
+    /// The whole messages among `pieces` of which no copy has left. Only this start can vouch for that, since an
+    /// old disk would not know.
+    fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
+        let Some(flow) = self.flows.get(&id).filter(|_| id.epoch == self.epoch) else { return Ranges::default() };
+        let mut whole = Ranges::default();
+        flow.whole_messages(&pieces.intersection(&flow.unshared)).for_each(|held| whole.insert(held.onward()));
+        whole
     }
 
-    fn spans_to_close(&self, id: FlowId) -> Vec<Span> {
-        let mut spans: Vec<Span> = Vec::new();
-        for span in self.outbox.awaited_in(id).map(|awaited| self.span_of_awaited(id, awaited)) {
-            let is_close = |last: &&mut Span| last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S;
-            if !spans.last_mut().filter(is_close).is_some_and(|last| last.absorb(&span)) {
-                if spans.len() == SPANS_PER_QUESTION {
-                    break;
-                }
-                spans.push(span);
-            }
+    /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.
+    fn expire_at_source(&mut self, id: FlowId, firsts: &[Held], ending: &Ranges) -> bool {
+        let mut expired = Ranges::default();
+        firsts.iter().for_each(|held| expired.insert(held.onward()));
+        let done = self.vault.can_note(firsts.len() * AWAITED_BYTES + MARKS_BYTES)
+            && self.conclude(id, &Tally { expired, ..Tally::default() });
+        // A later task has named these, and its device may be unable to tell by itself when to stop waiting.
+        let last_task = self.flows.get(&id).filter(|_| done && id.class == Class::Task);
+        let last_task = last_task.and_then(|flow| flow.held.without(ending).last());
+        for held in firsts.iter().filter(|held| Some(held.seq) < last_task) {
+            self.await_outcome(id, held, Told::Expired, Duration::ZERO);
         }
-        spans
+        done
     }
 
-    /// Swaps a message for a short note of it.
-    fn await_outcome(&mut self, flow: FlowId, first: &Held, ask_after: Duration) {
-        let id = MessageId { flow, seq: first.seq };
-        let awaited = Awaited { id, pieces: first.to_end, stamp: first.stamp };
-        let twins = self.vault.write(&Note::Awaited(awaited.clone()));
-        if let Some((_, replaced)) = self.outbox.awaited.insert(id, (awaited, twins)) {
-            self.vault.erase(replaced);
-        }
-        self.flows.entry(flow).or_default().discard(&first.onward().into(), &mut self.vault);
-        self.dirty.insert(flow);
-        self.inquire_within(flow, ask_after);
+    /// Raises `overdue` where it is news. A copy that has come back may be of a message that was settled long ago.
+    fn warn_of(&mut self, id: FlowId, firsts: &[Held]) -> bool {
+        let overdue = &self.flow_mut(id).overdue;
+        let news = firsts.iter().filter(|held| held.origin != Origin::Received && !overdue.contains(held.seq));
+        let reports = news.map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Overdue });
+        let reports = reports.collect();
+        self.report(reports)
     }
 
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
@@ -245,8 +209,4 @@ impl Core {
         let firsts: Vec<Held> = firsts.unwrap_or_default();
         firsts.chunks(PER_BATCH / 4).all(|batch| step(self, batch))
     }
-}
-
-fn reports_of(flow: FlowId, firsts: &[Held], outcome: &Outcome) -> Vec<Report> {
-    firsts.iter().map(|held| Report { id: MessageId { flow, seq: held.seq }, outcome: outcome.clone() }).collect()
 }

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{FlowId, MessageId, Seq};
 
-use super::Awaited;
+use super::awaited::Told;
 use crate::api::Refusal;
 use crate::clock::Stamp;
 use crate::core::{Core, every_epoch_of};
@@ -26,7 +26,8 @@ impl Core {
             }));
         }
         let ids = MessageId { flow: *epochs.start(), seq: 0 }..=MessageId { flow: *epochs.end(), seq: Seq::MAX };
-        open.extend(self.outbox.awaited.range(ids).map(|(_, (awaited, _))| self.span_of_awaited(flow, awaited)));
+        let awaited = self.outbox.awaited.range(ids).map(|(_, (one, _))| one).filter(|one| one.told != Told::Expired);
+        open.extend(awaited.map(|one| self.span_of(flow, one.id, one.pieces, one.stamp, 0)));
         if open.len() >= MOST_UNSETTLED {
             return Err(Refusal::TooManyUnsettled);
         }
@@ -34,7 +35,9 @@ impl Core {
         let merged_until = open.len().saturating_sub(LISTED_SINGLY);
         let mut after: Vec<Span> = Vec::new();
         for (index, span) in open.into_iter().enumerate() {
-            if index >= merged_until || !after.last_mut().is_some_and(|last| last.absorb(&span)) {
+            // A task that ends sooner than the one before it would be waited for until that one's end.
+            let may_merge = |last: &&mut Span| index < merged_until && last.ends_in_s <= span.ends_in_s;
+            if !after.last_mut().filter(may_merge).is_some_and(|last| last.absorb(&span)) {
                 after.push(span);
             }
         }
@@ -44,11 +47,14 @@ impl Core {
         Ok(Order { uptime_s: self.clock.uptime().as_secs() as u32, after })
     }
 
-    pub(super) fn span_of_awaited(&self, spoken_of: FlowId, awaited: &Awaited) -> Span {
-        self.span_of(spoken_of, awaited.id, awaited.pieces, awaited.stamp, 0)
-    }
-
-    fn span_of(&self, spoken_of: FlowId, id: MessageId, pieces_each: u32, stamp: Stamp, lifetime_ms: u32) -> Span {
+    pub(super) fn span_of(
+        &self,
+        spoken_of: FlowId,
+        id: MessageId,
+        pieces_each: u32,
+        stamp: Stamp,
+        lifetime_ms: u32,
+    ) -> Span {
         let age = self.clock.age(stamp);
         let seconds = |ms: u64| u32::try_from(ms.div_ceil(1000)).unwrap_or(u32::MAX);
         Span {

@@ -37,7 +37,7 @@ impl Core {
     }
 
     pub fn read_reports(&mut self, request: RequestId, read: &Read) -> Result<(), Refusal> {
-        self.room_to_note(MARKS_BYTES)?;
+        self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
         let log = &mut self.outbox.reports;
         let index = log.present(read, &mut self.vault);
         log.acknowledge(index, &mut self.vault);

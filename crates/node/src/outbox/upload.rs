@@ -1,11 +1,14 @@
 //! Large messages, written piece by piece as the application streams them in.
 
-use embermesh_bundle::MessageId;
+use std::cmp::Ordering;
+
+use embermesh_bundle::{Class, FlowId, MessageId};
 
 use super::Draft;
 use super::keys::{Digest, digest};
-use crate::api::{Envelope, Refusal, Reply, RequestId};
+use crate::api::{Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
 use crate::core::Core;
+use crate::piece::MAX_SEQ;
 use crate::status::PIECE_BYTES;
 
 #[derive(Debug)]
@@ -23,11 +26,25 @@ impl Upload {
     }
 }
 
+/// A task that is being uploaded. It gets its number only when it is whole, or later tasks could name one that is
+/// never accepted, and wait for it.
+#[derive(Debug)]
+pub struct Gathering {
+    task: Submission,
+    len: u64,
+}
+
 impl Core {
     pub fn begin_upload(&mut self, request: RequestId, envelope: Envelope, len: u64) -> Option<Reply> {
         let key = envelope.key.as_deref().map(digest);
         if let Some(id) = key.and_then(|key| self.outbox.keys.get(&key)) {
             return self.confirm(request, vec![Ok(id)], Vec::new());
+        }
+        if envelope.class == Class::Task && len <= MAX_INLINE_BYTES {
+            self.outbox.gatherings_begun += 1;
+            let flow = FlowId { destination: envelope.to, source: self.me, class: Class::Task, epoch: self.epoch };
+            let id = MessageId { flow, seq: MAX_SEQ + self.outbox.gatherings_begun };
+            return self.gather(request, id, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);
         }
         match self.vet(&envelope, len) {
             Ok(draft) => {
@@ -40,6 +57,9 @@ impl Core {
     }
 
     pub fn continue_upload(&mut self, request: RequestId, id: MessageId, bytes: &[u8]) -> Option<Reply> {
+        if let Some(gathering) = self.outbox.gatherings.remove(&id) {
+            return self.gather(request, id, gathering, bytes);
+        }
         let Some(mut upload) = self.outbox.uploads.remove(&id) else {
             return self.refuse_upload(Refusal::UnknownMessage);
         };
@@ -67,8 +87,21 @@ impl Core {
     }
 
     pub fn abort_upload(&mut self, id: MessageId) {
+        self.outbox.gatherings.remove(&id);
         if let Some(upload) = self.outbox.uploads.remove(&id) {
             self.release(id.flow, &upload.draft.pieces().into());
+        }
+    }
+
+    fn gather(&mut self, request: RequestId, id: MessageId, mut gathering: Gathering, bytes: &[u8]) -> Option<Reply> {
+        gathering.task.body.extend_from_slice(bytes);
+        match (gathering.task.body.len() as u64).cmp(&gathering.len) {
+            Ordering::Less => {
+                self.outbox.gatherings.insert(id, gathering);
+                Some(Reply::Uploading(id))
+            }
+            Ordering::Equal => self.submit(request, vec![gathering.task]),
+            Ordering::Greater => self.refuse_upload(Refusal::UploadOverrun),
         }
     }
 

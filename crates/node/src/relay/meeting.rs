@@ -164,12 +164,7 @@ impl Core {
             self.scheme.meet(encounter, now);
         }
         let is_hub = neighbour.role != Role::Sensor;
-        if self.clock.hear(hello.time, neighbour.round_trip) {
-            self.flows.values_mut().for_each(|flow| flow.sweep_by(now));
-            self.dirty.extend(self.flows.keys());
-            self.serve_inbox();
-        }
-        self.save_calendar();
+        self.clock.hear(hello.time, neighbour.round_trip);
         if is_first && hello.decrees != self.keyring.decrees_digest() {
             for decree in self.keyring.decrees().to_vec() {
                 self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));

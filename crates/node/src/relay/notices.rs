@@ -57,7 +57,7 @@ impl Core {
         settled
     }
 
-    pub(super) fn hear_notice(&mut self, from: NodeId, notice: SharedNotice) {
+    pub fn hear_notice(&mut self, from: NodeId, notice: SharedNotice) {
         let (id, tally, now) = (notice.0.flow, &notice.0.tally, self.now());
         if id.destination == self.me {
             return;

@@ -48,6 +48,9 @@ impl Core {
         let mut missing = offer.pieces.clone();
         answer.refuse(Reason::Needless, &missing.extract(&self.answer_with_notice(from, id, &offer.pieces)));
         let here = missing.extract(&self.already_here(id));
+        if let Some((full, pieces)) = self.turned_away(id) {
+            answer.refuse(full.into(), &missing.extract(pieces));
+        }
         let flow = self.flow_mut(id);
         for other in flow.dealings.iter().filter(|other| other.peer != from && other.expected.1 > now) {
             answer.refuse(Reason::Needless, &missing.extract(&other.expected.0));
@@ -73,7 +76,7 @@ impl Core {
     }
 
     pub(super) fn hear_run(&mut self, from: NodeId, header: RunHeader, mut run: RunReader) -> Result<(), Malformed> {
-        let id = header.terms.flow;
+        let (id, me) = (header.terms.flow, self.me);
         let transit_ms = self.bound_transit(from, header.takers_ms);
         let mut answer = Answer::new(header.terms);
         let (known, already_here) = (self.known_outcomes(id), self.already_here(id));
@@ -100,7 +103,8 @@ impl Core {
         let flow = self.flow_mut(id);
         flow.deal(from, round).expected.0.subtract(&all);
         let stored = new.intersection(&flow.held);
-        if header.unshared {
+        // To a source, `unshared` would say that no copy has ever left.
+        if header.unshared && id.source != me {
             flow.unshared.add(&stored);
         }
         if header.fresh {
@@ -167,7 +171,7 @@ impl Core {
         };
         self.admit(id, terms.purpose, seq, piece.sealed.len() as u64 + 64)?;
         if id.destination == self.me {
-            self.vet_arrival(id, &piece)?;
+            self.vet_arrival(id, &piece, age)?;
             piece.travel.depth = NO_SHARE;
         }
         let flow = self.flows.entry(id).or_default();

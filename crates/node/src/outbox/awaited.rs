@@ -1,0 +1,133 @@
+//! Messages whose lifetime is over and whose outcome is open, and the questions that ask for it.
+
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, MessageId, wire_enum, wire_struct};
+
+use super::reports::PER_BATCH;
+use crate::api::{Outcome, Report};
+use crate::clock::Stamp;
+use crate::control::Control;
+use crate::core::Core;
+use crate::flow::Held;
+use crate::notes::Note;
+use crate::piece::Span;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// Room for a report and the note that stands in for its message.
+pub const AWAITED_BYTES: usize = 128;
+const SPANS_PER_QUESTION: usize = 60;
+/// Spans stay this narrow, so that a destination can tell which side of a lost disk they fall on.
+const SPAN_WIDTH_S: u32 = 3;
+
+/// All that is kept of a message once its lifetime is over, or it has been cancelled.
+#[derive(Clone, Debug)]
+pub struct Awaited {
+    pub id: MessageId,
+    pub pieces: u32,
+    pub stamp: Stamp,
+    lifetime_ms: u32,
+    pub told: Told,
+}
+wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, told });
+
+/// What the application has been told of an awaited message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Told {
+    /// It was cancelled, and may yet be delivered until its destination hears of that.
+    Nothing,
+    Overdue,
+    /// It never left. Only its device has still to be told.
+    Expired,
+}
+wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired });
+
+#[derive(Debug)]
+pub struct Inquiry {
+    question: Option<MessageId>,
+    due: Instant,
+}
+
+impl Core {
+    /// Swaps a message for a short note of it.
+    pub(super) fn await_outcome(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
+        let id = MessageId { flow, seq: first.seq };
+        if !self.outbox.awaited.contains_key(&id) {
+            let Held { to_end: pieces, stamp, lifetime_ms, .. } = *first;
+            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, told });
+        }
+        self.flows.entry(flow).or_default().discard(&first.onward().into(), &mut self.vault);
+        self.dirty.insert(flow);
+        self.inquire_within(flow, ask_after);
+    }
+
+    pub fn inquire_within(&mut self, id: FlowId, delay: Duration) {
+        let due = self.now() + delay;
+        self.outbox.inquiries.entry(id).or_insert(Inquiry { question: None, due });
+        self.outbox.close_at = Some(self.outbox.close_at.map_or(due, |planned| planned.min(due)));
+    }
+
+    /// Asks now, even if an earlier question is still on its way.
+    pub(super) fn inquire_afresh(&mut self, id: FlowId) {
+        self.outbox.inquiries.remove(&id);
+        self.inquire_within(id, Duration::ZERO);
+    }
+
+    /// Asks each destination about what is awaited from it, one question at a time.
+    pub fn ask_for_outcomes(&mut self) {
+        let now = self.now();
+        let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
+        for (id, asked) in due.map(|(&id, inquiry)| (id, inquiry.question)).collect::<Vec<_>>() {
+            if self.outbox.awaited_in(id).next().is_none() {
+                self.outbox.inquiries.remove(&id);
+                continue;
+            }
+            self.warn_of_cancelled(id);
+            let is_held = |one: &MessageId| self.flows.get(&one.flow).is_some_and(|flow| flow.held.contains(one.seq));
+            let mut question = asked.filter(is_held);
+            // A question with guessed ages would put in doubt what one with true ages settles.
+            if question.is_none() && !self.clock.is_guessing_alone() {
+                let spans = self.spans_to_close(id);
+                question = self.send_control(id.destination, &Control::Close { flow: id, spans }).ok();
+            }
+            self.outbox.inquiries.insert(id, Inquiry { question, due: now + ASK_AGAIN_AFTER });
+        }
+        self.outbox.close_at = self.outbox.inquiries.values().map(|inquiry| inquiry.due).min();
+    }
+
+    /// A cancelled message that has had no answer is `overdue` when its lifetime would have ended.
+    fn warn_of_cancelled(&mut self, id: FlowId) {
+        let is_due =
+            |one: &&Awaited| one.told == Told::Nothing && self.clock.age(one.stamp).most >= one.lifetime_ms.into();
+        let due: Vec<Awaited> = self.outbox.awaited_in(id).filter(is_due).cloned().collect();
+        for batch in due.chunks(PER_BATCH / 4) {
+            let reports = batch.iter().map(|one| Report { id: one.id, outcome: Outcome::Overdue }).collect();
+            if !(self.guess_stands() && self.vault.can_note(batch.len() * AWAITED_BYTES) && self.report(reports)) {
+                return;
+            }
+            batch.iter().for_each(|one| self.save_awaited(Awaited { told: Told::Overdue, ..one.clone() }));
+        }
+    }
+
+    fn spans_to_close(&self, id: FlowId) -> Vec<Span> {
+        let mut spans: Vec<Span> = Vec::new();
+        for awaited in self.outbox.awaited_in(id) {
+            let span = self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.lifetime_ms);
+            let is_close = |last: &&mut Span| last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S;
+            if !spans.last_mut().filter(is_close).is_some_and(|last| last.absorb(&span)) {
+                if spans.len() == SPANS_PER_QUESTION {
+                    break;
+                }
+                spans.push(span);
+            }
+        }
+        spans
+    }
+
+    fn save_awaited(&mut self, awaited: Awaited) {
+        let twins = self.vault.write(&Note::Awaited(awaited.clone()));
+        if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, twins)) {
+            self.vault.erase(replaced);
+        }
+    }
+}
