@@ -6,6 +6,8 @@ use std::sync::Arc;
 use embermesh_bundle::MessageId;
 use embermesh_node::api::{Entry, Page, Read, Refusal, Reply, Report, Request, Submission, TaskResult};
 use embermesh_node::status::{Status, Trace};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::transport::Transport;
 use crate::{Address, Error, json};
@@ -83,6 +85,20 @@ impl Client {
         self.0.get("/v1/status", &()).await
     }
 
+    /// Calls a route that a service has added to the node. `method` is such as `"GET"`.
+    pub async fn json<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        path: &str,
+        body: Option<&impl Serialize>,
+    ) -> Result<T, Error> {
+        let method = method.parse().map_err(Error::bad_request)?;
+        match body {
+            Some(body) => self.0.send(method, path, body).await,
+            None => self.0.ask(method, path, &()).await,
+        }
+    }
+
     /// Makes a request as if to the node's state machine, for applications that also run in the simulator.
     ///
     /// An upload is one HTTP request, so its steps are not available here: use [`Client::upload`], or submit the
@@ -119,7 +135,7 @@ impl Client {
         }
     }
 
-    async fn post_for_done(&self, path: &str, json: &impl serde::Serialize) -> Result<(), Error> {
+    async fn post_for_done(&self, path: &str, json: &impl Serialize) -> Result<(), Error> {
         self.0.post(path, json).await.map(|json::Done {}| ())
     }
 }

@@ -52,7 +52,8 @@ impl Transport {
 
     pub fn request(&self, method: Method, path: &str, query: &impl Serialize) -> Result<http::request::Builder, Error> {
         let query = serde_urlencoded::to_string(query).map_err(Error::bad_request)?;
-        let request = Request::builder().method(method).uri(format!("{path}?{query}")).header(header::HOST, "node");
+        let target = if query.is_empty() { path.to_owned() } else { format!("{path}?{query}") };
+        let request = Request::builder().method(method).uri(target).header(header::HOST, "node");
         Ok(match &self.address {
             Address::Unix(_) => request,
             Address::Tcp { token, .. } => request.header(header::AUTHORIZATION, format!("Bearer {token}")),
@@ -60,13 +61,31 @@ impl Transport {
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str, query: &impl Serialize) -> Result<T, Error> {
-        let request = self.request(Method::GET, path, query)?.body(Body::default());
+        self.ask(Method::GET, path, query).await
+    }
+
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        query: &impl Serialize,
+    ) -> Result<T, Error> {
+        let request = self.request(method, path, query)?.body(Body::default());
         self.exchange(request.map_err(Error::bad_request)?, read_json).await
     }
 
     pub async fn post<T: DeserializeOwned>(&self, path: &str, json: &impl Serialize) -> Result<T, Error> {
+        self.send(Method::POST, path, json).await
+    }
+
+    pub async fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        json: &impl Serialize,
+    ) -> Result<T, Error> {
         let body = Full::from(serde_json::to_vec(json).map_err(Error::bad_request)?);
-        let request = self.request(Method::POST, path, &())?.header(header::CONTENT_TYPE, "application/json");
+        let request = self.request(method, path, &())?.header(header::CONTENT_TYPE, "application/json");
         let request = request.body(body.map_err(|never| match never {}).boxed_unsync());
         self.exchange(request.map_err(Error::bad_request)?, read_json).await
     }

@@ -19,7 +19,7 @@ use crate::driver::{Driver, Halt, Surroundings};
 use crate::http::{Server, Token};
 use crate::radio::Radio;
 use crate::settings::Settings;
-use crate::{Handle, secrets};
+use crate::{Handle, Observer, secrets};
 
 const REOPEN_EVERY: Duration = Duration::from_secs(2);
 /// Time for the last replies to reach their clients.
@@ -71,7 +71,8 @@ impl Daemon {
         let me = credentials.certificate();
         let radios = settings.radios.iter().map(|(name, radio)| Radio::open(name, radio, me.node));
         let (handle, calls) = Handle::new();
-        let world = Surroundings { clock, alarm: Alarm::new()?, radios: radios.collect::<Result<_>>()?, calls };
+        let (alarm, radios) = (Alarm::new()?, radios.collect::<Result<_>>()?);
+        let world = Surroundings { clock, alarm, radios, calls, observers: Vec::new(), requests_made: 0 };
         let server = Server::bind(&settings.api, handle.clone())?;
         info!(node = %me.node, role = %me.role, socket = %settings.api.socket.display(), "started");
         settings.warnings().iter().for_each(|warning| warn!("{warning}"));
@@ -103,6 +104,10 @@ impl Daemon {
     /// Adds routes that anyone who reaches the TCP port may call, such as a login page.
     pub fn mount_without_token(&mut self, routes: Router) {
         self.server.mount_without_token(routes);
+    }
+
+    pub fn observe(&mut self, observer: Box<dyn Observer>) {
+        self.world.observers.push(observer);
     }
 
     /// Runs a service until the node stops. It shares the node's thread, so it must never block.

@@ -14,7 +14,7 @@ use tokio::task::{self, JoinHandle};
 
 use crate::alarm::Alarm;
 use crate::clock::Clock;
-use crate::handle::Call;
+use crate::handle::{Call, Observer};
 use crate::radio::{BUFFER_BYTES, Radio};
 
 /// A busy node always has something to commit, so a stop waits for only this many commits.
@@ -26,6 +26,8 @@ pub struct Surroundings {
     pub alarm: Alarm,
     pub radios: Vec<Radio>,
     pub calls: mpsc::UnboundedReceiver<Call>,
+    pub observers: Vec<Box<dyn Observer>>,
+    pub requests_made: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -41,7 +43,6 @@ pub struct Driver<'a> {
     node: Node,
     world: &'a mut Surroundings,
     waiting: HashMap<RequestId, oneshot::Sender<Reply>>,
-    requests_made: u64,
     commit: Option<JoinHandle<Committed>>,
     incoming: Box<[u8; BUFFER_BYTES]>,
     outgoing: Vec<u8>,
@@ -50,7 +51,7 @@ pub struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(node: Node, world: &'a mut Surroundings) -> Self {
         let (incoming, outgoing) = (Box::new([0; BUFFER_BYTES]), Vec::new());
-        Self { node, world, waiting: HashMap::new(), requests_made: 0, commit: None, incoming, outgoing }
+        Self { node, world, waiting: HashMap::new(), commit: None, incoming, outgoing }
     }
 
     /// May be cancelled at any point, and followed by [`Self::finish`].
@@ -113,8 +114,9 @@ impl<'a> Driver<'a> {
     }
 
     fn request(&mut self, request: Request) -> RequestId {
-        self.requests_made += 1;
-        let id = RequestId(self.requests_made);
+        self.world.requests_made += 1;
+        let id = RequestId(self.world.requests_made);
+        self.world.observers.iter_mut().for_each(|observer| observer.request(id, &request));
         self.node.handle_request(self.world.clock.now(), id, request);
         id
     }
@@ -124,6 +126,7 @@ impl<'a> Driver<'a> {
         let mut any = false;
         while let Some((id, reply)) = self.node.poll_reply() {
             any = true;
+            self.world.observers.iter_mut().for_each(|observer| observer.reply(id, &reply));
             if let Some(Err(Reply::Uploading(upload))) = self.waiting.remove(&id).map(|caller| caller.send(reply)) {
                 // The caller left without learning the upload's name, so nobody else can free its space.
                 self.request(Request::AbortUpload(upload));

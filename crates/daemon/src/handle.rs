@@ -1,6 +1,6 @@
 //! How the rest of the process talks to the node.
 
-use embermesh_node::api::{Reply, Request};
+use embermesh_node::api::{Reply, Request, RequestId};
 use tokio::sync::{mpsc, oneshot};
 
 /// Carries requests to the node, in the order in which they were made. It is cheap to clone.
@@ -16,6 +16,15 @@ pub(crate) struct Call {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the node is stopping, or is reopening its store after a disk error")]
 pub struct Unavailable;
+
+/// Sees every request and reply, so that a service can follow the inbox without being its one reader.
+///
+/// It is called on the node's thread, and must be quick. A request gets no reply if the node is closed first.
+pub trait Observer: Send {
+    fn request(&mut self, id: RequestId, request: &Request);
+    /// Called before the reply is handed over, even if its caller has left.
+    fn reply(&mut self, id: RequestId, reply: &Reply);
+}
 
 impl Handle {
     /// The queue needs no bound of its own: each caller waits for its reply, and callers are bounded.

@@ -17,4 +17,5 @@ mod secrets;
 pub mod settings;
 
 pub use daemon::Daemon;
-pub use handle::{Handle, Unavailable};
+pub use handle::{Handle, Observer, Unavailable};
+pub use secrets::read_secret;

@@ -14,14 +14,19 @@ pub fn read_credentials(path: &Path) -> Result<Credentials> {
     Ok(Credentials::load(path)?)
 }
 
+/// Refuses a file that every user can open.
+pub fn read_secret(path: &Path) -> Result<String> {
+    ensure_private(path)?;
+    fs::read_to_string(path).with_context(|| path.display().to_string())
+}
+
 /// What a client must present over TCP.
 #[derive(Clone, Copy)]
 pub struct Token(blake3::Hash);
 
 impl Token {
     pub fn read(path: &Path) -> Result<Self> {
-        ensure_private(path)?;
-        let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
+        let text = read_secret(path)?;
         let token = text.trim();
         ensure!(
             token.len() >= MIN_TOKEN_CHARACTERS && token.bytes().all(|byte| byte.is_ascii_graphic()),
