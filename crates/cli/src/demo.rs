@@ -29,8 +29,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (nodes, duration_s) = (script.workload.nodes.len(), script.workload.duration_s);
     writeln!(
         stdout(),
-        "{nodes} nodes run for {duration_s} s, each a real process with its own disk; only the radios are emulated.\n\
-         Readings flow to the command post and tasks flow back, until a jammer cuts the valley.\n\
+        "{nodes} nodes run for {duration_s} s, each a real process with its own disk.\n\
+         Readings flow to the post and tasks flow back, until a jammer cuts the valley.\n\
          The record goes in {}\n",
         out.display()
     )?;

@@ -157,8 +157,8 @@ impl fmt::Display for Figures {
         }
 
         let [median, p99, most] = [50, 99, 100].map(|percent| lateness.percentile(percent).as_secs_f64() * 1e3);
-        write!(f, "emulator  {taken_in} datagrams in, {} out; ", lateness.count())?;
-        writeln!(f, "late by {median:.1} ms at the median, {p99:.1} ms at p99, {most:.1} ms at most")?;
+        writeln!(f, "emulator  {taken_in} datagrams in, {} out", lateness.count())?;
+        writeln!(f, "          late by {median:.1} ms at the median, {p99:.1} ms at p99, {most:.1} ms at most")?;
 
         let mut cuts = PowerCuts::default();
         self.shares.iter().for_each(|share| cuts += share.power_cuts);
