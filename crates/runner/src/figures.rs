@@ -73,17 +73,16 @@ pub struct Crash {
 /// How long after they were due datagrams left the emulator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lateness {
-    /// Entry `n` counts those that were from `n` to `n + 1` tenths of a millisecond late. The last has no end.
+    /// Entry `n` counts those that were at most `GROWTH` to the `n` microseconds late, and are in no earlier entry.
     counts: Vec<u64>,
     most_s: f64,
 }
 
 impl Lateness {
-    const STEP: Duration = Duration::from_micros(100);
-    const MOST_STEPS: u128 = 10_000;
+    const GROWTH: f64 = 1.03;
 
     pub(crate) fn note(&mut self, late: Duration) {
-        let step = (late.as_micros() / Self::STEP.as_micros()).min(Self::MOST_STEPS) as usize;
+        let step = (late.as_secs_f64() * 1e6).log(Self::GROWTH).ceil() as usize;
         self.counts.resize(self.counts.len().max(step + 1), 0);
         self.counts[step] += 1;
         self.most_s = self.most_s.max(late.as_secs_f64());
@@ -106,10 +105,7 @@ impl Lateness {
             left = left.saturating_sub(count);
             left == 0
         });
-        match step {
-            Some(step) if step + 1 < self.counts.len() => Self::STEP * (step as u32 + 1),
-            _ => Duration::from_secs_f64(self.most_s),
-        }
+        Duration::from_secs_f64(self.most_s.min(Self::GROWTH.powi(step.unwrap_or(0) as i32) / 1e6))
     }
 }
 

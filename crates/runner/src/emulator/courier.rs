@@ -4,7 +4,6 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::num::NonZero;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
@@ -12,7 +11,10 @@ use std::time::Instant;
 use super::socket::StampedSocket;
 use crate::figures::Lateness;
 
-const NODES_PER_COURIER: usize = 500;
+/// Couriers go by nodes, not by cores. A full machine is shared equally among threads, and one courier among hundreds
+/// of busy nodes would get far less than the work they give it.
+const NODES_PER_COURIER: usize = 32;
+const MAX_COURIERS: usize = 32;
 /// Bounds the memory of an emulator that cannot keep up.
 const MAX_QUEUED_BATCHES: usize = 1024;
 
@@ -38,12 +40,11 @@ struct Courier {
 
 impl Couriers {
     pub fn start(socket: &StampedSocket, nodes: usize) -> io::Result<Self> {
-        let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let start = |_| {
             let (socket, (queue, batches)) = (socket.sender()?, mpsc::sync_channel(MAX_QUEUED_BATCHES));
             Ok(Courier { batch: Vec::new(), queue, thread: thread::spawn(move || deliver(&socket, batches)) })
         };
-        (0..nodes.div_ceil(NODES_PER_COURIER).min(cores / 2).max(1)).map(start).collect::<io::Result<_>>().map(Self)
+        (0..nodes.div_ceil(NODES_PER_COURIER).clamp(1, MAX_COURIERS)).map(start).collect::<io::Result<_>>().map(Self)
     }
 
     /// One address always gets the same courier, so its datagrams keep their order.
