@@ -172,17 +172,20 @@ impl AirFigures {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{} nodes for {} s\n", self.nodes, self.duration_s)?;
-        writeln!(f, "{:48}{:^20}{:^20}{:>15}", "", "wait, s", "floor, s", "over floor, s")?;
-        write!(f, "{:8}", "")?;
-        for heading in ["due", "accepted", "delivered", "missed", "mean", "p99", "mean", "p99", "p50", "p99"] {
-            write!(f, "{heading:>10}")?;
-        }
-        for (kind, Waits { due, accepted, delivered, missed, wait_s, floor_s, over_floor_s }) in &self.kinds {
-            write!(f, "\n{kind:8}{due:10}{accepted:10}{delivered:10}{missed:10}")?;
-            for seconds in [wait_s.mean, wait_s.p99, floor_s.mean, floor_s.p99, over_floor_s.p50, over_floor_s.p99] {
-                write!(f, "{seconds:10.2}")?;
-            }
-        }
+        write!(f, "{:24}", "")?;
+        self.kinds.keys().try_for_each(|kind| write!(f, "{kind:>12}"))?;
+        let mut row = |label: &str, cell: fn(&Waits) -> String| {
+            write!(f, "\n{label:24}")?;
+            self.kinds.values().try_for_each(|waits| write!(f, "{:>12}", cell(waits)))
+        };
+        row("due", |waits| waits.due.to_string())?;
+        row("accepted", |waits| waits.accepted.to_string())?;
+        row("delivered", |waits| waits.delivered.to_string())?;
+        row("missed, though possible", |waits| waits.missed.to_string())?;
+        row("mean wait", |waits| format!("{:.2} s", waits.wait_s.mean))?;
+        row("mean floor", |waits| format!("{:.2} s", waits.floor_s.mean))?;
+        row("over the floor, p50", |waits| format!("{:.2} s", waits.over_floor_s.p50))?;
+        row("over the floor, p99", |waits| format!("{:.2} s", waits.over_floor_s.p99))?;
         writeln!(f, "\n")?;
         if let Some(drain_s) = self.backlog_drain_s {
             writeln!(f, "The last of the backlog arrived {drain_s:.1} s after it had a path.")?;
@@ -200,10 +203,7 @@ impl fmt::Display for AirFigures {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (megabytes, percent) = (self.bytes as f64 / 1e6, 100.0 * self.busiest_radio);
         let (per_byte, per_link) = (self.per_delivered_byte, self.per_delivered_byte_and_link);
-        writeln!(
-            f,
-            "On air: {megabytes:.2} MB, or {per_byte:.2} times what was delivered, and {per_link:.2} for each link crossed."
-        )?;
+        writeln!(f, "On air: {megabytes:.2} MB; {per_byte:.2} bytes a byte delivered, {per_link:.2} a byte and link.")?;
         write!(f, "The busiest radio reached {percent:.0}%; queues dropped {} datagrams.", self.queue_drops)
     }
 }
