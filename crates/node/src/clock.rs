@@ -81,8 +81,10 @@ pub struct Calendar {
     gaps: Vec<Gap>,
     /// How many of the last gaps still wait for a neighbour.
     unconfirmed: usize,
+    /// The wall clock has contradicted itself since the first of those, so only their sum can be confirmed.
+    muddled: bool,
 }
-wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed });
+wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed, muddled });
 
 /// The time as one node tells it to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,7 +160,9 @@ impl Clock {
         if wall_offset_ms.abs_diff(self.wall_offset_ms) > TOLERANCE_MS {
             self.wall_offset_ms = wall_offset_ms;
             self.news.testimony |= !self.is_attested();
-            if !self.is_guessing() && !self.calendar.attested {
+            if self.is_guessing() {
+                (self.calendar.muddled, self.needs_saving) = (true, true);
+            } else if !self.calendar.attested {
                 (self.calendar.jump_ms, self.needs_saving) = (drift, true);
             }
             self.weigh();
@@ -272,11 +276,10 @@ impl Clock {
             return;
         }
         self.news.ages = true;
-        let leads = [own, if walls_agree { own } else { theirs }];
-        let shortest = self.shortest_gap(leads, tolerance_ms);
+        let lead = if walls_agree { own } else { theirs };
+        let shortest = [own, lead].into_iter().flat_map(|lead| self.gaps_for(lead, tolerance_ms)).min();
         if walls_agree || attested {
-            let lead = if walls_agree { own } else { theirs };
-            let longest = believable(lead, tolerance_ms).filter(|&ms| self.calendar.attested || Some(ms) == shortest);
+            let longest = self.gaps_for(lead, tolerance_ms).max();
             let least = shortest.unwrap_or(0);
             self.close_gaps(Age { least, most: longest.unwrap_or(least), guessed: longest.is_none() });
             self.attest(lead);
@@ -286,11 +289,12 @@ impl Clock {
         }
     }
 
-    /// The least time off that clocks with these leads over the calendar can mean.
-    fn shortest_gap(&self, leads: [i64; 2], tolerance_ms: u64) -> Option<u64> {
-        let readings = leads.into_iter().flat_map(|lead| [lead, lead.saturating_sub(self.calendar.jump_ms)]);
-        let gaps = readings.filter_map(|ms| believable(ms, tolerance_ms));
-        gaps.filter(|&ms| self.calendar.attested || ms <= LONGEST_UNATTESTED_GAP_MS).min()
+    /// The times off that a clock this far ahead of the calendar can mean.
+    fn gaps_for(&self, lead_ms: i64, tolerance_ms: u64) -> impl Iterator<Item = u64> {
+        // A gap cannot be negative, so a clock that says so is known to be wrong.
+        let readings = [lead_ms, lead_ms.saturating_sub(self.calendar.jump_ms)].into_iter();
+        let gaps = readings.filter(move |ms| ms.saturating_add_unsigned(tolerance_ms) >= 0);
+        gaps.map(|ms| ms.max(0).unsigned_abs()).filter(|&ms| self.calendar.attested || ms <= LONGEST_UNATTESTED_GAP_MS)
     }
 
     fn attest(&mut self, shift_ms: i64) {
@@ -316,24 +320,29 @@ impl Clock {
             gaps[0].length.guessed |= oldest.guessed;
         }
         self.calendar.unconfirmed = (self.calendar.unconfirmed + 1).min(gaps.len());
-        self.guess_gaps(self.wall_lead_ms().max(0).unsigned_abs());
+        let lead_ms = self.wall_lead_ms();
+        self.calendar.muddled |= lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
+        self.guess_gaps(lead_ms.max(0).unsigned_abs());
     }
 
-    /// Earlier guesses stand as far as they fit in `total_ms`, and the last gap takes the rest.
-    fn guess_gaps(&mut self, mut total_ms: u64) {
+    /// The last gap takes what earlier guesses leave of `total_ms`, or all of it if they cannot have been right.
+    fn guess_gaps(&mut self, total_ms: u64) {
         let Some((last, earlier)) = self.unconfirmed_gaps().split_last_mut() else { return };
-        for gap in earlier {
-            gap.length.most = gap.length.most.min(total_ms);
-            total_ms -= gap.length.most;
+        let counted_ms: u64 = earlier.iter().map(|gap| gap.length.most).sum();
+        last.length.most = total_ms.saturating_sub(counted_ms);
+        if counted_ms > total_ms + TOLERANCE_MS {
+            earlier.iter_mut().for_each(|gap| gap.length.most = 0);
+            last.length.most = total_ms;
+            self.calendar.muddled = true;
         }
-        last.length.most = total_ms;
     }
 
     /// Shares a confirmed total among the gaps that waited for it.
     fn close_gaps(&mut self, total: Age) {
+        let muddled = std::mem::take(&mut self.calendar.muddled);
         let gaps = self.unconfirmed_gaps();
         let guessed_total: u64 = gaps.iter().map(|gap| gap.length.most).sum();
-        if total.least == total.most && guessed_total.abs_diff(total.most) <= TOLERANCE_MS {
+        if !muddled && total.least == total.most && guessed_total.abs_diff(total.most) <= TOLERANCE_MS {
             for gap in gaps.iter_mut() {
                 gap.length = Age { least: gap.length.most, most: gap.length.most, guessed: total.guessed };
             }
@@ -347,9 +356,4 @@ impl Clock {
         }
         (self.calendar.unconfirmed, self.needs_saving) = (0, true);
     }
-}
-
-/// A gap cannot be negative, so a clock that says so is known to be wrong.
-fn believable(lead_ms: i64, tolerance_ms: u64) -> Option<u64> {
-    (lead_ms.saturating_add_unsigned(tolerance_ms) >= 0).then(|| lead_ms.max(0).unsigned_abs())
 }

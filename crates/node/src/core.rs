@@ -233,6 +233,7 @@ impl Core {
         }
         if news.testimony {
             self.save_calendar();
+            self.vault.sync();
             for (&peer, neighbour) in &mut self.neighbours {
                 neighbour.hello_due = true;
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));

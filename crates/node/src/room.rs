@@ -80,6 +80,8 @@ impl Core {
             _ => IN_TRANSIT,
         };
         self.fits(level, bytes).or_else(|full| match purpose {
+            // Two full nodes may each wait for the other to take something, so a trickle always reaches the inbox.
+            _ if id.destination == self.me && flow_bytes == 0 => self.fits(FILLS_A_GAP, bytes),
             Purpose::Forward if self.is_passing(id) => self.fits(PASSING, bytes),
             _ => Err(full),
         })

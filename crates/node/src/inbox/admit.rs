@@ -104,6 +104,9 @@ impl Core {
                 .insert(id, TurnedAway { pieces: earlier.union(&message.into()), arrival, bytes: least });
             return Err(full);
         }
+        if let Some(last) = self.inbox.turned_away.get_mut(&id) {
+            last.pieces.remove(message);
+        }
         if pieces > 1 {
             self.inbox.arriving.insert(key, Arriving { pieces, bytes_each });
         }

@@ -13,7 +13,9 @@ use crate::flow::Held;
 use crate::notes::Note;
 use crate::piece::Span;
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const REVIEW_EVERY: Duration = Duration::from_secs(10);
+/// A question that arrived and brought no answer is repeated ever more slowly, since each leaves an answer queued.
+const MOST_DOUBLINGS: u32 = 6;
 /// Room for a report and the note that stands in for its message.
 pub const AWAITED_BYTES: usize = 128;
 const SPANS_PER_QUESTION: usize = 60;
@@ -42,9 +44,11 @@ pub enum Told {
 }
 wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired });
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Inquiry {
     question: Option<MessageId>,
+    times_asked: u32,
+    repeat_at: Instant,
     due: Instant,
 }
 
@@ -63,7 +67,7 @@ impl Core {
 
     pub fn inquire_within(&mut self, id: FlowId, delay: Duration) {
         let due = self.now() + delay;
-        self.outbox.inquiries.entry(id).or_insert(Inquiry { question: None, due });
+        self.outbox.inquiries.entry(id).or_insert(Inquiry { due, ..Inquiry::default() });
         self.outbox.close_at = Some(self.outbox.close_at.map_or(due, |planned| planned.min(due)));
     }
 
@@ -77,20 +81,23 @@ impl Core {
     pub fn ask_for_outcomes(&mut self) {
         let now = self.now();
         let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
-        for (id, asked) in due.map(|(&id, inquiry)| (id, inquiry.question)).collect::<Vec<_>>() {
+        for (id, mut inquiry) in due.map(|(&id, &inquiry)| (id, inquiry)).collect::<Vec<_>>() {
             if self.outbox.awaited_in(id).next().is_none() {
                 self.outbox.inquiries.remove(&id);
                 continue;
             }
             self.warn_of_cancelled(id);
             let is_held = |one: &MessageId| self.flows.get(&one.flow).is_some_and(|flow| flow.held.contains(one.seq));
-            let mut question = asked.filter(is_held);
+            let is_time = inquiry.repeat_at <= now && !inquiry.question.as_ref().is_some_and(is_held);
             // A question with guessed ages would put in doubt what one with true ages settles.
-            if question.is_none() && !self.clock.is_guessing_alone() {
-                let spans = self.spans_to_close(id);
-                question = self.send_control(id.destination, &Control::Close { flow: id, spans }).ok();
+            if is_time && !self.clock.is_guessing_alone() {
+                let close = Control::Close { flow: id, spans: self.spans_to_close(id) };
+                if let Ok(question) = self.send_control(id.destination, &close) {
+                    inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
+                    (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
+                }
             }
-            self.outbox.inquiries.insert(id, Inquiry { question, due: now + ASK_AGAIN_AFTER });
+            self.outbox.inquiries.insert(id, Inquiry { due: now + REVIEW_EVERY, ..inquiry });
         }
         self.outbox.close_at = self.outbox.inquiries.values().map(|inquiry| inquiry.due).min();
     }

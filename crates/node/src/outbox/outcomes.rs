@@ -120,11 +120,9 @@ impl Core {
         let flow = flow.ok_or(Refusal::UnknownMessage)?;
         let held = *flow.get(id.seq).filter(|held| held.is_first).ok_or(Refusal::UnknownMessage)?;
         let told = if flow.overdue.contains(id.seq) { Told::Overdue } else { Told::Nothing };
-        self.room_to_note(AWAITED_BYTES + MARKS_BYTES)?;
-        let pieces = held.onward().into();
-        if self.never_left(id.flow, &pieces).is_empty() || !self.expire_at_source(id.flow, &[held], &pieces) {
-            self.await_outcome(id.flow, &held, told, Duration::ZERO);
-        }
+        self.room_to_note(AWAITED_BYTES)?;
+        // Even if no copy has left, an old disk could bring it back within its lifetime, so the destination decides.
+        self.await_outcome(id.flow, &held, told, Duration::ZERO);
         self.inquire_afresh(id.flow);
         Ok(())
     }

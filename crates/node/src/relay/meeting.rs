@@ -159,12 +159,17 @@ impl Core {
         let now = self.now();
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
         let greeting = Greeting { profile: hello.profile, monotonic_ms: hello.monotonic_ms, heard_at: now };
+        // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
+        let lateness = neighbour.greeting.as_ref().map_or(now - neighbour.met_at, |last| {
+            let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
+            (now - last.heard_at).saturating_sub(written_apart)
+        });
         let is_first = neighbour.greeting.replace(greeting).is_none();
         if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
             self.scheme.meet(encounter, now);
         }
         let is_hub = neighbour.role != Role::Sensor;
-        self.clock.hear(hello.time, neighbour.round_trip);
+        self.clock.hear(hello.time, lateness + neighbour.round_trip);
         if is_first && hello.decrees != self.keyring.decrees_digest() {
             for decree in self.keyring.decrees().to_vec() {
                 self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));
