@@ -137,6 +137,16 @@ fn each_fault_shows_in_the_record_and_breaks_no_promise() {
     }
 }
 
+/// The sensor hears nobody, so its own syncs are all that keep its readings.
+#[test]
+fn power_cuts_under_load_lose_nothing_that_was_accepted() {
+    let faults: String = (1..=6).map(|cut| format!("{},2,power_loss,0,0\n", cut * 2)).collect();
+    let trial = Trial::new(1, 20, "0,2,1,reading,50,3600,3000,0.004\n", &faults);
+    let (passed, text) = finish(trial.start("out", &[]));
+    assert!(passed && text.contains("cut 6 times"), "{text}");
+    assert_eq!(trial.events("out", "held", 2).len(), 3000);
+}
+
 #[test]
 fn shares_on_one_emulator_each_write_the_whole_record() {
     let trial = Trial::new(3, 20, "-1,2,1,reading,300,3600,5,1\n1,1,2,task,80,3600,3,1\n", "");

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use embermesh_bundle::NodeId;
 use embermesh_daemon::settings::{Faults, Settings};
 use embermesh_lab::faults::Action::{self, *};
-use embermesh_store::{FolderDisk, LogStore, Store};
+use embermesh_store::{Disk, FolderDisk};
 use tempfile::TempDir;
 
 use super::Host;
@@ -66,7 +66,7 @@ impl Bench {
 fn faults_reach_the_process_and_its_disk() {
     a_wrong_clock_reaches_a_node_that_is_starting_paused_or_restarted();
     a_rollback_restores_the_disk_of_one_earlier_instant();
-    a_power_cut_keeps_what_was_synced();
+    a_power_cut_loses_only_unsynced_writes();
 }
 
 fn a_wrong_clock_reaches_a_node_that_is_starting_paused_or_restarted() {
@@ -97,17 +97,19 @@ fn a_rollback_restores_the_disk_of_one_earlier_instant() {
     assert_eq!(fs::read_dir(bench.home.path().join("data")).unwrap().count(), 0);
 }
 
-fn a_power_cut_keeps_what_was_synced() {
+fn a_power_cut_loses_only_unsynced_writes() {
     let mut bench = Bench::new();
     let data = bench.home.path().join("data");
     let disk = FolderDisk::open(&data).unwrap().with_undo_journal(bench.home.path().join("journal")).unwrap();
-    let mut store = LogStore::open(disk, 1 << 20).unwrap();
-    store.put(b"synced").unwrap();
-    let commit = store.begin_commit();
-    store.end_commit(commit.run()).unwrap();
-    drop(store);
+    disk.create(0).unwrap();
+    disk.write(0, 0, &[1; 4096]).unwrap();
+    disk.sync(0).and_then(|()| disk.sync_folder()).unwrap();
+    (1..=20).for_each(|block| disk.write(0, block * 4096, &[1; 4096]).unwrap());
+    drop(disk);
     bench.apply(&[LoseUnsynced]);
-    let mut found = Vec::new();
-    LogStore::open(FolderDisk::open(&data).unwrap(), 1 << 20).unwrap().scan(&mut |_, one| found.push(one.to_vec()));
-    assert_eq!((found, bench.host.power_cuts.count), (vec![b"synced".to_vec()], 1));
+    let mut bytes = vec![0; 21 * 4096];
+    FolderDisk::open(&data).unwrap().read(0, 0, &mut bytes).unwrap();
+    let (synced, unsynced) = bytes.split_at(4096);
+    assert!(synced == [1; 4096] && unsynced != [1; 20 * 4096]);
+    assert_eq!(bench.host.power_cuts.unsynced_writes, 20);
 }
