@@ -38,3 +38,8 @@ every sensor is passed; and dealing again is a shift change in one line.
 | `misleading-full-stores` | 0 | 177 s | 252 s | 0 |
 
 The floor ignores storage, so no scheme can reach it on `misleading-full-stores`.
+
+**What they found.** The first simulated runs broke the 60 s / 30 s promise on `heal-storm`, on `misleading-shift-change`,
+and on three of four imports, where any node sends to any other. A search's answer did not always get back to its seeker;
+mending that cleared all but two. In those two, carriers held copies and had a path, yet did not send. In the one that
+was traced, each copy deferred to the neighbour that gave it, even with the destination in earshot.
