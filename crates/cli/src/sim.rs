@@ -115,6 +115,7 @@ fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
 
     for (name, failures) in &found.failures {
         println!("{name}: {} seeds, such as {}\n    {}", failures.count, failures.seed, failures.detail);
+        println!("    the first seeds: {:?}", failures.lowest);
     }
     println!("{} of {} seeds failed, in {:.0} s.", found.failed, found.tried, began.elapsed().as_secs_f64());
     if found.failed > 0 {

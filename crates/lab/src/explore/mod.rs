@@ -4,7 +4,7 @@ mod case;
 mod generate;
 mod shrink;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 
@@ -12,6 +12,8 @@ use embermesh_node::Tuning;
 use rayon::prelude::*;
 
 pub use self::case::{Case, Symptom, Trial};
+
+const SEEDS_LISTED: usize = 12;
 
 /// What a search found.
 #[derive(Debug, Default)]
@@ -29,6 +31,8 @@ pub struct Failures {
     pub seed: u64,
     pub detail: String,
     size: usize,
+    /// The lowest few seeds that showed it.
+    pub lowest: BTreeSet<u64>,
 }
 
 /// Tries every seed on rayon's threads, and calls `watch` after each.
@@ -49,9 +53,11 @@ impl Search {
         self.tried += 1;
         self.failed += u64::from(!symptoms.is_empty());
         for Symptom { name, detail } in symptoms {
-            let none_yet = Failures { count: 0, seed, detail: String::new(), size: usize::MAX };
+            let none_yet = Failures { count: 0, seed, detail: String::new(), size: usize::MAX, lowest: BTreeSet::new() };
             let failures = self.failures.entry(name).or_insert(none_yet);
             failures.count += 1;
+            failures.lowest.insert(seed);
+ if failures.lowest.len() > SEEDS_LISTED { failures.lowest.pop_last(); }
             if (size, seed) < (failures.size, failures.seed) {
                 (failures.size, failures.seed, failures.detail) = (size, seed, detail);
             }
