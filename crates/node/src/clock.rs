@@ -83,8 +83,10 @@ pub struct Calendar {
     unconfirmed: usize,
     /// The wall clock has contradicted itself since the first of those, so only their sum can be confirmed.
     muddled: bool,
+    /// It has jumped away from the reading that those were guessed from, and not back.
+    strayed: bool,
 }
-wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed, muddled });
+wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed, muddled, strayed });
 
 /// The time as one node tells it to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,7 +163,9 @@ impl Clock {
             self.wall_offset_ms = wall_offset_ms;
             self.news.testimony |= !self.is_attested();
             if self.is_guessing() {
-                (self.calendar.muddled, self.needs_saving) = (true, true);
+                let guessed_ms: u64 = self.unconfirmed_gaps().iter().map(|gap| gap.length.most).sum();
+                let strayed = drift.saturating_sub_unsigned(guessed_ms).unsigned_abs() > TOLERANCE_MS;
+                (self.calendar.strayed, self.needs_saving) = (strayed, true);
             } else if !self.calendar.attested {
                 (self.calendar.jump_ms, self.needs_saving) = (drift, true);
             }
@@ -321,7 +325,8 @@ impl Clock {
         }
         self.calendar.unconfirmed = (self.calendar.unconfirmed + 1).min(gaps.len());
         let lead_ms = self.wall_lead_ms();
-        self.calendar.muddled |= lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
+        self.calendar.muddled |=
+            std::mem::take(&mut self.calendar.strayed) || lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
         self.guess_gaps(lead_ms.max(0).unsigned_abs());
     }
 
@@ -354,6 +359,6 @@ impl Clock {
                 last.length = Age { least: if alone { total.least } else { 0 }, ..total };
             }
         }
-        (self.calendar.unconfirmed, self.needs_saving) = (0, true);
+        (self.calendar.unconfirmed, self.calendar.strayed, self.needs_saving) = (0, false, true);
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
@@ -123,7 +124,8 @@ impl Dealing {
         self.has.is_empty()
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
             && (self.expected.0.is_empty() || self.expected.1 <= now)
-            && self.retry_at.iter().all(|&at| at <= now)
+            // The count of refusals must outlast each wait, or the waits would never grow.
+            && self.retry_at.iter().all(|&at| at + Duration::from_secs(self.refusals.min(1).into()) <= now)
     }
 }
 

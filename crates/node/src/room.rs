@@ -65,25 +65,35 @@ impl Core {
     pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
         let flow = self.flows.get(&id);
         let flow_bytes = flow.map_or(0, |flow| flow.bytes);
+        let ends_here = id.destination == self.me;
+        if ends_here && self.is_arriving(id, first) {
+            return self.fits_beside(0, FILLS_A_GAP, bytes);
+        }
         let level = match purpose {
-            // Later tasks, or the rest of a file, may be all that fills the store, and they wait for this.
-            _ if id.destination == self.me && flow.is_some_and(|flow| flow.held.last() > Some(first)) => FILLS_A_GAP,
-            _ if id.destination == self.me && (id.class == Class::Control || self.is_arriving(id, first)) => {
-                FILLS_A_GAP
-            }
-            Purpose::Copy if id.destination != self.me => COPIES,
-            _ if id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => URGENT,
-            _ if id.destination == self.me => PASSING,
+            Purpose::Copy if !ends_here => COPIES,
+            Purpose::Mirror if !ends_here && id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => OWN,
+            _ if id.class.is_urgent() && (ends_here || flow_bytes < self.share(ONE_FLOW_SHARE)) => URGENT,
+            _ if ends_here => PASSING,
             Purpose::Mirror if id.class == Class::Bulk => OWN,
             _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
             Purpose::Mirror => MIRRORS,
             _ => IN_TRANSIT,
         };
-        self.fits(level, bytes).or_else(|full| match purpose {
-            // Two full nodes may each wait for the other to take something, so a trickle always reaches the inbox.
-            _ if id.destination == self.me && flow_bytes == 0 => self.fits(FILLS_A_GAP, bytes),
-            Purpose::Forward if self.is_passing(id) => self.fits(PASSING, bytes),
-            _ => Err(full),
+        self.fits(level, bytes).or_else(|full| {
+            let is_on_its_way = purpose == Purpose::Forward && self.router.route(id.destination).is_some();
+            // What fills the store may be waiting for exactly this: later tasks, or another full node's messages.
+            let unblocks = match flow {
+                Some(flow) if ends_here => flow.held.last().is_none_or(|last| first < last),
+                Some(flow) => is_on_its_way && flow.active().first().is_some_and(|lowest| first < lowest),
+                None => ends_here,
+            };
+            match () {
+                () if unblocks || (id.class == Class::Control && (ends_here || is_on_its_way)) => {
+                    self.fits(FILLS_A_GAP, bytes)
+                }
+                () if is_on_its_way && self.is_passing(id) => self.fits(level.max(PASSING), bytes),
+                () => Err(full),
+            }
         })
     }
 
@@ -94,7 +104,7 @@ impl Core {
             Arrival::Ordinary => PASSING,
             Arrival::Urgent => URGENT,
         };
-        self.fits(level, bytes + self.bytes_still_to_come())
+        self.fits(level, bytes)
     }
 
     /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
@@ -142,9 +152,13 @@ impl Core {
     }
 
     fn fits(&self, level: u64, bytes: u64) -> Result<(), Full> {
+        self.fits_beside(self.bytes_still_to_come(), level, bytes)
+    }
+
+    fn fits_beside(&self, promised_bytes: u64, level: u64, bytes: u64) -> Result<(), Full> {
         let store = self.vault.store();
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
-        let bytes = bytes + self.outbox.bytes_reserved();
+        let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
         if store.used_bytes() + bytes > self.share(level) {
             Err(Full::Cap)

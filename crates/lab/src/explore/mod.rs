@@ -53,11 +53,14 @@ impl Search {
         self.tried += 1;
         self.failed += u64::from(!symptoms.is_empty());
         for Symptom { name, detail } in symptoms {
-            let none_yet = Failures { count: 0, seed, detail: String::new(), size: usize::MAX, lowest: BTreeSet::new() };
+            let none_yet =
+                Failures { count: 0, seed, detail: String::new(), size: usize::MAX, lowest: BTreeSet::new() };
             let failures = self.failures.entry(name).or_insert(none_yet);
             failures.count += 1;
             failures.lowest.insert(seed);
- if failures.lowest.len() > SEEDS_LISTED { failures.lowest.pop_last(); }
+            if failures.lowest.len() > SEEDS_LISTED {
+                failures.lowest.pop_last();
+            }
             if (size, seed) < (failures.size, failures.seed) {
                 (failures.size, failures.seed, failures.detail) = (size, seed, detail);
             }

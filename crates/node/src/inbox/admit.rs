@@ -16,6 +16,7 @@ use crate::wire::Reason;
 
 /// What storing a piece adds to its head and its sealed body.
 const RECORD_BYTES: u64 = 64;
+const MOST_TURNED_AWAY: usize = 16;
 
 /// A message of several pieces that has begun to arrive. The room for the rest is kept for it.
 #[derive(Clone, Copy, Debug)]
@@ -27,7 +28,7 @@ pub struct Arriving {
 /// Pieces that were refused for what only their contents showed. Later offers of them need not be tried out.
 #[derive(Debug)]
 pub struct TurnedAway {
-    pieces: Ranges,
+    pieces: Range<Seq>,
     arrival: Arrival,
     bytes: u64,
 }
@@ -64,9 +65,10 @@ impl Core {
     }
 
     /// The pieces that would be refused again if they were sent.
-    pub fn turned_away(&self, id: FlowId) -> Option<(Full, &Ranges)> {
-        let last = self.inbox.turned_away.get(&id)?;
-        self.admit_whole(last.arrival, last.bytes).err().map(|full| (full, &last.pieces))
+    pub fn turned_away(&self, id: FlowId) -> impl Iterator<Item = (Full, Ranges)> {
+        let refused =
+            |one: &TurnedAway| Some((self.admit_whole(one.arrival, one.bytes).err()?, one.pieces.clone().into()));
+        self.inbox.turned_away.get(&id).into_iter().flatten().filter_map(refused)
     }
 
     /// Something has moved in this flow, so what was turned away may now be in turn.
@@ -95,17 +97,20 @@ impl Core {
             () if id.class.is_urgent() => Arrival::Urgent,
             () => Arrival::Ordinary,
         };
-        if let Err(full) = self.admit_whole(arrival, bytes) {
-            let alike = self.inbox.turned_away.remove(&id).filter(|last| last.arrival == arrival);
-            let (earlier, least) =
-                alike.map_or((Ranges::default(), bytes), |last| (last.pieces, last.bytes.min(bytes)));
-            self.inbox
-                .turned_away
-                .insert(id, TurnedAway { pieces: earlier.union(&message.into()), arrival, bytes: least });
-            return Err(full);
+        let admitted = self.admit_whole(arrival, bytes);
+        if let Some(refused) = self.inbox.turned_away.get_mut(&id) {
+            refused.retain(|one| !one.pieces.contains(&message.start));
         }
-        if let Some(last) = self.inbox.turned_away.get_mut(&id) {
-            last.pieces.remove(message);
+        if admitted.is_err() {
+            let refused = self.inbox.turned_away.entry(id).or_default();
+            let is_alike =
+                |one: &&mut TurnedAway| (one.pieces.end, one.arrival, one.bytes) == (message.start, arrival, bytes);
+            if let Some(alike) = refused.iter_mut().find(is_alike) {
+                alike.pieces.end = message.end;
+            } else if refused.len() < MOST_TURNED_AWAY {
+                refused.push(TurnedAway { pieces: message, arrival, bytes });
+            }
+            return admitted;
         }
         if pieces > 1 {
             self.inbox.arriving.insert(key, Arriving { pieces, bytes_each });

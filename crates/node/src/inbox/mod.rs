@@ -70,7 +70,7 @@ pub struct Inbox {
     /// What the last page held. The application may or may not have it, until it reads again.
     handed_out: BTreeMap<FlowId, Ranges>,
     arriving: BTreeMap<MessageId, Arriving>,
-    turned_away: BTreeMap<FlowId, TurnedAway>,
+    turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
 }
 
 impl Inbox {

@@ -111,6 +111,11 @@ impl Outlook<'_> {
 impl Core {
     /// Promises to keep `pieces` until they are settled, as the partner of `peer`. Returns whether it could.
     pub(super) fn become_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges, mirrors: Option<u8>) -> bool {
+        // Keeping what was only passing through would fill the room that the rest of its file needs to pass.
+        let first_new = self.flows.get(&id).and_then(|flow| pieces.without(&flow.kept).first());
+        if id.source != self.me && first_new.is_some_and(|first| self.admit(id, Purpose::Mirror, first, 0).is_err()) {
+            return false;
+        }
         let Some(flow) = self.flows.get_mut(&id) else { return false };
         if id.source != self.me && !flow.keeping.is_written() {
             if !self.vault.can_note(0) {

@@ -48,8 +48,8 @@ impl Core {
         let mut missing = offer.pieces.clone();
         answer.refuse(Reason::Needless, &missing.extract(&self.answer_with_notice(from, id, &offer.pieces)));
         let here = missing.extract(&self.already_here(id));
-        if let Some((full, pieces)) = self.turned_away(id) {
-            answer.refuse(full.into(), &missing.extract(pieces));
+        for (full, pieces) in self.turned_away(id) {
+            answer.refuse(full.into(), &missing.extract(&pieces));
         }
         let flow = self.flow_mut(id);
         for other in flow.dealings.iter().filter(|other| other.peer != from && other.expected.1 > now) {
