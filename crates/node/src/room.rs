@@ -17,6 +17,7 @@ const SPARES_EVICTED_TO: u64 = 45;
 const SPARES_EVICTED_FROM: u64 = 50;
 const IN_TRANSIT: u64 = 55;
 const MIRRORS: u64 = 68;
+const FILE_MIRRORS: u64 = 73;
 const OWN: u64 = 80;
 const PASSING: u64 = 86;
 const URGENT: u64 = 91;
@@ -74,7 +75,7 @@ impl Core {
             Purpose::Mirror if !ends_here && id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => OWN,
             _ if id.class.is_urgent() && (ends_here || flow_bytes < self.share(ONE_FLOW_SHARE)) => URGENT,
             _ if ends_here => PASSING,
-            Purpose::Mirror if id.class == Class::Bulk => OWN,
+            Purpose::Mirror if id.class == Class::Bulk => FILE_MIRRORS,
             _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
             Purpose::Mirror => MIRRORS,
             _ => IN_TRANSIT,

@@ -235,6 +235,9 @@ impl Core {
     fn send_answer(&mut self, peer: NodeId, mut answer: Answer) {
         let refused_for_room = matches!(answer.refused, Some((Reason::StoreFull | Reason::DiskFull, _)));
         self.counters.custody_refused += u64::from(refused_for_room);
+        if refused_for_room {
+            self.evict_spares(0);
+        }
         let lane = lane_of(answer.terms.flow.class);
         // A badly fragmented answer goes in several records.
         loop {
