@@ -9,8 +9,9 @@ use crate::node::Plan;
 use crate::status::list;
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Plan { settings, .. } = Plan::read(&args.settings)?;
+    let Plan { settings, post } = Plan::read(&args.settings)?;
     let credentials = Daemon::check(&settings)?;
+    post.iter().try_for_each(|post| post.check(&settings))?;
     let me = credentials.certificate();
     let tasks = if me.issuer { "may" } else { "may not" };
     println!("{} is good", args.settings.display());

@@ -10,6 +10,7 @@ mod emulator;
 mod enrol;
 mod finish;
 mod gateway;
+mod group;
 mod import;
 mod init;
 mod man;
@@ -64,6 +65,8 @@ enum Command {
     Reports(reports::Args),
     /// End a message's lifetime now
     Cancel(cancel::Args),
+    /// Name groups of devices at a post, and task them
+    Group(group::Args),
     /// Tell a task's issuer how it went
     Finish(finish::Args),
     /// Say where a message is known to be, and why it waits
@@ -97,6 +100,7 @@ fn main() -> ExitCode {
         Command::Recv(args) => recv::run(args),
         Command::Reports(args) => reports::run(args),
         Command::Cancel(args) => cancel::run(args),
+        Command::Group(args) => group::run(args),
         Command::Finish(args) => finish::run(args),
         Command::Trace(args) => trace::run(args),
         Command::Doubt(args) => doubt::run(args),

@@ -21,16 +21,22 @@ pub struct Args {
 /// All that a settings file holds: the node's own settings, and a table for each service that runs beside it.
 pub struct Plan {
     pub settings: Settings,
+    pub post: Option<embermesh_post::Settings>,
 }
 
 impl Plan {
     pub fn read(path: &Path) -> Result<Self> {
-        let file = SettingsFile::read(path)?;
-        Ok(Self { settings: file.settings()? })
+        let mut file = SettingsFile::read(path)?;
+        let post = embermesh_post::Settings::take_from(&mut file)?;
+        Ok(Self { settings: file.settings()?, post })
     }
 
     async fn start(self) -> Result<Daemon> {
-        Daemon::open(self.settings)
+        let mut daemon = Daemon::open(self.settings)?;
+        if let Some(post) = &self.post {
+            embermesh_post::Post::attach(post, &mut daemon)?;
+        }
+        Ok(daemon)
     }
 }
 

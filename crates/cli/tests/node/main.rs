@@ -4,6 +4,7 @@ mod enrolment;
 mod interface;
 mod life;
 mod plain_udp;
+mod post;
 mod rig;
 mod settings;
 mod shell;

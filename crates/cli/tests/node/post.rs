@@ -1,0 +1,207 @@
+//! A node with a `[post]` table. The console and the MQTT bridge need other programs, so clients/python tests those.
+
+use std::fs;
+use std::time::Duration;
+
+use embermesh_bundle::Class;
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_client::Client;
+use embermesh_node::api::{Entry, Read, Submission, TaskResult};
+use serde_json::{Value, json};
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, UdpSocket};
+use tokio::time::timeout;
+
+use crate::rig::{PATIENCE, Rig, Running, envelope, eventually, reading};
+use crate::shell::{self, fails, run};
+
+const LOOK: Read = Read { from: None, max_entries: 1000, wait: Duration::ZERO };
+
+async fn start_post(rig: &Rig, more: &str) -> Running {
+    rig.start(1, &format!("{}[post]\n{more}", rig.radio(1, 10_000_000, &[]))).await
+}
+
+async fn start_device(rig: &Rig, node: u32) -> Running {
+    rig.start(node, &rig.radio(node, 10_000_000, &[1])).await
+}
+
+async fn get(client: &Client, path: &str) -> Value {
+    client.json("GET", &format!("/v1/post/{path}"), None::<&()>).await.unwrap()
+}
+
+/// Reads without acknowledging.
+async fn await_entries(client: &Client, count: usize) -> Vec<Entry> {
+    eventually(async || client.inbox(LOOK).await.unwrap().items.len() >= count).await;
+    client.inbox(LOOK).await.unwrap().items.into_iter().map(|(entry, _)| entry).collect()
+}
+
+async fn acknowledge(client: &Client) {
+    let from = Some(client.inbox(LOOK).await.unwrap().next);
+    client.inbox(Read { from, max_entries: 0, ..LOOK }).await.unwrap();
+}
+
+fn text(entry: &Entry) -> &str {
+    let Entry::Message(message) = entry else { return "skipped" };
+    str::from_utf8(message.body.as_ref().unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn the_post_learns_from_its_applications_reads_and_takes_nothing_itself() {
+    let rig = Rig::new(&[Post, Sensor, Drone]);
+    fs::write(rig.path(1, "members.csv"), "node,role,lat,lon\n2,sensor,38.5,-122.7\n3,drone,38,-122\n").unwrap();
+    let (post, drone) = (start_post(&rig, "").await, start_device(&rig, 3).await);
+    let body = r#"{"lat": 38.25, "lon": -122.5}"#;
+    drone.client.submit(reading(1, body.as_bytes())).await.unwrap();
+    let task =
+        post.client.submit(Submission { envelope: envelope(3, Class::Task), body: "climb".into() }).await.unwrap();
+    await_entries(&drone.client, 1).await;
+    acknowledge(&drone.client).await;
+    eventually(async || get(&post.client, "tasks").await["tasks"][0]["state"] == "delivered").await;
+    assert_eq!(get(&post.client, "nodes/3").await["properties"]["reading_text"], Value::Null);
+
+    assert_eq!(text(&await_entries(&post.client, 1).await[0]), body);
+    let map = get(&post.client, "nodes.geojson").await;
+    let [me, unheard, heard] = [0, 1, 2].map(|index| &map["features"][index]);
+    assert_eq!(
+        [&map["type"], &me["type"], &me["geometry"]],
+        [&json!("FeatureCollection"), &json!("Feature"), &Value::Null]
+    );
+    assert_eq!(unheard["geometry"], json!({ "type": "Point", "coordinates": [-122.7, 38.5] }));
+    assert_eq!(unheard["properties"]["heard_at"], Value::Null);
+    assert_eq!(heard["geometry"]["coordinates"], json!([-122.5, 38.25]));
+    assert_eq!(heard["properties"]["reading_text"], body);
+
+    eventually(async || post.client.reports(LOOK).await.unwrap().items.iter().any(|(report, _)| report.id == task))
+        .await;
+    let status = post.client.status().await.unwrap();
+    assert_eq!((status.inbox_unread, status.reports_unread, status.counters.delivered), (1, 1, 0));
+
+    assert!(post.process.terminate().success());
+    let post = start_post(&rig, "").await;
+    assert_eq!(get(&post.client, "nodes/3").await["geometry"], heard["geometry"]);
+    let task = &get(&post.client, "tasks").await["tasks"][0];
+    assert_eq!([&task["state"], &task["body"]["text"]], ["delivered", "climb"]);
+}
+
+#[tokio::test]
+async fn an_order_reaches_each_member_once_and_in_order_through_a_crash_and_a_change_of_members() {
+    let rig = Rig::new(&[Post, Drone, Drone, Drone]);
+    let (post, here) = (start_post(&rig, "").await, rig.path(1, ""));
+    fs::write(here.join("groups.csv"), "\u{feff}Node;Group\r\n2;wing/α\r\n\r\n3;wing/α\r\n4;spare\r\n").unwrap();
+    run(&here, "group import groups.csv");
+    let first = shell::json(&here, "group send wing/α climb --key one");
+    drop(post);
+
+    let post = start_post(&rig, "").await;
+    run(&here, "group set wing/α 2,3,4");
+    assert_eq!(shell::json(&here, "group send wing/α climb --key one")["members"], first["members"]);
+    fails(&here, "group send wing/α dive --key one", "already names a different order");
+    assert_eq!(run(&here, "group send wing/α land --key two"), "waiting: 3 accepted");
+
+    for node in [2, 3] {
+        let drone = start_device(&rig, node).await;
+        let tasks = await_entries(&drone.client, 2).await;
+        assert_eq!(tasks.iter().map(text).collect::<Vec<_>>(), ["climb", "land"]);
+        acknowledge(&drone.client).await;
+        let Entry::Message(climb) = &tasks[0] else { unreachable!() };
+        drone.client.finish(climb.id, TaskResult { succeeded: true, text: String::new() }).await.unwrap();
+        eventually(async || {
+            post.client.reports(LOOK).await.unwrap();
+            get(&post.client, "orders/one").await["counts"]["done"] == node - 1
+                && get(&post.client, "orders/two").await["counts"]["delivered"] == node - 1
+        })
+        .await;
+    }
+    assert_eq!(run(&here, "group state one"), "done: 2 done");
+    assert_eq!(run(&here, "group cancel two"), "waiting: 1 overdue, 2 delivered");
+    let late = start_device(&rig, 4).await;
+    late.client.inbox(LOOK).await.unwrap();
+    eventually(async || run(&here, "group state two") == "incomplete: 2 delivered, 1 expired").await;
+}
+
+#[tokio::test]
+async fn repeating_an_order_sends_only_to_the_members_that_a_full_store_refused() {
+    let rig = Rig::new(&[[Post].as_slice(), &[Sensor; 40]].concat());
+    let (post, here) = (rig.start(1, "storage_bytes = 200000\n[post]").await, rig.path(1, ""));
+    run(&here, &format!("group set all {}", (2..42).map(|node| node.to_string()).collect::<Vec<_>>().join(" ")));
+    let send = format!("group send all {} --key big --json", "x".repeat(8000));
+    assert_eq!(shell::attempt(&here, &send).status.code(), Some(75));
+    let before = get(&post.client, "orders/big").await;
+    let refused = before["counts"]["refused"].as_u64().unwrap();
+    assert!((1..40).contains(&refused) && before["members"][39]["refused"]["cause"] == "store_full", "{before}");
+    drop(post);
+
+    let post = rig.start(1, "[post]").await;
+    let after: Value = serde_json::from_str(&run(&here, &send)).unwrap();
+    assert_eq!((&after["counts"], &after["members"][0]), (&json!({ "accepted": 40 }), &before["members"][0]));
+    assert_eq!(post.client.status().await.unwrap().counters.accepted, refused);
+}
+
+#[tokio::test]
+async fn a_mistake_in_a_group_or_an_order_is_named_and_sends_nothing() {
+    let rig = Rig::new(&[Post, Drone]);
+    let (post, here) = (start_post(&rig, "").await, rig.path(1, ""));
+    run(&here, "group set wing 2");
+    fails(&here, "group set wing 2,9", "node 9 is not in this post's list");
+    fails(&here, "group set wing 1", "cannot task itself");
+    fails(&here, "group set 7 2", "mistaken for a node");
+    fails(&here, "group send wign land --key one", "no group \"wign\"");
+    fails(&here, "group send wing land --key one --lifetime 40d", "from 1 second to 30 days");
+    fails(&here, "group state one", "no order \"one\"");
+    assert_eq!(post.client.status().await.unwrap().counters.accepted, 0);
+    assert_eq!(run(&here, "group send wing land --key one"), "waiting: 1 accepted");
+}
+
+#[test]
+fn a_mistake_in_the_posts_settings_is_named() {
+    let rig = Rig::new(&[Post]);
+    for (settings, expected) in [
+        ("[post]\nconsole = true", "node.toml:2: unknown field `console`"),
+        ("[post]\nfolder = 'data/post'", "outside the data folder"),
+        (
+            "[post.mqtt]\nbroker = 'mqtt://127.0.0.1:1883'",
+            "node.toml:2: \"mqtt://127.0.0.1:1883\" is not a host and a port",
+        ),
+        ("[post.mqtt]\nbroker = '127.0.0.1:1883'\ntopic = 'fire/#'", "node.toml:3: `topic` must"),
+        ("[post.cot]\naddress = '127.0.0.1:8087'\nevents_per_s = 0", "node.toml:3: invalid value"),
+    ] {
+        fs::write(rig.path(1, "node.toml"), settings).unwrap();
+        fails(&rig.path(1, ""), "check --settings node.toml", expected);
+    }
+}
+
+/// A post that feeds `address`, and has read one alert from a drone.
+async fn alerted_post(rig: &Rig, address: std::net::SocketAddr, transport: &str) -> Running {
+    let post = start_post(rig, &format!("[post.cot]\naddress = '{address}'\ntransport = '{transport}'")).await;
+    let (drone, body) = (start_device(rig, 2).await, r#"{"lat": 38.25, "lon": -122.5, "saw": "<fire>"}"#.into());
+    drone.client.submit(Submission { envelope: envelope(1, Class::Alert), body }).await.unwrap();
+    await_entries(&post.client, 1).await;
+    post
+}
+
+#[tokio::test]
+async fn cursor_on_target_goes_out_as_one_event_a_datagram() {
+    let (rig, tak) = (Rig::new(&[Post, Drone]), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let _post = alerted_post(&rig, tak.local_addr().unwrap(), "udp").await;
+    let (mut events, mut datagram) = (String::new(), [0; 4096]);
+    for _ in 0..2 {
+        let len = timeout(PATIENCE, tak.recv(&mut datagram)).await.unwrap().unwrap();
+        assert!(datagram[..len].ends_with(b"</event>"));
+        events += str::from_utf8(&datagram[..len]).unwrap();
+    }
+    for expected in ["ALERT drone 2", "&lt;fire&gt;", "uid=\"embermesh-2\"", "lat=\"38.25\" lon=\"-122.5\""] {
+        assert!(events.contains(expected), "{events}");
+    }
+}
+
+#[tokio::test]
+async fn a_tak_server_that_hangs_up_is_given_the_whole_picture_again() {
+    let (rig, tak) = (Rig::new(&[Post, Drone]), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let _post = alerted_post(&rig, tak.local_addr().unwrap(), "tcp").await;
+    for _ in 0..2 {
+        let (mut stream, mut events) = (timeout(PATIENCE, tak.accept()).await.unwrap().unwrap().0, Vec::new());
+        while !["ALERT drone 2", "embermesh-2\""].iter().all(|it| String::from_utf8_lossy(&events).contains(it)) {
+            assert_ne!(timeout(PATIENCE, stream.read_buf(&mut events)).await.unwrap().unwrap(), 0);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+// Backlog and throughput over time.
+
+import { byId, colour, duration, prepare, roundUp } from "./text.js";
+
+const [LEFT, TOP, BOTTOM] = [44, 6, 16];
+
+/** `history` is oldest first, each sample with its age in seconds. */
+export function drawCharts(history, spanS) {
+  const level = (name) => history.map(([age, sample]) => [age, sample[name]]);
+  const rate = (name) =>
+    history.slice(1).map(([age, sample], index) => {
+      const [earlierAge, earlier] = history[index];
+      // The totals start again when the node reopens its store.
+      return [age, Math.max(0, sample[name] - earlier[name]) / (earlierAge - age)];
+    });
+  draw(byId("backlog"), spanS, { ember: level("owed"), blue: level("unread") });
+  draw(byId("throughput"), spanS, { ember: rate("delivered"), blue: rate("accepted") });
+}
+
+function draw(canvas, spanS, lines) {
+  const { pen, width, height } = prepare(canvas);
+  const top = 2 * roundUp(Math.max(2, ...Object.values(lines).flat().map(([, value]) => value)) / 2);
+  const x = (age) => width - ((width - LEFT) * age) / spanS;
+  const y = (value) => TOP + (height - TOP - BOTTOM) * (1 - value / top);
+
+  pen.textAlign = "right";
+  for (const value of [0, top / 2, top]) {
+    pen.fillStyle = colour("edge");
+    pen.fillRect(LEFT, Math.round(y(value)), width, 1);
+    pen.fillStyle = colour("quiet");
+    pen.fillText(value.toLocaleString("en", { notation: "compact" }), LEFT - 6, y(value) + 4);
+  }
+  pen.fillText("now", width, height - 2);
+  pen.textAlign = "left";
+  pen.fillText(`${duration(spanS)} ago`, LEFT, height - 2);
+
+  for (const [name, points] of Object.entries(lines).reverse().filter(([, points]) => points.length)) {
+    const path = new Path2D();
+    points.forEach(([age, value]) => path.lineTo(x(age), y(value)));
+    Object.assign(pen, { strokeStyle: colour(name), fillStyle: colour(name), lineWidth: 1.7, lineJoin: "round" });
+    pen.stroke(path);
+    path.lineTo(x(points.at(-1)[0]), y(0));
+    path.lineTo(x(points[0][0]), y(0));
+    pen.globalAlpha = 0.1;
+    pen.fill(path);
+    pen.globalAlpha = 1;
+  }
+}

@@ -1,0 +1,72 @@
+// The figures, warnings and lists around the map.
+
+import { BANDS, bandOf } from "./map.js";
+import { ago, button, byId, duration, element, excerpt, fill, note, number } from "./text.js";
+
+const RECENT_S = 600;
+
+export function showSummary({ status, nodes, alerts }, taskCounts) {
+  const owed = status.owed.reduce((sum, backlog) => sum + backlog.messages, 0);
+  const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
+  const tasks = (...states) => number(states.reduce((sum, state) => sum + (taskCounts[state] ?? 0), 0));
+  const headlines = [
+    [`${number(heard)} of ${number(nodes.length)}`, `heard here within ${duration(RECENT_S)}`],
+    [number(status.neighbours.length), "neighbours in touch"],
+    [number(owed), owed ? `owed, the oldest for ${duration(status.oldest_owed_s ?? 0)}` : "owed by this post"],
+    [tasks("accepted", "handed_on"), "tasks on their way"],
+    [tasks("overdue", "in_doubt"), "tasks overdue or in doubt"],
+    [`${number(100 * (1 - status.store_free_bytes / status.store_capacity_bytes))}%`, "of the store in use"],
+  ];
+  const headline = ([value, label]) =>
+    element("div", { className: "card" }, element("dt", {}, label), element("dd", {}, value));
+  document.title = byId("name").textContent = `${status.role} ${status.node}`;
+  fill(byId("headlines"), headlines.map(headline));
+  fill(byId("warnings"), warnings(status).map((text) => element("li", {}, text)));
+  fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
+  fill(byId("alerts"), alerts.length ? alerts.map(alertEntry) : [element("li", {}, note("None has come."))]);
+}
+
+function warnings(status) {
+  const suspects = status.neighbours.filter((neighbour) => neighbour.suspect).map((neighbour) => neighbour.node);
+  return [
+    status.inbox_unread > 0 && status.counters.delivered === 0 && status.uptime_s > 10 &&
+      "No application is taking messages from the inbox. Nodes show as heard only once one does.",
+    status.over_capacity && "The links cannot carry this post's queue in time.",
+    status.in_doubt > 0 && `${number(status.in_doubt)} messages are in doubt here. Settle them with: embermesh doubt`,
+    status.damaged_records > 0 && `${number(status.damaged_records)} records were damaged. The disk may be failing.`,
+    status.time_is_guessed && "No neighbour has yet confirmed how long this post was off.",
+    suspects.length > 0 && `No receipt comes back through node ${suspects.join(", ")}.`,
+  ].filter(Boolean);
+}
+
+function legendEntry(label, band, nodes) {
+  const count = nodes.filter((node) => bandOf(node.heardS) === band).length;
+  const entry = element("li", {}, `${label} `, element("b", {}, number(count)));
+  entry.style.setProperty("--tone", `var(--heard-${band})`);
+  return entry;
+}
+
+function alertEntry(alert) {
+  const source = button("link", "select", alert.node, `node ${alert.node}`);
+  return element("li", {}, element("div", { className: "row" }, source, note(ago(alert.s_ago))), excerpt(alert.body));
+}
+
+/** `feature` is the node's GeoJSON, or null to show none. */
+export function showNode(feature) {
+  byId("node").hidden = !feature;
+  if (!feature) return;
+  const { geometry, properties: node } = feature;
+  const place = geometry?.coordinates.toReversed().map((degrees) => degrees.toFixed(5)).join(", ");
+  const placedBy = node.position_s_ago == null ? "at enrolment" : ago(node.position_s_ago);
+  const reading = node.reading_id && [
+    element("div", { className: "body" }, excerpt({ bytes: node.reading_bytes, text: node.reading_text })),
+    note(`${ago(node.reading_s_ago)}, by ${node.reading_hops} ${node.reading_hops === 1 ? "hop" : "hops"}`),
+  ];
+  const facts = {
+    Heard: [node.heard_s_ago == null ? "never, at this post" : ago(node.heard_s_ago)],
+    Position: place ? [`${place} `, note(placedBy)] : ["not known"],
+    Reading: reading ?? ["none"],
+  };
+  const rows = Object.entries(facts).flatMap(([name, parts]) => [element("dt", {}, name), element("dd", {}, ...parts)]);
+  fill(byId("node"), [element("h2", {}, `${node.role ?? "node"} ${node.node}`), element("dl", {}, ...rows)]);
+}

@@ -1,0 +1,81 @@
+// The tables of tasks and orders.
+
+import { ago, body, button, byId, duration, element, excerpt, fill, note, number } from "./text.js";
+
+export const TASKS_SHOWN = 50;
+
+const MEANINGS = {
+  accepted: "On this post's disk. No other node is known to have taken it on.",
+  handed_on: "Another node has confirmed that it took it on.",
+  overdue: "It may have run. Wait for the outcome before sending it again.",
+  in_doubt: "It may have run: the device lost its disk.",
+  unknown: "The node no longer holds it, and its report has not been read.",
+  delivered: "The device's application has it.",
+  done: "The device reported success.",
+  failed: "The device reported failure.",
+  expired: "It did not run, and never will.",
+  refused: "This post did not accept it.",
+};
+
+const words = (state) => state.replace("_", " ");
+const pill = (state) => element("span", { className: `pill ${state}`, title: MEANINGS[state] ?? "" }, words(state));
+const row = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
+
+export function showTasks({ tasks, counts }, filter) {
+  const chip = (className, action, subject, label, isOn) =>
+    Object.assign(button(`pill ${className}`, action, subject, label), { ariaPressed: isOn });
+  const states = Object.keys(MEANINGS).filter((state) => counts[state] || state === filter.state);
+  fill(byId("filters"), [
+    ...states.map((it) => chip(it, "state", it, `${words(it)} ${number(counts[it] ?? 0)}`, it === filter.state)),
+    ...(filter.to ? [chip("", "to", filter.to, `only to node ${filter.to} ×`, true)] : []),
+    ...(filter.order ? [chip("", "order", filter.order, "only one order ×", true)] : []),
+  ]);
+  fill(byId("tasks"), tasks.map(taskRow));
+  const remark = { 0: "There are none.", [TASKS_SHOWN]: `These are the latest ${TASKS_SHOWN}.` };
+  byId("tasks-note").textContent = remark[tasks.length] ?? "";
+}
+
+function taskRow(task) {
+  const canCancel = ["accepted", "handed_on"].includes(task.state);
+  return row(
+    task.sent_s_ago == null ? "not known" : ago(task.sent_s_ago),
+    button("link", "select", task.to, `node ${task.to}`),
+    element("span", { title: task.id }, task.body ? excerpt(task.body) : note("not seen")),
+    pill(task.state),
+    detail(task, canCancel),
+    canCancel ? button("", "cancelTask", task.id, "Cancel") : null,
+  );
+}
+
+function detail(task, isAlive) {
+  if (task.result) return body(task.result);
+  if (isAlive) {
+    const left = task.lifetime_s == null ? "" : `${duration(Math.max(0, task.lifetime_s - task.sent_s_ago))} left. `;
+    return note(left + (task.waiting_for ? `Waits for ${task.waiting_for}.` : ""));
+  }
+  const wasTooLate = ["delivered", "done", "failed"].includes(task.state);
+  return note((task.cancelled ? (wasTooLate ? "Cancelled too late. " : "Cancelled. ") : "") + MEANINGS[task.state]);
+}
+
+export function showOrders({ orders }) {
+  byId("orders-card").hidden = !orders.length;
+  fill(byId("orders"), orders.map(orderRow));
+}
+
+function orderRow(order) {
+  const counts = Object.entries(order.counts);
+  const share = ([state, count]) => {
+    const part = element("i", { className: state });
+    part.style.flexGrow = count;
+    return part;
+  };
+  const legend = counts.map(([state, count]) => `${number(count)} ${words(state)}`).join(", ");
+  return row(
+    ago(order.sent_s_ago),
+    button("link", "order", order.key, order.group),
+    excerpt(order.body),
+    pill(order.state),
+    element("div", {}, element("div", { className: "bar" }, ...counts.map(share)), note(legend)),
+    order.counts.accepted || order.counts.handed_on ? button("", "cancelOrder", order.key, "Cancel") : null,
+  );
+}

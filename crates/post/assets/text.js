@@ -1,0 +1,64 @@
+// Building the page. Every string becomes a text node, and nothing here or elsewhere parses HTML.
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children.filter((child) => child != null));
+  return made;
+}
+
+/** Replaces only the children that differ, so that a refresh keeps the focus, a selection or a click under way. */
+export function fill(parent, children) {
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  children.forEach((child, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(child);
+    else if (old.hasChildNodes() && old.cloneNode().isEqualNode(child.cloneNode())) fill(old, [...child.childNodes]);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
+}
+
+/** A button that names its action, so that one handler serves however often it is redrawn. */
+export function button(className, action, subject, ...children) {
+  const made = element("button", { className, type: "button" }, ...children);
+  Object.assign(made.dataset, { action, subject });
+  return made;
+}
+
+export const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+
+export function duration(seconds) {
+  if (seconds < 90) return `${Math.floor(seconds)} s`;
+  if (seconds < 5400) return `${Math.round(seconds / 60)} min`;
+  return seconds < 172_800 ? `${number(seconds / 3600)} h` : `${number(seconds / 86_400)} days`;
+}
+
+export const ago = (seconds) => `${duration(seconds)} ago`;
+
+export const body = (text) => element("span", { className: "body" }, text);
+
+export const note = (text) => element("span", { className: "note" }, text);
+
+export function excerpt({ bytes, text }) {
+  if (text == null) return note(`${number(bytes)} bytes, not text`);
+  return body(new Blob([text]).size < bytes ? `${text}…` : text);
+}
+
+export const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+
+/** Clears a canvas and sizes it for the screen. It is then drawn on in CSS pixels. */
+export function prepare(canvas) {
+  const { clientWidth: width, clientHeight: height } = canvas;
+  [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
+  const pen = canvas.getContext("2d");
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.font = "11px Inter, system-ui, sans-serif";
+  return { pen, width, height };
+}
+
+/** The least of 1, 2 or 5 times a power of ten that is at least `value`. */
+export function roundUp(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return power * [1, 2, 5, 10].find((step) => step * power >= value);
+}

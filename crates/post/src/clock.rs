@@ -1,0 +1,49 @@
+//! The post's time, which a jammed GPS cannot move.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since 1970, by the wall clock as it was when the process started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Moment(pub u64);
+
+impl Moment {
+    pub fn minus(self, age: Duration) -> Self {
+        Self(self.0.saturating_sub(age.as_millis() as u64))
+    }
+
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+
+    pub fn seconds_since(self, earlier: Self) -> f64 {
+        self.0.saturating_sub(earlier.0) as f64 / 1000.0
+    }
+}
+
+/// Reads the wall clock once, so that a step in it ages nothing.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    started: Instant,
+    since_1970: Duration,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { started: Instant::now(), since_1970: UNIX_EPOCH.elapsed().unwrap_or_default() }
+    }
+
+    pub fn now(self) -> Moment {
+        Moment((self.since_1970 + self.started.elapsed()).as_millis() as u64)
+    }
+}
+
+/// For other systems, which need a date: the wall clock as it is now, less an age.
+pub fn date(age: Duration) -> SystemTime {
+    SystemTime::now().checked_sub(age).unwrap_or(UNIX_EPOCH).max(UNIX_EPOCH)
+}
+
+pub fn rfc3339(date: SystemTime) -> String {
+    humantime::format_rfc3339_millis(date).to_string()
+}

@@ -1,0 +1,270 @@
+//! Cursor-on-Target for TAK: each node's latest state, and alerts, stamped with when they were observed.
+
+use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use embermesh_bundle::{NodeId, Role};
+use quick_xml::escape::escape;
+use tokio::io::{AsyncWriteExt, copy, sink};
+use tokio::net::{TcpStream, UdpSocket, lookup_host};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tracing::{debug, warn};
+
+use crate::Post;
+use crate::clock::{Moment, date, rfc3339};
+use crate::picture::Excerpt;
+use crate::picture::nodes::{Heard, Known, Nodes, Place};
+use crate::settings::{Cot, Transport};
+
+const RECONNECT_AFTER: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Everything that is not yet stale is sent again this often, for lost datagrams and for users who join late.
+const REPEAT_EVERY: Duration = Duration::from_secs(300);
+const SEARCH_EVERY: Duration = Duration::from_millis(250);
+/// CoT's way to say that a height or an error is not known.
+const NOT_KNOWN: &str = "9999999.0";
+
+pub async fn feed(post: Post, settings: Cot) -> Result<()> {
+    let mut last_failure = String::new();
+    loop {
+        let Err(failure) = connect_and_send(&post, &settings).await;
+        let failure = format!("cannot send Cursor-on-Target to {}: {failure:#}", settings.address);
+        if failure == last_failure {
+            debug!("{failure}")
+        } else {
+            warn!("{failure}")
+        }
+        last_failure = failure;
+        sleep(RECONNECT_AFTER).await;
+    }
+}
+
+async fn connect_and_send(post: &Post, settings: &Cot) -> Result<Infallible> {
+    let mut schedule = Schedule::new(settings);
+    let mut pace = interval(Duration::from_secs(1) / u32::from(settings.events_per_s.get()));
+    pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut next_event = async || loop {
+        pace.tick().await;
+        if let Some(event) = post.with(|picture, now| schedule.next(&picture.nodes, now)) {
+            return event;
+        }
+    };
+    match settings.transport {
+        Transport::Udp => {
+            let to = lookup_host(&settings.address).await?.next().context("it has no address")?;
+            let any = if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+            let socket = UdpSocket::bind(SocketAddr::new(any, 0)).await?;
+            loop {
+                socket.send_to(next_event().await.as_bytes(), to).await?;
+            }
+        }
+        Transport::Tcp => {
+            let (mut read, mut write) = timeout(PATIENCE, TcpStream::connect(&settings.address)).await??.into_split();
+            let send = async {
+                loop {
+                    timeout(PATIENCE, write.write_all(next_event().await.as_bytes())).await??;
+                }
+            };
+            // A TAK server sends everyone's events back, and drops a client that does not read them.
+            let mut nowhere = sink();
+            tokio::select! {
+                failure = send => failure,
+                _ = copy(&mut read, &mut nowhere) => bail!("it closed the connection"),
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    Node(NodeId),
+    Alert(u64),
+}
+
+/// Holds subjects and not events, so what goes out is the latest state however long it waited for its turn.
+struct Schedule {
+    node_every: Duration,
+    stale_after: Duration,
+    /// When each was last sent, and when what was sent had been observed.
+    sent: HashMap<Subject, (Moment, Moment)>,
+    /// Every node that is due has its turn before any has another.
+    nodes_due: VecDeque<NodeId>,
+    alerts_due: Vec<u64>,
+    searched: Moment,
+    /// Alerts go first, but a stream of them takes only every other turn.
+    last_was_alert: bool,
+}
+
+impl Schedule {
+    fn new(settings: &Cot) -> Self {
+        let [node_every, stale_after] =
+            [settings.node_every_s, settings.stale_after_s].map(|seconds| Duration::from_secs(seconds.get().into()));
+        let (sent, nodes_due, alerts_due, last_was_alert) = Default::default();
+        Self { node_every, stale_after, sent, nodes_due, alerts_due, searched: Moment(0), last_was_alert }
+    }
+
+    fn next(&mut self, nodes: &Nodes, now: Moment) -> Option<String> {
+        if now.since(self.searched) >= SEARCH_EVERY {
+            self.search(nodes, now);
+        }
+        self.last_was_alert = !self.alerts_due.is_empty() && (!self.last_was_alert || self.nodes_due.is_empty());
+        let subject = if self.last_was_alert {
+            Subject::Alert(self.alerts_due.pop()?)
+        } else {
+            Subject::Node(self.nodes_due.pop_front()?)
+        };
+        let event = Event::about(subject, nodes)?;
+        self.sent.insert(subject, (now, event.observed));
+        Some(event.to_xml(now, self.stale_after))
+    }
+
+    fn search(&mut self, nodes: &Nodes, now: Moment) {
+        self.searched = now;
+        self.sent.retain(|subject, _| !matches!(subject, Subject::Alert(number) if !nodes.alerts.contains_key(number)));
+        let is_due = |subject| {
+            Event::about(subject, nodes).is_some_and(|event| {
+                let is_wanted = self.sent.get(&subject).is_none_or(|&(at, observed)| {
+                    now.since(at)
+                        >= if event.observed > observed { self.node_every } else { REPEAT_EVERY.max(self.node_every) }
+                });
+                is_wanted && now.since(event.observed) < self.stale_after
+            })
+        };
+        self.alerts_due = nodes.alerts.keys().copied().filter(|&number| is_due(Subject::Alert(number))).collect();
+        if self.nodes_due.is_empty() {
+            self.nodes_due = nodes.all().map(|known| known.node).filter(|&node| is_due(Subject::Node(node))).collect();
+        }
+    }
+}
+
+struct Event<'a> {
+    source: Known<'a>,
+    alert: Option<&'a Heard>,
+    place: Place,
+    observed: Moment,
+}
+
+impl<'a> Event<'a> {
+    /// Nothing is said of what has not been heard, or has no known place.
+    fn about(subject: Subject, nodes: &'a Nodes) -> Option<Self> {
+        let (node, alert) = match subject {
+            Subject::Node(node) => (node, None),
+            Subject::Alert(number) => nodes.alerts.get(&number).map(|alert| (alert.id.flow.source, Some(alert)))?,
+        };
+        let source = nodes.get(node)?;
+        let moves = source.role.is_some_and(Role::is_carrier);
+        // Where a carrier was enrolled says nothing of where it is, and its last fix is only as fresh as that fix.
+        let place =
+            alert.and_then(|alert| alert.place).or(source.place).filter(|at| !moves || at.reported.is_some())?;
+        let observed = alert.map(|alert| alert.at).or(if moves { place.reported } else { source.alive })?;
+        Some(Self { source, alert, place, observed })
+    }
+
+    fn to_xml(&self, now: Moment, stale_after: Duration) -> String {
+        let Known { node, role, reading, .. } = self.source;
+        let name = format!("{} {node}", role.map_or("node", Role::name));
+        let (uid, callsign, kind) = match (self.alert, role) {
+            (Some(alert), _) => (alert.id.to_string(), format!("ALERT {name}"), "b-m-p-s-m"),
+            (None, Some(Role::Sensor) | None) => (node.to_string(), name, "a-f-G-E-S"),
+            (None, Some(Role::Drone)) => (node.to_string(), name, "a-f-A-M-F-Q"),
+            (None, Some(Role::Truck)) => (node.to_string(), name, "a-f-G-E-V"),
+            (None, Some(Role::Post)) => (node.to_string(), name, "a-f-G-I"),
+        };
+        let observed = date(now.since(self.observed));
+        let (time, stale) = (rfc3339(observed), rfc3339(observed + stale_after));
+        let Place { latitude, longitude, .. } = self.place;
+        let remarks = self.alert.or(reading).map(|heard| remarks(&heard.body)).unwrap_or_default();
+        format!(
+            "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
+             <event version=\"2.0\" uid=\"embermesh-{uid}\" type=\"{kind}\" how=\"m-r\" \
+             time=\"{time}\" start=\"{time}\" stale=\"{stale}\">\
+             <point lat=\"{latitude}\" lon=\"{longitude}\" hae=\"{NOT_KNOWN}\" ce=\"{NOT_KNOWN}\" le=\"{NOT_KNOWN}\"/>\
+             <detail><contact callsign=\"{callsign}\"/><remarks>{remarks}</remarks></detail></event>"
+        )
+    }
+}
+
+fn remarks(body: &Excerpt) -> String {
+    // XML 1.0 cannot hold these at all, even escaped.
+    let is_forbidden = |c: char| (c < ' ' && !matches!(c, '\t' | '\n' | '\r')) || matches!(c, '\u{fffe}' | '\u{ffff}');
+    match &body.text {
+        Some(text) => escape(text.replace(is_forbidden, "\u{fffd}")).into_owned(),
+        None => format!("{} bytes", body.bytes),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embermesh_daemon::fleet::{Member, Position};
+    use embermesh_node::api::Delivery;
+
+    use super::*;
+
+    /// Nodes 1 to 9 are sensors and node 10 is a drone. All were given a position at enrolment.
+    fn fleet() -> (Nodes, Schedule) {
+        let member = |node| Member {
+            position: Some(Position { latitude: 38.5, longitude: -122.7 }),
+            ..Member::new(NodeId(node), if node == 10 { Role::Drone } else { Role::Sensor })
+        };
+        let nodes = Nodes::load([].into_iter(), &(1..=10).map(member).collect::<Vec<_>>(), &[]).unwrap();
+        (nodes, Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap()))
+    }
+
+    fn at(seconds: u64) -> Moment {
+        Moment((100_000 + seconds) * 1000)
+    }
+
+    fn hear(nodes: &mut Nodes, node: u32, class: &str, at_s: u64, age_s: u64, body: &str) {
+        let id = format!("{node}-99-{class}-00c0ffee1234-{at_s}").parse().unwrap();
+        nodes.hear(
+            &Delivery { id, len: 0, body: Some(body.into()), hops: 1, age: Duration::from_secs(age_s) },
+            at(at_s),
+        );
+    }
+
+    #[test]
+    fn a_chatty_node_gets_one_event_a_period_with_its_latest_reading() {
+        let (mut nodes, mut schedule) = fleet();
+        let events = (0..61).filter_map(|t| {
+            hear(&mut nodes, 1, "reading", t, 0, &format!("n={t}"));
+            schedule.next(&nodes, at(t))
+        });
+        let remarks: Vec<_> =
+            events.map(|xml| xml.split(['<', '>']).find(|it| it.starts_with("n=")).unwrap().to_owned()).collect();
+        assert_eq!(remarks, ["n=0", "n=30", "n=60"]);
+    }
+
+    #[test]
+    fn an_alert_passes_the_nodes_that_wait() {
+        let (mut nodes, mut schedule) = fleet();
+        (1..=9).for_each(|node| hear(&mut nodes, node, "reading", 0, 0, ""));
+        schedule.next(&nodes, at(0)).unwrap();
+        hear(&mut nodes, 9, "alert", 1, 0, "fire");
+        assert!(schedule.next(&nodes, at(1)).unwrap().contains("ALERT sensor 9"));
+        assert_eq!((2..20).filter_map(|t| schedule.next(&nodes, at(t))).count(), 8);
+    }
+
+    #[test]
+    fn nothing_is_said_of_the_unheard_the_stale_or_a_drone_that_has_not_said_where_it_is() {
+        let (mut nodes, mut schedule) = fleet();
+        hear(&mut nodes, 1, "reading", 0, 4000, "");
+        hear(&mut nodes, 10, "reading", 0, 0, "");
+        assert_eq!(schedule.next(&nodes, at(0)), None);
+        hear(&mut nodes, 10, "reading", 1, 0, r#"{"lat": 38.25, "lon": -122}"#);
+        assert!(schedule.next(&nodes, at(1)).unwrap().contains(r#"lat="38.25" lon="-122""#));
+    }
+
+    #[test]
+    fn an_event_is_dated_when_it_was_observed_and_its_text_stays_text() {
+        let (mut nodes, mut schedule) = fleet();
+        hear(&mut nodes, 1, "reading", 0, 600, "</remarks>&\0");
+        let xml = schedule.next(&nodes, at(0)).unwrap();
+        assert!(xml.contains("<remarks>&lt;/remarks&gt;&amp;\u{fffd}</remarks>"), "{xml}");
+        let date = |name| humantime::parse_rfc3339(&xml.split(name).nth(1).unwrap()[2..26]).unwrap();
+        assert!((600..660).contains(&date(" time").elapsed().unwrap().as_secs()));
+        assert_eq!(date(" stale").duration_since(date(" start")).unwrap().as_secs(), 3600);
+    }
+}

@@ -1,0 +1,144 @@
+//! Views of the fleet: GeoJSON for other maps, and a compact overview for the console's own.
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use embermesh_bundle::{MessageId, NodeId, Role};
+use embermesh_client::json::Seconds;
+use embermesh_daemon::http::{Failure, Json, Path, Query};
+use embermesh_node::status::Status;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Post;
+use crate::clock::{Moment, date, rfc3339};
+use crate::orders::unknown;
+use crate::picture::Excerpt;
+use crate::picture::history::Sample;
+use crate::picture::nodes::Known;
+
+const ALERTS_SHOWN: usize = 50;
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type")]
+struct FeatureCollection<'a> {
+    features: Vec<Feature<'a>>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type")]
+struct Feature<'a> {
+    id: u32,
+    /// Null if the node's position is not known.
+    geometry: Option<Point>,
+    properties: Properties<'a>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type")]
+struct Point {
+    /// Longitude, then latitude.
+    coordinates: [f64; 2],
+}
+
+/// They are flat, because a GIS shows them as the columns of a table. What is not known is null.
+#[derive(Serialize, ToSchema)]
+struct Properties<'a> {
+    node: u32,
+    role: Option<&'static str>,
+    /// Since it was last known to be running.
+    heard_s_ago: Option<f64>,
+    heard_at: Option<String>,
+    /// Null if the position is the one given at enrolment.
+    position_s_ago: Option<f64>,
+    #[schema(value_type = Option<String>)]
+    reading_id: Option<MessageId>,
+    reading_s_ago: Option<f64>,
+    reading_hops: Option<u8>,
+    reading_bytes: Option<u64>,
+    /// The first 400 bytes at most, if the reading is UTF-8.
+    reading_text: Option<&'a str>,
+}
+
+impl<'a> Feature<'a> {
+    fn of(Known { node, role, alive, reading, place }: Known<'a>, now: Moment) -> Self {
+        let properties = Properties {
+            node: node.0,
+            role: role.map(Role::name),
+            heard_s_ago: alive.map(|at| now.seconds_since(at)),
+            heard_at: alive.map(|at| rfc3339(date(now.since(at)))),
+            position_s_ago: place.and_then(|place| place.reported).map(|at| now.seconds_since(at)),
+            reading_id: reading.map(|reading| reading.id),
+            reading_s_ago: reading.map(|reading| now.seconds_since(reading.at)),
+            reading_hops: reading.map(|reading| reading.hops),
+            reading_bytes: reading.map(|reading| reading.body.bytes),
+            reading_text: reading.and_then(|reading| reading.body.text.as_deref()),
+        };
+        Self { id: node.0, geometry: place.map(|at| Point { coordinates: [at.longitude, at.latitude] }), properties }
+    }
+}
+
+/// Every node that this post knows of, as GeoJSON
+#[utoipa::path(get, path = "/v1/post/nodes.geojson", responses((status = 200, body = FeatureCollection), Failure))]
+pub async fn geojson(State(post): State<Post>) -> Response {
+    post.with(|picture, now| {
+        let features = picture.nodes.all().map(|known| Feature::of(known, now)).collect();
+        ([(header::CONTENT_TYPE, "application/geo+json")], Json(FeatureCollection { features })).into_response()
+    })
+}
+
+/// One node, as a GeoJSON feature
+#[utoipa::path(
+    get, path = "/v1/post/nodes/{node}", operation_id = "node", params(("node" = u32, Path)),
+    responses((status = 200, body = Feature), Failure),
+)]
+pub async fn show(State(post): State<Post>, Path(node): Path<u32>) -> Result<Response, Failure> {
+    post.with(|picture, now| {
+        let known = picture.nodes.get(NodeId(node)).ok_or_else(|| unknown("node", &node.to_string()))?;
+        Ok(Json(Feature::of(known, now)).into_response())
+    })
+}
+
+#[derive(Deserialize)]
+pub struct OverviewQuery {
+    history_s: Seconds,
+}
+
+#[derive(Serialize)]
+struct Overview<'a> {
+    status: Option<&'a Status>,
+    nodes: Vec<Dot>,
+    alerts: Vec<Alert<'a>>,
+    history: Vec<(f64, Sample)>,
+}
+
+/// A node, its role, whole seconds since it was heard, and its latitude and longitude.
+#[derive(Serialize)]
+struct Dot(NodeId, Option<Role>, Option<u64>, Option<[f64; 2]>);
+
+#[derive(Serialize)]
+struct Alert<'a> {
+    node: NodeId,
+    s_ago: f64,
+    body: &'a Excerpt,
+}
+
+pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuery>) -> Response {
+    post.with(|picture, now| {
+        let dot = |Known { node, role, alive, place, .. }| {
+            Dot(node, role, alive.map(|at| now.since(at).as_secs()), place.map(|at| [at.latitude, at.longitude]))
+        };
+        let alerts = picture.nodes.alerts.values().rev().take(ALERTS_SHOWN).map(|alert| Alert {
+            node: alert.id.flow.source,
+            s_ago: now.seconds_since(alert.at),
+            body: &alert.body,
+        });
+        let overview = Overview {
+            status: picture.history.latest.as_ref(),
+            nodes: picture.nodes.all().map(dot).collect(),
+            alerts: alerts.collect(),
+            history: picture.history.over(query.history_s.0, now),
+        };
+        Json(overview).into_response()
+    })
+}

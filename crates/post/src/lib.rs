@@ -1,0 +1,20 @@
+//! What a command post adds to a node. A node with no `[post]` table in its settings runs none of it.
+//!
+//! The post keeps a picture of the fleet by watching what passes between the node and its application, so it never
+//! reads the inbox or the reports itself. The console, GeoJSON and Cursor-on-Target are views of that picture. The
+//! MQTT bridge is different: it is an application, and takes that place.
+
+mod clock;
+mod cot;
+pub mod http;
+mod mqtt;
+mod orders;
+mod picture;
+mod post;
+mod settings;
+mod shelf;
+mod watch;
+
+pub use post::Post;
+pub use settings::Settings;
+pub use watch::Watcher;

@@ -1,0 +1,162 @@
+//! Sending one task to every member of a group, in a way that is safe to repeat.
+
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use embermesh_bundle::{Class, NodeId};
+use embermesh_client::json::{Base64, Message, Seconds};
+use embermesh_daemon::http::Failure;
+use embermesh_node::api::{Envelope, Refusal, Reply, Request, Submission};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Post;
+use crate::clock::Moment;
+use crate::picture::groups::{MOST_GROUPS, MOST_MEMBERS, Order};
+use crate::picture::{Excerpt, Picture};
+
+/// Each task is signed on the node's thread, so a large group goes in batches, with the radios served in between.
+const TASKS_PER_BATCH: usize = 128;
+const MAX_NAME_CHARACTERS: usize = 64;
+
+/// A task for every member of a group. Give its body as either `text` or `base64`.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewOrder {
+    pub group: String,
+    /// Names the order. Repeating the call sends only the tasks that were not accepted before.
+    pub key: String,
+    pub lifetime_s: Seconds,
+    pub text: Option<String>,
+    pub base64: Option<Base64>,
+}
+
+impl Post {
+    pub(crate) async fn set_group(&self, name: String, members: BTreeSet<NodeId>) -> Result<(), Failure> {
+        check_name(&name)?;
+        self.with(|picture, _| {
+            let groups = &mut picture.groups.members;
+            let cause = if name.bytes().all(|byte| byte.is_ascii_digit()) {
+                format!("a group named {name} would be mistaken for a node")
+            } else if !(1..=MOST_MEMBERS).contains(&members.len()) {
+                format!("a group must have from 1 to {MOST_MEMBERS} members")
+            } else if members.contains(&self.me) {
+                format!("node {} is this node, which cannot task itself", self.me)
+            } else if let Some(stranger) = members.iter().find(|&&node| picture.nodes.get(node).is_none()) {
+                format!("node {stranger} is not in this post's list of members, and has never been heard")
+            } else if groups.len() >= MOST_GROUPS && !groups.contains_key(&name) {
+                format!("there are already {MOST_GROUPS} groups; remove one")
+            } else {
+                groups.insert(name, members);
+                return Ok(());
+            };
+            Err(Failure::bad_request(cause))
+        })?;
+        self.save().await
+    }
+
+    /// It goes on even if the caller leaves, so that a dropped connection does not task half a group.
+    pub(crate) async fn send_order(&self, order: NewOrder) -> Result<(), Failure> {
+        let post = self.clone();
+        let sent = tokio::spawn(async move { post.send_in_turn(order).await }).await;
+        sent.unwrap_or(Err(embermesh_daemon::Unavailable.into()))
+    }
+
+    async fn send_in_turn(&self, NewOrder { group, key, lifetime_s, text, base64 }: NewOrder) -> Result<(), Failure> {
+        check_name(&key)?;
+        let message = Message { to: self.me, class: Class::Task, lifetime_s, key: None, receipt: true, text, base64 };
+        let pattern = Submission::try_from(message).map_err(Failure::bad_request)?;
+        let _turn = self.sending.lock().await;
+        let (is_new, unsent) = self.with(|picture, now| begin(picture, now, &key, group, &pattern))?;
+        // The members are on disk before any is tasked, so a retry after a crash means the same ones.
+        self.save().await?;
+        for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
+            let task_for = |&to: &NodeId| Submission {
+                envelope: Envelope { to, key: Some(format!("\0order {key} {to}")), ..pattern.envelope },
+                body: pattern.body.clone(),
+            };
+            let answers = match self.node.call(Request::Submit(members.iter().map(task_for).collect())).await? {
+                Reply::Submitted(answers) => answers,
+                other => return Err(other.into()),
+            };
+            // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
+            let is_hopeless = |answer: &Result<_, Refusal>| answer.as_ref().is_err_and(|it| !it.is_temporary());
+            if let Some(Err(refusal)) =
+                answers.first().filter(|_| is_new && index == 0 && answers.iter().all(is_hopeless))
+            {
+                self.with(|picture, _| picture.groups.orders.remove(&key));
+                return Err(refusal.clone().into());
+            }
+            self.with(|picture, _| {
+                let order = picture.groups.orders.edit(&key)?;
+                order.members.extend(members.iter().copied().zip(answers.into_iter().map(Some)));
+                Some(())
+            });
+        }
+        self.save().await
+    }
+
+    /// Ends the lifetime of each of the order's tasks that has no outcome yet.
+    pub(crate) async fn cancel_order(&self, key: &String) -> Result<(), Failure> {
+        let _turn = self.sending.lock().await;
+        let open: Vec<_> = self.with(|picture, _| {
+            let order = picture.groups.orders.edit(key).ok_or_else(|| unknown("order", key))?;
+            order.cancelled = true;
+            let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
+            Ok::<_, Failure>(order.ids().filter(is_open).collect())
+        })?;
+        for tasks in open.chunks(TASKS_PER_BATCH) {
+            for reply in try_join_all(tasks.iter().map(|&id| self.node.call(Request::Cancel(id)))).await? {
+                match reply {
+                    // One that the node no longer holds has just had its outcome.
+                    Reply::Done | Reply::Refused(Refusal::UnknownMessage) => {}
+                    other => return Err(other.into()),
+                }
+            }
+        }
+        self.save().await
+    }
+}
+
+/// Returns whether the order is new, and the members that still need their task.
+fn begin(
+    picture: &mut Picture,
+    now: Moment,
+    key: &String,
+    group: String,
+    pattern: &Submission,
+) -> Result<(bool, Vec<NodeId>), Failure> {
+    let lifetime = pattern.envelope.lifetime.as_nanos().to_le_bytes();
+    let digest = blake3::Hasher::new().update(&lifetime).update(&pattern.body).finalize().to_string();
+    if let Some(order) = picture.groups.orders.get(key) {
+        if (&order.group, &order.digest) != (&group, &digest) {
+            let advice = format!("the key {key:?} already names a different order; choose another");
+            return Err(Failure::new(StatusCode::CONFLICT, "key_in_use", advice));
+        }
+        let unsent = order.members.iter().filter(|(_, answer)| !order.cancelled && !matches!(answer, Some(Ok(_))));
+        return Ok((false, unsent.map(|(&node, _)| node).collect()));
+    }
+    let nodes: Vec<_> =
+        picture.groups.members.get(&group).ok_or_else(|| unknown("group", &group))?.iter().copied().collect();
+    let (body, members) = (Excerpt::of(&pattern.body), nodes.iter().map(|&node| (node, None)).collect());
+    picture
+        .groups
+        .add_order(key.clone(), Order { number: 0, group, sent: now, body, digest, cancelled: false, members });
+    Ok((true, nodes))
+}
+
+pub fn unknown(what: &str, name: &str) -> Failure {
+    Failure::new(StatusCode::NOT_FOUND, &format!("unknown_{what}"), format!("this post knows no {what} {name:?}"))
+}
+
+/// Names appear in paths, where clients rewrite `.` and `..`.
+fn check_name(name: &str) -> Result<(), Failure> {
+    let fits = (1..=MAX_NAME_CHARACTERS).contains(&name.chars().count());
+    if fits && !name.contains(char::is_control) && !matches!(name, "." | "..") {
+        return Ok(());
+    }
+    Err(Failure::bad_request(format!(
+        "a group's name or an order's key is one line of 1 to {MAX_NAME_CHARACTERS} characters"
+    )))
+}

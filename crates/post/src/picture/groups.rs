@@ -1,0 +1,132 @@
+//! Named groups of devices, and orders: one task for each member of a group, with one combined state.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use embermesh_bundle::{MessageId, NodeId};
+use embermesh_node::api::Refusal;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Excerpt;
+use super::tasks::{MOST_TASKS, TaskState, Tasks};
+use crate::clock::Moment;
+use crate::shelf::{Row, Table, Which};
+
+pub const MOST_GROUPS: usize = 1000;
+pub const MOST_MEMBERS: usize = 10_000;
+const MOST_ORDERS: usize = 1000;
+
+pub struct Groups {
+    pub members: Table<String, BTreeSet<NodeId>>,
+    /// By key.
+    pub orders: Table<String, Order>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    pub number: u64,
+    pub group: String,
+    pub sent: Moment,
+    pub body: Excerpt,
+    /// Of the body and the lifetime, to tell a retry from a new order under an old key.
+    pub digest: String,
+    pub cancelled: bool,
+    /// The group as it was at the first try, with what the node has answered for each member.
+    pub members: BTreeMap<NodeId, Option<Result<MessageId, Refusal>>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderState {
+    /// Some member's task is accepted, handed on or overdue.
+    Waiting,
+    /// Every member has it.
+    Delivered,
+    /// Every member has reported success.
+    Done,
+    /// None waits, and some member failed, was refused, or is not known to have it.
+    Incomplete,
+}
+
+impl Groups {
+    pub fn load(saved: &[Row]) -> Result<Self> {
+        Ok(Self { members: Table::load("groups", saved)?, orders: Table::load("orders", saved)? })
+    }
+
+    pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
+        self.members.take_rows(which, out);
+        self.orders.take_rows(which, out);
+    }
+
+    pub fn newest_orders(&self) -> Vec<(&String, &Order)> {
+        let mut orders: Vec<_> = self.orders.iter().collect();
+        orders.sort_unstable_by_key(|(_, order)| std::cmp::Reverse(order.number));
+        orders
+    }
+
+    /// Numbers the order, and forgets the oldest ones: they are of no use once their tasks are forgotten.
+    pub fn add_order(&mut self, key: String, mut order: Order) {
+        let (newest, mut tasks) = (self.newest_orders(), order.members.len());
+        order.number = newest.first().map_or(0, |(_, last)| last.number + 1);
+        let is_too_old = |&(index, (_, old)): &(usize, &(&String, &Order))| {
+            tasks += old.members.len();
+            index + 1 >= MOST_ORDERS || tasks > MOST_TASKS
+        };
+        let old: Vec<String> =
+            newest.iter().enumerate().filter(is_too_old).map(|(_, (key, _))| (*key).clone()).collect();
+        old.iter().for_each(|key| drop(self.orders.remove(key)));
+        self.orders.insert(key, order);
+    }
+}
+
+impl Order {
+    pub fn ids(&self) -> impl Iterator<Item = MessageId> {
+        self.members.values().flatten().flatten().copied()
+    }
+
+    pub fn states<'a>(&'a self, tasks: &'a Tasks) -> impl Iterator<Item = TaskState> + 'a {
+        self.members.values().map(|answer| match answer {
+            Some(Ok(id)) => tasks.get(id).map_or(TaskState::Unknown, |task| task.state),
+            Some(Err(_)) => TaskState::Refused,
+            None => TaskState::Unknown,
+        })
+    }
+}
+
+pub fn count(states: impl Iterator<Item = TaskState>) -> BTreeMap<TaskState, u64> {
+    states.fold(BTreeMap::new(), |mut counts, state| {
+        *counts.entry(state).or_default() += 1;
+        counts
+    })
+}
+
+pub fn combine(counts: &BTreeMap<TaskState, u64>) -> OrderState {
+    match () {
+        () if counts.keys().any(|&state| state <= TaskState::Overdue) => OrderState::Waiting,
+        () if counts.keys().all(|&state| state == TaskState::Done) => OrderState::Done,
+        () if counts.keys().all(|state| matches!(state, TaskState::Done | TaskState::Delivered)) => {
+            OrderState::Delivered
+        }
+        () => OrderState::Incomplete,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::TaskState::*;
+    use super::*;
+
+    #[test]
+    fn an_order_is_only_as_far_along_as_its_slowest_member() {
+        let combined = |states: &[TaskState]| combine(&count(states.iter().copied()));
+        assert_eq!(combined(&[Done, Done]), OrderState::Done);
+        assert_eq!(combined(&[Done, Delivered]), OrderState::Delivered);
+        for open in [Accepted, HandedOn, Overdue] {
+            assert_eq!(combined(&[Done, Expired, open]), OrderState::Waiting);
+        }
+        for trouble in [Expired, Failed, Refused, InDoubt, Unknown] {
+            assert_eq!(combined(&[Done, trouble]), OrderState::Incomplete);
+        }
+    }
+}

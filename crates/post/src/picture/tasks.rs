@@ -1,0 +1,218 @@
+//! The tasks that this post has issued, and what is known of each.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use embermesh_bundle::MessageId;
+use embermesh_node::api::{Outcome, Report};
+use embermesh_node::status::{self, Trace};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Excerpt;
+use crate::clock::Moment;
+use crate::shelf::{Row, Table, Which};
+
+/// A day's worth at 2,000 an hour.
+pub const MOST_TASKS: usize = 50_000;
+const FORGOTTEN_AT_ONCE: usize = 500;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TaskState {
+    /// On this post's disk, and no other node is known to have taken it on.
+    Accepted,
+    HandedOn,
+    /// Its lifetime is over, or it was cancelled, and the device has not yet said whether it had it.
+    Overdue,
+    /// The device lost its disk, and cannot tell whether it had it.
+    InDoubt,
+    /// The node no longer holds it, and the post did not see its report.
+    Unknown,
+    Delivered,
+    /// Delivered, and the device has reported success.
+    Done,
+    /// Delivered, and the device has reported failure.
+    Failed,
+    /// It was not delivered and never will be.
+    Expired,
+    /// Only in an order: the node did not accept this member's task.
+    Refused,
+}
+
+impl TaskState {
+    /// Whether it is still unknown if the device has it or ever will.
+    pub fn is_open(self) -> bool {
+        self <= Self::Unknown
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Task {
+    number: u64,
+    pub state: TaskState,
+    /// Absent, like the next two, if the post saw only its report.
+    pub sent: Option<Moment>,
+    pub lifetime_s: Option<f64>,
+    pub body: Option<Excerpt>,
+    pub cancelled: bool,
+    pub result: Option<String>,
+}
+
+pub struct Tasks {
+    tasks: Table<MessageId, Task>,
+    oldest_first: BTreeMap<u64, MessageId>,
+}
+
+impl Tasks {
+    pub fn load(saved: &[Row]) -> Result<Self> {
+        let tasks: Table<MessageId, Task> = Table::load("tasks", saved)?;
+        Ok(Self { oldest_first: tasks.iter().map(|(&id, task)| (task.number, id)).collect(), tasks })
+    }
+
+    pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
+        self.tasks.take_rows(which, out);
+    }
+
+    pub fn get(&self, id: &MessageId) -> Option<&Task> {
+        self.tasks.get(id)
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = MessageId> {
+        self.oldest_first.values().rev().copied()
+    }
+
+    pub fn states(&self) -> impl Iterator<Item = TaskState> {
+        self.tasks.values().map(|task| task.state)
+    }
+
+    pub fn open(&self) -> impl Iterator<Item = MessageId> {
+        self.tasks.iter().filter(|(_, task)| task.state.is_open()).map(|(&id, _)| id)
+    }
+
+    /// A retry under the same key comes here again, and changes nothing.
+    pub fn accept(&mut self, id: MessageId, about: Option<(Excerpt, Duration)>, now: Moment) {
+        if let Some(task) = self.add(id, TaskState::Accepted) {
+            task.sent = Some(now);
+            (task.body, task.lifetime_s) = about.map(|(body, lifetime)| (body, lifetime.as_secs_f64())).unzip();
+        }
+    }
+
+    pub fn cancel(&mut self, id: MessageId) {
+        if let Some(task) = self.tasks.edit(&id) {
+            task.cancelled = true;
+        }
+    }
+
+    pub fn report(&mut self, report: &Report) {
+        self.add(report.id, TaskState::Unknown);
+        let state = match &report.outcome {
+            Outcome::Delivered => TaskState::Delivered,
+            Outcome::Overdue => TaskState::Overdue,
+            Outcome::Expired => TaskState::Expired,
+            Outcome::InDoubt => TaskState::InDoubt,
+            Outcome::Finished(result) => {
+                if let Some(task) = self.tasks.edit(&report.id) {
+                    task.state = if result.succeeded { TaskState::Done } else { TaskState::Failed };
+                    task.result = Some(result.text.clone());
+                }
+                return;
+            }
+        };
+        self.advance(report.id, state);
+    }
+
+    pub fn trace(&mut self, trace: &Trace) {
+        let state = match trace.state {
+            // A node that restarts forgets who has copies, so only a confirmed copy moves a task on.
+            status::State::HandedOn if trace.copies_on.is_empty() => return,
+            status::State::Accepted if self.get(&trace.id).is_some_and(|task| task.state == TaskState::HandedOn) => {
+                return;
+            }
+            status::State::Accepted => TaskState::Accepted,
+            status::State::HandedOn | status::State::Arrived => TaskState::HandedOn,
+            status::State::Delivered => TaskState::Delivered,
+            status::State::Overdue => TaskState::Overdue,
+            status::State::Expired => TaskState::Expired,
+            status::State::InDoubt => TaskState::InDoubt,
+            // The node's last word on it stands, though the node has forgotten it.
+            status::State::Unknown if self.get(&trace.id).is_some_and(|task| task.state == TaskState::InDoubt) => {
+                return;
+            }
+            status::State::Unknown => TaskState::Unknown,
+        };
+        self.advance(trace.id, state);
+    }
+
+    /// Reports are served again after a crash, and a result can overtake its receipt, so an outcome is never undone.
+    fn advance(&mut self, id: MessageId, state: TaskState) {
+        let is_news = self.get(&id).is_some_and(|task| task.state.is_open() && task.state != state);
+        if is_news && let Some(task) = self.tasks.edit(&id) {
+            task.state = state;
+        }
+    }
+
+    /// Returns the task unless it was known already.
+    fn add(&mut self, id: MessageId, state: TaskState) -> Option<&mut Task> {
+        if self.tasks.contains_key(&id) {
+            return None;
+        }
+        let number = self.oldest_first.last_key_value().map_or(0, |(last, _)| last + 1);
+        if self.tasks.len() >= MOST_TASKS {
+            self.forget_some();
+        }
+        self.oldest_first.insert(number, id);
+        let task = Task { number, state, sent: None, lifetime_s: None, body: None, cancelled: false, result: None };
+        self.tasks.insert(id, task);
+        self.tasks.edit(&id)
+    }
+
+    /// The oldest go first, and those that the node still works on go last.
+    fn forget_some(&mut self) {
+        let is_live = |id: &MessageId| self.tasks[id].state < TaskState::Unknown;
+        let among = |live| self.oldest_first.values().filter(move |id| is_live(id) == live);
+        for id in among(false).chain(among(true)).take(FORGOTTEN_AT_ONCE).copied().collect::<Vec<_>>() {
+            if let Some(task) = self.tasks.remove(&id) {
+                self.oldest_first.remove(&task.number);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embermesh_node::api::TaskResult;
+
+    use super::*;
+
+    fn id(seq: usize) -> MessageId {
+        format!("1-7-task-00c0ffee1234-{seq}").parse().unwrap()
+    }
+
+    fn state_after(outcomes: &[Outcome]) -> TaskState {
+        let mut tasks = Tasks::load(&[]).unwrap();
+        tasks.accept(id(0), None, Moment(0));
+        outcomes.iter().for_each(|outcome| tasks.report(&Report { id: id(0), outcome: outcome.clone() }));
+        tasks.accept(id(0), None, Moment(1));
+        tasks.get(&id(0)).unwrap().state
+    }
+
+    #[test]
+    fn an_outcome_is_not_undone_by_a_repeated_report_or_a_retry() {
+        let failed = Outcome::Finished(TaskResult { succeeded: false, text: "lens".into() });
+        assert_eq!(state_after(&[Outcome::Overdue]), TaskState::Overdue);
+        assert_eq!(state_after(&[Outcome::Overdue, Outcome::Delivered, Outcome::Overdue]), TaskState::Delivered);
+        assert_eq!(state_after(&[Outcome::InDoubt, Outcome::Expired, Outcome::InDoubt]), TaskState::Expired);
+        assert_eq!(state_after(&[failed, Outcome::Delivered]), TaskState::Failed);
+    }
+
+    #[test]
+    fn a_task_that_still_waits_outlasts_newer_ones_that_have_ended() {
+        let mut tasks = Tasks::load(&[]).unwrap();
+        tasks.accept(id(0), None, Moment(0));
+        (1..2 * MOST_TASKS).for_each(|seq| tasks.report(&Report { id: id(seq), outcome: Outcome::Delivered }));
+        assert!(tasks.states().count() <= MOST_TASKS);
+        assert_eq!(tasks.open().collect::<Vec<_>>(), [id(0)]);
+    }
+}

@@ -1,0 +1,156 @@
+//! Keeps the post's tables through a restart, in a store of their own, and writes only the rows that changed.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem;
+use std::ops::Deref;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use embermesh_store::{FolderDisk, LogStore, RecordId, Store};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Over twice what the tables hold when each is at its bound.
+const CAP_BYTES: u64 = 512 << 20;
+
+/// A row's table and key, with its value unless it was removed. Keys and values are JSON, which has no raw newline.
+pub struct Row {
+    name: String,
+    value: Option<String>,
+}
+
+/// A map that notes which rows have changed.
+pub struct Table<K, V> {
+    name: &'static str,
+    rows: BTreeMap<K, V>,
+    changed: BTreeSet<K>,
+}
+
+impl<K, V> Deref for Table<K, V> {
+    type Target = BTreeMap<K, V>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.rows
+    }
+}
+
+impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOwned> Table<K, V> {
+    pub fn load(name: &'static str, saved: &[Row]) -> Result<Self> {
+        let own = saved.iter().filter_map(|row| row.name.strip_prefix(name)?.strip_prefix(' ').zip(row.value.as_ref()));
+        let rows = own.map(|(key, value)| Ok((serde_json::from_str(key)?, serde_json::from_str(value)?)));
+        let rows = rows.collect::<Result<_>>().with_context(|| format!("cannot read the saved {name}"))?;
+        Ok(Self { name, rows, changed: BTreeSet::new() })
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        self.changed.insert(key.clone());
+        self.rows.insert(key, value);
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.rows.remove(key).inspect(|_| _ = self.changed.insert(key.clone()))
+    }
+
+    pub fn edit(&mut self, key: &K) -> Option<&mut V> {
+        self.rows.get_mut(key).inspect(|_| _ = self.changed.insert(key.clone()))
+    }
+
+    pub fn edit_or_default(&mut self, key: K) -> &mut V
+    where
+        V: Default,
+    {
+        self.changed.insert(key.clone());
+        self.rows.entry(key).or_default()
+    }
+
+    pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
+        let row = |key: &K| Row { name: format!("{} {}", self.name, json(key)), value: self.rows.get(key).map(json) };
+        let changed = mem::take(&mut self.changed);
+        match which {
+            Which::Changed => out.extend(changed.iter().map(row)),
+            Which::All => out.extend(self.rows.keys().map(row)),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Which {
+    Changed,
+    All,
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("rows have only keys that JSON can write")
+}
+
+/// Every call blocks.
+pub struct Shelf {
+    store: Box<dyn Store>,
+    records: HashMap<String, RecordId>,
+}
+
+impl Shelf {
+    pub fn open(folder: &Path) -> Result<(Self, Vec<Row>)> {
+        let mut store = Box::new(LogStore::open(FolderDisk::open(folder)?, CAP_BYTES)?);
+        let (mut records, mut rows) = (HashMap::new(), Vec::new());
+        store.scan(&mut |id, record| {
+            if let Some((name, value)) = String::from_utf8_lossy(record).split_once('\n') {
+                records.insert(name.to_owned(), id);
+                rows.push(Row { name: name.to_owned(), value: Some(value.to_owned()) });
+            }
+        });
+        Ok((Self { store, records }, rows))
+    }
+
+    /// Takes effect with the next write.
+    pub fn clear(&mut self) {
+        self.records.drain().for_each(|(_, id)| self.store.remove(id));
+    }
+
+    /// Syncs all of the rows or none. A shelf that failed is gone, since only opening it again tells what it holds.
+    pub fn write(mut self, rows: Vec<Row>) -> Result<Self> {
+        for Row { name, value } in rows {
+            if let Some(old) = self.records.remove(&name) {
+                self.store.remove(old);
+            }
+            if let Some(value) = value {
+                let id = self.store.put(format!("{name}\n{value}").as_bytes())?;
+                self.records.insert(name, id);
+            }
+        }
+        let done = self.store.begin_commit().run();
+        self.store.end_commit(done)?;
+        Ok(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_comes_back_with_its_edits_and_removals() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut shelf, saved) = Shelf::open(folder.path()).unwrap();
+        let mut table: Table<String, String> = Table::load("notes", &saved).unwrap();
+        let edits: [fn(&mut Table<String, String>); 3] = [
+            |table| ["a\nb", "gone"].into_iter().for_each(|key| table.insert(key.into(), "line\n".into())),
+            |table| table.edit(&"a\nb".into()).unwrap().push_str("more"),
+            |table| drop(table.remove(&"gone".into())),
+        ];
+        for edit in edits {
+            let mut rows = Vec::new();
+            edit(&mut table);
+            table.take_rows(Which::Changed, &mut rows);
+            shelf = shelf.write(rows).unwrap();
+        }
+        drop(shelf);
+
+        let (_, saved) = Shelf::open(folder.path()).unwrap();
+        assert_eq!(
+            *Table::<String, String>::load("notes", &saved).unwrap(),
+            [("a\nb".into(), "line\nmore".into())].into()
+        );
+        assert!(Table::<u32, u32>::load("note", &saved).unwrap().is_empty());
+    }
+}

@@ -1,0 +1,129 @@
+//! How the picture learns: from the requests and replies that pass by, and from questions that change nothing.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use embermesh_bundle::{Class, MessageId};
+use embermesh_daemon::{Observer, Unavailable};
+use embermesh_node::api::{Entry, Envelope, Outcome, Reply, Request, RequestId};
+use futures_util::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::Post;
+use crate::clock::Moment;
+use crate::picture::history::SAMPLE_EVERY;
+use crate::picture::{Excerpt, Picture};
+
+/// Tasks are traced this many at a time, so that the radios get their turn.
+const TRACES_AT_ONCE: usize = 64;
+const SAMPLES_PER_TRACE: usize = 5;
+
+/// Sees every request and reply, and changes none.
+pub struct Watcher {
+    post: Post,
+    awaited: HashMap<RequestId, Awaited>,
+}
+
+/// What a reply will not repeat from its request.
+enum Awaited {
+    /// Each task of a batch, by its index there.
+    Tasks(HashMap<usize, (Excerpt, Duration)>),
+    Cancel(MessageId),
+}
+
+impl Watcher {
+    pub fn new(post: Post) -> Self {
+        Self { post, awaited: HashMap::new() }
+    }
+}
+
+impl Observer for Watcher {
+    fn request(&mut self, id: RequestId, request: &Request) {
+        let awaited = match request {
+            Request::Submit(batch) => {
+                let tasks = batch.iter().enumerate().filter(|(_, one)| one.envelope.class == Class::Task);
+                let about = |body: &[u8], envelope: &Envelope| (Excerpt::of(body), envelope.lifetime);
+                Awaited::Tasks(tasks.map(|(index, one)| (index, about(&one.body, &one.envelope))).collect())
+            }
+            &Request::Cancel(message) => Awaited::Cancel(message),
+            // A node that is reopened numbers its requests afresh.
+            _ => return drop(self.awaited.remove(&id)),
+        };
+        self.awaited.insert(id, awaited);
+    }
+
+    fn reply(&mut self, id: RequestId, reply: &Reply) {
+        let awaited = self.awaited.remove(&id);
+        self.post.with(|picture, now| learn(picture, now, awaited, reply));
+    }
+}
+
+fn learn(picture: &mut Picture, now: Moment, mut awaited: Option<Awaited>, reply: &Reply) {
+    match reply {
+        Reply::Submitted(results) => {
+            for (index, result) in results.iter().enumerate() {
+                let about = if let Some(Awaited::Tasks(tasks)) = &mut awaited { tasks.remove(&index) } else { None };
+                if let Some(&id) = result.as_ref().ok().filter(|id| id.flow.class == Class::Task) {
+                    picture.tasks.accept(id, about, now);
+                }
+            }
+        }
+        Reply::Inbox(page) => {
+            // Newest first, so that a backlog's older readings are passed over unread.
+            for (entry, _) in page.items.iter().rev() {
+                if let Entry::Message(message) = entry {
+                    picture.nodes.hear(message, now);
+                }
+            }
+        }
+        Reply::Reports(page) => {
+            for (report, _) in page.items.iter().filter(|(report, _)| report.id.flow.class == Class::Task) {
+                picture.tasks.report(report);
+                let was_received = matches!(report.outcome, Outcome::Delivered | Outcome::Finished(_));
+                // A receipt carries no age. All that it proves is that the device was alive after the task was sent.
+                if let Some(sent) = picture.tasks.get(&report.id).and_then(|task| task.sent).filter(|_| was_received) {
+                    picture.nodes.note_alive(report.id.flow.destination, sent);
+                }
+            }
+        }
+        Reply::Trace(trace) => picture.tasks.trace(trace),
+        Reply::Done => {
+            if let Some(Awaited::Cancel(id)) = awaited {
+                picture.tasks.cancel(id);
+            }
+        }
+        _ => {}
+    }
+}
+
+/// Asks the node about these tasks. The [`Watcher`] sees the answers. Returns why each waits, if it does.
+pub async fn trace(post: &Post, tasks: &[MessageId]) -> Result<HashMap<MessageId, String>, Unavailable> {
+    let mut reasons = HashMap::new();
+    for some in tasks.chunks(TRACES_AT_ONCE) {
+        for reply in try_join_all(some.iter().map(|&id| post.node.call(Request::Trace(id)))).await? {
+            if let Reply::Trace(trace) = reply {
+                reasons.extend(trace.waiting_for.map(|reason| (trace.id, reason)));
+            }
+        }
+    }
+    Ok(reasons)
+}
+
+/// Samples the node's status, and follows open tasks even while nobody looks or reads the reports.
+pub async fn poll_node(post: Post) -> Result<()> {
+    loop {
+        for _ in 0..SAMPLES_PER_TRACE {
+            if let Ok(Reply::Status(status)) = post.node.call(Request::Status).await {
+                post.with(|picture, now| {
+                    let in_touch = status.neighbours.iter().map(|neighbour| neighbour.node).chain([status.node]);
+                    in_touch.for_each(|node| picture.nodes.note_alive(node, now));
+                    picture.history.record(*status, now);
+                });
+            }
+            sleep(SAMPLE_EVERY).await;
+        }
+        // A node that is unavailable is asked again next time.
+        let _ = trace(&post, &post.with(|picture, _| picture.tasks.open().collect::<Vec<_>>())).await;
+    }
+}
