@@ -1,0 +1,23 @@
+"""A client of an embermesh node. It retries safely, and keeps its place in the inbox and the reports."""
+
+from .bookmark import Bookmark, FileBookmark
+from .errors import Error, Refused, Unreachable
+from .model import Class, Message, Order, Outgoing, Page, Report, Result, Skipped
+from .node import Node
+
+__all__ = [
+    "Bookmark",
+    "Class",
+    "Error",
+    "FileBookmark",
+    "Message",
+    "Node",
+    "Order",
+    "Outgoing",
+    "Page",
+    "Refused",
+    "Report",
+    "Result",
+    "Skipped",
+    "Unreachable",
+]

@@ -1,0 +1,39 @@
+"""Where an application keeps its position in the inbox or the reports."""
+
+import os
+from pathlib import Path
+from typing import Protocol
+
+
+class Bookmark(Protocol):
+    def load(self) -> str | None:
+        """The saved position, or None if there never was one."""
+
+    def save(self, position: str) -> None:
+        """Must not return until the position would survive a crash."""
+
+
+class FileBookmark:
+    """A position in a small file. A crash leaves the old one or the new one."""
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path)
+
+    def load(self) -> str | None:
+        try:
+            return self.path.read_text(encoding="utf-8").strip()
+        except FileNotFoundError:
+            return None
+
+    def save(self, position: str) -> None:
+        draft = self.path.with_name(self.path.name + ".new")
+        with draft.open("w", encoding="utf-8") as file:
+            file.write(position)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(self.path)
+        folder = os.open(self.path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)

@@ -1,0 +1,110 @@
+"""What is sent and received."""
+
+from base64 import b64decode, b64encode
+from dataclasses import dataclass, field
+from typing import Any, Generic, Literal, Self, TypeVar
+from uuid import uuid4
+
+Class = Literal["task", "alert", "reading", "bulk"]
+Json = dict[str, Any]
+T = TypeVar("T")
+
+DAY_S = 86_400.0
+
+
+def new_key() -> str:
+    return uuid4().hex
+
+
+def encode(body: bytes | str) -> str:
+    return b64encode(body.encode() if isinstance(body, str) else body).decode()
+
+
+@dataclass(frozen=True)
+class Outgoing:
+    """A message to send. It has its key from the start, so sending it again yields the same message."""
+
+    to: int
+    body: bytes | str
+    class_: Class = "reading"
+    lifetime_s: float = DAY_S
+    receipt: bool = False
+    key: str = field(default_factory=new_key)
+
+    def to_json(self) -> Json:
+        envelope = {"to": self.to, "class": self.class_, "lifetime_s": self.lifetime_s, "receipt": self.receipt}
+        return {**envelope, "key": self.key, "base64": encode(self.body)}
+
+
+@dataclass(frozen=True)
+class Message:
+    id: str
+    source: int
+    class_: Class
+    size: int
+    body: bytes | None
+    """None above 64 KiB: fetch it with `Node.download` before moving on."""
+    hops: int
+    age_s: float
+    next: str
+
+
+@dataclass(frozen=True)
+class Skipped:
+    """A message that expired, and will never be handed over."""
+
+    id: str
+    source: int
+    class_: Class
+    next: str
+
+
+def entry_from(json: Json) -> Message | Skipped:
+    heading = json["id"], json["source"], json["class"]
+    if json["kind"] == "skipped":
+        return Skipped(*heading, json["next"])
+    body = b64decode(json["base64"]) if "base64" in json else None
+    return Message(*heading, json["bytes"], body, json["hops"], json["age_s"], json["next"])
+
+
+@dataclass(frozen=True)
+class Result:
+    succeeded: bool
+    text: str = ""
+
+
+@dataclass(frozen=True)
+class Report:
+    id: str
+    outcome: Literal["delivered", "overdue", "expired", "in_doubt", "finished"]
+    result: Result | None
+    next: str
+
+    @classmethod
+    def from_json(cls, json: Json) -> Self:
+        result = Result(json["result"]["succeeded"], json["result"]["text"]) if "result" in json else None
+        return cls(json["id"], json["outcome"], result, json["next"])
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    items: list[T]
+    next: str
+
+
+@dataclass(frozen=True)
+class Order:
+    """One task for each member of a group."""
+
+    key: str
+    state: Literal["waiting", "delivered", "done", "incomplete"]
+    members: dict[int, str]
+    """The state of each member's task."""
+    ids: dict[int, str]
+    """The id of each task that was accepted."""
+
+    @classmethod
+    def from_json(cls, json: Json) -> Self:
+        states = {member["node"]: member["state"] for member in json["members"]}
+        ids = {member["node"]: member["id"] for member in json["members"] if member["id"]}
+        return cls(json["key"], json["state"], states, ids)

@@ -1,0 +1,174 @@
+"""The calls that an application makes of its node."""
+
+import json
+import os
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import BinaryIO, TypeVar
+from urllib.parse import quote
+
+from .bookmark import Bookmark
+from .errors import Refused
+from .model import (
+    DAY_S,
+    Class,
+    Json,
+    Message,
+    Order,
+    Outgoing,
+    Page,
+    Report,
+    Result,
+    Skipped,
+    encode,
+    entry_from,
+    new_key,
+)
+from .transport import Transport
+
+LONG_POLL_S = 30.0
+DOWNLOAD_STEP_BYTES = 1 << 20
+
+Item = TypeVar("Item", bound=Message | Skipped | Report)
+
+
+class Node:
+    """A node, at its Unix socket or, given a `token`, at a "host:port".
+
+    A call is repeated while the node is away or refuses for now. After `patience_s` of that, it raises `Unreachable`
+    or `Refused`. Threads may share one `Node`.
+    """
+
+    def __init__(
+        self,
+        address: str | os.PathLike[str] = "/run/embermesh/api.sock",
+        *,
+        token: str | None = None,
+        patience_s: float = 60.0,
+    ) -> None:
+        self._transport = Transport(os.fspath(address), token and token.strip(), patience_s)
+
+    def send(self, message: Outgoing) -> str:
+        """Returns the message's id once it is on the node's disk."""
+        return str(self.call("POST", "/v1/messages", message.to_json())["id"])
+
+    def send_batch(self, messages: Sequence[Outgoing]) -> list[str | Refused]:
+        """Sends many under one sync, and keeps their order. Returns an id or a refusal for each."""
+        outcomes: dict[int, str | Refused] = {}
+        unsent = list(range(len(messages)))
+        for _ in self._transport.attempts():
+            reply = self.call("POST", "/v1/batches", {"messages": [messages[index].to_json() for index in unsent]})
+            for index, result in zip(unsent, reply["results"], strict=True):
+                outcomes[index] = result.get("id") or Refused(result["refused"])
+            unsent = [index for index, outcome in outcomes.items() if isinstance(outcome, Refused) and outcome.retry]
+            if not unsent:
+                break
+        return list(outcomes.values())
+
+    def send_file(
+        self,
+        to: int,
+        path: str | os.PathLike[str],
+        *,
+        class_: Class = "bulk",
+        lifetime_s: float = DAY_S,
+        receipt: bool = False,
+        key: str | None = None,
+    ) -> str:
+        """Streams a file as one message, and returns its id once all of it is on the node's disk."""
+        query = {"to": to, "class": class_, "lifetime_s": lifetime_s, "receipt": json.dumps(receipt)}
+        with open(path, "rb") as file:
+            reply = self._transport.call("POST", "/v1/files", {**query, "key": new_key() if key is None else key}, file)
+        return str(json.loads(reply)["id"])
+
+    def read_inbox(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Message | Skipped]:
+        """Acknowledges everything before `position`, and returns what follows. With `most=0` it only acknowledges."""
+        page = self._read("/v1/inbox", position, most, wait_s)
+        return Page([entry_from(entry) for entry in page["entries"]], page["next"])
+
+    def read_reports(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Report]:
+        page = self._read("/v1/reports", position, most, wait_s)
+        return Page([Report.from_json(report) for report in page["reports"]], page["next"])
+
+    def follow_inbox(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Message | Skipped]:
+        """Yields entries for ever. One counts as handled when the next is asked for.
+
+        The position is saved after each page and when the loop ends. A crash repeats up to `most` entries.
+        """
+        return _follow(bookmark, lambda position: self.read_inbox(position, most=most, wait_s=LONG_POLL_S))
+
+    def follow_reports(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Report]:
+        """Like `follow_inbox`. It needs a bookmark of its own."""
+        return _follow(bookmark, lambda position: self.read_reports(position, most=most, wait_s=LONG_POLL_S))
+
+    def download(self, message: Message, into: BinaryIO) -> None:
+        """Writes the body of an entry that is not yet acknowledged."""
+        for offset in range(0, message.size, DOWNLOAD_STEP_BYTES):
+            query = {"offset": offset, "max_bytes": DOWNLOAD_STEP_BYTES}
+            into.write(self._transport.call("GET", f"{_path_of(message.id)}/body", query, b""))
+
+    def finish(self, task_id: str, result: Result) -> None:
+        """Tells the task's issuer how it went. If the call has to be repeated, the issuer may hear it twice."""
+        self.call("POST", f"{_path_of(task_id)}/result", {"succeeded": result.succeeded, "text": result.text})
+
+    def cancel(self, message_id: str) -> None:
+        """Ends the message's lifetime now. A report says whether that was in time."""
+        self.call("POST", f"{_path_of(message_id)}/cancel")
+
+    def doubts(self) -> list[str]:
+        """Messages that this node may have delivered before it lost its disk."""
+        return list(self.call("GET", "/v1/doubts")["ids"])
+
+    def settle_doubts(self, *, had: Iterable[str] = (), lacks: Iterable[str] = ()) -> None:
+        self.call("POST", "/v1/doubts", {"had": list(had), "lacks": list(lacks)})
+
+    def trace(self, message_id: str) -> Json:
+        return self.call("GET", _path_of(message_id))
+
+    def status(self) -> Json:
+        return self.call("GET", "/v1/status")
+
+    def set_group(self, name: str, members: Iterable[int]) -> None:
+        """This and the next two need a node with a `[post]` table."""
+        self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})
+
+    def send_order(self, group: str, body: bytes | str, *, lifetime_s: float, key: str | None = None) -> Order:
+        """Sends a task to every member. Those that are still refused after `patience_s` have the state "refused"."""
+        key = new_key() if key is None else key
+        order = {"group": group, "key": key, "lifetime_s": lifetime_s, "base64": encode(body)}
+        for _ in self._transport.attempts():
+            reply = self.call("POST", "/v1/post/orders", order)
+            if reply["cancelled"] or not any(member.get("refused", {}).get("retry") for member in reply["members"]):
+                break
+        return Order.from_json(reply)
+
+    def order(self, key: str) -> Order:
+        return Order.from_json(self.call("GET", f"/v1/post/orders/{quote(key, safe='')}"))
+
+    def call(self, method: str, path: str, body: Json | None = None, **query: object) -> Json:
+        """Makes any call of the HTTP interface. It must be one that is safe to repeat."""
+        content = b"" if body is None else json.dumps(body).encode()
+        return dict(json.loads(self._transport.call(method, path, query, content)))
+
+    def _read(self, path: str, position: str | None, most: int, wait_s: float) -> Json:
+        query = {"from": position, "max": most, "wait_s": wait_s}
+        return dict(json.loads(self._transport.call("GET", path, query, b"", wait_s)))
+
+
+def _path_of(message_id: str) -> str:
+    return f"/v1/messages/{quote(message_id, safe='')}"
+
+
+def _follow(bookmark: Bookmark, read: Callable[[str | None], Page[Item]]) -> Iterator[Item]:
+    saved = bookmark.load()
+    while True:
+        page, handled = read(saved), saved
+        try:
+            for item in page.items:
+                yield item
+                handled = item.next
+            handled = page.next
+        finally:
+            # Saved before it is presented, because presenting it is the acknowledgement.
+            if handled is not None and handled != saved:
+                bookmark.save(handled)
+                saved = handled

@@ -1,0 +1,90 @@
+"""HTTP to a node, with retries."""
+
+import json
+import os
+import random
+import socket
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException
+from typing import BinaryIO
+from urllib.parse import urlencode
+
+from .errors import Error, Refused, Unreachable
+
+REPLY_TIMEOUT_S = 60.0
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 2.0
+
+
+class UnixConnection(HTTPConnection):
+    def __init__(self, path: str, timeout: float) -> None:
+        super().__init__("node", timeout=timeout)
+        self.path = path
+
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(self.timeout)
+        self.sock.connect(self.path)
+
+
+class Transport:
+    """Each call has its own connection, so threads can share one transport."""
+
+    def __init__(self, address: str, token: str | None, patience_s: float) -> None:
+        self.address, self.token, self.patience_s = address, token, patience_s
+
+    def attempts(self) -> Iterator[None]:
+        """Yields at once, and then after growing pauses until `patience_s` has passed since the first failure."""
+        yield
+        deadline, pause_s = time.monotonic() + self.patience_s, FIRST_PAUSE_S
+        while (left_s := deadline - time.monotonic()) > 0:
+            time.sleep(min(left_s, pause_s * random.uniform(0.5, 1)))
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+            yield
+
+    def call(
+        self, method: str, path: str, query: Mapping[str, object], body: bytes | BinaryIO, wait_s: float = 0
+    ) -> bytes:
+        target = f"{path}?{urlencode({name: value for name, value in query.items() if value is not None})}"
+        failure: Error | None = None
+        for _ in self.attempts():
+            try:
+                return self._call_once(method, target, body, wait_s + REPLY_TIMEOUT_S)
+            except Refused as refusal:
+                if not refusal.retry:
+                    raise
+                failure = refusal
+            except PermissionError as error:
+                raise Unreachable(f"{self.address}: {error.strerror}; is this user in the node's group?") from error
+            except (OSError, HTTPException) as error:
+                failure = Unreachable(f"{self.address}: {error}")
+        assert failure, "there is always a first attempt"
+        raise failure
+
+    def _call_once(self, method: str, target: str, body: bytes | BinaryIO, timeout_s: float) -> bytes:
+        if isinstance(body, bytes):
+            headers = {"Content-Length": str(len(body))}
+        else:
+            headers = {"Content-Length": str(body.seek(0, os.SEEK_END))}
+            body.seek(0)
+        if self.token is None:
+            connection: HTTPConnection = UnixConnection(self.address, timeout_s)
+        else:
+            connection = HTTPConnection(self.address, timeout=timeout_s)
+            headers["Authorization"] = f"Bearer {self.token}"
+        with closing(connection):
+            try:
+                connection.request(method, target, body, headers)
+            except BrokenPipeError:
+                pass  # The node answered without waiting for the rest of the body.
+            reply = connection.getresponse()
+            content = reply.read()
+        if reply.status == 200:
+            return content
+        if reply.getheader("Content-Type") != "application/json":
+            raise HTTPException(f"status {reply.status}, and not from a node")
+        problem = json.loads(content)
+        if problem["cause"] == "unavailable":
+            raise HTTPException(problem["message"])
+        raise Refused(problem)

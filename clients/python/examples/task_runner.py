@@ -1,0 +1,69 @@
+"""A device's task runner: gives each task to a program on its standard input, in order and never twice.
+
+A task is noted, with the inbox position, in one transaction before it starts. So a crash cannot run it again, and
+its issuer is told that it was interrupted.
+"""
+
+import argparse
+import math
+import sqlite3
+import subprocess
+from collections.abc import Sequence
+
+from embermesh import Message, Node, Result
+
+MAX_RESULT_BYTES = 512
+SCHEMA = """
+    CREATE TABLE IF NOT EXISTS bookmark (only INTEGER PRIMARY KEY, position TEXT);
+    CREATE TABLE IF NOT EXISTS untold (task TEXT PRIMARY KEY, succeeded INTEGER, text TEXT);
+    INSERT OR IGNORE INTO bookmark VALUES (1, NULL);
+"""
+
+
+def run(command: Sequence[str], task: bytes) -> Result:
+    try:
+        ended = subprocess.run(command, input=task, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
+    except OSError as error:
+        return Result(False, f"cannot start the program: {error.strerror}")
+    return Result(ended.returncode == 0, ended.stdout.strip()[-MAX_RESULT_BYTES:].decode(errors="ignore"))
+
+
+def tell_results(node: Node, record: sqlite3.Connection) -> None:
+    for task, succeeded, text in record.execute("SELECT * FROM untold").fetchall():
+        node.finish(task, Result(bool(succeeded), text))
+        with record:
+            record.execute("DELETE FROM untold WHERE task = ?", (task,))
+
+
+def take_one(node: Node, record: sqlite3.Connection, command: Sequence[str]) -> None:
+    # One at a time, so that a task which expires or is cancelled while an earlier one runs is skipped.
+    (position,) = record.execute("SELECT position FROM bookmark").fetchone()
+    page = node.read_inbox(position, most=1, wait_s=30)
+    task = next((entry for entry in page.items if isinstance(entry, Message) and entry.class_ == "task"), None)
+    with record:
+        record.execute("UPDATE bookmark SET position = ?", (page.next,))
+        if task:
+            record.execute("INSERT INTO untold VALUES (?, 0, 'interrupted; it may have run in part')", (task.id,))
+    if task:
+        node.read_inbox(page.next, most=0)  # The issuer gets its receipt now, however long the task takes.
+        result = run(command, task.body or b"")
+        with record:
+            record.execute("REPLACE INTO untold VALUES (?, ?, ?)", (task.id, result.succeeded, result.text))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--socket", default="/run/embermesh/api.sock")
+    parser.add_argument("--record", required=True, help="an SQLite file for this program's own record")
+    parser.add_argument("command", nargs="+", help="the program that carries out a task; it fails by its exit status")
+    args = parser.parse_args()
+
+    node, record = Node(args.socket, patience_s=math.inf), sqlite3.connect(args.record)
+    record.executescript(SCHEMA)
+    while True:
+        tell_results(node, record)
+        take_one(node, record, args.command)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,84 @@
+"""Real nodes, and other servers, as processes on loopback."""
+
+import os
+import secrets
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+from embermesh import Node
+
+BINARY = os.environ.get("EMBERMESH_BINARY", str(Path(__file__).parents[3] / "target/debug/embermesh"))
+PATIENCE_S = 120  # It only turns a hang into a failure.
+
+
+def eventually(holds):
+    deadline = time.monotonic() + PATIENCE_S
+    while not (value := holds()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.02)
+    return value
+
+
+def await_growth(items, by):
+    target = len(items) + by
+    eventually(lambda: len(items) > target)
+
+
+def free_port(kind=socket.SOCK_STREAM):
+    with socket.socket(type=kind) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+class Rig:
+    """Node 1 is a post, and every other node hears only that one."""
+
+    def __init__(self, folder):
+        self.folder, self.processes, self.nodes, self.radios = folder, [], {}, {}
+        self.token, self.console_port = secrets.token_hex(), free_port()
+
+    def enrol(self, members="1,post,38.5,-122.7\n2,sensor,38.51,-122.71\n3,drone,,\n"):
+        (self.folder / "list.csv").write_text("node,role,latitude,longitude\n" + members)
+        for arguments in (["init", "fleet"], ["enrol", "fleet", "--list", "list.csv"]):
+            subprocess.run([BINARY, *arguments], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+        return self
+
+    def home(self, node):
+        return self.folder / "fleet/nodes" / str(node)
+
+    def secret(self, node, name, text):
+        (self.home(node) / name).touch(0o600)
+        (self.home(node) / name).write_text(text)
+
+    def start(self, node, settings=""):
+        for one in {1, node} - self.radios.keys():
+            self.radios[one] = f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}"
+        settings += f"\n[radios.field]\nrate_bps = 50000000\nmtu = 1400\nbind = '{self.radios[node]}'\n"
+        if node == 1:
+            self.secret(1, "token", self.token)
+            settings += f"[api.tcp]\nlisten = '127.0.0.1:{self.console_port}'\ntoken_file = 'token'\n"
+        else:
+            settings += f"peers = ['{self.radios[1]}']\n"
+        (self.home(node) / "node.toml").write_text(settings)
+        return self.restart(node)
+
+    def restart(self, node):
+        self.nodes[node] = self.spawn([BINARY, "node", "--settings", "node.toml"], cwd=self.home(node))
+        client = Node(self.home(node) / "api.sock", patience_s=PATIENCE_S)
+        client.status()
+        return client
+
+    def kill(self, node):
+        self.nodes[node].kill()
+        self.nodes[node].wait()
+
+    def spawn(self, command, **options):
+        self.processes.append(subprocess.Popen(command, **options))
+        return self.processes[-1]
+
+    def close(self):
+        for process in self.processes:
+            process.kill()
+            process.wait()
