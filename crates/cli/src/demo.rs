@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use embermesh_lab::Script;
 use embermesh_node::Tuning;
-use embermesh_runner::demo::LiveView;
+use embermesh_runner::demo::{Console, LiveView};
 use embermesh_runner::{Options, Share};
 use embermesh_workload::Workload;
 
@@ -27,12 +27,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Workload::demo().save(&workload)?;
     let script = Arc::new(Script::new(Workload::load(&workload)?));
     let (nodes, duration_s) = (script.workload.nodes.len(), script.workload.duration_s);
+    let console = Console::new(&script.workload)?;
     writeln!(
         stdout(),
         "{nodes} nodes run for {duration_s} s, each a real process with its own disk.\n\
          Readings flow to the post and tasks flow back, until a jammer cuts the valley.\n\
-         The record goes in {}\n",
-        out.display()
+         The record goes in {}\n\
+         While it runs, the post's own console is at\n{}\n",
+        out.display(),
+        console.url()
     )?;
     let options = Options {
         program: std::env::current_exe()?,
@@ -42,6 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         share: Share::WHOLE,
         emulator: None,
         keep_nodes: false,
+        console: Some(console),
     };
     let outcome = embermesh_runner::run(&script, &options, &mut LiveView::new(&script))?;
     writeln!(stdout())?;

@@ -33,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Args { workload, out, tuning, share, emulator, keep_nodes } = args;
     let script = Arc::new(Script::new(Workload::load(&workload)?));
     let (program, share) = (std::env::current_exe()?, share.unwrap_or(Share::WHOLE));
-    let options = Options { program, workload, out, tuning: tuning.into(), share, emulator, keep_nodes };
+    let options = Options { program, workload, out, tuning: tuning.into(), share, emulator, keep_nodes, console: None };
     let mut line = ProgressLine { duration_s: script.workload.duration_s, ..ProgressLine::default() };
     let outcome = embermesh_runner::run(&script, &options, &mut line)?;
     drop(line);

@@ -12,6 +12,7 @@ use embermesh_node::Tuning;
 use embermesh_report::{Played, Run};
 
 use crate::control::{self, Join, Whole};
+use crate::demo::Console;
 use crate::fleet::{Enroller, Fleet, Site};
 use crate::play::play;
 use crate::seat::Seat;
@@ -29,6 +30,7 @@ pub struct Options {
     pub emulator: Option<String>,
     /// Leave the nodes' folders in `out`.
     pub keep_nodes: bool,
+    pub console: Option<Console>,
 }
 
 /// Of the whole run, whichever share this machine had.
@@ -50,7 +52,7 @@ pub fn run(script: &Arc<Script>, options: &Options, watcher: &mut dyn Watcher) -
     let join = Join { share: *share, fingerprint: control::fingerprint(&script.workload), tuning: *tuning };
     let (seat, welcome) = Seat::join(&emulator, &join)?;
 
-    let fleet = Fleet::start(&Enroller::new(script, &site, &welcome, *tuning), &nodes)?;
+    let fleet = Fleet::start(&Enroller::new(script, &site, &welcome, options), &nodes)?;
     let played = play(script, &fleet, &seat, watcher);
     fleet.save_logs(&out.join("nodes.log"))?;
     let (log, figures) = played?;

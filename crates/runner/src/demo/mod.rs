@@ -2,6 +2,7 @@
 
 mod map;
 mod story;
+mod web;
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use console::{Term, truncate_str};
 use embermesh_lab::{Event, Script};
 
 use self::story::Story;
+pub use self::web::Console;
 use crate::Watcher;
 
 const NEWS_LINES: usize = 4;

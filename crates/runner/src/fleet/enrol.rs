@@ -9,12 +9,12 @@ use embermesh_daemon::enrol::mark_data_folder;
 use embermesh_daemon::settings::{Api, Emulator, Faults, Radio, Settings};
 use embermesh_lab::Script;
 use embermesh_link::RadioSpec;
-use embermesh_node::Tuning;
 use embermesh_trust::{Authority, Roster};
 use embermesh_workload::{FaultKind, Node};
 
 use super::Site;
 use super::host::{Host, SETTINGS_FILE};
+use crate::Options;
 use crate::seat::Welcome;
 
 pub struct Enroller<'a> {
@@ -23,15 +23,15 @@ pub struct Enroller<'a> {
     authority: Authority,
     roster: Roster,
     emulator: SocketAddr,
-    tuning: Tuning,
+    options: &'a Options,
 }
 
 impl<'a> Enroller<'a> {
-    pub fn new(script: &'a Script, site: &'a Site, welcome: &Welcome, tuning: Tuning) -> Self {
+    pub fn new(script: &'a Script, site: &'a Site, welcome: &Welcome, options: &'a Options) -> Self {
         let authority = Authority::from_seed(welcome.authority_seed);
         let certify = |node: &Node| authority.certify(node.id, node.role, script.is_issuer(node.id), 0);
         let roster = script.workload.nodes.iter().map(certify).collect();
-        Self { script, site, authority, roster, emulator: welcome.emulator, tuning }
+        Self { script, site, authority, roster, emulator: welcome.emulator, options }
     }
 
     pub fn enrol(&self, node: &Node) -> Result<Host> {
@@ -39,7 +39,11 @@ impl<'a> Enroller<'a> {
         let home = site.homes.join(node.id.to_string());
         let settings = self.settings(node, &home);
         fs::create_dir(&home)?;
-        fs::write(home.join(SETTINGS_FILE), settings.to_toml()?)?;
+        let text = match self.options.console.as_ref().filter(|console| console.post == node.id) {
+            Some(console) => console.install(&script.workload, &home, settings.clone())?,
+            None => settings.to_toml()?,
+        };
+        fs::write(home.join(SETTINGS_FILE), text)?;
         let credentials = self.authority.enrol(node.id, node.role, script.is_issuer(node.id), 0, &self.roster);
         credentials.save(&settings.credentials)?;
         mark_data_folder(&settings.data)?;
@@ -63,7 +67,7 @@ impl<'a> Enroller<'a> {
             storage_bytes: node.storage_bytes,
             api: Api { socket: self.site.sockets.join(node.id.to_string()), ..Api::default() },
             radios: node.radios.iter().map(radio).collect(),
-            tuning: self.tuning,
+            tuning: self.options.tuning,
             faults: Faults {
                 clock_offset_file: hook(FaultKind::Clock, "clock-offset"),
                 undo_journal: hook(FaultKind::PowerLoss, "undo-journal"),
