@@ -29,6 +29,27 @@ The guess was that one thread would pass over 100,000 a second. It passed 37,000
 to other threads lifted that limit, so `recvmmsg` was not tried. With the machine oversubscribed (load average 191) the
 last row collapsed to a median of 73 ms and 70% dropped, and the run said so in two warnings.
 
+## On a full machine, threads are the emulator's share
+
+The real heal storm (1,000 nodes, cut to 130 s, so 100 s after the heal) was pinned to two cores that other work also
+wanted. One run each, so only the large differences mean anything.
+
+| design | late, median | late, p99 | readings delivered |
+| --- | --- | --- | --- |
+| one sending thread, as "half the cores" gave | 2,951 ms | 5,287 ms | 6% |
+| one sending thread, nodes at nice 19 | 0.4 ms | 80 ms | 72% |
+| 32 sending threads | 42 ms | 598 ms | 96% |
+
+Sizing the threads by cores was the wrong guess. A full machine is shared equally among runnable threads, so one sender
+among hundreds of busy nodes fell seconds behind, and at those delays the mesh carried almost nothing. Lowering the nodes'
+priority made the emulator precise, but gave the nodes' time to every other program on the machine. Raising the emulator's
+needs privileges. There is now a sending thread for each 32 nodes, up to 32.
+
+The thread that receives is still one. With all 4,162 real nodes in four shares on the emulator's own machine (load average
+44 to 60 on 32 cores), the first 90 s of the fleet's day cost 2.5 cores and broke no promise, but p99 lateness was 486 ms and
+the kernel dropped 19,796 datagrams beside 774,906 received. The cause was not isolated; the likeliest is every node
+shaking hands at time 0. At that size the emulator should have a machine of its own.
+
 ## What went wrong
 
 - Socket overflows were first read from `/proc/net/udp` at time 0 and at the end. Both 4,162-node rows have a worst case

@@ -24,6 +24,18 @@ Time namespaces do not move the wall clock, and `libfaketime` would be a depende
 monotonic clock. The node instead adds an offset from a file, read at start and on SIGUSR1. SIGUSR1 kills a process that
 has not yet installed its handler, so the runner first waits for the bit in `SigCgt`.
 
+## Power cuts bite only on a busy node
+
+| run | cuts | unsynced writes at the cuts | lost or torn | verdict on what was accepted |
+| --- | --- | --- | --- | --- |
+| `chaos`, seed 1 | 54 | 0 | 0 | kept |
+| four lone sensors, 500 readings a second each | 40 | 18 | 15 | all 60,000 kept |
+| one lone sensor, with the commit's sync removed on purpose | 6 | 1,775 | 1,354 | all 3,000 lost |
+
+A node syncs right after it writes, so a cut at a scripted time nearly always finds nothing in between. Delaying the cut
+until a write was under way would have bent the workload's times, so the run prints these counts instead. The third row is
+the test `power_cuts_under_load_lose_nothing_that_was_accepted`, which shows that a missing sync cannot hide.
+
 ## What went wrong
 
 Enrolling and starting each node in one parallel step failed in two of three 1,000-node starts with "another process has
