@@ -56,15 +56,22 @@ impl<'a> Driver<'a> {
 
     /// May be cancelled at any point, and followed by [`Self::finish`].
     pub async fn run(&mut self) -> Halt {
+        let mut slept = true;
         loop {
-            if self.send_replies() {
-                // An application hears 'accepted' before its message can be heard anywhere else.
+            // An application hears 'accepted' before its message can be heard anywhere else, and a node that never
+            // runs out of datagrams still serves its clients.
+            if self.send_replies() || !slept {
                 task::yield_now().await;
             }
             self.transmit();
             self.start_commit();
-            task::coop::consume_budget().await;
-            if let Err(halt) = poll_fn(|cx| self.poll_inputs(cx)).await {
+            slept = false;
+            let inputs = poll_fn(|cx| {
+                let polled = self.poll_inputs(cx);
+                slept |= polled.is_pending();
+                polled
+            });
+            if let Err(halt) = inputs.await {
                 return halt;
             }
         }
