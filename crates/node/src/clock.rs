@@ -4,6 +4,9 @@
 //! switched off is a *gap*, which only the wall clock can measure. A gap counts toward the upper bound of an age
 //! at once, and toward the lower bound only when a neighbour has confirmed it.
 
+#[cfg(test)]
+mod tests;
+
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, Malformed, Now, Reader, Wire, wire_struct};

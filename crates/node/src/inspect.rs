@@ -122,8 +122,9 @@ impl Core {
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to node {destination}, or a carrier"),
         };
-        let has_gone_on =
-            successor.is_some() || flow.get(seq).is_some_and(|held| held.depth > 0 && !flow.unshared.contains(seq));
+        // After a restart the node no longer knows which pieces left, and does not claim that any did.
+        let has_gone_on = flow.dealings.iter().any(|dealing| dealing.has.contains(seq))
+            || (id.flow.source == self.me && id.flow.epoch == self.epoch && !flow.unshared.contains(seq));
         let state = match () {
             () if flow.overdue.contains(seq) => State::Overdue,
             () if has_gone_on => State::HandedOn,

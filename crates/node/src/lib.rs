@@ -12,6 +12,8 @@ mod clock;
 mod config;
 mod control;
 mod core;
+#[cfg(test)]
+mod exhaustive;
 mod expiry;
 mod flow;
 mod inbox;

@@ -30,10 +30,12 @@ pub struct Marks {
     revision: u64,
     /// For each start that has served a reader, the furthest position that it can have handed out.
     starts: Vec<Position>,
+    /// The last of those is over too, so the log's present end says nothing about it.
+    is_sealed: bool,
     /// A position from a lost disk, which has been dealt with and now only means "from the beginning".
     forgiven: Option<Position>,
 }
-wire_struct!(Marks { acknowledged, end, revision, starts, forgiven });
+wire_struct!(Marks { acknowledged, end, revision, starts, is_sealed, forgiven });
 
 #[derive(Debug)]
 pub struct Stored<B> {
@@ -62,6 +64,7 @@ pub struct Log<B> {
     epoch: Epoch,
     marks: Marks,
     marks_twins: Twins,
+    is_seal_unsaved: bool,
     batches: VecDeque<Stored<B>>,
     /// No position is handed out before this is synced.
     ready: Ticket,
@@ -71,12 +74,17 @@ pub struct Log<B> {
 impl<B: Batch> Log<B> {
     pub fn new(epoch: Epoch) -> Self {
         let (marks, marks_twins, batches, ready) = Default::default();
-        Self { epoch, marks, marks_twins, batches, ready, waiter: None }
+        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None }
     }
 
-    pub fn recover_marks(&mut self, marks: Marks, twins: Twins) {
-        let end = self.marks.end.max(marks.end);
-        (self.marks, self.marks_twins) = (Marks { end, ..marks }, twins);
+    /// Damage can bring older marks back, and batches that were acknowledged.
+    pub fn recover_marks(&mut self, marks: Marks, twins: Twins, vault: &mut Vault) {
+        let progress = |marks: &Marks| (marks.acknowledged, marks.revision, marks.starts.len());
+        if progress(&marks) < progress(&self.marks) {
+            return vault.erase(twins);
+        }
+        self.marks = Marks { end: self.marks.end.max(marks.end), ..marks };
+        vault.erase(std::mem::replace(&mut self.marks_twins, twins));
     }
 
     pub fn recover_batch(&mut self, index: u64, batch: B, twins: Twins) {
@@ -84,8 +92,13 @@ impl<B: Batch> Log<B> {
         self.batches.push_back(Stored { index, batch, twins, written: Ticket::default() });
     }
 
-    pub fn finish_recovery(&mut self) {
+    pub fn finish_recovery(&mut self, vault: &mut Vault) {
         self.batches.make_contiguous().sort_unstable_by_key(|stored| stored.index);
+        self.drop_acknowledged(vault);
+        if let Some(last) = self.marks.starts.last_mut().filter(|_| !self.marks.is_sealed) {
+            (last.index, last.revision) = (self.marks.end, self.marks.revision);
+            (self.marks.is_sealed, self.is_seal_unsaved) = (true, true);
+        }
     }
 
     /// Whether the application has presented a position, or said that it has none, since this start.
@@ -171,6 +184,9 @@ impl<B: Batch> Log<B> {
     }
 
     pub fn append(&mut self, batch: B, vault: &mut Vault) {
+        if self.is_seal_unsaved {
+            self.save_marks(vault);
+        }
         let (index, twins) = (self.marks.end, vault.write(&batch.to_note(self.marks.end)));
         self.marks.end += batch.len();
         self.batches.push_back(Stored { index, batch, twins, written: vault.sync() });
@@ -181,9 +197,7 @@ impl<B: Batch> Log<B> {
             return;
         }
         self.marks.acknowledged = index;
-        while let Some(stored) = self.batches.pop_front_if(|stored| stored.end() <= index) {
-            vault.erase(stored.twins);
-        }
+        self.drop_acknowledged(vault);
         self.save_marks(vault);
     }
 
@@ -211,24 +225,28 @@ impl<B: Batch> Log<B> {
 
     fn recognises(&self, position: Position) -> bool {
         let Some(at) = self.marks.starts.iter().position(|start| start.epoch == position.epoch) else { return false };
-        let is_latest = at + 1 == self.marks.starts.len();
-        let furthest = if is_latest { self.position(self.marks.end) } else { self.marks.starts[at] };
+        let furthest = if position.epoch == self.epoch { self.position(self.marks.end) } else { self.marks.starts[at] };
         position.index <= furthest.index && position.revision <= furthest.revision
     }
 
     fn begin_start(&mut self, presented: Option<Position>) {
         let furthest = self.position(self.marks.end);
+        self.marks.is_sealed = false;
         let starts = &mut self.marks.starts;
-        if let Some(last) = starts.last_mut() {
-            *last = Position { epoch: last.epoch, ..furthest };
-        }
         starts.push(furthest);
         if starts.len() > MOST_STARTS {
             starts.remove(usize::from(presented.is_some_and(|position| position.epoch == starts[0].epoch)));
         }
     }
 
+    fn drop_acknowledged(&mut self, vault: &mut Vault) {
+        while let Some(stored) = self.batches.pop_front_if(|stored| stored.end() <= self.marks.acknowledged) {
+            vault.erase(stored.twins);
+        }
+    }
+
     fn save_marks(&mut self, vault: &mut Vault) {
+        self.is_seal_unsaved = false;
         vault.rewrite(&mut self.marks_twins, &B::marks_note(self.marks.clone()));
     }
 }

@@ -43,6 +43,8 @@ pub enum Note {
         reports: Vec<Report>,
     },
     Decree(Box<Decree>),
+    /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
+    Census(u32),
 }
 wire_enum!(Note {
     1 => Mark { version, lost_at },
@@ -58,9 +60,20 @@ wire_enum!(Note {
     11 => ReportMarks(marks),
     12 => Reports { index, reports },
     13 => Decree(decree),
+    14 => Census(sum),
 });
 
 impl Note {
+    /// A hash of the note's `bytes` if a message could be delivered wrongly without it, and otherwise zero.
+    pub fn fingerprint(&self, bytes: &[u8]) -> u32 {
+        match self {
+            Self::Calendar(_) | Self::Ledger { .. } | Self::Issuer(_) | Self::InboxMarks(_) | Self::InboxRun { .. } => {
+                blake3::hash(bytes).as_bytes()[..4].iter().fold(0, |bits, &byte| bits << 8 | u32::from(byte))
+            }
+            _ => 0,
+        }
+    }
+
     /// The steady time in the note, which the clock must start after.
     pub fn steady_ms(&self) -> Option<u64> {
         match self {

@@ -84,10 +84,16 @@ impl Contents {
     }
 }
 
+fn decode_note((bytes, mut twins): (Vec<u8>, Twins)) -> (Result<Note, Malformed>, Twins) {
+    let note = Note::from_bytes(&bytes);
+    twins.fingerprint = note.as_ref().map_or(0, |note| note.fingerprint(&bytes));
+    (note, twins)
+}
+
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
         let Contents { pieces, notes, unreadable } = Contents::read(&mut *store);
-        let notes: Vec<_> = notes.into_iter().map(|(bytes, twins)| (Note::from_bytes(&bytes), twins)).collect();
+        let notes: Vec<_> = notes.into_iter().map(decode_note).collect();
         for (note, _) in &notes {
             if let Ok(Note::Mark { version, .. }) = note
                 && *version != FORMAT_VERSION
@@ -104,21 +110,29 @@ impl Core {
             Note::Calendar(calendar) => Some(calendar.clone()),
             _ => None,
         });
-        let mut core = Self::new(config, store, Clock::start(calendar, latest_stamp, now), seed);
+        let census = notes.iter().fold(0, |sum: u32, (_, twins)| sum.wrapping_add(twins.fingerprint));
+        let mut recorded = notes
+            .iter()
+            .filter_map(|(note, _)| if let Note::Census(sum) = note { Some(*sum) } else { None })
+            .peekable();
+        let notes_are_whole =
+            if recorded.peek().is_some() { recorded.any(|sum| sum == census) } else { store.damaged_records() == 0 };
+        let mut core = Self::new(config, Vault::new(store, census), Clock::start(calendar, latest_stamp, now), seed);
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);
         }
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
         notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
         core.recover_inbox();
-        core.outbox.reports.finish_recovery();
-        if !is_owned || !core.inbox.mark_twins.is_written() {
+        core.outbox.reports.finish_recovery(&mut core.vault);
+        let has_lost = !core.inbox.mark_twins.is_written() || !notes_are_whole;
+        if !is_owned || has_lost {
             core.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
         }
         if !is_owned {
             core.vault.write(&Note::Owner(core.me));
         }
-        if !core.inbox.mark_twins.is_written() {
+        if has_lost {
             core.note_loss();
         }
         core.save_calendar();
@@ -126,7 +140,7 @@ impl Core {
         Ok(core)
     }
 
-    fn new(config: Config, store: Box<dyn Store>, clock: Clock, seed: &[u8; 32]) -> Self {
+    fn new(config: Config, vault: Vault, clock: Clock, seed: &[u8; 32]) -> Self {
         let random = blake3::derive_key("embermesh 1 epoch", seed);
         let random = random[..8].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
         let (epoch, now) = (Epoch::new(random), clock.now());
@@ -139,7 +153,7 @@ impl Core {
             clock,
             calendar_twins: Twins::default(),
             keyring: Keyring::new(config.credentials),
-            vault: Vault::new(store),
+            vault,
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, now),
             flows: BTreeMap::new(),
@@ -160,6 +174,8 @@ impl Core {
     /// Which pieces were spares, and how often each was split, was not written down. So every piece is now owed,
     /// and is as deep as it can have become.
     fn recover_flow(&mut self, id: FlowId, mut pieces: Vec<Held>) {
+        // Damage to the record of a removal brings back what was removed.
+        pieces.dedup_by(|one, other| (one.seq == other.seq).then(|| self.vault.remove(one.record)).is_some());
         for held in pieces.iter_mut().filter(|held| held.depth != NO_SHARE) {
             let age = Duration::from_millis(self.clock.age(held.stamp).most);
             held.depth = held.depth.max(self.tuning.policy.depth_limit(id.class, age).unwrap_or(0));
@@ -179,10 +195,14 @@ impl Core {
 
     fn recover_note(&mut self, note: Note, twins: Twins) -> Result<(), OpenError> {
         match note {
-            Note::Mark { lost_at, .. } => (self.inbox.lost_at, self.inbox.mark_twins) = (lost_at, twins),
+            Note::Mark { lost_at, .. } => {
+                self.inbox.lost_at = lost_at.into_iter().chain(self.inbox.lost_at).max_by_key(|stamp| stamp.at);
+                self.inbox.mark_twins = twins;
+            }
+            Note::Census(sum) => self.vault.recover_census(sum, twins),
             Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),
             Note::Owner(_) => {}
-            Note::Calendar(_) => self.calendar_twins = twins,
+            Note::Calendar(_) => self.vault.erase(std::mem::replace(&mut self.calendar_twins, twins)),
             Note::Keeping(id) => match self.flows.get_mut(&id) {
                 Some(flow) => {
                     flow.keep_all();
@@ -195,13 +215,11 @@ impl Core {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
                 self.outbox.awaited.insert(awaited.id, (awaited, twins));
             }
-            Note::Ledger { flow, tally, touched } => {
-                _ = self.inbox.ledgers.insert(flow, Ledger::new(tally, touched, twins))
-            }
+            Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, twins)),
             Note::Issuer(issuer) => _ = self.inbox.issuers.insert(issuer.node, (issuer, twins)),
-            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, twins),
+            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, twins, &mut self.vault),
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
-            Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins),
+            Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
             Note::Decree(decree) => self.obey(*decree),
         }
@@ -209,7 +227,7 @@ impl Core {
     }
 
     fn recover_inbox(&mut self) {
-        self.inbox.log.finish_recovery();
+        self.inbox.log.finish_recovery(&mut self.vault);
         let entries =
             self.inbox.log.unacknowledged().map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
@@ -218,6 +236,7 @@ impl Core {
         for (id, ledger) in &mut self.inbox.ledgers {
             ledger.queued.subtract(&ledger.tally.arrived());
             if let Some(flow) = self.flows.get_mut(id) {
+                flow.discard(&ledger.tally.closed(), &mut self.vault);
                 flow.in_doubt = ledger.tally.in_doubt.intersection(&flow.held);
             }
         }

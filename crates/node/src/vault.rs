@@ -18,15 +18,19 @@ pub struct Ticket(u64);
 
 /// Where a note is. It is written twice, because a damaged piece can be fetched again and a note cannot.
 #[derive(Debug, Default)]
-pub struct Twins([Option<RecordId>; 2]);
+pub struct Twins {
+    records: [Option<RecordId>; 2],
+    /// See [`Note::fingerprint`].
+    pub fingerprint: u32,
+}
 
 impl Twins {
     pub fn adopt(&mut self, record: RecordId) {
-        self.0 = [Some(record), self.0[0]];
+        self.records = [Some(record), self.records[0]];
     }
 
     pub fn is_written(&self) -> bool {
-        self.0[0].is_some()
+        self.records[0].is_some()
     }
 }
 
@@ -39,12 +43,25 @@ pub struct Vault {
     untidy: bool,
     tidy_at: Option<Instant>,
     buffer: Vec<u8>,
+    /// The sum of all notes' fingerprints.
+    census: u32,
+    saved_census: (Option<u32>, Twins),
 }
 
 impl Vault {
-    pub fn new(store: Box<dyn Store>) -> Self {
+    pub fn new(store: Box<dyn Store>, census: u32) -> Self {
         let none = Ticket::default();
-        Self { store, begun: none, synced: none, demanded: none, untidy: false, tidy_at: None, buffer: Vec::new() }
+        Self {
+            store,
+            begun: none,
+            synced: none,
+            demanded: none,
+            untidy: false,
+            tidy_at: None,
+            buffer: Vec::new(),
+            census,
+            saved_census: Default::default(),
+        }
     }
 
     pub fn store(&self) -> &dyn Store {
@@ -82,6 +99,7 @@ impl Vault {
         if self.begun > self.synced || !(due || self.store.wants_commit()) {
             return None;
         }
+        self.save_census();
         (self.begun, self.untidy, self.tidy_at) = (self.ticket(), false, None);
         Some(self.store.begin_commit())
     }
@@ -133,10 +151,30 @@ impl Vault {
         note.encode(&mut self.buffer);
         self.untidy = true;
         // Going on without the note could break a promise. A restart from the last commit cannot.
-        Twins([(); 2].map(|()| Some(self.store.put(&self.buffer).expect("room for a note was checked"))))
+        let records = [(); 2].map(|()| Some(self.store.put(&self.buffer).expect("room for a note was checked")));
+        let fingerprint = note.fingerprint(&self.buffer);
+        self.census = self.census.wrapping_add(fingerprint);
+        Twins { records, fingerprint }
     }
 
     pub fn erase(&mut self, twins: Twins) {
-        twins.0.into_iter().flatten().for_each(|record| self.remove(record));
+        self.census = self.census.wrapping_sub(twins.fingerprint);
+        twins.records.into_iter().flatten().for_each(|record| self.remove(record));
+    }
+
+    pub fn recover_census(&mut self, census: u32, twins: Twins) {
+        let (_, replaced) = std::mem::replace(&mut self.saved_census, (Some(census), twins));
+        self.erase(replaced);
+    }
+
+    /// Keeps the census on disk true, or absent if there is no room for it.
+    fn save_census(&mut self) {
+        if self.saved_census.0 != Some(self.census) {
+            let (_, old) = std::mem::take(&mut self.saved_census);
+            self.erase(old);
+            if self.has_room_for(8) {
+                self.saved_census = (Some(self.census), self.write(&Note::Census(self.census)));
+            }
+        }
     }
 }

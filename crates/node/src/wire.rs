@@ -1,5 +1,8 @@
 //! The records that neighbours exchange over a link's lanes.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Wire, wire_enum, wire_struct};

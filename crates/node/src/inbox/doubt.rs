@@ -21,7 +21,7 @@ impl Core {
 
     /// Records that this start is the first on an empty or old disk.
     pub fn note_loss(&mut self) {
-        tracing::warn!("the data folder is empty or old; messages from before this start are in doubt");
+        tracing::warn!("the data folder is empty, old or badly damaged; messages from before this start are in doubt");
         self.inbox.lost_at = Some(self.clock.start_stamp());
         let mark = Note::Mark { version: FORMAT_VERSION, lost_at: self.inbox.lost_at };
         self.vault.rewrite(&mut self.inbox.mark_twins, &mark);

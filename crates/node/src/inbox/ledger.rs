@@ -55,6 +55,17 @@ impl Core {
         self.inbox.ledgers.entry(id).or_insert_with(|| Ledger::new(Tally::default(), touched, Twins::default()))
     }
 
+    /// Damage can bring an older version of a ledger back.
+    pub fn recover_ledger(&mut self, id: FlowId, mut ledger: Ledger) {
+        if let Some(mut other) = self.inbox.ledgers.remove(&id) {
+            if (other.touched.at, other.tally.closed().count()) > (ledger.touched.at, ledger.tally.closed().count()) {
+                std::mem::swap(&mut ledger, &mut other);
+            }
+            self.vault.erase(other.twins);
+        }
+        self.inbox.ledgers.insert(id, ledger);
+    }
+
     /// Whether there is room to change a ledger in `ranges` places and the log's marks, in one step.
     pub(super) fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
         self.vault.can_note(self.ledger_bytes(id, ranges) + MARKS_BYTES)

@@ -1,0 +1,95 @@
+//! A full node refuses, goes on working, and recovers by itself.
+
+use embermesh_bundle::Class;
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_lab::faults::Action::{StartApplication, StopApplication};
+use embermesh_node::api::{Outcome, Refusal, Request, TaskResult};
+
+use crate::*;
+
+#[test]
+fn a_source_cut_off_long_past_full_refuses_and_later_delivers_all_that_it_accepted() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+    let (ids, refusal) = mesh.fill(2, 1);
+    assert_eq!(refusal, Refusal::StoreFull);
+    mesh.run_for(2.0 * HOUR_S);
+    mesh.act(2, POWER_CUT);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.received(1), ids);
+    assert!(mesh.fill(2, 1).0.len() * 10 >= ids.len() * 9);
+}
+
+#[test]
+fn a_node_that_fills_its_disk_refuses_forwards_and_recovers() {
+    let mut mesh = pair();
+    mesh.disk(2).set_size_limit(Some(1_000_000));
+    let (ids, refusal) = mesh.fill(2, 1);
+    assert_eq!(refusal, Refusal::DiskFull);
+    mesh.meet(1, 2, 120.0);
+    assert_eq!(mesh.received(1), ids);
+    assert_eq!(mesh.holdings(2), []);
+    mesh.reading(2, 1, DAY_S);
+}
+
+#[test]
+fn a_relay_that_is_full_for_an_unreachable_post_passes_on_readings_and_tasks() {
+    let mut mesh = with_small_stores(&[Post, Post, Truck, Sensor], &[3]);
+    let mut stranded = mesh.fill(3, 2).0;
+    stranded.extend(mesh.readings(4, 2, 500));
+    mesh.connect(3, 4);
+    mesh.run_for(120.0);
+    mesh.connect(1, 3);
+    let (readings, task) = (mesh.readings(4, 1, 100), mesh.task(1, 4, DAY_S));
+    mesh.run_for(90.0);
+    assert_eq!((mesh.received(1), mesh.delivered(4)), (readings, vec![task]));
+    mesh.meet(2, 3, 120.0);
+    assert_eq!(mesh.received(2), sorted(stranded));
+}
+
+#[test]
+fn two_full_nodes_take_each_others_messages() {
+    let mut mesh = with_small_stores(&[Post, Post], &[1, 2]);
+    let tasks: Vec<_> = [(1, 2), (2, 1)]
+        .map(|(from, to)| std::iter::from_fn(|| mesh.send(from, to, Class::Task, &READING, DAY_S).ok()).collect())
+        .into_iter()
+        .collect::<Vec<Vec<_>>>();
+    mesh.meet(1, 2, 120.0);
+    assert_eq!([mesh.delivered(2), mesh.delivered(1)], tasks[..]);
+}
+
+#[test]
+fn a_file_passes_through_a_relay_that_is_far_smaller() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[2]);
+    let id = mesh.send(3, 1, Class::Bulk, &vec![1; 1_000_000], DAY_S).unwrap();
+    mesh.connect(2, 3);
+    mesh.run_for(60.0);
+    mesh.meet(1, 2, 600.0);
+    assert_eq!(mesh.outcomes(id), [Outcome::Delivered]);
+}
+
+#[test]
+fn a_file_that_its_destination_cannot_hold_is_not_sent_again_and_again() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+    let id = mesh.send(1, 2, Class::Bulk, &vec![1; 300_000], 600.0).unwrap();
+    mesh.meet(1, 2, 700.0);
+    assert!(mesh.status(1).counters.pieces_sent < 2 * 147);
+    assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Expired]);
+}
+
+#[test]
+fn an_application_can_always_read_a_store_that_unread_reports_have_filled() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[1]);
+    mesh.connect(1, 2);
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.run_for(30.0);
+    mesh.act(1, [StopApplication]);
+    for _ in 0..200 {
+        let result = TaskResult { succeeded: true, text: "x".repeat(500) };
+        mesh.call(2, Request::Finish { task, result });
+    }
+    mesh.run_for(300.0);
+    assert_eq!(mesh.send(1, 2, Class::Task, b"", DAY_S), Err(Refusal::StoreFull));
+    mesh.act(1, [StartApplication]);
+    mesh.run_for(120.0);
+    assert_eq!(mesh.outcomes(task).len(), 201);
+}

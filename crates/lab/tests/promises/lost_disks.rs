@@ -1,0 +1,110 @@
+//! An empty or old disk costs time, and never causes a wrong answer.
+
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start};
+use embermesh_lab::sim::Harness;
+use embermesh_node::api::Outcome::{Delivered, InDoubt, Overdue};
+use embermesh_node::api::Request;
+
+use crate::*;
+
+#[test]
+fn wiping_either_end_in_turn_takes_nothing_new_for_a_duplicate_and_stalls_no_task() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    let (mut readings, mut tasks) = (Vec::new(), Vec::new());
+    for node in [2, 1, 2, 2, 1] {
+        readings.extend(mesh.readings(2, 1, 3));
+        tasks.extend([mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)]);
+        mesh.run_for(30.0);
+        assert_eq!((mesh.received(1), &mesh.delivered(2)), (sorted(readings.clone()), &tasks));
+        mesh.act(node, WIPE);
+        mesh.run_for(10.0);
+    }
+}
+
+#[test]
+fn a_copy_of_what_an_empty_or_old_disk_had_delivered_is_in_doubt() {
+    for loss in [Erase, Restore(0)] {
+        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let id = mesh.reading(2, 1, 600.0);
+        mesh.meet(2, 3, 30.0);
+        mesh.act(1, [Snapshot(0)]);
+        mesh.meet(1, 3, 30.0);
+        mesh.act(1, [Kill, loss, Start]);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!((mesh.delivered(1), mesh.in_doubt(1), mesh.outcomes(id)), (vec![id], vec![id], vec![InDoubt]));
+
+        mesh.meet(1, 2, 600.0);
+        assert_eq!((mesh.delivered(1), mesh.outcomes(id)), (vec![id], vec![InDoubt, Overdue, InDoubt]));
+    }
+}
+
+#[test]
+fn a_replaced_post_gets_what_waited_for_it_and_its_application_settles_the_doubt() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let had = mesh.readings(2, 1, 3);
+    mesh.meet(2, 3, 30.0);
+    mesh.meet(1, 3, 30.0);
+    mesh.act(1, [Kill, Erase]);
+    let lacks = mesh.readings(2, 1, 4);
+    mesh.run_for(HOUR_S);
+    mesh.act(1, [Start]);
+    mesh.run_for(10.0);
+    let fresh = mesh.reading(2, 1, DAY_S);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.in_doubt(1), [&had[..], &lacks].concat());
+    assert_eq!(mesh.received(1), [&had[..], &[fresh]].concat());
+
+    mesh.act(1, POWER_CUT);
+    for _ in 0..2 {
+        mesh.call(1, Request::SettleDoubt { had: had.clone(), lacks: lacks.clone() });
+    }
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.received(1), [&had[..], &lacks, &[fresh]].concat());
+    assert!(had.iter().chain(&lacks).all(|&id| mesh.outcomes(id) == [InDoubt, Delivered]));
+    assert_eq!((mesh.in_doubt(1), mesh.holdings(1), mesh.holdings(2)), (vec![], vec![], vec![]));
+}
+
+#[test]
+fn messages_in_doubt_leave_their_destination_room_for_its_own() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[1]);
+    let waiting = mesh.readings(2, 1, 600);
+    mesh.act(1, WIPE);
+    mesh.connect(1, 2);
+    mesh.run_for(60.0);
+    mesh.reading(1, 2, DAY_S);
+    for _ in 0..10 {
+        let lacks = mesh.in_doubt(1);
+        mesh.call(1, Request::SettleDoubt { had: Vec::new(), lacks });
+        mesh.run_for(20.0);
+    }
+    assert_eq!(mesh.received(1), waiting);
+}
+
+#[test]
+fn no_task_from_before_its_issuers_loss_runs_after_one_from_after_it() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let old = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    assert!(mesh.holds(3, old));
+    mesh.act(1, WIPE);
+    mesh.run_for(10.0);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(2, 3, 60.0);
+    assert!(mesh.delivered(2) == [new] && mesh.was_skipped(old));
+}
+
+#[test]
+fn an_old_disk_at_the_issuer_reruns_nothing_and_stalls_nothing() {
+    let mut mesh = pair();
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.act(1, [Snapshot(0)]);
+    let forgotten = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    let last = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [first, forgotten, last]);
+}

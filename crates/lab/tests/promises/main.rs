@@ -1,0 +1,121 @@
+//! The node's promises, each shown on a few simulated nodes. `docs/guarantees.md` says which test shows which.
+
+mod clocks;
+mod custody;
+mod damage;
+mod full_stores;
+mod lost_disks;
+mod reports;
+mod seeds;
+mod tasks;
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, MessageId, NodeId, Role};
+use embermesh_lab::faults::Action;
+use embermesh_lab::sim::{Harness, Options};
+use embermesh_node::api::{Entry, Envelope, Refusal, Reply, Request, Submission};
+
+const HOUR_S: f64 = 3600.0;
+const DAY_S: f64 = 86_400.0;
+const READING: [u8; 300] = [7; 300];
+const POWER_CUT: [Action; 3] = [Action::Kill, Action::LoseUnsynced, Action::Start];
+const WIPE: [Action; 3] = [Action::Kill, Action::Erase, Action::Start];
+
+/// Shorthands that the tests share.
+trait Field {
+    fn reading(&mut self, from: u32, to: u32, lifetime_s: f64) -> MessageId;
+    fn readings(&mut self, from: u32, to: u32, count: usize) -> Vec<MessageId>;
+    fn task(&mut self, from: u32, to: u32, lifetime_s: f64) -> MessageId;
+    /// Sends readings until one is refused.
+    fn fill(&mut self, from: u32, to: u32) -> (Vec<MessageId>, Refusal);
+    fn meet(&mut self, a: u32, b: u32, for_s: f64);
+    fn holds(&self, node: u32, id: MessageId) -> bool;
+    fn was_skipped(&self, id: MessageId) -> bool;
+    fn in_doubt(&mut self, node: u32) -> Vec<MessageId>;
+    /// What was delivered, in order of id.
+    fn received(&self, node: u32) -> Vec<MessageId>;
+}
+
+impl Field for Harness {
+    fn reading(&mut self, from: u32, to: u32, lifetime_s: f64) -> MessageId {
+        self.send(from, to, Class::Reading, &READING, lifetime_s).unwrap()
+    }
+
+    fn readings(&mut self, from: u32, to: u32, count: usize) -> Vec<MessageId> {
+        (0..count).map(|_| self.reading(from, to, DAY_S)).collect()
+    }
+
+    fn task(&mut self, from: u32, to: u32, lifetime_s: f64) -> MessageId {
+        self.send(from, to, Class::Task, b"photograph sector 7", lifetime_s).unwrap()
+    }
+
+    fn fill(&mut self, from: u32, to: u32) -> (Vec<MessageId>, Refusal) {
+        let mut accepted = Vec::new();
+        loop {
+            match self.send(from, to, Class::Reading, &READING, DAY_S) {
+                Ok(id) => accepted.push(id),
+                Err(refusal) => return (accepted, refusal),
+            }
+        }
+    }
+
+    fn meet(&mut self, a: u32, b: u32, for_s: f64) {
+        self.connect(a, b);
+        self.run_for(for_s);
+        self.cut(a, b);
+    }
+
+    fn holds(&self, node: u32, id: MessageId) -> bool {
+        self.holdings(node).iter().any(|holding| holding.flow == id.flow && holding.held.contains(id.seq))
+    }
+
+    fn was_skipped(&self, id: MessageId) -> bool {
+        self.inbox(id.flow.destination.0).contains(&Entry::Skipped(id))
+    }
+
+    fn in_doubt(&mut self, node: u32) -> Vec<MessageId> {
+        match self.call(node, Request::ListInDoubt { max_entries: 10_000 }) {
+            Reply::InDoubt(ids) => ids,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn received(&self, node: u32) -> Vec<MessageId> {
+        sorted(self.delivered(node))
+    }
+}
+
+fn sorted(ids: impl IntoIterator<Item = MessageId>) -> Vec<MessageId> {
+    let mut ids: Vec<_> = ids.into_iter().collect();
+    ids.sort_unstable();
+    ids
+}
+
+/// Post 1 and sensor 2, out of each other's reach.
+fn pair() -> Harness {
+    Harness::new(&[Role::Post, Role::Sensor])
+}
+
+/// The `small` nodes have the least store that is supported.
+fn with_small_stores(roles: &[Role], small: &[u32]) -> Harness {
+    let mut workload = Harness::workload(roles);
+    workload.nodes.iter_mut().filter(|node| small.contains(&node.id.0)).for_each(|node| node.storage_bytes = 128_000);
+    Harness::of(workload, Options::default())
+}
+
+fn envelope(to: u32, class: Class, key: Option<&str>) -> Envelope {
+    let lifetime = Duration::from_secs_f64(DAY_S);
+    Envelope { to: NodeId(to), class, lifetime, key: key.map(str::to_owned), receipt: true }
+}
+
+fn submit(envelope: Envelope) -> Request {
+    Request::Submit(vec![Submission { envelope, body: READING.to_vec() }])
+}
+
+fn accepted(reply: Reply) -> MessageId {
+    match reply {
+        Reply::Submitted(mut results) => results.remove(0).unwrap(),
+        other => panic!("{other:?}"),
+    }
+}

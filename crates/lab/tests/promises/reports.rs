@@ -1,0 +1,172 @@
+//! Every message ends in a report, and every report is true.
+
+use embermesh_bundle::Class;
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
+use embermesh_lab::sim::Harness;
+use embermesh_node::api::Outcome::{Delivered, Expired, Finished, Overdue};
+use embermesh_node::api::{Refusal, Reply, Request, TaskResult};
+
+use crate::*;
+
+/// A reading of sensor 2 for post 1, of which drone 3 has flown off with a copy.
+fn with_a_copy_abroad(lifetime_s: f64) -> (Harness, MessageId) {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let id = mesh.reading(2, 1, lifetime_s);
+    mesh.meet(2, 3, 30.0);
+    assert!(mesh.holds(3, id));
+    (mesh, id)
+}
+
+#[test]
+fn what_never_left_its_source_expires_there() {
+    let mut mesh = pair();
+    let id = mesh.reading(2, 1, 20.0);
+    mesh.run_for(19.0);
+    assert_eq!(mesh.outcomes(id), []);
+    mesh.run_for(2.0);
+    assert_eq!(mesh.outcomes(id), [Expired]);
+}
+
+#[test]
+fn what_expires_on_a_relay_is_overdue_at_once_and_expired_when_its_destination_says_so() {
+    let (mut mesh, id) = with_a_copy_abroad(60.0);
+    mesh.run_for(HOUR_S + 600.0);
+    assert_eq!((mesh.outcomes(id), mesh.holds(3, id)), (vec![Overdue], false));
+    mesh.act(2, POWER_CUT);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![Overdue, Expired], vec![]));
+}
+
+#[test]
+fn what_expires_in_flight_is_not_delivered() {
+    let mut workload = Harness::workload(&[Post, Sensor]);
+    workload.radios[0].delay_ms = 1000.0;
+    let mut mesh = Harness::of(workload, Default::default());
+    mesh.connect(1, 2);
+    mesh.run_for(60.0);
+    let id = mesh.reading(2, 1, 1.0);
+    mesh.run_for(60.0);
+    assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![Overdue, Expired], vec![]));
+}
+
+#[test]
+fn what_expires_in_the_inbox_is_served_as_skipped() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    mesh.run_for(20.0);
+    mesh.act(1, [StopApplication]);
+    let id = mesh.reading(2, 1, 20.0);
+    mesh.run_for(10.0);
+    mesh.act(1, POWER_CUT);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.outcomes(id), [Overdue], "only the application's position can show that it was not had");
+    mesh.act(1, [StartApplication]);
+    mesh.run_for(30.0);
+    assert!(mesh.was_skipped(id) && mesh.delivered(1).is_empty());
+    assert_eq!(mesh.outcomes(id), [Overdue, Expired]);
+}
+
+#[test]
+fn what_expires_while_its_source_is_off_is_overdue_without_any_neighbour() {
+    let mut mesh = pair();
+    let id = mesh.reading(2, 1, 60.0);
+    mesh.act(2, [Kill]);
+    mesh.run_for(300.0);
+    mesh.act(2, [Start]);
+    mesh.run_for(30.0);
+    assert_eq!(mesh.outcomes(id), [Overdue]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![Overdue, Expired], vec![]));
+}
+
+#[test]
+fn what_arrived_is_never_reported_expired_however_late_its_receipt() {
+    let (mut mesh, id) = with_a_copy_abroad(100.0);
+    mesh.meet(1, 3, 30.0);
+    mesh.run_for(300.0);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![Overdue, Delivered], vec![id]));
+}
+
+#[test]
+fn a_cancelled_message_is_not_delivered_by_a_late_copy() {
+    let (mut mesh, id) = with_a_copy_abroad(DAY_S);
+    assert!(matches!(mesh.call(2, Request::Cancel(id)), Reply::Done));
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(1, 3, 30.0);
+    assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![Expired], vec![]));
+}
+
+#[test]
+fn a_cancellation_survives_an_old_disk_at_either_end() {
+    for node in [1, 2] {
+        let (mut mesh, id) = with_a_copy_abroad(DAY_S);
+        mesh.act(node, [Snapshot(0)]);
+        mesh.call(2, Request::Cancel(id));
+        mesh.meet(1, 2, 30.0);
+        assert_eq!(mesh.outcomes(id), [Expired]);
+        mesh.act(node, [Kill, Restore(0), Start]);
+        mesh.meet(1, 3, 30.0);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!(mesh.delivered(1), []);
+    }
+}
+
+#[test]
+fn a_cancellation_that_comes_too_late_ends_in_a_receipt() {
+    let (mut mesh, id) = with_a_copy_abroad(DAY_S);
+    mesh.call(2, Request::Cancel(id));
+    mesh.meet(1, 3, 30.0);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+    assert!(matches!(mesh.call(2, Request::Cancel(id)), Reply::Refused(Refusal::UnknownMessage)));
+}
+
+#[test]
+fn a_cancelled_message_is_overdue_only_when_it_can_no_longer_start() {
+    let (mut mesh, id) = with_a_copy_abroad(100.0);
+    mesh.call(2, Request::Cancel(id));
+    mesh.run_for(65.0);
+    assert_eq!(mesh.outcomes(id), []);
+    mesh.run_for(20.0);
+    assert_eq!(mesh.outcomes(id), [Overdue]);
+}
+
+#[test]
+fn a_report_waits_through_a_power_cut_for_its_application() {
+    let mut mesh = pair();
+    let id = mesh.reading(2, 1, 5.0);
+    mesh.act(2, [StopApplication]);
+    mesh.run_for(10.0);
+    mesh.act(2, POWER_CUT);
+    mesh.act(2, [StartApplication]);
+    mesh.run_for(1.0);
+    assert_eq!(mesh.outcomes(id), [Expired]);
+}
+
+#[test]
+fn a_result_reaches_the_issuer_once_through_power_cuts() {
+    let mut mesh = pair();
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    let result = TaskResult { succeeded: false, text: "lens fogged".to_owned() };
+    assert!(matches!(mesh.call(2, Request::Finish { task, result: result.clone() }), Reply::Done));
+    for _ in 0..2 {
+        [1, 2].into_iter().for_each(|node| mesh.act(node, POWER_CUT));
+        mesh.meet(1, 2, 30.0);
+    }
+    assert_eq!(mesh.outcomes(task), [Delivered, Finished(result)]);
+}
+
+#[test]
+fn an_alert_overtakes_a_backlog_and_a_stream_of_them_is_limited() {
+    let mut mesh = pair();
+    mesh.readings(2, 1, 1000);
+    let alerts: Vec<_> = (0..40).map(|_| mesh.send(2, 1, Class::Alert, b"fire", DAY_S)).collect();
+    assert_eq!(alerts.last(), Some(&Err(Refusal::RateLimited)));
+    mesh.meet(1, 2, 60.0);
+    let alerts: Vec<_> = alerts.into_iter().flatten().collect();
+    assert!(alerts.len() >= 30 && alerts.iter().all(|alert| mesh.delivered(1)[..200].contains(alert)));
+    assert!(mesh.send(2, 1, Class::Alert, b"fire", DAY_S).is_ok());
+}

@@ -1,0 +1,35 @@
+//! Seeds of the fault search that once found a bug. `embermesh sim --replay SEED` shows one.
+
+use embermesh_lab::explore::Case;
+use embermesh_node::Tuning;
+
+macro_rules! seeds {
+    ($($name:ident: $seeds:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            for seed in $seeds {
+                assert_eq!(Case::from_seed(seed, Tuning::default()).symptoms(), [], "seed {seed}");
+            }
+        }
+    )*};
+}
+
+seeds! {
+    a_short_task_is_not_waited_for_as_long_as_its_neighbours: [231],
+    a_cancelled_message_is_overdue_at_its_deadline: [3767],
+    guessed_ages_do_not_put_new_messages_in_doubt: [1504, 6424, 7333],
+    messages_in_doubt_do_not_fill_their_destination: [1643, 8544],
+    later_tasks_leave_room_for_their_predecessor: [5023, 9777],
+    a_mirror_hears_of_what_was_settled_while_its_run_was_on_air: [7296],
+    a_search_is_answered_for_each_seeker: [4980, 2080],
+    a_meeting_does_not_stay_half_open: [7116],
+    a_wrong_guess_at_one_restart_does_not_shorten_the_next_gap: [6441],
+    a_clock_that_jumps_and_returns_does_not_raise_overdue_early: [7496],
+    a_late_hello_is_not_taken_for_a_wrong_clock: [13292],
+    a_message_that_was_turned_away_is_taken_once_it_fits: [5724, 2238],
+    a_mirror_does_not_choke_the_path_that_it_is_on: [890, 8892, 12354, 13784, 15892, 17807],
+    a_relay_full_of_later_tasks_passes_on_their_predecessor: [5965, 12321, 13437],
+    reports_written_since_a_rollback_do_not_hide_it: [29373],
+    waits_after_refusals_grow: [8741],
+    unanswered_questions_slow_down: [18648],
+}

@@ -1,0 +1,119 @@
+use proptest::prelude::*;
+
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+const EPOCH_MS: i64 = 1_800_000_000_000;
+
+/// A node's clock, with true time beside it.
+struct Bench {
+    clock: Clock,
+    true_ms: u64,
+    wrong_by_ms: i64,
+    latest_stamp: u64,
+}
+
+impl Bench {
+    fn new(wrong_by_ms: i64) -> Self {
+        let now = Now { mono: Instant::ZERO, wall_ms: EPOCH_MS + wrong_by_ms };
+        Self { clock: Clock::start(None, 0, now), true_ms: 0, wrong_by_ms, latest_stamp: 0 }
+    }
+
+    fn now(&self) -> Now {
+        let wall_ms = EPOCH_MS + self.true_ms as i64 + self.wrong_by_ms;
+        Now { mono: Instant::from_micros(self.true_ms * 1000), wall_ms }
+    }
+
+    fn run(&mut self, ms: u64, wrong_by_ms: i64) {
+        (self.true_ms, self.wrong_by_ms) = (self.true_ms + ms, wrong_by_ms);
+        self.clock.tick(self.now());
+    }
+
+    fn restart(&mut self, off_ms: u64, wrong_by_ms: i64) {
+        (self.true_ms, self.wrong_by_ms) = (self.true_ms + off_ms, wrong_by_ms);
+        let saved = Calendar::from_bytes(&self.clock.calendar.to_bytes()).unwrap();
+        self.clock = Clock::start(Some(saved), self.latest_stamp, self.now());
+    }
+
+    fn meet(&mut self, wrong_by_ms: i64, attested: bool) {
+        self.clock.hear(Testimony { unix_ms: EPOCH_MS + self.true_ms as i64 + wrong_by_ms, attested }, Duration::ZERO);
+    }
+
+    fn stamp(&mut self) -> Stamp {
+        self.latest_stamp = self.clock.steady_ms();
+        self.clock.stamp(Age::default())
+    }
+}
+
+#[test]
+fn time_off_counts_toward_deletion_only_once_a_neighbour_confirms_it() {
+    let mut bench = Bench::new(0);
+    let stamp = bench.stamp();
+    bench.restart(60_000, 0);
+    let age = bench.clock.age(stamp);
+    assert!(age.least < 10 && age.most == 60_000 && age.guessed && bench.clock.is_unsure_of(stamp));
+    bench.meet(0, false);
+    assert_eq!(bench.clock.age(stamp), Age { least: 60_000, most: 60_000, guessed: false });
+}
+
+#[test]
+fn one_neighbour_that_is_days_ahead_cannot_age_anything_for_deletion() {
+    let mut bench = Bench::new(0);
+    bench.meet(0, true);
+    let stamp = bench.stamp();
+    bench.restart(60_000, 0);
+    bench.meet(40 * DAY_MS, true);
+    assert_eq!(bench.clock.age(stamp).least, 60_000);
+}
+
+#[test]
+fn a_newcomer_with_the_same_wrong_clock_cannot_move_an_attested_calendar() {
+    let mut bench = Bench::new(0);
+    bench.meet(0, true);
+    bench.run(1000, -40 * DAY_MS);
+    bench.meet(-40 * DAY_MS, false);
+    assert_eq!(bench.clock.testify(), Testimony { unix_ms: EPOCH_MS + 1000, attested: true });
+}
+
+#[test]
+fn more_restarts_than_there_is_room_for_keep_the_bounds_true() {
+    let mut bench = Bench::new(0);
+    let stamp = bench.stamp();
+    for _ in 0..3 * MOST_GAPS {
+        bench.restart(10_000, 0);
+        bench.meet(0, true);
+    }
+    let age = bench.clock.age(stamp);
+    assert!(age.least <= bench.true_ms && bench.true_ms <= age.most && bench.clock.calendar.gaps.len() == MOST_GAPS);
+}
+
+proptest! {
+    /// The node once had the right time, and may be wrong at any moment after; its neighbours are right.
+    #[test]
+    fn ages_lie_within_their_bounds_whatever_the_wall_clock_does(
+        lives in prop::collection::vec((0..100_000_000u64, wrong_clock(), 0..100_000u64, wrong_clock()), 1..8),
+    ) {
+        let mut bench = Bench::new(0);
+        bench.meet(0, true);
+        let mut stamps = vec![(bench.stamp(), 0)];
+        for (off_ms, wrong_at_start_ms, up_ms, wrong_later_ms) in lives {
+            bench.restart(off_ms, wrong_at_start_ms);
+            bench.run(up_ms, wrong_later_ms);
+            stamps.push((bench.stamp(), bench.true_ms));
+            for is_confirmed in [false, true] {
+                if is_confirmed {
+                    bench.meet(0, true);
+                }
+                for &(stamp, at_ms) in &stamps {
+                    let (age, true_ms) = (bench.clock.age(stamp), bench.true_ms - at_ms);
+                    prop_assert!(age.least <= true_ms + TOLERANCE_MS, "{age:?} for {true_ms}");
+                    prop_assert!(!is_confirmed || true_ms <= age.most + TOLERANCE_MS, "{age:?} for {true_ms}");
+                }
+            }
+        }
+    }
+}
+
+fn wrong_clock() -> impl Strategy<Value = i64> {
+    prop::sample::select(vec![0, 0, 30_000, -30_000, 40 * DAY_MS, -7000 * DAY_MS])
+}

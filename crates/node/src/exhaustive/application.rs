@@ -1,0 +1,105 @@
+//! An application that sends one message at a time, keeps both reads waiting, and writes down all that it is told.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Instant, MessageId, NodeId};
+
+use crate::api::{Entry, Envelope, Position, Read, Reply, Report, Request, RequestId, Submission};
+
+const SUBMIT: usize = 0;
+const INBOX: usize = 1;
+const REPORTS: usize = 2;
+
+pub struct Accepted {
+    pub id: MessageId,
+    pub pieces: u64,
+    /// At the earliest, since it counts from the first try.
+    pub ends_at: Instant,
+}
+
+#[derive(Default)]
+pub struct Application {
+    pub accepted: Vec<Accepted>,
+    pub entries: Vec<(Entry, Instant)>,
+    pub reports: Vec<(Report, Instant)>,
+    to_send: Vec<Submission>,
+    first_tried_at: Option<Instant>,
+    positions: [Option<Position>; 3],
+    is_calling: [bool; 3],
+    /// Replies that the node has given, and that a crash would still lose.
+    unread: Vec<(RequestId, Reply)>,
+}
+
+impl Application {
+    pub fn send(&mut self, to: NodeId, messages: &[(Class, usize, u64)]) {
+        for (index, &(class, bytes, lifetime_s)) in messages.iter().enumerate() {
+            let (lifetime, key) = (Duration::from_secs(lifetime_s), Some(index.to_string()));
+            let envelope = Envelope { to, class, lifetime, key, receipt: true };
+            self.to_send.push(Submission { envelope, body: vec![index as u8; bytes] });
+        }
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.accepted.len() < self.to_send.len()
+    }
+
+    pub fn has_turn(&self) -> bool {
+        !self.unread.is_empty() || (0..3).any(|call| self.may_call(call))
+    }
+
+    pub fn hear(&mut self, replies: impl Iterator<Item = (RequestId, Reply)>) {
+        self.unread.extend(replies);
+    }
+
+    pub fn reconnect(&mut self) {
+        (self.is_calling, self.unread) = Default::default();
+    }
+
+    /// Takes in its replies, or if there are none makes its calls, so that a crash can fall between the two.
+    pub fn take_turn(&mut self, now: Instant) -> Vec<(RequestId, Request)> {
+        if !self.unread.is_empty() {
+            std::mem::take(&mut self.unread).into_iter().for_each(|(id, reply)| self.read(id.0 as usize, reply, now));
+            return Vec::new();
+        }
+        let calls: Vec<usize> = (0..3).filter(|&call| self.may_call(call)).collect();
+        calls.into_iter().map(|call| (RequestId(call as u64), self.call(call, now))).collect()
+    }
+
+    fn may_call(&self, call: usize) -> bool {
+        !self.is_calling[call] && (call != SUBMIT || self.is_sending())
+    }
+
+    fn call(&mut self, call: usize, now: Instant) -> Request {
+        self.is_calling[call] = true;
+        let read = Read { from: self.positions[call], max_entries: 16, wait: Duration::from_secs(3600) };
+        match call {
+            INBOX => Request::ReadInbox(read),
+            REPORTS => Request::ReadReports(read),
+            _ => {
+                self.first_tried_at.get_or_insert(now);
+                Request::Submit(vec![self.to_send[self.accepted.len()].clone()])
+            }
+        }
+    }
+
+    fn read(&mut self, call: usize, reply: Reply, now: Instant) {
+        self.is_calling[call] = false;
+        match reply {
+            Reply::Submitted(mut results) => {
+                let Submission { envelope, body } = &self.to_send[self.accepted.len()];
+                let ends_at = self.first_tried_at.take().unwrap() + envelope.lifetime;
+                let pieces = crate::piece::pieces_in(body.len() as u64);
+                self.accepted.push(Accepted { id: results.remove(0).unwrap(), pieces, ends_at });
+            }
+            Reply::Inbox(page) => {
+                self.positions[call] = Some(page.next);
+                self.entries.extend(page.items.into_iter().map(|(entry, _)| (entry, now)));
+            }
+            Reply::Reports(page) => {
+                self.positions[call] = Some(page.next);
+                self.reports.extend(page.items.into_iter().map(|(report, _)| (report, now)));
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+}

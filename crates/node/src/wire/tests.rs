@@ -1,0 +1,39 @@
+use proptest::prelude::*;
+
+use super::*;
+use crate::control::Control;
+use crate::notes::{Note, StoredPiece};
+use crate::piece::{SealKind, TAG_BYTES};
+
+proptest! {
+    #[test]
+    fn a_run_gives_back_its_pieces_and_their_ages(
+        drawn in prop::collection::vec((0..3u64, 0..=2048usize, any::<u8>(), any::<u64>(), any::<u32>()), 0..12),
+    ) {
+        let bytes = [9; 2048 + TAG_BYTES];
+        let (mut seq, mut pieces) = (0, Vec::new());
+        for (gap, len, hops, least, slack) in drawn {
+            seq += 1 + gap;
+            let head = Head { lifetime_ms: 1, floor: 0, len: len as u64, first: None, order: None, seal: SealKind::Tag };
+            let piece = Piece { seq, head, travel: Travel { hops, ..Travel::default() }, sealed: &bytes[..len + TAG_BYTES] };
+            pieces.push((piece, Age::with_slack(least >> 1, slack)));
+        }
+        let (mut writer, mut out) = (RunWriter::default(), Vec::new());
+        pieces.iter().for_each(|(piece, age)| writer.push(piece.clone(), *age, &mut out));
+        let mut reader = RunReader::new(Reader::new(&out));
+        prop_assert_eq!(std::iter::from_fn(|| reader.next_piece().unwrap()).collect::<Vec<_>>(), pieces);
+    }
+
+    /// Small bytes are the valid tags, flags and counts, so they lead furthest in.
+    #[test]
+    fn any_bytes_decode_or_are_refused(bytes in prop::collection::vec(prop_oneof![4 => 0..16u8, 1 => any::<u8>()], 0..200)) {
+        if let Ok(record) = Reader::new(&bytes).get::<Record>() {
+            prop_assert_eq!(Record::from_bytes(&record.to_bytes()), Ok(record));
+        }
+        let mut run = RunReader::new(Reader::new(&bytes));
+        while let Ok(Some((piece, _))) = run.next_piece() {
+            prop_assert!(piece.head.message(piece.seq).contains(&piece.seq));
+        }
+        _ = (Control::from_bytes(&bytes), Note::from_bytes(&bytes), StoredPiece::decode(&bytes));
+    }
+}
