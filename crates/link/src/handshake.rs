@@ -136,3 +136,40 @@ impl CryptoResolver for Seeded {
         DefaultResolver.resolve_cipher(choice)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use embermesh_bundle::Role;
+    use embermesh_trust::{Authority, Roster};
+
+    use super::*;
+
+    fn identity(node: u32) -> Identity {
+        let credentials = Authority::from_seed([1; 32]).enrol(NodeId(node), Role::Sensor, false, 0, &Roster::default());
+        Identity::new(credentials, ChaCha20Rng::seed_from_u64(node.into()))
+    }
+
+    #[test]
+    fn the_largest_node_numbers_agree_on_keys_within_the_smallest_mtu() {
+        let (mut a, mut b) = (identity(u32::MAX), identity(u32::MAX - 1));
+        let mut offer = a.offer(b.party);
+        let answer = b.answer(a.party, &offer.datagram).unwrap();
+        assert!(offer.datagram.len().max(answer.datagram.len()) <= MIN_MTU);
+        assert!(a.conclude(b.party, &mut offer, &[HANDSHAKE_ANSWER; HANDSHAKE_BYTES]).is_none());
+        let session = a.conclude(b.party, &mut offer, &answer.datagram).unwrap();
+        assert!(answer.session.accepts(0, session.prove()) && session.accepts(0, answer.session.prove()));
+    }
+
+    #[test]
+    fn a_captured_node_cannot_pass_for_another() {
+        let (mut captured, mut honest) = (identity(1), identity(2));
+        captured.party.node = NodeId(3);
+        assert!(honest.answer(captured.party, &captured.offer(honest.party).datagram).is_none());
+
+        // Nor with the other's certificate, which is public.
+        let mut noise = captured.begin(honest.party, true);
+        let mut offer = [HANDSHAKE_OFFER; MIN_MTU];
+        let len = noise.write_message(&identity(3).credentials.certificate().to_bytes(), &mut offer[1..]).unwrap();
+        assert!(honest.answer(captured.party, &offer[..=len]).is_none());
+    }
+}

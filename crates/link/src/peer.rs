@@ -219,11 +219,11 @@ impl Peer {
         let cost = |radio: usize| radios[radio].channel.cost(0.0);
         if meeting.vigil.probes > 0 {
             meeting.vigil.stir();
-            meeting.trial_radio = Some(radio);
+            meeting.vigil.trial_radio = Some(radio);
         } else if radio != meeting.send_radio && cost(radio) < cost(meeting.send_radio) && path.trial_after <= now {
             path.trial_after = now + PATIENCE;
             meeting.vigil.challenge(PATIENCE);
-            meeting.trial_radio = Some(radio);
+            meeting.vigil.trial_radio = Some(radio);
         }
     }
 
@@ -242,7 +242,7 @@ impl Peer {
         let Some(meeting) = self.meeting.as_mut().filter(|_| self.paths.len() > 1) else { return };
         if meeting.vigil.probe_due && meeting.vigil.suspects_cut() {
             let path = &self.paths[meeting.vigil.probes as usize % self.paths.len()];
-            meeting.trial_radio = (now < path.overdue(2)).then_some(path.route.radio);
+            meeting.vigil.trial_radio = (now < path.overdue(2)).then_some(path.route.radio);
         }
     }
 }

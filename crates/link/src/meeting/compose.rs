@@ -8,7 +8,7 @@ use super::Meeting;
 use super::receipts::milliseconds;
 use super::recovery::Sent;
 use super::vigil::Pace;
-use crate::radio::{Channel, Radio, URGENT_STREAK, streak_after};
+use crate::radio::{Channel, Radio, order, streak_after};
 use crate::session::Session;
 use crate::wire::{Ack, Flags, HEADER_BYTES, Level, Reply, Segment, TAG_BYTES};
 use crate::{Lane, Outbound};
@@ -34,7 +34,7 @@ impl Meeting {
         let probing = self.vigil.probe_due && index == self.probe_radio();
         let lowest = radio.lowest_lane(now).filter(|_| index == self.send_radio && !probing);
         let sendable = lowest.map_or([None, None], |lowest| self.sendable(now, number, lowest, &channel));
-        let asking = index == self.probe_radio() && self.must_ask(now, &channel);
+        let asking = index == self.send_radio && self.must_ask(now, &channel);
         let ack_due = self.receipts.ack_due.filter(|_| index == self.receive_radio);
         let ack_is_due = ack_due.is_some_and(|due| due <= now);
 
@@ -99,13 +99,9 @@ impl Meeting {
         Supply { source, record }: Supply<impl Outbound>,
         out: &mut Vec<u8>,
     ) -> [Range<u64>; 2] {
-        let mut order = sendable;
-        if self.urgent_streak >= URGENT_STREAK {
-            order.reverse();
-        }
         let mut carried = [0..0, 0..0];
         let mut used = out.len() + TAG_BYTES;
-        for (lane, frame_bytes) in order.into_iter().flatten() {
+        for (lane, frame_bytes) in order(self.urgent_streak).into_iter().filter_map(|lane| sendable[lane as usize]) {
             let sending = &mut self.sending[lane as usize];
             let second = carried.iter().any(|range| !range.is_empty());
             let head = Segment::offset_bytes(sending.next_offset()) + if second { Segment::LENGTH_BYTES } else { 0 };
@@ -133,7 +129,7 @@ impl Meeting {
 
     /// A frame on another radio only repeats what was asked, since credit is for the radio that the data takes.
     fn ask(&mut self, now: Instant, number: u64, radio: usize, channel: &Channel) -> Option<Lane> {
-        if radio != self.send_radio && radio != self.probe_radio() {
+        if radio != self.send_radio {
             return self.credit.asked;
         }
         let waiting = self.waiting(channel);
@@ -142,19 +138,22 @@ impl Meeting {
         self.credit.ask(number, waiting, blocked)
     }
 
+    fn has_backlog(&self, channel: &Channel) -> bool {
+        self.credit.was_granted || self.recovery.bytes_in_flight >= 2 * channel.frame_bytes
+    }
+
     fn await_reply(&mut self, now: Instant, reply: Reply, probing: bool, radio: &Radio) {
         let channel = &radio.channel;
         let timeout = self.recovery.timeout(channel);
         match reply {
             Reply::Never => {}
             Reply::Now if probing => {
-                let (backlog, lossy) = (self.waiting(channel).is_some(), self.is_lossy());
+                let (backlog, lossy) = (self.has_backlog(channel), self.is_lossy());
                 let spacing = channel.probe_spacing(self.credit.crowd.max(radio.crowd));
                 self.vigil.probed(now, Pace { timeout, spacing, backlog, lossy });
-                self.trial_radio = None;
             }
             Reply::Now => self.vigil.expect_ack(self.last_number, now + timeout),
-            Reply::Soon => self.vigil.expect_ack(self.last_number, now + timeout + channel.ack_spacing()),
+            Reply::Soon => self.vigil.expect_ack(self.last_number, now + timeout + channel.ack_delay()),
             Reply::AtGrant => self.vigil.relax(),
         }
     }

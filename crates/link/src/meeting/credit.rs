@@ -32,6 +32,8 @@ pub struct Credit {
     pub wait: Duration,
     /// How many neighbours share the receiver's radio.
     pub crowd: u32,
+    /// Whether credit has been granted since it was last given up.
+    pub was_granted: bool,
     open: bool,
     allowance: usize,
     spare: usize,
@@ -85,7 +87,7 @@ impl Credit {
             self.run = 0;
         }
         if wants.is_none() && self.asked.is_some() {
-            (self.limit, self.given_up_by) = (0, number);
+            (self.limit, self.given_up_by, self.was_granted) = (0, number, false);
         }
         self.asked = wants;
         wants
@@ -94,6 +96,7 @@ impl Credit {
     pub fn accept(&mut self, now: Instant, largest: u64, ack: &Ack, bytes_in_flight: usize, channel: &Channel) {
         if largest >= self.given_up_by {
             self.limit = largest + u64::from(ack.credit);
+            self.was_granted |= ack.credit > 0 && self.asked.is_some();
         }
         let first = self.allowance == 0;
         (self.spare, self.spare_at) = (self.spare(now), now);

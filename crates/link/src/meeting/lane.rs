@@ -102,7 +102,7 @@ pub struct ReceiveLane {
     /// The start of a record whose end has not come.
     partial: Vec<u8>,
     early: BTreeMap<u64, Box<[u8]>>,
-    early_bytes: u64,
+    pub(super) early_bytes: u64,
 }
 
 impl ReceiveLane {

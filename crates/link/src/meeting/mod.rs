@@ -8,6 +8,8 @@ mod credit;
 mod lane;
 mod receipts;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod vigil;
 
 use std::collections::VecDeque;
@@ -35,8 +37,6 @@ pub struct Meeting {
     cost: Option<u32>,
     pub send_radio: usize,
     receive_radio: usize,
-    /// Another radio to send the next probe on.
-    pub trial_radio: Option<usize>,
     last_number: u64,
     sending: [SendLane; 2],
     receiving: [ReceiveLane; 2],
@@ -79,7 +79,6 @@ impl Meeting {
             cost: None,
             send_radio: radio,
             receive_radio: radio,
-            trial_radio: None,
             last_number: 0,
             sending: Default::default(),
             receiving: Default::default(),
@@ -133,7 +132,7 @@ impl Meeting {
         if frame.flags.reply == Reply::Now && self.vigil.suspects_cut() {
             self.vigil.stir();
         }
-        self.receipts.record(now, number, frame.flags.reply, &radios[radio].channel);
+        self.receipts.record(now, number, frame.flags.reply, &radios[radio]);
         frame.segments.iter().try_for_each(|segment| {
             let lane = segment.lane;
             let mut deliver = |bytes| events.push_back(Event::Record { peer, lane, bytes });
@@ -169,12 +168,13 @@ impl Meeting {
         let channel = radios[radio].channel;
         let better = channel.cost(0.0) < radios[self.send_radio].channel.cost(0.0);
         let progress = largest > self.recovery.largest_acked;
-        if radio != self.send_radio && progress && (better || self.vigil.suspects_cut()) {
+        let switching = radio != self.send_radio && progress && (better || self.vigil.suspects_cut());
+        if switching {
             self.send_radio = radio;
-            self.recovery.round_trip = None;
+            (self.recovery.round_trip, self.recovery.loss) = (None, 0.0);
             self.credit.forget();
         }
-        let after_cut = self.vigil.probes > 3;
+        let after_cut = switching || self.vigil.probes > 3;
         let arrived_bytes = self.recovery.settle(now, largest, ack, after_cut, &mut self.sending);
         if arrived_bytes > 0 {
             radios[radio].airtime.passed_on(channel.airtime_of_frames(arrived_bytes));
@@ -227,8 +227,11 @@ impl Meeting {
         if blocked || !moving && !self.recovery.is_idle() {
             self.vigil.expect_answer(now + self.recovery.timeout(channel) + self.answer_delay(channel));
         }
-        if self.vigil.probe_due || self.must_ask(now, channel) {
+        if self.vigil.probe_due {
             need(self.probe_radio(), Turn::Control);
+        }
+        if self.must_ask(now, channel) {
+            need(self.send_radio, Turn::Control);
         }
         if let Some(lane) = self.grant.is_due(&radios[self.receive_radio].channel, self.recovery.min_round_trip()) {
             need(self.receive_radio, Turn::Grant(lane));
@@ -247,12 +250,12 @@ impl Meeting {
     }
 
     fn probe_radio(&self) -> usize {
-        self.trial_radio.unwrap_or(self.send_radio)
+        self.vigil.trial_radio.unwrap_or(self.send_radio)
     }
 
     /// How long the peer may hold back its next acknowledgement.
     fn answer_delay(&self, channel: &Channel) -> Duration {
-        if self.credit.asked.is_some() { self.credit.wait } else { channel.ack_spacing() }
+        if self.credit.asked.is_some() { self.credit.wait } else { channel.ack_delay() }
     }
 
     /// The most urgent lane that has something to send.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::Instant;
 
-use crate::radio::Channel;
+use crate::radio::Radio;
 use crate::wire::{Ack, Level, Reply, Runs, expand};
 
 /// Each frame is named in this many acknowledgements, so that losing a few repeats nothing.
@@ -32,7 +32,8 @@ impl Receipts {
         (number > 0 && back.is_none_or(|back| back < Runs::DEPTH && !self.seen.has(back))).then_some(number)
     }
 
-    pub fn record(&mut self, now: Instant, number: u64, reply: Reply, channel: &Channel) {
+    pub fn record(&mut self, now: Instant, number: u64, reply: Reply, radio: &Radio) {
+        let channel = &radio.channel;
         if number > self.largest {
             let ahead = u32::try_from(number - self.largest).unwrap_or(u32::MAX);
             self.seen.0 = self.seen.0.unbounded_shl(ahead) | 1;
@@ -45,9 +46,9 @@ impl Receipts {
         let due = match reply {
             Reply::Never => return,
             Reply::AtGrant if self.unreported < 2 * channel.batch => return,
-            Reply::Soon if self.unreported < channel.batch => {
-                self.reported_at.map_or(now, |reported_at| reported_at + channel.ack_spacing())
-            }
+            Reply::Soon if self.unreported < channel.batch => now + channel.ack_delay(),
+            // Probes that were held up arrive in a bunch, and one answer does for them all.
+            Reply::Now => self.reported_at.map_or(now, |at| at + channel.probe_spacing(radio.crowd)),
             _ => now,
         };
         self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));

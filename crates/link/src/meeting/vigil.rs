@@ -35,6 +35,8 @@ pub struct Vigil {
     /// Probes sent since the last answer.
     pub probes: u32,
     pub probe_due: bool,
+    /// Another radio to send the next probe on.
+    pub trial_radio: Option<usize>,
 }
 
 impl Vigil {
@@ -101,7 +103,7 @@ impl Vigil {
         }
         self.probe_at = Some(now + interval.max(spacing));
         self.probes += 1;
-        self.probe_due = false;
+        (self.probe_due, self.trial_radio) = (false, None);
     }
 
     /// Returns whether to give up.

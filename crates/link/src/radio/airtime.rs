@@ -3,7 +3,7 @@
 //! Three clocks run ahead of real time as airtime is spent, and each gate waits for some of them to be caught up:
 //!
 //! - `queue` estimates when the radio will have sent all that it was given.
-//! - `used` counts what was sent and heard against the radio's share. It alone enforces the limit.
+//! - `used` counts what was sent and heard against the radio's share. It enforces the limit, with a ledger's help.
 //! - `booked` counts credit when it is granted, which makes senders take turns. It is against the whole radio, not
 //!   the share, so that credit which goes unused does not leave the radio idle.
 
@@ -12,24 +12,33 @@ use std::time::Duration;
 use embermesh_bundle::Instant;
 
 use super::channel::{Channel, MILLISECOND, Nanos};
+use super::ledger::Ledger;
 use super::recent::RecentMax;
+use crate::Lane;
 
 /// No radio may be busy for more than 90% of any such span.
 const WINDOW: Duration = Duration::from_secs(10);
 /// The part of the time for which a radio may be busy, before the margins for large frames and long delays.
 const SHARE: f64 = 0.875;
-/// How much unused airtime can be made up later.
+/// How far any one window may exceed the share.
+const WINDOW_SLACK: Nanos = 50 * MILLISECOND;
+/// How much unused airtime can be made up later. The larger sum is for radios that can be stopped quickly.
 const SAVINGS: Nanos = 120 * MILLISECOND;
+const DEEP_SAVINGS: Nanos = 800 * MILLISECOND;
 /// How early a frame is handed to the radio. It covers the lateness of real timers.
 const QUEUE_AHEAD: Nanos = 3 * MILLISECOND;
 /// How far urgent frames, and acknowledgements, may overdraw.
 const URGENT_OVERDRAFT: Nanos = 30 * MILLISECOND;
 const CONTROL_OVERDRAFT: Nanos = 60 * MILLISECOND;
+/// A socket can hand over at once what took long to arrive, as after a pause. That is no reason to fall silent.
+const MOST_DEBT: Nanos = 1000 * MILLISECOND;
 
 /// A relay fills up to this much airtime of records, to have something to send while its supply is cut.
-const STOCK: Nanos = 1500 * MILLISECOND;
+const STOCK: Nanos = 2000 * MILLISECOND;
 /// Not all that comes in is for passing on, so the count of it stops here.
-const MOST_INTAKE: Nanos = 6 * STOCK;
+const MOST_INTAKE: Nanos = 4 * STOCK;
+/// Above its stock, a relay sends this many batches for each that it grants.
+const GLUT_TURNS: u64 = 24;
 /// Over a longer round trip `used` learns too late to steer by, and grants would come in waves.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(160);
 
@@ -38,14 +47,15 @@ pub struct Airtime {
     queue: Nanos,
     used: Nanos,
     booked: Nanos,
+    ledger: Ledger,
+    savings: Nanos,
     /// The inverses of the shares that `used` and `booked` count against, in 1,024ths.
     stretch: u64,
     booking_stretch: u64,
     longest_round_trip: RecentMax<Duration>,
     /// Data received less data passed on. A relay favours receiving below its stock, and sending above it.
     intake: Nanos,
-    /// What this node may send before it grants again.
-    owed_to_sending: Nanos,
+    sent_since_grant: Nanos,
     /// Urgent airtime that has gone ahead of its turn since anything else had one.
     rushed: Nanos,
 }
@@ -57,11 +67,13 @@ impl Airtime {
             queue: 0,
             used: nanos(now),
             booked: nanos(now),
+            ledger: Ledger::new(),
+            savings: 0,
             stretch: 0,
             booking_stretch: 0,
             longest_round_trip: RecentMax::default(),
             intake: 0,
-            owed_to_sending: 0,
+            sent_since_grant: 0,
             rushed: 0,
         };
         airtime.allow_for(now, Duration::ZERO);
@@ -74,14 +86,16 @@ impl Airtime {
         let round_trip = self.longest_round_trip.get(now);
         let overshoot = Duration::from_nanos(3 * self.channel.frame) + round_trip.mul_f64(1.0 - SHARE);
         self.stretch = (1024.0 / (SHARE - overshoot.div_duration_f64(WINDOW)).max(0.5)).ceil() as u64;
-        self.booking_stretch = if round_trip > LONG_ROUND_TRIP { self.stretch } else { 1024 };
+        let is_long = round_trip > LONG_ROUND_TRIP;
+        self.booking_stretch = if is_long { self.stretch } else { 1024 };
+        self.savings = if is_long || self.channel.is_slow() { SAVINGS } else { DEEP_SAVINGS };
     }
 
     pub fn sent(&mut self, now: Instant, airtime: Nanos) {
         self.queue = self.queue.max(nanos(now)) + airtime;
         self.spend(now, airtime);
         self.book(now, airtime);
-        self.owed_to_sending = self.owed_to_sending.saturating_sub(airtime);
+        self.sent_since_grant += airtime;
     }
 
     /// Whatever was queued while a datagram came in had to wait for it.
@@ -94,12 +108,18 @@ impl Airtime {
     }
 
     pub fn spend(&mut self, now: Instant, airtime: Nanos) {
-        self.used = self.used.max(nanos(now).saturating_sub(SAVINGS)) + self.stretched(airtime);
+        if self.ledger.advance(nanos(now)) {
+            // Savings that would overfill a window are given up, and a burst that has done so is paid back.
+            let limit = WINDOW.as_nanos() as Nanos * 1024 / self.stretch + WINDOW_SLACK;
+            self.used = self.used.max((nanos(now) + self.ledger.committed()).saturating_sub(limit));
+        }
+        self.ledger.add(airtime);
+        self.used = charge(self.used, now, self.savings, self.stretched(airtime));
     }
 
     pub fn book(&mut self, now: Instant, airtime: Nanos) {
-        self.booked = self.booked.max(nanos(now).saturating_sub(2 * self.channel.frame + QUEUE_AHEAD))
-            + airtime * self.booking_stretch / 1024;
+        let savings = 2 * self.channel.frame + QUEUE_AHEAD;
+        self.booked = charge(self.booked, now, savings, airtime * self.booking_stretch / 1024);
     }
 
     pub fn refund(&mut self, airtime: Nanos) {
@@ -108,7 +128,7 @@ impl Airtime {
 
     pub fn granted(&mut self, now: Instant, airtime: Nanos) {
         self.book(now, airtime);
-        self.owed_to_sending = self.sending_for(airtime);
+        self.sent_since_grant = 0;
         self.rushed = 0;
     }
 
@@ -118,11 +138,17 @@ impl Airtime {
 
     pub fn passed_on(&mut self, airtime: Nanos) {
         self.intake = self.intake.saturating_sub(airtime);
-        self.owed_to_sending = self.owed_to_sending.min(self.sending_for(self.channel.batch_airtime()));
     }
 
-    pub fn owes_sending(&self) -> bool {
-        self.owed_to_sending > 0
+    /// Whether this node's own data goes before another grant for `lane`.
+    pub fn owes_sending(&self, lane: Lane) -> bool {
+        let batch = self.channel.batch_airtime();
+        let owed = match lane {
+            _ if self.intake <= STOCK => self.channel.frame,
+            Lane::Urgent => batch,
+            Lane::Normal => GLUT_TURNS * batch,
+        };
+        self.sent_since_grant < owed
     }
 
     pub fn sent_data(&mut self, airtime: Nanos, in_turn: bool) {
@@ -157,13 +183,13 @@ impl Airtime {
         (self.grant_gate() - now) + Duration::from_nanos(turns * turn + sending)
     }
 
-    fn sending_for(&self, granted: Nanos) -> Nanos {
-        if self.intake > STOCK { granted * 8 } else { granted / 8 }
-    }
-
     fn stretched(&self, airtime: Nanos) -> Nanos {
         airtime * self.stretch / 1024
     }
+}
+
+fn charge(clock: Nanos, now: Instant, savings: Nanos, airtime: Nanos) -> Nanos {
+    (clock.max(nanos(now).saturating_sub(savings)) + airtime).min(nanos(now) + MOST_DEBT)
 }
 
 fn nanos(at: Instant) -> Nanos {

@@ -38,7 +38,7 @@ impl Channel {
         let mut channel = Self { picos_per_byte, frame_bytes, frame: 0, batch: 0 };
         channel.frame = channel.airtime(frame_bytes).max(1);
         // A whole batch must fit in the radio's queue, which holds 200 ms or four datagrams.
-        channel.batch = (160 * MILLISECOND / channel.frame).clamp(3, 8).max((10 * MILLISECOND / channel.frame).min(16));
+        channel.batch = (160 * MILLISECOND / channel.frame).clamp(3, 6).max((10 * MILLISECOND / channel.frame).min(16));
         channel
     }
 
@@ -55,20 +55,27 @@ impl Channel {
         airtime * 1000 / self.picos_per_byte
     }
 
+    /// Whether a few frames too many would overflow the radio's queue.
+    pub fn is_slow(&self) -> bool {
+        self.frame > 15 * MILLISECOND
+    }
+
     pub fn batch_airtime(&self) -> Nanos {
         self.batch * self.frame
     }
 
-    /// The frames that a sender needs in hand to keep sending until the next grant reaches it.
+    /// The frames that a sender needs in hand to keep sending until the next grant reaches it, queues included.
     pub fn lead(&self, min_round_trip: Duration) -> u64 {
         let frame = self.frame.max(SHORTEST_FRAME);
         let timer_slack = (2 * MILLISECOND / frame).min(32);
-        (min_round_trip.as_nanos() as Nanos / frame + timer_slack + 2).min(LONGEST_LEAD)
+        (min_round_trip.as_nanos() as Nanos / frame + timer_slack + if self.is_slow() { 2 } else { 4 })
+            .min(LONGEST_LEAD)
     }
 
-    /// The bytes that each of `crowd` neighbours may send without credit. Together they take a second at most.
+    /// The bytes that each of `crowd` neighbours may send without credit. On a slow radio a reading must still fit.
     pub fn allowance(&self, crowd: u32) -> usize {
-        self.bytes_in(SECOND / Nanos::from(crowd.max(1))).min(self.batch * self.frame_bytes as u64) as usize
+        let together = if self.is_slow() { SECOND } else { SECOND / 2 };
+        self.bytes_in(together / Nanos::from(crowd.max(1))).min(self.batch * self.frame_bytes as u64) as usize
     }
 
     /// How far a lane may run ahead of its oldest missing byte. It bounds the memory at both ends.
@@ -76,9 +83,9 @@ impl Channel {
         self.bytes_in(16 * SECOND).clamp(64 << 10, 16 << 20)
     }
 
-    /// The least time between acknowledgements, unless a batch is complete or a probe asks.
-    pub fn ack_spacing(&self) -> Duration {
-        Duration::from_nanos((self.batch_airtime() * 3 / 4).clamp(MILLISECOND, 200 * MILLISECOND))
+    /// How long an acknowledgement waits for a frame to ride on, unless a batch is complete or a probe asks.
+    pub fn ack_delay(&self) -> Duration {
+        Duration::from_nanos((self.batch_airtime()).clamp(MILLISECOND, 400 * MILLISECOND))
     }
 
     /// The least time between probes, such that a whole crowd of them leaves most of the air free.

@@ -3,6 +3,7 @@
 mod airtime;
 mod beacons;
 mod channel;
+mod ledger;
 mod recent;
 
 use std::collections::VecDeque;
@@ -16,7 +17,7 @@ pub use self::channel::Channel;
 use crate::{Lane, RadioSpec};
 
 /// How many turns in a row go to the urgent lane while the normal one waits.
-pub const URGENT_STREAK: u8 = 7;
+const URGENT_STREAK: u8 = 7;
 
 /// A fast radio is fed several frames at each wake-up.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
@@ -79,16 +80,18 @@ impl Radio {
         if self.is_idle() {
             return None;
         }
-        let grant = self.lane_in_turn(Turn::Grant, self.grant_streak).filter(|_| self.grant_gate() <= now);
+        let grant = order(self.grant_streak)
+            .into_iter()
+            .find(|lane| self.waits(Turn::Grant(*lane)) && self.grant_gate(*lane) <= now);
         let lowest = self.lowest_lane(now);
+        let send =
+            order(self.send_streak).into_iter().find(|lane| self.waits(Turn::Send(*lane)) && Some(*lane) <= lowest);
         let turn = if self.waits(Turn::Greeting) && lowest == Some(Lane::Normal) {
             Turn::Greeting
         } else if let Some(lane) = grant {
             self.grant_streak = streak_after(lane, self.grant_streak);
             Turn::Grant(lane)
-        } else if let Some(lane) = self.lane_in_turn(Turn::Send, self.send_streak).min(lowest)
-            && self.waits(Turn::Send(lane))
-        {
+        } else if let Some(lane) = send {
             self.send_streak = streak_after(lane, self.send_streak);
             Turn::Send(lane)
         } else if self.airtime.control_gate() <= now {
@@ -122,8 +125,8 @@ impl Radio {
             (Turn::Greeting, self.airtime.normal_gate()),
             (Turn::Send(Lane::Urgent), self.airtime.urgent_gate()),
             (Turn::Send(Lane::Normal), self.airtime.normal_gate()),
-            (Turn::Grant(Lane::Urgent), self.grant_gate()),
-            (Turn::Grant(Lane::Normal), self.grant_gate()),
+            (Turn::Grant(Lane::Urgent), self.grant_gate(Lane::Urgent)),
+            (Turn::Grant(Lane::Normal), self.grant_gate(Lane::Normal)),
         ] {
             if self.waits(turn) {
                 deadline = deadline.min(if gate > now { gate.max(now + SHORTEST_SLEEP) } else { gate });
@@ -144,17 +147,12 @@ impl Radio {
         self.airtime.wait(now, self.waiting(Turn::Grant), self.waiting(Turn::Send) > 0)
     }
 
-    fn grant_gate(&self) -> Instant {
-        if self.airtime.owes_sending() && self.waiting(Turn::Send) > 0 {
+    fn grant_gate(&self, lane: Lane) -> Instant {
+        if self.airtime.owes_sending(lane) && self.waiting(Turn::Send) > 0 {
             Instant::from_micros(u64::MAX)
         } else {
             self.airtime.grant_gate()
         }
-    }
-
-    fn lane_in_turn(&self, turn: fn(Lane) -> Turn, streak: u8) -> Option<Lane> {
-        let order = if streak < URGENT_STREAK { Lane::ALL } else { [Lane::Normal, Lane::Urgent] };
-        order.into_iter().find(|lane| self.waits(turn(*lane)))
     }
 
     fn is_idle(&self) -> bool {
@@ -168,6 +166,11 @@ impl Radio {
     fn waiting(&self, turn: fn(Lane) -> Turn) -> usize {
         Lane::ALL.into_iter().map(|lane| self.queues[turn(lane).index()].len()).sum()
     }
+}
+
+/// The order in which the lanes are served, after this many urgent turns in a row.
+pub fn order(streak: u8) -> [Lane; 2] {
+    if streak < URGENT_STREAK { Lane::ALL } else { [Lane::Normal, Lane::Urgent] }
 }
 
 pub fn streak_after(lane: Lane, streak: u8) -> u8 {

@@ -6,10 +6,11 @@ use embermesh_bundle::{NodeId, Wire, wire_enum, wire_struct};
 use subtle::ConstantTimeEq;
 
 use super::CALL;
-use crate::MAX_PEERS;
 
 /// The usual length of a beacon.
 pub const CALL_BYTES: usize = 20;
+/// A crowd slows its neighbours' beacons, so no larger one is believed.
+const LARGEST_CROWD: u32 = 1024;
 const SEAL_BYTES: usize = 8;
 const MAX_BODY_BYTES: usize = 64;
 
@@ -54,7 +55,7 @@ impl Call {
     }
 
     pub fn crowd(&self) -> u32 {
-        self.crowd.get().min(MAX_PEERS as u32)
+        self.crowd.get().min(LARGEST_CROWD)
     }
 }
 

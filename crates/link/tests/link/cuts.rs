@@ -165,3 +165,14 @@ fn a_paused_node_recovers() {
         }
     }
 }
+
+#[test]
+fn a_socket_full_of_old_datagrams_does_not_silence_a_node_for_long() {
+    let mut mesh = Mesh::pair(FIELD, 0.0);
+    mesh.run_until(10.0);
+    let [from, to] = [0, 1].map(|node| mesh.nodes[node].radios[0]);
+    (0..5000).for_each(|_| mesh.inject(from, to, &mut [0xff; 1200]));
+    mesh.send(1, 0, Lane::Urgent, 100, 1);
+    mesh.run_until(11.1);
+    assert_eq!(mesh.nodes[0].received.len(), 1);
+}

@@ -76,7 +76,7 @@ fn losing_any_few_datagrams_in_a_row_only_costs_time() {
     }
 }
 
-pub fn chaos(seed: u64) -> Mesh {
+fn chaos(seed: u64) -> Mesh {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let mut draw = || {
         let rate_bps = *[20_000, 250_000, 1_000_000, 20_000_000].choose(&mut dice).unwrap();
@@ -116,7 +116,7 @@ pub fn chaos(seed: u64) -> Mesh {
     mesh
 }
 
-pub fn heals(seed: u64) {
+fn heals(seed: u64) {
     let mut mesh = chaos(seed);
     mesh.run_until(600.0);
     assert!(mesh.nodes.iter().all(|node| node.met.len() == 3));
@@ -132,7 +132,8 @@ pub fn heals(seed: u64) {
 #[test]
 fn after_any_chaos_everyone_meets_and_the_air_goes_quiet() {
     let seeds = std::env::var("LINK_SEEDS").map_or(100, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    // These once made the link spin or stall.
+    for seed in [82, 249, 519, 884, 1001, 3182, 4210, 6810].into_iter().chain(0..seeds) {
         println!("seed {seed}");
         heals(seed);
     }
