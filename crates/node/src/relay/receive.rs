@@ -205,6 +205,10 @@ impl Core {
         }
         let flow = self.flows.entry(id).or_default();
         let held = pieces.intersection(&flow.held);
+        if held != *pieces {
+            // The rest are in a ledger that is not yet synced, and the flow may be newer than that change.
+            flow.written = self.vault.ticket();
+        }
         flow.unshared.subtract(&held.without(new));
         if id.source == me {
             flow.kept.add(&held);
