@@ -165,9 +165,10 @@ impl Core {
             self.flow_mut(id).alarm = None;
         }
         if is_due(self.router.deadline()) {
-            let flows = &self.flows;
-            let is_wanted = |destination| flows.range(flows_to(destination)).any(|(_, flow)| flow.needs_route());
-            self.router.handle_timeout(now, is_wanted);
+            let is_wanted =
+                |&sought: &NodeId| self.flows.range(flows_to(sought)).any(|(_, flow)| self.needs_route(flow));
+            let wanted: BTreeSet<NodeId> = self.router.sought(now).filter(is_wanted).collect();
+            self.router.handle_timeout(now, |destination| wanted.contains(&destination));
         }
         if is_due(self.relay.deadline()) {
             self.handle_relay_timeout();
@@ -187,6 +188,8 @@ impl Core {
             self.outbox.keys.forget_old(&self.clock, &mut self.vault);
             self.retire_ledgers();
             self.refresh_hellos();
+            self.send_wishes();
+            self.wake_idle_copies();
         }
     }
 

@@ -86,6 +86,8 @@ pub struct Dealing {
     pub precedes: Ranges,
     /// It has been asked for these, so nobody else is until the time given.
     pub expected: (Ranges, Instant),
+    /// It has asked whether these are still wanted, and waits until the time given.
+    pub curious: (Ranges, Instant),
     pub retry_at: [Instant; Purpose::COUNT],
     pub refusals: u8,
     pub watched: bool,
@@ -123,9 +125,9 @@ impl Dealing {
     pub fn is_idle(&self, now: Instant) -> bool {
         self.has.is_empty()
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
-            && (self.expected.0.is_empty() || self.expected.1 <= now)
             // The count of refusals must outlast each wait, or the waits would never grow.
             && self.retry_at.iter().all(|&at| at + Duration::from_secs(self.refusals.min(1).into()) <= now)
+            && [&self.expected, &self.curious].iter().all(|(pieces, until)| pieces.is_empty() || *until <= now)
     }
 }
 
@@ -161,6 +163,10 @@ pub struct Flow {
     /// They came by the only copy in motion, and have gone nowhere since.
     pub unshared: Ranges,
     pub fresh: Ranges,
+    /// Known to be still wanted since the present route appeared.
+    pub vetted: Ranges,
+    /// The destination has been asked about these, and has until the time given to answer.
+    pub asked: Option<(Ranges, Instant)>,
     /// At the depth limit when it was last looked at, which was at the time given.
     pub spent: (Ranges, Instant),
     /// The part of `spent` that has no share of the copies at all.
@@ -257,7 +263,7 @@ impl Flow {
         }
         let promises = [&mut self.custody, &mut self.kept, &mut self.repairable, &mut self.overdue];
         let holds = [&mut self.embargoed, &mut self.in_doubt, &mut self.damaged];
-        let hints = [&mut self.unshared, &mut self.fresh, &mut self.spent.0, &mut self.shareless];
+        let hints = [&mut self.unshared, &mut self.fresh, &mut self.vetted, &mut self.spent.0, &mut self.shareless];
         promises.into_iter().chain(holds).chain(hints).for_each(|set| set.subtract(&present));
         for dealing in &mut self.dealings {
             // What was on its way may have arrived, and then the neighbour needs the notice.
@@ -299,11 +305,6 @@ impl Flow {
         self.custody.union(&self.kept)
     }
 
-    /// Whether it is up to this node to search for the destination. Holders of mere copies do not.
-    pub fn needs_route(&self) -> bool {
-        !self.active().intersection(&self.owed()).is_empty()
-    }
-
     /// Makes this node the custodian of `pieces`, whatever it had arranged for them before.
     ///
     /// A hand-off that is under way is void too. Otherwise two nodes that gave each other the same piece could
@@ -338,6 +339,7 @@ impl Flow {
                 mirrors: Ranges::default(),
                 precedes: Ranges::default(),
                 expected: Default::default(),
+                curious: Default::default(),
                 retry_at: Default::default(),
                 refusals: 0,
                 watched: false,

@@ -89,6 +89,13 @@ pub struct Greeting {
     pub heard_at: Instant,
 }
 
+impl Greeting {
+    /// The least that the neighbour's monotonic clock can read now.
+    pub fn clock_ms(&self, now: Instant) -> u64 {
+        self.monotonic_ms.saturating_add((now - self.heard_at).as_millis() as u64)
+    }
+}
+
 #[derive(Debug)]
 pub struct Neighbour {
     pub node: NodeId,
@@ -107,6 +114,7 @@ pub struct Neighbour {
     pub suspect: bool,
     /// Destinations for which it wants no more backlog just now.
     pub holds: BTreeSet<(NodeId, Class)>,
+
     /// Bytes offered on each lane and not yet answered.
     pub offered_bytes: [u64; 2],
     /// How many flows depend on its still being there.
@@ -133,6 +141,7 @@ impl Neighbour {
             unanswered_since: None,
             suspect: false,
             holds: BTreeSet::new(),
+
             offered_bytes: [0; 2],
             watchers: 0,
             records: Default::default(),

@@ -11,6 +11,7 @@ use embermesh_trust::{Certificate, Decree, Signature};
 
 use crate::clock::{Age, Testimony};
 use crate::piece::{Head, MAX_SEQ, Piece, Travel};
+use crate::relay::{Parcel, Wish};
 use crate::tally::Tally;
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
@@ -37,6 +38,15 @@ pub enum Record {
         held: bool,
     },
     Decree(Box<Decree>),
+    /// Passed toward the destination: are these still wanted? A notice answers for any that are not.
+    Question {
+        flow: FlowId,
+        pieces: Ranges,
+    },
+    /// Passed back: whatever no notice has settled may be sent.
+    GoAhead(FlowId),
+    Wish(Wish),
+    Parcel(Parcel),
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -48,6 +58,10 @@ wire_enum!(Record {
     6 => Returned { flow, pieces },
     7 => Hold { destination, class, held },
     8 => Decree(decree),
+    9 => Question { flow, pieces },
+    10 => GoAhead(flow),
+    11 => Wish(wish),
+    12 => Parcel(parcel),
 });
 
 /// Opens a meeting, and is repeated when something in it has changed.

@@ -13,8 +13,8 @@ use crate::trails::Trails;
 
 /// How many of each kind a node passes on. These bound a sensor's table whatever the size of the fleet.
 const NEAREST_POSTS: usize = 16;
-const NEAREST_CARRIERS: usize = 1;
-const NEAREST_SENSORS: usize = 16;
+const NEAREST_CARRIERS: usize = 2;
+const NEAREST_SENSORS: usize = 32;
 /// Far more than honest neighbours can advertise.
 const MOST_GRADIENTS: usize = 8192;
 const MOST_QUEUED_GOSSIP: usize = 4096;
@@ -99,6 +99,12 @@ impl Router {
     /// The carrier that this sensor's island drains toward.
     pub fn nearest_carrier(&self) -> Option<NodeId> {
         self.nearest_carrier
+    }
+
+    /// The posts and nearby carriers that can be reached now.
+    pub fn hubs(&self) -> impl Iterator<Item = (NodeId, Hop)> + '_ {
+        let hubs = self.gradients.iter().filter(|(_, gradient)| gradient.role != Role::Sensor);
+        hubs.filter_map(|(&hub, gradient)| Some((hub, hop(gradient.selected.as_ref()?))))
     }
 
     pub fn reachable_posts(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -211,6 +217,11 @@ impl Router {
         self.retry_at.into_iter().chain(self.search.due()).min()
     }
 
+    /// The destinations that [`Router::handle_timeout`] will now ask about.
+    pub fn sought(&self, now: Instant) -> impl Iterator<Item = NodeId> + '_ {
+        self.search.quests_due(now)
+    }
+
     pub fn handle_timeout(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
         if self.retry_at.take_if(|at| *at <= now).is_some() {
             let starved = self.gradients.iter().filter(|(_, gradient)| gradient.starved().is_some());
@@ -300,7 +311,7 @@ impl Router {
     /// churn the tables of the islands that they touch.
     fn choose_exports(&mut self, unsettled: &BTreeSet<NodeId>) {
         let is_sensor = self.role == Role::Sensor;
-        let mut ranked: SmallVec<[(u32, NodeId, Role); 32]> = SmallVec::new();
+        let mut ranked: SmallVec<[(u32, NodeId, Role); 64]> = SmallVec::new();
         for (&destination, gradient) in &self.gradients {
             let eligible = gradient.selected.filter(|_| is_sensor || gradient.role == Role::Post);
             // A little loyalty keeps two carriers at the same distance from trading places.
@@ -362,8 +373,9 @@ impl Router {
         let answers = Some(seek.id);
         seek.wanted.truncate(MAX_ENTRIES);
         seek.wanted.retain(|&destination| {
-            // The full search exists to get past wrong second-hand answers, so only the destination ends it.
-            let known = self.route(destination).filter(|hop| seek.hubs_only && hop.via != from);
+            // The full search exists to get past wrong trails, so it ends only at a gradient.
+            let has_gradient = self.gradients.get(&destination).is_some_and(|gradient| gradient.selected.is_some());
+            let known = self.route(destination).filter(|hop| (seek.hubs_only || has_gradient) && hop.via != from);
             if let Some(Hop { via, cost }) = known {
                 self.learn_trail(destination, Hop { via, cost }, now);
                 self.trails.tell(destination, from);
@@ -416,11 +428,35 @@ impl Router {
     }
 
     fn flood(&mut self, seek: Seek, except: NodeId) {
-        let takes_part = |neighbour: &Neighbour| !seek.hubs_only || neighbour.role != Role::Sensor;
-        let peers = self.neighbours.iter().filter(|(peer, neighbour)| **peer != except && takes_part(neighbour));
-        for peer in peers.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+        let is_hub = |neighbour: &Neighbour| neighbour.role != Role::Sensor;
+        let everyone = self.role == Role::Sensor && !seek.hubs_only;
+        let direct = self.neighbours.iter().filter(|(_, neighbour)| everyone || is_hub(neighbour));
+        let mut peers: Vec<NodeId> = direct.map(|(&peer, _)| peer).collect();
+        if !everyone && !seek.hubs_only {
+            peers.extend(self.doors_to_islands(except));
+        }
+        for peer in peers.into_iter().filter(|&peer| peer != except) {
             self.say(peer, Gossip::Seek(seek.clone()));
         }
+    }
+
+    /// One sensor of each island that a hub must search: those that lead to another hub, or are too large to be
+    /// known whole. The island of `searched` has been entered already.
+    fn doors_to_islands(&self, searched: NodeId) -> Vec<NodeId> {
+        let mut advertised: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for gradient in self.gradients.values() {
+            let weight = if gradient.role == Role::Sensor { 1 } else { NEAREST_SENSORS };
+            gradient.candidates.iter().for_each(|one| *advertised.entry(one.via).or_default() += weight);
+        }
+        let is_sensor = |peer: &NodeId| self.neighbours.get(peer).is_some_and(|one| one.role == Role::Sensor);
+        let mut doors = vec![searched];
+        for (peer, _) in advertised.into_iter().filter(|(peer, weight)| *weight > NEAREST_SENSORS && is_sensor(peer)) {
+            let mut ways_in = self.gradients.get(&peer).into_iter().flat_map(|gradient| &gradient.candidates);
+            if !ways_in.any(|one| doors.contains(&one.via)) {
+                doors.push(peer);
+            }
+        }
+        doors
     }
 
     fn say(&mut self, peer: NodeId, gossip: Gossip) {

@@ -7,9 +7,9 @@ use embermesh_bundle::{Instant, NodeId};
 
 use crate::gossip::{MAX_ENTRIES, Seek, SeekId};
 
-/// The wait after each try. The last repeats, and is what finds a path within the promised 60 s + 30 s.
-const WAITS: [Duration; 4] =
-    [Duration::from_millis(300), Duration::from_secs(3), Duration::from_secs(9), Duration::from_secs(20)];
+/// The wait after each try. The last repeats: a new path has 60 s + 30 s, so two floods cross it in time.
+const WAITS: [Duration; 3] = [Duration::from_millis(250), Duration::from_secs(12), Duration::from_secs(40)];
+const LAST: usize = WAITS.len() - 1;
 /// Searches that fall due this close together go out as one.
 const BATCH: Duration = Duration::from_millis(100);
 const REMEMBERED: usize = 256;
@@ -62,21 +62,30 @@ impl Search {
         self.due
     }
 
+    pub fn quests_due(&self, now: Instant) -> impl Iterator<Item = NodeId> + '_ {
+        let is_due = self.due_test(now);
+        self.quests.iter().filter(move |(_, quest)| is_due(quest)).map(|(&destination, _)| destination)
+    }
+
+    /// Old quests share one flood, rather than each keep its own rhythm.
+    fn due_test(&self, now: Instant) -> impl Fn(&Quest) -> bool + use<> {
+        let sweep = self.quests.values().any(|quest| quest.tries >= LAST && quest.due <= now);
+        move |quest| quest.due <= now || (sweep && quest.tries >= LAST)
+    }
+
     /// The searches to send now, for the destinations that are `still_wanted`.
     pub fn take_due(&mut self, me: NodeId, now: Instant, mut still_wanted: impl FnMut(NodeId) -> bool) -> Vec<Seek> {
-        // Old quests share one flood, rather than each keep its own rhythm.
-        let last = WAITS.len() - 1;
-        let sweep = self.quests.values().any(|quest| quest.tries > last && quest.due <= now);
+        let is_due = self.due_test(now);
         let (mut first_tries, mut retries) = (Vec::new(), Vec::new());
         self.quests.retain(|&destination, quest| {
-            if quest.due > now && !(sweep && quest.tries > last) {
+            if !is_due(quest) {
                 return true;
             }
             if !still_wanted(destination) {
                 return false;
             }
             if quest.tries == 0 { &mut first_tries } else { &mut retries }.push(destination);
-            quest.due = now + WAITS[quest.tries.min(last)];
+            quest.due = now + WAITS[quest.tries.min(LAST)];
             quest.tries += 1;
             true
         });

@@ -21,6 +21,7 @@ impl Core {
                 tracing::debug!(%peer, cost, "a meeting begins");
                 let neighbour = Neighbour::new(peer, certificate.role, cost, min_round_trip, self.now());
                 self.neighbours.insert(peer, Box::new(neighbour));
+                self.relay.stirred_at = self.now();
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
                 self.router.meet(peer, certificate.role, cost);
             }
@@ -49,6 +50,9 @@ impl Core {
         let changed = self.router.take_changed();
         if changed.is_empty() {
             return;
+        }
+        if self.router.hubs().any(|(hub, _)| changed.contains(&hub)) {
+            self.send_wishes();
         }
         let carrier = self.router.nearest_carrier();
         if carrier != carrier_before || carrier.is_some_and(|carrier| changed.contains(&carrier)) {
@@ -146,6 +150,10 @@ impl Core {
                 let affected = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class || lifting);
                 self.dirty.extend(affected.map(|(&id, _)| id));
             }
+            Record::Question { flow, pieces } => self.hear_question(from, flow, &pieces),
+            Record::GoAhead(flow) => self.hear_go_ahead(flow),
+            Record::Wish(wish) => self.hear_wish(from, wish),
+            Record::Parcel(parcel) => return self.hear_parcel(from, parcel),
             Record::Decree(decree) => {
                 if !self.hear_decree(*decree) {
                     return Err(Malformed("a decree that the authority did not sign"));

@@ -4,7 +4,10 @@
 //! once they are synced. What no other node can be sending skips the offer. Delivery notices travel back along
 //! whatever path the pieces took, and also answer any later offer of them.
 
+mod asking;
 mod backpressure;
+mod bloom;
+mod bridge;
 mod meeting;
 mod mirror;
 mod notices;
@@ -19,6 +22,8 @@ use embermesh_bundle::{Class, Instant, NodeId, Ranges};
 use crate::core::Core;
 use crate::vault::Ticket;
 use crate::wire::Terms;
+use bridge::Bridge;
+pub use bridge::{Parcel, Wish};
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
 pub use plan::may_split;
@@ -30,6 +35,9 @@ pub struct Relay {
     /// When to sync for signals that a notice has not made needless by then.
     signals_at: Option<Instant>,
     board: NoticeBoard,
+    bridge: Bridge,
+    /// When a meeting last began.
+    stirred_at: Instant,
     /// The neighbours that have been asked to hold back, by destination and class.
     holding: BTreeMap<(NodeId, Class), BTreeSet<NodeId>>,
     review_holds_at: Option<Instant>,

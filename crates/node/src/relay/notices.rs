@@ -115,8 +115,8 @@ impl Core {
         let mut concerned = Vec::new();
         for dealing in &mut flow.dealings {
             let theirs = match self.tuning.notices {
-                true => dealing.has.union(&dealing.open(|_| true)),
-                false => dealing.precedes.union(&dealing.mirrors),
+                true => dealing.has.union(&dealing.open(|_| true)).union(&dealing.curious.0),
+                false => dealing.precedes.union(&dealing.mirrors).union(&dealing.curious.0),
             };
             if Some(dealing.peer) != except
                 && dealing.peer != id.destination

@@ -20,6 +20,8 @@ const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
 const ROUTES_SETTLE: Duration = Duration::from_millis(300);
 /// An island whose carrier has not delivered by now tries its next nearest too.
 const SECOND_UPLINK_AFTER: Duration = Duration::from_secs(60);
+/// Holders of mere copies leave searching to the custodian, until nothing around them has moved for this long.
+const STILL_AFTER: Duration = Duration::from_secs(100);
 /// A backlog smaller than this is not worth a detour.
 const DETOUR_FROM_BYTES: u64 = 8 << 10;
 /// A flow with no pieces is remembered this long, to pass its notices back.
@@ -133,8 +135,11 @@ impl<'a> Outlook<'a> {
         };
         let is_near = hop.cost <= best.cost.saturating_add(best.cost / 2);
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
-        (hop == best || (is_near && is_large) || (is_near && best_is_shut()))
-            .then(|| (Purpose::Forward, self.active.clone()))
+        let worth_sending = || match self.id.class.is_urgent() {
+            true => self.active.clone(),
+            false => self.active.intersection(&self.flow.vetted.union(&self.flow.unshared)),
+        };
+        (hop == best || (is_near && (is_large || best_is_shut()))).then(|| (Purpose::Forward, worth_sending()))
     }
 
     fn mirror_for(&self, peer: NodeId) -> Option<Ranges> {
@@ -226,7 +231,8 @@ impl Core {
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
         self.review_ages(id);
-        let suspicion_at = self.review_successors(id);
+        let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
+        let ripe_at = self.grant_wishes(id);
         let flow = self.flows.get(&id).filter(|flow| !flow.held.is_empty())?;
         let outlook = Outlook::new(self, id, flow);
         let mut turns: SmallVec<[(NodeId, Tier, Errand); 4]> = SmallVec::new();
@@ -235,7 +241,7 @@ impl Core {
                 turns.extend(outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand)));
             }
         }
-        let (wake_at, is_lost) = (outlook.wake_at.get(), outlook.hops.is_empty() && flow.needs_route());
+        let (wake_at, is_lost) = (outlook.wake_at.get(), outlook.hops.is_empty() && self.needs_route(flow));
         drop(outlook);
         for (peer, tier, errand) in turns {
             if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id)) {
@@ -245,7 +251,21 @@ impl Core {
         if is_lost {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), self.clock.now());
         }
-        wake_at.into_iter().chain(suspicion_at).min()
+        [wake_at, suspicion_at, answer_by, ripe_at].into_iter().flatten().min()
+    }
+
+    /// Whether it is up to this node to search for a flow's destination.
+    pub fn needs_route(&self, flow: &Flow) -> bool {
+        let active = flow.active();
+        let is_still = self.now() - self.relay.stirred_at > STILL_AFTER;
+        !(if is_still { active } else { active.intersection(&flow.owed()) }).is_empty()
+    }
+
+    /// Once all is still, copies that nothing else has cleared away look for their own way.
+    pub fn wake_idle_copies(&mut self) {
+        let is_still = self.now() - self.relay.stirred_at > STILL_AFTER;
+        let idle = self.flows.iter().filter(|(id, _)| is_still && !self.keyring.is_post(id.destination));
+        self.dirty.extend(idle.map(|(&id, _)| id));
     }
 
     /// Updates what depends on age: which pieces are still fresh, and which may be split again.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges};
+use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Role};
 use embermesh_link::Lane;
 use embermesh_store::Full;
 
+use super::bloom::Key;
 use super::plan::may_split;
 use crate::clock::Age;
 use crate::config::Custody;
@@ -146,7 +147,7 @@ impl Core {
         dealing.map(|dealing| dealing.has.intersection(pieces)).unwrap_or_default()
     }
 
-    fn already_here(&self, id: FlowId) -> Ranges {
+    pub(super) fn already_here(&self, id: FlowId) -> Ranges {
         let held = self.flows.get(&id).map(|flow| flow.held.without(&flow.damaged)).unwrap_or_default();
         match self.inbox.ledgers.get(&id) {
             Some(ledger) => held.union(&ledger.tally.arrived()),
@@ -164,7 +165,7 @@ impl Core {
         (missing.extract(&(first..end).into()), missing)
     }
 
-    fn store_received(&mut self, terms: Terms, mut piece: Piece, age: Age) -> Result<(), Reason> {
+    pub(super) fn store_received(&mut self, terms: Terms, mut piece: Piece, age: Age) -> Result<(), Reason> {
         let (id, seq, now) = (terms.flow, piece.seq, self.now());
         let Some(left_ms) = u64::from(piece.head.lifetime_ms).checked_sub(age.least).filter(|&left| left > 0) else {
             return Err(Reason::Needless);
@@ -187,7 +188,11 @@ impl Core {
         let held = Held::new(&stored, record, bytes);
         flow.insert(held);
         flow.note_share(seq, held.depth, may_split(self.tuning.policy, id.class, held.depth, age.least));
-        flow.sweep_by(now + Duration::from_millis(left_ms));
+        let ends_at = now + Duration::from_millis(left_ms);
+        flow.sweep_by(ends_at);
+        if id.class.is_urgent() && self.role != Role::Sensor {
+            self.relay.bridge.note_seen(Key::new(&id, seq), ends_at);
+        }
         Ok(())
     }
 
@@ -210,14 +215,18 @@ impl Core {
             flow.written = self.vault.ticket();
         }
         flow.unshared.subtract(&held.without(new));
+        if purpose == Purpose::Forward {
+            flow.vetted.add(new);
+        }
         if id.source == me {
             flow.kept.add(&held);
         }
         if purpose.moves_custody() || id.destination == me {
             flow.take_custody(&held, || self.relay.new_round());
             flow.deal(from, self.relay.rounds).precedes.add(pieces);
-        } else if id.source != me {
-            // While the giver is in earshot it answers for the copy, so a heal does not send both.
+        } else if id.source != me && (purpose == Purpose::Mirror || self.keyring.is_post(id.destination)) {
+            // While the giver is in earshot it answers for the copy, so a heal does not send both. That
+            // holds only where the giver is sure to have any route that this node has, as it is toward a post.
             let rests_on_source = purpose == Purpose::Mirror && from == id.source;
             let resting = if rests_on_source { held.intersection(&flow.active()) } else { new.clone() };
             let resting = resting.without(&flow.custody);
@@ -260,7 +269,7 @@ impl Core {
 
     /// The longest that a run can have been on its way. If that is implausibly long, the sender's idea of this
     /// node's clock is out of date, and a new hello corrects it.
-    fn bound_transit(&mut self, from: NodeId, takers_ms: u64) -> u64 {
+    pub(super) fn bound_transit(&mut self, from: NodeId, takers_ms: u64) -> u64 {
         let now = self.now();
         let transit_ms = now.as_millis().saturating_sub(takers_ms);
         if let Some(neighbour) = self.neighbours.get_mut(&from) {

@@ -81,24 +81,34 @@ impl Core {
     }
 
     fn write_run(&mut self, peer: NodeId, terms: Terms, pieces: &Ranges, out: &mut Vec<u8>) -> Option<()> {
-        let (id, now, policy) = (terms.flow, self.now(), self.tuning.policy);
+        let (id, now) = (terms.flow, self.now());
+
         let flow = self.flows.get_mut(&id)?;
         let greeting = self.neighbours.get(&peer)?.greeting.as_ref()?;
         let header = RunHeader {
             terms,
             unshared: flow.unshared.extract(pieces) == *pieces && terms.purpose.moves_custody(),
             fresh: pieces.without(&flow.fresh).is_empty(),
-            takers_ms: greeting.monotonic_ms.saturating_add((now - greeting.heard_at).as_millis() as u64),
+            takers_ms: greeting.clock_ms(now),
         };
         flow.deal(peer, terms.round).transfer(terms.purpose).wanted.subtract(pieces);
         Record::Run(header).encode(out);
+        let left_out = self.pack(id, terms.purpose, pieces, out)?;
+        self.flows.get_mut(&id)?.deal(peer, terms.round).transfer(terms.purpose).open.subtract(&left_out);
+        Some(())
+    }
+
+    /// Writes pieces with their share of the copies, and returns those that could not go.
+    pub(super) fn pack(&mut self, id: FlowId, purpose: Purpose, pieces: &Ranges, out: &mut Vec<u8>) -> Option<Ranges> {
+        let (flow, policy) = (self.flows.get_mut(&id)?, self.tuning.policy);
+        flow.unshared.subtract(pieces);
         let (mut writer, mut unreadable, mut withheld) = (RunWriter::default(), Ranges::default(), Ranges::default());
-        let hands_over = terms.purpose == Purpose::Move || (terms.purpose == Purpose::Lift && id.class == Class::Bulk);
+        let hands_over = purpose == Purpose::Move || (purpose == Purpose::Lift && id.class == Class::Bulk);
         for seq in pieces.iter().flatten() {
             let held = flow.get_mut(seq)?;
             let age = self.clock.age(held.stamp);
             let splits = may_split(policy, id.class, held.depth, age.least);
-            let (mine, theirs) = match terms.purpose {
+            let (mine, theirs) = match purpose {
                 _ if splits => (deeper(held.depth), deeper(held.depth)),
                 _ if hands_over && held.depth != NO_SHARE => (NO_SHARE, held.depth),
                 Purpose::Forward | Purpose::Mirror => (held.depth, NO_SHARE),
@@ -112,16 +122,15 @@ impl Core {
                 unreadable.insert_one(seq);
                 continue;
             };
-            let mirrors = if terms.purpose == Purpose::Mirror { held.mirrors.saturating_sub(1) } else { 0 };
+            let mirrors = if purpose == Purpose::Mirror { held.mirrors.saturating_sub(1) } else { 0 };
             stored.piece.travel = Travel { hops: stored.piece.travel.hops.saturating_add(1), depth: theirs, mirrors };
             writer.push(stored.piece, age, out);
             held.depth = mine;
             flow.note_share(seq, mine, may_split(policy, id.class, mine, age.least));
             self.counters.pieces_sent += 1;
         }
-        flow.deal(peer, terms.round).transfer(terms.purpose).open.subtract(&withheld.union(&unreadable));
         self.lose_to_damage(id, &unreadable);
-        Some(())
+        Some(withheld.union(&unreadable))
     }
 
     pub(super) fn hear_answer(&mut self, from: NodeId, answer: Answer) -> Option<()> {
@@ -174,6 +183,7 @@ impl Core {
     pub(super) fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         flow.take_custody(&pieces.intersection(&flow.held), || self.relay.new_round());
+        flow.vetted.subtract(pieces);
         let evicted = pieces.without(&flow.held);
         self.dirty.insert(id);
         self.give_back(id, &evicted);

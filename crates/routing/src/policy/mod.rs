@@ -105,5 +105,10 @@ pub trait Scheme: Send {
         false
     }
 
+    /// Whether this hub should swap urgent messages with hubs that it can reach only through sensors.
+    fn bridges_islands(&self, _now: Instant) -> bool {
+        false
+    }
+
     fn appetite(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<Appetite>;
 }

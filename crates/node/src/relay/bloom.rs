@@ -1,0 +1,52 @@
+//! A Bloom filter of pieces: a byte each, and wrong for about one in forty.
+
+use embermesh_bundle::{FlowId, Seq, wire_struct};
+
+const PROBES: u64 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(u64);
+
+impl Key {
+    pub fn new(id: &FlowId, seq: Seq) -> Self {
+        let ends = u64::from(id.source.0) << 32 | u64::from(id.destination.0);
+        Self(mix(mix(mix(ends) ^ id.epoch.bits() ^ (id.class as u64) << 56) ^ seq))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bloom {
+    /// Differs from filter to filter, so that a false match does not last.
+    salt: u8,
+    bytes: Vec<u8>,
+}
+wire_struct!(Bloom { salt, bytes });
+
+impl Bloom {
+    pub fn of(keys: impl ExactSizeIterator<Item = Key>, salt: u8) -> Self {
+        let mut filter = Self { salt, bytes: vec![0; keys.len() + 1] };
+        keys.for_each(|key| filter.insert(key));
+        filter
+    }
+
+    fn insert(&mut self, key: Key) {
+        self.bits(key).for_each(|(byte, mask)| self.bytes[byte] |= mask);
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        self.bits(key).all(|(byte, mask)| self.bytes[byte] & mask != 0)
+    }
+
+    fn bits(&self, key: Key) -> impl Iterator<Item = (usize, u8)> + use<> {
+        let (mixed, bits) = (mix(key.0 ^ u64::from(self.salt)), self.bytes.len() as u64 * 8);
+        let probe = move |number| mixed.wrapping_add(number * (mixed >> 32 | 1)).checked_rem(bits);
+        (0..PROBES).filter_map(probe).map(|bit| ((bit / 8) as usize, 1 << (bit % 8)))
+    }
+}
+
+/// The finaliser of SplitMix64. Nothing here needs a hash that resists an attacker.
+fn mix(bits: u64) -> u64 {
+    let bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
+}
