@@ -7,10 +7,11 @@ use smallvec::SmallVec;
 use crate::{Malformed, Reader, Seq, Wire};
 
 /// Sorted ranges that neither overlap nor touch. The usual set is a single range, which needs no allocation.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ranges(SmallVec<[(Seq, Seq); 1]>);
 
 impl Ranges {
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -51,7 +52,9 @@ impl Ranges {
             self.0.insert(from, (range.start, range.end));
         } else {
             self.0[from] = (range.start.min(self.0[from].0), range.end.max(self.0[to - 1].1));
-            self.0.drain(from + 1..to);
+            if to > from + 1 {
+                self.0.drain(from + 1..to);
+            }
         }
     }
 
@@ -66,14 +69,21 @@ impl Ranges {
             return;
         }
         let edges = [(self.0[from].0, range.start), (range.end, self.0[to - 1].1)];
-        self.0.drain(from..to);
-        self.0.insert_many(from, edges.into_iter().filter(|(start, end)| start < end));
+        match (edges.map(|(start, end)| start < end), to - from) {
+            ([true, false], 1) => self.0[from] = edges[0],
+            ([false, true], 1) => self.0[from] = edges[1],
+            _ => {
+                self.0.drain(from..to);
+                edges.into_iter().rev().filter(|(start, end)| start < end).for_each(|edge| self.0.insert(from, edge));
+            }
+        }
     }
 
     pub fn add(&mut self, other: &Self) {
         other.iter().for_each(|range| self.insert(range));
     }
 
+    #[inline]
     pub fn subtract(&mut self, other: &Self) {
         if !self.is_empty() {
             other.iter().for_each(|range| self.remove(range));
@@ -119,6 +129,14 @@ impl Ranges {
     /// The index of the first range that ends after `seq`.
     fn index_after(&self, seq: Seq) -> usize {
         self.0.partition_point(|&(_, end)| end <= seq)
+    }
+}
+
+/// The derived clone goes item by item, and shows in profiles.
+impl Clone for Ranges {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
     }
 }
 

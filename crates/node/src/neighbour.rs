@@ -105,6 +105,7 @@ pub struct Neighbour {
     pub round_trip: Duration,
     pub met_at: Instant,
     pub greeting: Option<Greeting>,
+    pub may_want_copies: bool,
     pub hello_due: bool,
     /// When this node last said hello, and whether it was roaming then.
     pub greeted: (Instant, bool),
@@ -135,6 +136,7 @@ impl Neighbour {
             round_trip,
             met_at: now,
             greeting: None,
+            may_want_copies: false,
             hello_due: true,
             greeted: (now, false),
             last_progress: None,

@@ -33,6 +33,8 @@ pub(crate) struct Gradient {
     /// Neighbours that wait for a newer serial.
     pub refresh_owed: SmallVec<[NodeId; 2]>,
     pub changed_at: Instant,
+    /// The neighbours that were downhill when that was last worked out, the best first.
+    pub downhill: SmallVec<[NodeId; 4]>,
     /// The best that this node has advertised. A neighbour that beats it cannot be routing through here.
     best_advertised: Option<Distance>,
     last_refresh: Option<(Serial, Instant)>,
@@ -47,6 +49,7 @@ impl Gradient {
             exported: false,
             refresh_owed: SmallVec::new(),
             changed_at: now,
+            downhill: SmallVec::new(),
             best_advertised: None,
             last_refresh: None,
         }
@@ -70,6 +73,19 @@ impl Gradient {
             (if Some(one.via) == present { cost * 9 } else { cost * 10 }, one.via)
         };
         self.selected = self.feasible().min_by_key(handicapped).copied();
+    }
+
+    /// The selected candidate, then the others that are nearer than this node and not much dearer.
+    pub fn ways(&self) -> impl Iterator<Item = &Candidate> {
+        self.selected.iter().flat_map(move |best| {
+            let cost = best.distance().cost;
+            let is_near = move |one: &&Candidate| {
+                one.via != best.via
+                    && one.advertised.cost < cost
+                    && one.distance().cost <= cost.saturating_add(cost / 2)
+            };
+            std::iter::once(best).chain(self.feasible().filter(is_near))
+        })
     }
 
     pub fn note_advertised(&mut self, distance: Distance) {

@@ -86,14 +86,12 @@ impl Router {
         gradient.as_ref().map(hop).or_else(along_trail)
     }
 
-    /// Every neighbour through which `destination` can be reached without risk of a loop, the best first.
-    pub fn downhill(&self, destination: NodeId) -> SmallVec<[Hop; 4]> {
-        let mut hops: SmallVec<[Hop; 4]> = self.route(destination).into_iter().collect();
-        if let (Some(best), Some(gradient)) = (hops.first().copied(), self.gradients.get(&destination)) {
-            let nearer = |one: &&Candidate| one.via != best.via && one.advertised.cost < best.cost;
-            hops.extend(gradient.feasible().filter(nearer).map(hop));
+    /// The neighbours that are worth using toward `destination` and cannot loop, the best first.
+    pub fn downhill(&self, destination: NodeId) -> SmallVec<[NodeId; 4]> {
+        match self.gradients.get(&destination).filter(|gradient| gradient.selected.is_some()) {
+            Some(gradient) => SmallVec::from_slice(&gradient.downhill),
+            None => self.trails.get(destination).map(|trail| trail.via).into_iter().collect(),
         }
-        hops
     }
 
     /// The carrier that this sensor's island drains toward.
@@ -262,10 +260,17 @@ impl Router {
         }
         self.gradients.retain(|_, one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);
         self.choose_exports(&unsettled);
-        self.changed.extend(unsettled);
+        for destination in unsettled {
+            let Some(gradient) = self.gradients.get_mut(&destination) else { continue };
+            let downhill: SmallVec<_> = gradient.ways().map(|one| one.via).collect();
+            if gradient.downhill != downhill {
+                gradient.downhill = downhill;
+                self.changed.insert(destination);
+            }
+        }
     }
 
-    /// Destinations whose routes may have changed.
+    /// Destinations whose next hops have changed.
     pub fn take_changed(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.changed)
     }

@@ -176,27 +176,18 @@ impl Core {
         if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
             self.scheme.meet(encounter, now);
         }
-        let is_hub = neighbour.role != Role::Sensor;
+        let may_want_copies = neighbour.encounter().is_some_and(|other| self.scheme.is_candidate(other));
+        neighbour.may_want_copies = may_want_copies;
         self.clock.hear(hello.time, lateness + neighbour.round_trip);
         if is_first && hello.decrees != self.keyring.decrees_digest() {
             for decree in self.keyring.decrees().to_vec() {
                 self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));
             }
         }
-        self.replan_for(from, is_hub);
-    }
-
-    /// Marks the flows that a newly greeted neighbour could matter to. A carrier meets sensors all the time and
-    /// holds many flows, so this avoids planning them all.
-    fn replan_for(&mut self, peer: NodeId, is_hub: bool) {
-        let Some(encounter) = self.neighbours.get(&peer).and_then(|neighbour| neighbour.encounter()) else { return };
-        let now = self.clock.now();
-        for (id, flow) in self.flows.iter().filter(|(id, _)| id.destination != self.me) {
-            let appetite = || self.scheme.appetite(id, self.keyring.is_post(id.destination), encounter, now);
-            if is_hub || !flow.kept.is_empty() || !self.role.is_carrier() || appetite().is_some() {
-                self.dirty.insert(*id);
-            }
-        }
+        // A carrier meets sensors all the time and holds many flows, so it plans only those that one could matter to.
+        let concerns_all = may_want_copies || !self.role.is_carrier();
+        let concerned = self.flows.iter().filter(|(_, flow)| concerns_all || !flow.kept.is_empty());
+        self.dirty.extend(concerned.map(|(&id, _)| id));
     }
 
     fn part(&mut self, peer: NodeId) {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_routing::{Appetite, Hop};
+use embermesh_routing::Appetite;
 use smallvec::SmallVec;
 
 use crate::core::{Core, LinkCall};
@@ -41,7 +41,8 @@ pub struct Outlook<'a> {
     pub id: FlowId,
     pub flow: &'a Flow,
     active: Ranges,
-    hops: SmallVec<[Hop; 4]>,
+    hops: SmallVec<[NodeId; 4]>,
+    to_post: bool,
     pub uplink: Option<NodeId>,
     mirror: Option<(NodeId, Ranges)>,
     /// The soonest time at which something that is ruled out now would not be.
@@ -55,13 +56,23 @@ impl<'a> Outlook<'a> {
         let carrier = core.router.nearest_carrier().filter(|_| lifts);
         let uplink = carrier.and_then(|carrier| core.router.route(carrier)).map(|hop| hop.via);
         let (active, wake_at) = (flow.active(), Cell::new(None));
-        let mut outlook = Self { core, id, flow, active, hops, uplink, mirror: None, wake_at };
+        let mut outlook = Self {
+            core,
+            id,
+            flow,
+            active,
+            hops,
+            to_post: core.keyring.is_post(id.destination),
+            uplink,
+            mirror: None,
+            wake_at,
+        };
         outlook.mirror = outlook.next_mirror();
         outlook
     }
 
     pub fn next_hop(&self) -> Option<NodeId> {
-        self.hops.first().map(|hop| hop.via)
+        self.hops.first().copied()
     }
 
     /// Whether `at` has come. If not, the flow is planned again when it does.
@@ -76,6 +87,17 @@ impl<'a> Outlook<'a> {
     /// Whether the neighbour has not lately refused this flow for this purpose.
     pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
         self.flow.dealing(peer).is_none_or(|dealing| self.has_come(dealing.retry_at[purpose as usize]))
+    }
+
+    /// A quick way to rule out most neighbours.
+    fn may_concern(&self, neighbour: &Neighbour) -> bool {
+        let peer = neighbour.node;
+        self.hops.contains(&peer)
+            || (self.hops.is_empty() && neighbour.may_want_copies)
+            || self.uplink == Some(peer)
+            || self.mirror.as_ref().is_some_and(|(partner, _)| *partner == peer)
+            || self.flow.absences.iter().any(|absence| absence.peer == peer)
+            || self.flow.dealing(peer).is_some_and(|dealing| !dealing.transfers.is_empty())
     }
 
     pub fn step(&self, neighbour: &Neighbour, tier: Tier) -> Option<Step> {
@@ -126,20 +148,19 @@ impl<'a> Outlook<'a> {
             let barred = if self.id.class == Class::Bulk { &self.flow.shareless } else { self.spent() };
             return Some((Purpose::Lift, self.active.without(barred)));
         }
-        let best = self.hops.first()?;
-        let hop = self.hops.iter().find(|hop| hop.via == neighbour.node)?;
+        let best = self.next_hop().filter(|_| self.hops.contains(&neighbour.node))?;
         let best_is_shut = || {
             let holds = |best: &Neighbour| best.holds.contains(&(self.id.destination, self.id.class));
-            !self.may_ask(best.via, Purpose::Forward)
-                || (yields && self.core.neighbours.get(&best.via).is_some_and(|one| holds(one)))
+            !self.may_ask(best, Purpose::Forward)
+                || (yields && self.core.neighbours.get(&best).is_some_and(|one| holds(one)))
         };
-        let is_near = hop.cost <= best.cost.saturating_add(best.cost / 2);
+
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
             true => self.active.clone(),
             false => self.active.intersection(&self.flow.vetted.union(&self.flow.unshared)),
         };
-        (hop == best || (is_near && (is_large || best_is_shut()))).then(|| (Purpose::Forward, worth_sending()))
+        (neighbour.node == best || is_large || best_is_shut()).then(|| (Purpose::Forward, worth_sending()))
     }
 
     fn mirror_for(&self, peer: NodeId) -> Option<Ranges> {
@@ -152,8 +173,7 @@ impl<'a> Outlook<'a> {
             return None;
         }
         let (core, id) = (self.core, &self.id);
-        let appetite =
-            core.scheme.appetite(id, core.keyring.is_post(id.destination), neighbour.encounter()?, core.now());
+        let appetite = core.scheme.appetite(id, self.to_post, neighbour.encounter()?, core.now());
         let second_uplink = Appetite { min_age: SECOND_UPLINK_AFTER, hand_over: false };
         let appetite = appetite.or((self.uplink == Some(neighbour.node)).then_some(second_uplink))?;
         let mut lacking = self.flow.sendable().without(&self.flow.shareless);
@@ -236,7 +256,7 @@ impl Core {
         let flow = self.flows.get(&id).filter(|flow| !flow.held.is_empty())?;
         let outlook = Outlook::new(self, id, flow);
         let mut turns: SmallVec<[(NodeId, Tier, Errand); 4]> = SmallVec::new();
-        for neighbour in self.neighbours.values() {
+        for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
             for &tier in Tier::of(id.class) {
                 turns.extend(outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand)));
             }

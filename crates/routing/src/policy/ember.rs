@@ -74,11 +74,14 @@ impl Scheme for Ember {
         true
     }
 
+    /// Two fixed nodes that have only just met are a link in a chain that may never be whole.
+    fn is_candidate(&self, other: Encounter) -> bool {
+        other.role != Role::Sensor || (other.profile.roaming && !self.role.is_carrier())
+    }
+
     fn appetite(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<Appetite> {
         if other.role == Role::Sensor {
-            // Two fixed nodes that have only just met are a link in a chain that may never be whole.
-            let chain = !self.role.is_carrier() && other.profile.roaming;
-            return chain.then_some(Appetite { min_age: Duration::ZERO, hand_over: true });
+            return self.is_candidate(other).then_some(Appetite { min_age: Duration::ZERO, hand_over: true });
         }
         if to_post {
             return self.appetite_toward_post(flow, other, now);

@@ -110,5 +110,10 @@ pub trait Scheme: Send {
         false
     }
 
+    /// Whether a neighbour could have an appetite for any flow at all.
+    fn is_candidate(&self, _other: Encounter) -> bool {
+        true
+    }
+
     fn appetite(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<Appetite>;
 }
