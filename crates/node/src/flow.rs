@@ -218,7 +218,7 @@ impl Flow {
     }
 
     /// The pieces of `set` that are here, lowest first.
-    pub fn among<'a>(&'a self, set: &'a Ranges) -> impl Iterator<Item = &'a Held> {
+    pub fn among<'a>(&'a self, set: &'a Ranges) -> impl DoubleEndedIterator<Item = &'a Held> {
         set.iter().flat_map(|range| self.pieces.range(self.indexes_of(range)))
     }
 

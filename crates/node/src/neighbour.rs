@@ -106,6 +106,8 @@ pub struct Neighbour {
     pub met_at: Instant,
     pub greeting: Option<Greeting>,
     pub may_want_copies: bool,
+    /// It had no room for copies, so none of any flow are offered until then.
+    pub full_until: Instant,
     pub hello_due: bool,
     /// When this node last said hello, and whether it was roaming then.
     pub greeted: (Instant, bool),
@@ -137,6 +139,7 @@ impl Neighbour {
             met_at: now,
             greeting: None,
             may_want_copies: false,
+            full_until: now,
             hello_due: true,
             greeted: (now, false),
             last_progress: None,

@@ -169,7 +169,8 @@ impl<'a> Outlook<'a> {
     }
 
     fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
-        if !self.hops.is_empty() || self.flow.held == self.flow.shareless {
+        let has_room = || self.id.class.is_urgent() || self.has_come(neighbour.full_until);
+        if !self.hops.is_empty() || self.flow.held == self.flow.shareless || !has_room() {
             return None;
         }
         let (core, id) = (self.core, &self.id);

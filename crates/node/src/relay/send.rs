@@ -18,6 +18,8 @@ const MOST_RUN_BYTES: u64 = 12 << 10;
 const OFFER_AIRTIME: Duration = Duration::from_millis(150);
 const MOST_OFFER_BYTES: u64 = 256 << 10;
 
+const FULL_FOR: Duration = Duration::from_secs(60);
+
 impl Outbound for Core {
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
         let control = match lane {
@@ -65,10 +67,13 @@ impl Core {
         Some(())
     }
 
-    /// The lowest pieces of a step that fit in `most_bytes`, and always at least one.
+    /// The first pieces of a step that fit in `most_bytes`, and always at least one.
     fn portion(&self, flow: &Flow, step: &Step, most_bytes: u64) -> (Ranges, u64) {
         let (mut pieces, mut bytes) = (Ranges::default(), 0);
-        for held in flow.among(&step.pieces) {
+        // A pass may be too short for everything, and the oldest pieces are the likeliest to have a copy abroad.
+        let newest_first = step.purpose == Purpose::Lift && step.errand == Errand::Offer;
+        let mut candidates = flow.among(&step.pieces);
+        while let Some(held) = if newest_first { candidates.next_back() } else { candidates.next() } {
             let too_young = || Duration::from_millis(self.clock.age(held.stamp).least) < step.min_age;
             let is_full = bytes + u64::from(held.bytes) > most_bytes || pieces.iter().len() == MOST_RANGES;
             if bytes > 0 && (is_full || (!step.min_age.is_zero() && too_young())) {
@@ -153,8 +158,11 @@ impl Core {
         if let Some((reason, _)) = refused {
             dealing.refusals = dealing.refusals.saturating_add(1);
             dealing.retry_at[purpose as usize] = now + backoff(purpose, reason, dealing.refusals);
-            self.counters.custody_refused_by_neighbours +=
-                u64::from(matches!(reason, Reason::StoreFull | Reason::DiskFull));
+            let is_full = matches!(reason, Reason::StoreFull | Reason::DiskFull);
+            self.counters.custody_refused_by_neighbours += u64::from(is_full);
+            if is_full && purpose == Purpose::Copy && id.class == Class::Reading {
+                neighbour.full_until = now + FULL_FOR;
+            }
         }
         if taken.is_empty() {
             return None;
