@@ -6,7 +6,8 @@ mod shrink;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use embermesh_node::Tuning;
 use rayon::prelude::*;
@@ -14,6 +15,8 @@ use rayon::prelude::*;
 pub use self::case::{Case, Symptom, Trial};
 
 const SEEDS_LISTED: usize = 12;
+/// Thousands of times what a case takes.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// What a search found.
 #[derive(Debug, Default)]
@@ -36,16 +39,39 @@ pub struct Failures {
 }
 
 /// Tries every seed on rayon's threads, and calls `watch` after each.
-pub fn search(seeds: Range<u64>, tuning: Tuning, watch: impl FnMut(&Search) + Send) -> Search {
-    let shared = Mutex::new((Search::default(), watch));
-    seeds.par_bridge().for_each(|seed| {
-        let case = Case::from_seed(seed, tuning);
-        let symptoms = case.symptoms();
-        let (search, watch) = &mut *shared.lock().expect("nothing panics under the lock");
-        search.note(seed, case.size(), symptoms);
-        watch(search);
+///
+/// A node in an endless loop cannot be stopped. Its seed is reported as failed, and its thread is left running.
+pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search)) -> Search {
+    let (report, reports) = mpsc::channel();
+    rayon::spawn(move || {
+        seeds.par_bridge().for_each(|seed| {
+            // Nobody listens once the search has given up.
+            _ = report.send(Report::Began(seed));
+            let case = Case::from_seed(seed, tuning);
+            _ = report.send(Report::Ended { seed, size: case.size(), symptoms: case.symptoms() });
+        });
     });
-    shared.into_inner().expect("nothing panics under the lock").0
+    let (mut search, mut running) = (Search::default(), BTreeSet::new());
+    while let Ok(report) = reports.recv_timeout(PATIENCE) {
+        match report {
+            Report::Began(seed) => _ = running.insert(seed),
+            Report::Ended { seed, size, symptoms } => {
+                running.remove(&seed);
+                search.note(seed, size, symptoms);
+                watch(&search);
+            }
+        }
+    }
+    for seed in running {
+        let detail = "a node is in an endless loop; the last line logged by a replay shows where".to_owned();
+        search.note(seed, 0, vec![Symptom { name: "never ends".to_owned(), detail }]);
+    }
+    search
+}
+
+enum Report {
+    Began(u64),
+    Ended { seed: u64, size: usize, symptoms: Vec<Symptom> },
 }
 
 impl Search {
