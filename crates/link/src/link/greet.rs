@@ -82,6 +82,8 @@ impl Link {
     pub(super) fn greet(&mut self, id: NodeId, route: Route, incarnation: Incarnation) {
         let greeting = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut());
         match greeting.filter(|greeting| greeting.incarnation == incarnation) {
+            // Only a repeated offer keeps an answer alive. After offers have crossed, both ends may hold one.
+            Some(greeting) if matches!(greeting.step, Step::Answering(_)) => {}
             Some(greeting) if greeting.route == route || !greeting.is_failing(self.now) => greeting.prompt(self.now),
             _ => self.set_greeting(id, route, incarnation, Step::Calling),
         }
