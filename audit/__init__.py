@@ -1,0 +1,1 @@
+"""Checks embermesh's promises from outside, with a client written from docs/ alone."""

@@ -1,0 +1,79 @@
+"""Audits embermesh's promises from outside. docs/audit.md describes it."""
+
+import argparse
+import signal
+import sys
+import time
+from pathlib import Path
+
+from . import loopback, record
+from .fleet import Fleet
+from .history import History
+from .load import Load
+from .verdict import judge
+
+
+def parser() -> argparse.ArgumentParser:
+    top = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    commands = top.add_subparsers(dest="command", required=True)
+
+    local = commands.add_parser(
+        "local", help="run, break and check a fleet on loopback"
+    )
+    local.add_argument("embermesh", type=Path, help="the binary")
+    local.add_argument("out", type=Path, help="a new folder, for the record and logs")
+    local.add_argument("--seed", type=int, default=1, help="picks the faults' victims")
+    local.add_argument("--rounds", type=int, default=1, help="75 s of faults each")
+
+    enrol = commands.add_parser("enrol", help="enrol a fleet for separate machines")
+    enrol.add_argument("embermesh", type=Path, help="the binary")
+    enrol.add_argument("fleet", type=Path, help="a new folder")
+    enrol.add_argument("addresses", nargs="+", help="of nodes 1 to 12")
+
+    replace = commands.add_parser("replace", help="enrol a lost node's successor")
+    replace.add_argument("embermesh", type=Path, help="the binary")
+    replace.add_argument("fleet", type=Path)
+    replace.add_argument("node", type=int)
+
+    load = commands.add_parser("load", help="drive a running fleet and record it")
+    load.add_argument("fleet", type=Path)
+    load.add_argument("record", type=Path, help="a new file")
+    load.add_argument("--seconds", type=float, default=300)
+
+    check = commands.add_parser("check", help="check a record")
+    check.add_argument("files", type=Path, nargs="+", help="the record, and the faults")
+    return top
+
+
+def check(files: list[Path]) -> int:
+    return 0 if judge(History(record.read(files))) else 1
+
+
+def main() -> int:
+    options = parser().parse_args()
+    # Unwinding is what stops the nodes.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    match options.command:
+        case "local":
+            options.out.mkdir(parents=True)
+            path = options.out / "record.jsonl"
+            recorder = record.Recorder(path)
+            binary = options.embermesh.resolve()
+            loopback.run(binary, options.out, recorder, options.seed, options.rounds)
+            return check([path])
+        case "enrol":
+            Fleet.enrol(options.embermesh.resolve(), options.fleet, options.addresses)
+        case "replace":
+            Fleet(options.fleet).replace(options.embermesh.resolve(), options.node)
+        case "load":
+            load = Load(Fleet(options.fleet), record.Recorder(options.record))
+            load.start()
+            time.sleep(options.seconds)
+            load.drain()
+        case "check":
+            return check(options.files)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,115 @@
+"""The HTTP interface of docs/api.md."""
+
+import base64
+import http.client
+import json
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlencode
+
+Json = dict[str, Any]
+
+TIMEOUT_S = 8
+WAIT_S = 2
+
+
+class NoAnswer(Exception):
+    """The call may or may not have taken effect."""
+
+
+class Refused(Exception):
+    """The node said no, with a `cause` and whether to `retry`."""
+
+    def __init__(self, problem: Json) -> None:
+        super().__init__(problem["message"])
+        self.problem = problem
+
+
+@dataclass(frozen=True)
+class Message:
+    to: int
+    kind: str
+    lifetime_s: int
+    key: str
+    body: bytes
+    receipt: bool = False
+
+    def envelope(self) -> Json:
+        return {
+            "to": self.to,
+            "class": self.kind,
+            "lifetime_s": self.lifetime_s,
+            "key": self.key,
+        }
+
+    def as_json(self) -> Json:
+        body = base64.b64encode(self.body).decode()
+        return self.envelope() | {"receipt": self.receipt, "base64": body}
+
+
+class Client:
+    """One connection to one node, for one thread."""
+
+    def __init__(self, host: str, port: int, token: str) -> None:
+        self._connection = http.client.HTTPConnection(host, port, timeout=TIMEOUT_S)
+        self._headers = {"Authorization": f"Bearer {token}"}
+
+    def submit(self, messages: list[Message]) -> list[Json]:
+        """Gives `{"id": ...}` or `{"refused": ...}` for each message."""
+        first = messages[0]
+        try:
+            if len(messages) > 1:
+                batch = {"messages": [message.as_json() for message in messages]}
+                return self._post("/v1/batches", batch)["results"]
+            if first.kind == "bulk":
+                path = f"/v1/files?{urlencode(first.envelope())}"
+                return [json.loads(self._call("POST", path, first.body))]
+            return [self._post("/v1/messages", first.as_json())]
+        except Refused as refusal:
+            return [{"refused": refusal.problem}] * len(messages)
+
+    def page(self, log: str, position: str | None) -> Json:
+        """Reads `inbox` or `reports`, and acknowledges all before `position`."""
+        query: Json = {"wait_s": WAIT_S} | ({"from": position} if position else {})
+        return self._get(f"/v1/{log}?{urlencode(query)}")
+
+    def body(self, entry: Json) -> bytes:
+        if entry.get("base64") is not None:
+            return base64.b64decode(entry["base64"])
+        return self._call("GET", f"/v1/messages/{entry['id']}/body")
+
+    def cancel(self, message_id: str) -> None:
+        self._call("POST", f"/v1/messages/{message_id}/cancel")
+
+    def finish(self, task_id: str, text: str) -> None:
+        self._post(f"/v1/messages/{task_id}/result", {"succeeded": True, "text": text})
+
+    def doubts(self) -> list[str]:
+        return self._get("/v1/doubts")["ids"]
+
+    def settle(self, had: list[str], lacks: list[str]) -> None:
+        self._post("/v1/doubts", {"had": had, "lacks": lacks})
+
+    def status(self) -> Json:
+        return self._get("/v1/status")
+
+    def _get(self, path: str) -> Json:
+        return json.loads(self._call("GET", path))
+
+    def _post(self, path: str, body: Json) -> Json:
+        return json.loads(self._call("POST", path, json.dumps(body).encode()))
+
+    def _call(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        try:
+            self._connection.request(method, path, body, self._headers)
+            response = self._connection.getresponse()
+            reply = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            self._connection.close()
+            raise NoAnswer(str(error)) from error
+        if response.status < 300:
+            return reply
+        problem = json.loads(reply)
+        if problem["cause"] == "unavailable":
+            raise NoAnswer(problem["message"])
+        raise Refused(problem)

@@ -1,0 +1,74 @@
+"""Drives every node's application, then waits for the mesh to drain."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from .application import Application, Stream
+from .client import NoAnswer
+from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet
+from .history import History
+from .promises import CHECKS
+from .record import Recorder, now
+
+# The promised 60 s and 30 s, and the same again for the reports to come back.
+DRAIN_LIMIT_S = 180
+
+
+def streams_of(node: int) -> list[Stream]:
+    """About 130 readings and 12 tasks a second in all, with some alerts and files."""
+    if node in POSTS:
+        return [Stream(to, "task", 200, 1.0) for to in SENSORS]
+    if node not in SENSORS:
+        return [Stream(SENSORS[node % len(SENSORS)], "reading", 300, 1.0)]
+    streams = [
+        Stream(POSTS[0], "reading", 300, 0.15),
+        Stream(POSTS[1], "reading", 300, 0.6, batch=9),
+        Stream(POSTS[node % 2], "alert", 100, 5.0),
+        # Sensors are not issuers, so these must be refused.
+        Stream(SENSORS[SENSORS.index(node) - 1], "task", 50, 20.0),
+    ]
+    if node not in SMALL_STORES:
+        streams.append(Stream(POSTS[node % 2], "bulk", 150_000, 20.0))
+    return streams
+
+
+class Load:
+    def __init__(self, fleet: Fleet, recorder: Recorder) -> None:
+        self.applications = {node: Application(node, fleet, recorder) for node in NODES}
+        self._clients = {node: fleet.client(node) for node in NODES}
+        self._recorder = recorder
+        self._stop = threading.Event()
+
+    def start(self) -> None:
+        for node, application in self.applications.items():
+            self._spawn(node, application.follow_inbox)
+            self._spawn(node, application.follow_reports)
+            self._spawn(node, application.finish_tasks)
+            for stream in streams_of(node):
+                self._spawn(node, application.send, stream, self._stop)
+
+    def drain(self) -> None:
+        """Stops sending, and listens until nothing is missing, twice in a row."""
+        self._stop.set()
+        limit = now() + DRAIN_LIMIT_S
+        clean_looks = 0
+        while clean_looks < 2 and now() < limit:
+            time.sleep(5)
+            for node, client in self._clients.items():
+                with suppress(NoAnswer):
+                    self._recorder.note("status", node, status=client.status())
+            history = History(list(self._recorder.events))
+            is_clean = not any(any(check(history)) for check in CHECKS)
+            clean_looks = clean_looks + 1 if is_clean else 0
+
+    def _spawn(self, node: int, work: Callable[..., None], *arguments: object) -> None:
+        def run() -> None:
+            try:
+                work(*arguments)
+            except Exception as error:
+                self._recorder.note("client_failed", node, error=repr(error))
+                raise
+
+        threading.Thread(target=run, daemon=True).start()

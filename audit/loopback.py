@@ -1,0 +1,194 @@
+"""Runs the fleet on this machine's loopback addresses, and breaks it under load."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from .faults import DISK_LOSSES, OUTAGES
+from .fleet import NODES, POSTS, RELAYS, SENSORS, SMALL_STORES, Fleet, neighbours
+from .load import Load
+from .record import Recorder, now
+
+ROUND_S = 75
+DAY_S = 86_400
+
+
+@dataclass(frozen=True)
+class Step:
+    at_s: float
+    fault: str
+    for_s: float = 0
+    clock_step_s: int = 0
+
+
+def plan(chance: random.Random) -> dict[int, list[Step]]:
+    """One round of faults, dealt out among the nodes of each role."""
+    # The long outage fills the small stores, and strands messages on the wiped sensor
+    # for longer than the 30 s within which they must reach a second disk.
+    posts = [
+        [Step(4, "copy"), Step(6, "kill", 50), Step(66, "rollback", 2)],
+        [Step(12, "pause", 10), Step(30, "kill", 1), Step(42, "replace", 5)],
+    ]
+    relays = [
+        [Step(8, "kill", 3), Step(57, "kill", 1), Step(60, "kill", 1)],
+        [Step(16, "pause", 12), Step(58, "pause", 4)],
+        [Step(24, "kill", 12), Step(62, "wipe", 2)],
+        [Step(10, "clock", 30, -3 * DAY_S), Step(59, "kill", 2)],
+    ]
+    sensors = [
+        [Step(52, "wipe", 2)],
+        [Step(20, "copy"), Step(34, "rollback", 2)],
+        [Step(10, "clock", 35, 3 * DAY_S), Step(58, "kill", 1)],
+        [Step(26, "app_down", 15)],
+        [Step(28, "pause", 12)],
+        [Step(14, "kill", 12), Step(40, "kill", 0.2), Step(44, "kill", 0.2)],
+    ]
+    while True:
+        steps: dict[int, list[Step]] = {}
+        for nodes, lists in ((POSTS, posts), (RELAYS, relays), (SENSORS, sensors)):
+            steps |= zip(chance.sample(nodes, len(nodes)), lists, strict=True)
+        wiped = next(node for node in SENSORS if steps[node] is sensors[0])
+        if _leaves_no_excuse(wiped, steps):
+            return steps
+
+
+def _leaves_no_excuse(wiped: int, steps: dict[int, list[Step]]) -> bool:
+    """No neighbour of the wiped sensor loses its disk, and one with room stays up."""
+    near = {node: steps[node] for node in neighbours(wiped)}
+    loses = any(step.fault in DISK_LOSSES for each in near.values() for step in each)
+    return not loses and any(
+        node not in SMALL_STORES and near[node][0].fault not in OUTAGES for node in near
+    )
+
+
+class Machine:
+    """One node's process and folder."""
+
+    def __init__(
+        self, node: int, binary: Path, fleet: Fleet, load: Load, recorder: Recorder
+    ) -> None:
+        self._node = node
+        self._binary = binary
+        self._fleet = fleet
+        self._awake = load.applications[node].awake
+        self._recorder = recorder
+        self._data = fleet.home(node) / "data"
+        self._old_data = fleet.folder / f"old-{node}"
+        self._copied_at = 0.0
+        self._process = self._start()
+
+    def play(self, steps: list[Step], began: float) -> None:
+        for step in steps:
+            time.sleep(max(0, began + step.at_s - now()))
+            start = now()
+            self._suffer(step)
+            since = self._copied_at if step.fault == "rollback" else 0
+            self._recorder.note(
+                "fault", self._node, what=step.fault, start=start, since=since
+            )
+
+    def kill(self) -> None:
+        if (code := self._process.poll()) is not None:
+            self._recorder.note("exited", self._node, code=code)
+        self._process.kill()
+        self._process.wait()
+
+    def _suffer(self, step: Step) -> None:
+        match step.fault:
+            case "pause":
+                self._process.send_signal(signal.SIGSTOP)
+                time.sleep(step.for_s)
+                self._process.send_signal(signal.SIGCONT)
+            case "copy":
+                self._copied_at = now()
+                self._process.send_signal(signal.SIGSTOP)
+                os.waitid(os.P_PID, self._process.pid, os.WSTOPPED)
+                shutil.copytree(self._data, self._old_data)
+                self._process.send_signal(signal.SIGCONT)
+            case "clock":
+                self._set_clock(step.clock_step_s)
+                time.sleep(step.for_s)
+                self._set_clock(0)
+            case "app_down":
+                self._awake.clear()
+                time.sleep(step.for_s)
+                self._awake.set()
+            case _:
+                self.kill()
+                self._change_disk(step.fault)
+                time.sleep(step.for_s)
+                self._process = self._start()
+
+    def _change_disk(self, fault: str) -> None:
+        match fault:
+            case "wipe":
+                shutil.rmtree(self._data)
+                self._data.mkdir()
+            case "rollback":
+                shutil.rmtree(self._data)
+                self._old_data.rename(self._data)
+            case "replace":
+                shutil.rmtree(self._fleet.home(self._node))
+                self._fleet.replace(self._binary, self._node)
+
+    def _set_clock(self, offset_s: int) -> None:
+        (self._fleet.home(self._node) / "clock").write_text(str(offset_s))
+        self._process.send_signal(signal.SIGUSR1)
+
+    def _start(self) -> subprocess.Popen[bytes]:
+        settings = self._fleet.home(self._node) / "node.toml"
+        with (self._fleet.folder.parent / f"node-{self._node}.log").open("ab") as log:
+            command = (self._binary, "node", "--settings", settings)
+            return subprocess.Popen(command, stdout=log, stderr=log)
+
+
+def watch_sizes(fleet: Fleet, recorder: Recorder) -> None:
+    """Notes each new peak of the small stores."""
+    peaks = dict.fromkeys(SMALL_STORES, 0)
+    while True:
+        time.sleep(0.1)
+        for node, peak in peaks.items():
+            # A file that goes while it is being counted spoils the sample.
+            with suppress(FileNotFoundError):
+                files = list((fleet.home(node) / "data").iterdir())
+                size = sum(file.stat().st_size for file in files)
+                if size > peak and all(file.exists() for file in files):
+                    peaks[node] = size
+                    recorder.note("size", node, bytes=size)
+
+
+def run(binary: Path, out: Path, recorder: Recorder, seed: int, rounds: int) -> None:
+    # Addresses made from the process id let several audits share a machine.
+    high, low = divmod(os.getpid() % 0xFE00 + 0x100, 0x100)
+    addresses = [f"127.{high}.{low}.{node}" for node in NODES]
+    fleet = Fleet.enrol(binary, out / "fleet", addresses)
+    load = Load(fleet, recorder)
+    machines = {node: Machine(node, binary, fleet, load, recorder) for node in NODES}
+    try:
+        threading.Thread(
+            target=watch_sizes, args=(fleet, recorder), daemon=True
+        ).start()
+        load.start()
+        chance = random.Random(seed)
+        for _ in range(rounds):
+            began = now()
+            with ThreadPoolExecutor(len(NODES)) as pool:
+                plays = [
+                    pool.submit(machines[node].play, steps, began)
+                    for node, steps in plan(chance).items()
+                ]
+            for play in plays:
+                play.result()
+            time.sleep(max(0, began + ROUND_S - now()))
+        load.drain()
+    finally:
+        for machine in machines.values():
+            machine.kill()

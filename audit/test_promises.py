@@ -1,0 +1,114 @@
+"""Plants one fault at a time in a faultless record, and sees that it is caught."""
+
+import unittest
+
+from .client import Json
+from .fleet import NODES
+from .history import History
+from .promises import CHECKS
+
+POST, SENSOR = 1, 7
+IDLE: Json = {
+    "in_doubt": 0,
+    "tasks_behind_a_gap": 0,
+    "inbox_unread": 0,
+    "reports_unread": 0,
+    "owed": [],
+}
+
+
+def event(t: float, kind: str, node: int, **details: object) -> Json:
+    return {"t": t, "event": kind, "node": node} | details
+
+
+def sent(t: float, name: str, kind: str, lifetime_s: int = 3600) -> list[Json]:
+    source, to = (POST, SENSOR) if kind == "task" else (SENSOR, POST)
+    offer = event(t, "offered", source, key=name, to=to, lifetime_s=lifetime_s)
+    return [
+        offer | {"class": kind, "receipt": False, "digest": name},
+        event(t, "accepted", source, key=name, id=name, tried=t),
+    ]
+
+
+def delivered(t: float, name: str) -> Json:
+    source, to = (SENSOR, POST) if name == "reading" else (POST, SENSOR)
+    return event(t, "delivered", to, id=name, source=source, digest=name, asked=t)
+
+
+def report(t: float, name: str, outcome: str) -> Json:
+    return event(t, "report", POST, id=name, outcome=outcome, text=None)
+
+
+def fault(what: str, node: int, start: float, end: float) -> Json:
+    return event(end, "fault", node, what=what, start=start)
+
+
+READING = delivered(5, "reading")
+OVERDUE = report(12, "short", "overdue")
+SKIPPED = event(15, "skipped", SENSOR, id="short")
+EXPIRED = report(20, "short", "expired")
+FIRST = delivered(16, "first")
+RECEIPT = report(30, "first", "delivered")
+FAULTLESS = [
+    *sent(1, "reading", "reading"),
+    *sent(2, "short", "task", lifetime_s=10),
+    *sent(3, "first", "task"),
+    *sent(4, "second", "task"),
+    *(READING, OVERDUE, SKIPPED, EXPIRED, FIRST, RECEIPT),
+    delivered(17, "second"),
+    report(30, "second", "delivered"),
+    *(event(300, "status", node, status=IDLE) for node in NODES),
+]
+
+
+def findings(add: list[Json], remove: list[Json]) -> set[str]:
+    events = [each for each in FAULTLESS if each not in remove] + add
+    history = History(sorted(events, key=lambda each: each["t"]))
+    return {what for check in CHECKS for what, _ in check(history)}
+
+
+class Checks(unittest.TestCase):
+    def test_a_faultless_record_passes(self) -> None:
+        self.assertEqual(findings([], []), set())
+
+    def test_each_planted_fault_is_caught(self) -> None:
+        again = event(6, "accepted", SENSOR, key="reading", id="other", tried=6)
+        planted: dict[str, tuple[list[Json], list[Json]]] = {
+            "never delivered": ([], [READING]),
+            "delivered twice": ([READING | {"t": 9}], []),
+            "wrong bytes": ([READING | {"digest": "other"}], [READING]),
+            "wrong destination or source": ([READING | {"node": 2}], [READING]),
+            "delivered but never accepted": ([delivered(9, "other")], []),
+            "two ids for one key": ([again], []),
+            "one id for two keys": ([again | {"key": "short", "id": "first"}], []),
+            "never accepted": (sent(9, "other", "reading")[:1], []),
+            "store over its cap": ([event(9, "size", 12, bytes=128_001)], []),
+            "receipt before delivery": ([RECEIPT | {"t": 9}], [RECEIPT]),
+            "delivered, and reported expired": ([delivered(9, "short")], [SKIPPED]),
+            "expired early": ([SKIPPED | {"t": 9}], [SKIPPED]),
+            "overdue early": ([OVERDUE | {"t": 9}], [OVERDUE]),
+            "overdue raised late": ([], [OVERDUE]),
+            "in doubt, with no disk lost": ([report(9, "first", "in_doubt")], []),
+            "no final expiry report": ([], [EXPIRED]),
+            "no receipt": ([], [RECEIPT]),
+            "result never reported": ([event(18, "finished", SENSOR, id="first")], []),
+            "ran after a later task": ([FIRST | {"t": 18}], [FIRST]),
+            "passed over with no expiry report": ([], [SKIPPED]),
+            "started after its lifetime": ([delivered(13, "short")], [SKIPPED]),
+            "late on a connected path": ([READING | {"t": 92}], [READING]),
+            "exited": ([event(9, "exited", 3, code=101)], []),
+        }
+        for what, (add, remove) in planted.items():
+            with self.subTest(what):
+                self.assertIn(what, findings(add, remove))
+
+    def test_a_lost_disk_excuses_only_what_had_no_time_for_a_second_copy(self) -> None:
+        self.assertEqual(findings([fault("wipe", SENSOR, 32, 33)], [READING]), set())
+        late_wipe = findings([fault("wipe", SENSOR, 34, 35)], [READING])
+        self.assertIn("never delivered", late_wipe)
+
+    def test_only_an_outage_that_cuts_every_path_excuses_a_delay(self) -> None:
+        late = READING | {"t": 92}
+        self.assertEqual(findings([late, fault("kill", 3, 40, 41)], [READING]), set())
+        detour = findings([late, fault("kill", 8, 40, 41)], [READING])
+        self.assertEqual(detour, {"late on a connected path"})

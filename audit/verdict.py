@@ -1,0 +1,59 @@
+"""Prints what a record shows, and whether each promise was kept."""
+
+from collections import Counter, defaultdict
+from math import inf
+
+from .history import History, Story
+from .promises import CHECKS, may_be_lost
+
+EXAMPLES = 3
+
+
+def judge(history: History) -> bool:
+    _describe(history)
+    all_kept = True
+    for check in CHECKS:
+        findings = defaultdict(list)
+        for what, example in check(history):
+            findings[what].append(example)
+        print(f"{'BROKEN' if findings else 'kept':6}  {check.__doc__}")
+        for what, examples in findings.items():
+            all_kept = False
+            print(f"        {what}: {len(examples)}")
+            for each in examples[:EXAMPLES]:
+                print(" " * 9, history.tell(each) if isinstance(each, Story) else each)
+    return all_kept
+
+
+def _describe(history: History) -> None:
+    """A promise that was never put to the test shows here as a missing figure."""
+    print(f"{history.ended - history.began:.0f} s, with these faults:")
+    for fault in sorted(history.faults.all, key=lambda each: each.start):
+        start, end = fault.start - history.began, fault.end - history.began
+        victims = sorted(fault.side) or fault.node
+        print(f"  {start:6.1f} to {end:6.1f}  {fault.what} {victims}")
+    orphans = [
+        story
+        for story in history.stories
+        if any(
+            story.when("delivered") > loss.start and story.latest_end > history.ended
+            for loss in history.source_forgot(story)
+        )
+    ]
+    tallies = {
+        "accepted": Counter(story.offer["class"] for story in history.stories),
+        "inboxes": {kind: len(history.of(kind)) for kind in ("delivered", "skipped")},
+        "reports": Counter(event["outcome"] for event in history.of("report")),
+        "refusals": Counter(event["cause"] for event in history.of("refused")),
+        "doubts": {
+            side: sum(len(event[side]) for event in history.of("settled"))
+            for side in ("had", "lacks")
+        },
+        "undelivered when the source's disk went": {
+            "all": len(orphans),
+            "promised": sum(not may_be_lost(history, story) for story in orphans),
+            "arrived": sum(story.when("delivered") < inf for story in orphans),
+        },
+    }
+    for name, tally in tallies.items():
+        print(f"{name}:", ", ".join(f"{each} {n}" for each, n in tally.items()))
