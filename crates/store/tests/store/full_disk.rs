@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::iter::repeat_with;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,6 +13,11 @@ use crate::{LARGE_CAP, commit, contents, fill, open, record, settle};
 fn assert_disk_is_full(store: &mut dyn Store) {
     assert_eq!((store.put(&record(0, 350)), store.limit()), (Err(Full::Disk), Full::Disk));
     assert!(store.free_bytes() < 400);
+}
+
+/// `free_bytes` promises only 7/8 of what a disk has left, so filling one takes several passes. Returns the count.
+fn fill_disk(store: &mut dyn Store, batch: usize) -> usize {
+    repeat_with(|| fill(store, 350, batch).len()).take_while(|&count| count > 0).sum()
 }
 
 /// Removes two records in three, a commit each, so that no segment empties by itself.
@@ -32,11 +38,13 @@ fn a_store_that_fills_its_disk_refuses_and_wins_the_space_back() {
         let disk = SimDisk::new();
         disk.set_size_limit(Some(1 << 20));
         let mut store = open(&disk, LARGE_CAP);
-        let count = fill(&mut store, 350, batch).len();
+        let before_a_refusal = fill(&mut store, 350, batch).len();
+        let count = before_a_refusal + fill_disk(&mut store, batch);
+        assert!(before_a_refusal >= count / 8 * 7, "it refused after {before_a_refusal} of {count}");
         assert!(count * 350 > 750_000, "{count}");
         assert_disk_is_full(&mut store);
         let kept = thin_out(&mut store, || ());
-        assert!(fill(&mut store, 350, batch).len() > (count - kept) * 8 / 10);
+        assert!(fill_disk(&mut store, batch) > (count - kept) * 8 / 10);
     }
 }
 
@@ -78,7 +86,7 @@ fn a_real_file_system_fills_and_recovers() {
     let open = || LogStore::open(FolderDisk::open(root.path().join("data")).unwrap(), LARGE_CAP).unwrap();
     let mut store = open();
     assert!(store.free_bytes() < 64 << 20, "this is not a scratch file system");
-    fill(&mut store, 350, 10);
+    fill_disk(&mut store, 10);
     assert_disk_is_full(&mut store);
 
     let hog_path = root.path().join("hog");
@@ -92,7 +100,7 @@ fn a_real_file_system_fills_and_recovers() {
     fs::remove_file(hog_path).unwrap();
     // The file system frees blocks in its own time.
     (0..100).take_while(|_| store.free_bytes() < 100_000).for_each(|_| std::thread::sleep(Duration::from_millis(100)));
-    let added = fill(&mut store, 350, 10).len();
+    let added = fill_disk(&mut store, 10);
     assert!(added > kept / 2, "{added} after keeping {kept}");
     drop(store);
     assert_eq!(contents(&mut open()).len(), kept + added);

@@ -8,14 +8,14 @@ mod power_cuts;
 mod space;
 
 use embermesh_store::{Disk, LogStore, RECORD_OVERHEAD, RecordId, Store};
-use proptest::test_runner::{Config, RngSeed};
+use proptest::test_runner::Config;
 
 const SMALL_CAP: u64 = 128_000;
 const LARGE_CAP: u64 = 1 << 30;
 
-/// The same cases on every run. `PROPTEST_RNG_SEED` and `PROPTEST_CASES` search further.
+/// New cases on every run; one that fails is saved, and tried first from then on. `PROPTEST_CASES` searches further.
 fn cases(cases: u32) -> Config {
-    Config { cases, rng_seed: RngSeed::Fixed(1), ..Config::default() }
+    Config { cases, ..Config::default() }
 }
 
 /// A record that differs from every other of its length, if it has the room.
@@ -41,7 +41,7 @@ fn settle(store: &mut dyn Store) {
     panic!("the store never stops asking for commits");
 }
 
-/// Puts records for as long as `free_bytes` promises room, committing after every `batch`.
+/// Puts records for as long as `free_bytes` promises room, committing after every `batch`, and then settles.
 fn fill(store: &mut dyn Store, length: usize, batch: usize) -> Vec<RecordId> {
     let mut ids = Vec::new();
     while store.free_bytes() >= length as u64 + RECORD_OVERHEAD {
@@ -49,10 +49,8 @@ fn fill(store: &mut dyn Store, length: usize, batch: usize) -> Vec<RecordId> {
         if ids.len() % batch == 0 {
             commit(store);
         }
-        if store.free_bytes() < length as u64 + RECORD_OVERHEAD {
-            settle(store);
-        }
     }
+    settle(store);
     ids
 }
 

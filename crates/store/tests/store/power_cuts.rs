@@ -4,21 +4,21 @@ use embermesh_store::{SimDisk, Store};
 use proptest::prelude::*;
 
 use crate::model::{Model, Step, caps, steps};
-use crate::{LARGE_CAP, commit, contents, open, record};
+use crate::{LARGE_CAP, SMALL_CAP, commit, contents, open, record};
 
 /// Cuts the power after `cut` changes to the disk, and again during recovery. `None` if the steps end first.
 fn survives_cut(mut model: Model, steps: &[Step], cut: u64, seed: u64) -> Option<bool> {
     model.disk.cut_power_after(cut);
     model.run(steps).err()?;
-    model.disk.power_loss(seed);
+    model.power_loss(seed);
     model.disk.cut_power_after(seed % 8);
     let first = model.reopen();
-    model.disk.power_loss(!seed);
+    model.power_loss(!seed);
     let survived = first.unwrap_or(true) && model.reopen().unwrap();
     if survived {
         // The new commit reuses the torn one's addresses.
         model.run(&[Step::RemoveOldest { count: 2 }, Step::Put { count: 1, length: 350 }, Step::Settle]).unwrap();
-        model.disk.power_loss(seed);
+        model.power_loss(seed);
     }
     Some(survived && model.reopen().unwrap())
 }
@@ -63,7 +63,7 @@ proptest! {
             // The process is restarted before the power goes, and must not vouch for what only the cache holds.
             model.disk.cut_power_after(u64::MAX);
             prop_assert!((0..3).find_map(|_| model.reopen().ok()).unwrap());
-            model.disk.power_loss(seed);
+            model.power_loss(seed);
             prop_assert!(model.reopen().unwrap());
         }
     }
@@ -77,7 +77,7 @@ fn the_power_cut_test_fails_without_syncs() {
             let mut model = Model::new(LARGE_CAP);
             model.disk.ignore_syncs(ignore_syncs);
             model.run(&steps).unwrap();
-            model.disk.power_loss(seed);
+            model.power_loss(seed);
             !model.reopen().unwrap()
         };
         (0..20).filter(lost).count()
@@ -100,6 +100,26 @@ fn a_cut_within_a_commit_sometimes_keeps_it_and_sometimes_not() {
     let outcomes: Vec<usize> = (0..50).map(kept).collect();
     assert_eq!(outcomes.iter().copied().collect::<std::collections::BTreeSet<_>>(), [1, 6].into());
     assert_eq!(outcomes, (0..50).map(kept).collect::<Vec<_>>(), "the same seed gives the same loss");
+}
+
+#[test]
+fn a_tear_hardly_ever_passes_for_a_flipped_bit_and_then_the_commit_is_whole() {
+    const CUTS: u64 = 20_000;
+    let repairs = |seed| {
+        let disk = SimDisk::new();
+        let mut store = open(&disk, SMALL_CAP);
+        store.put(b"first").unwrap();
+        commit(&mut store);
+        store.put(b"second").unwrap();
+        disk.power_loss_during(store.begin_commit(), seed);
+        let mut store = open(&disk, SMALL_CAP);
+        let repaired = store.repaired_records();
+        assert_eq!(store.damaged_records(), repaired, "seed {seed}");
+        assert!(repaired == 0 || contents(&mut store) == [b"first".as_slice(), b"second"], "seed {seed}");
+        repaired
+    };
+    let total: u64 = (0..CUTS).map(repairs).sum();
+    assert!(total < CUTS / 10_000, "{total}");
 }
 
 #[test]

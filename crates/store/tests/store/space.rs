@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use embermesh_store::{Full, LogStore, MAX_RECORD_BYTES, MIN_CAP_BYTES, OpenError, RECORD_OVERHEAD, SimDisk, Store};
+use embermesh_store::{
+    Disk, Full, LogStore, MAX_RECORD_BYTES, MIN_CAP_BYTES, OpenError, RECORD_OVERHEAD, SimDisk, Store,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -55,7 +57,10 @@ fn files_grow_with_use_and_an_emptied_store_shrinks() {
     store.put(b"long-lived").unwrap();
     let ids: Vec<_> = (0..10_000).map(|serial| store.put(&record(serial, 2048)).unwrap()).collect();
     settle(&mut store);
-    assert!((20_480_000..25_000_000).contains(&disk.size_bytes()), "{}", disk.size_bytes());
+    let log_bytes = disk.size_bytes() - disk.reserve_bytes();
+    assert!((20_480_000..20_480_000 + 10_000 * RECORD_OVERHEAD).contains(&log_bytes), "{log_bytes}");
+    // Twice the largest segment, and a commit is split at 2 MiB.
+    assert!(disk.reserve_bytes() <= 4 << 20, "{}", disk.reserve_bytes());
     ids.into_iter().for_each(|id| store.remove(id));
     while store.wants_commit() {
         commit(&mut store);
