@@ -14,7 +14,7 @@ use crate::status::list;
 const MOST_NODES_NAMED: usize = 20;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("who").required(true).args(["node", "list", "replace", "rotate_keys"]))]
+#[command(group = clap::ArgGroup::new("who").required(true).args(["node", "list", "replace"]))]
 pub struct Args {
     /// The folder made by `embermesh init`
     fleet: PathBuf,
@@ -22,15 +22,15 @@ pub struct Args {
     #[arg(long, requires = "role", value_parser = clap::value_parser!(u32).range(1..))]
     node: Option<u32>,
     /// sensor, drone, truck or post
-    #[arg(long, conflicts_with_all = ["list", "replace", "rotate_keys"])]
+    #[arg(long, conflicts_with_all = ["list", "replace"])]
     role: Option<Role>,
     /// Whether it may issue tasks [default: yes for a post, no for the others]
     #[arg(long, value_name = "YES|NO", value_parser = clap::builder::BoolishValueParser::new())]
-    #[arg(num_args = 0..=1, default_missing_value = "yes", conflicts_with_all = ["list", "replace", "rotate_keys"])]
+    #[arg(num_args = 0..=1, default_missing_value = "yes", conflicts_with_all = ["list", "replace"])]
     issuer: Option<bool>,
     /// Where it stands, in degrees
     #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true)]
-    #[arg(conflicts_with_all = ["list", "replace", "rotate_keys"])]
+    #[arg(conflicts_with_all = ["list", "replace"])]
     position: Option<Position>,
     /// Enrol the nodes of a CSV file: node, role, and optionally issuer, latitude and longitude
     #[arg(long, value_name = "PATH")]
@@ -38,9 +38,6 @@ pub struct Args {
     /// Enrol the successor of a node that is lost, under the same number
     #[arg(long, value_name = "NODE")]
     replace: Option<u32>,
-    /// Give a node new keys
-    #[arg(long, value_name = "NODE")]
-    rotate_keys: Option<u32>,
     /// Give each new node a copy of this settings file
     #[arg(long, value_name = "PATH")]
     settings: Option<PathBuf>,
@@ -54,9 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let changes = if let Some(node) = args.replace.map(NodeId) {
         fleet.replace(node)?;
-        Changes { enrolled: vec![node], updated: Vec::new() }
-    } else if let Some(node) = args.rotate_keys {
-        fleet.rotate_keys(NodeId(node))?
+        Changes { enrolled: vec![node], ..Changes::default() }
     } else {
         fleet.enrol(&wanted(&args)?)?
     };
@@ -77,7 +72,7 @@ fn wanted(args: &Args) -> Result<Vec<Member>> {
     Ok(one.into_iter().collect())
 }
 
-fn report(Changes { enrolled, updated }: &Changes, fleet: &Fleet) {
+fn report(Changes { enrolled, updated, announcements }: &Changes, fleet: &Fleet) {
     let name = |nodes: &[NodeId]| match nodes {
         [node] => format!("node {node}"),
         _ if nodes.len() <= MOST_NODES_NAMED => format!("nodes {}", list(nodes)),
@@ -93,6 +88,9 @@ fn report(Changes { enrolled, updated }: &Changes, fleet: &Fleet) {
     if !updated.is_empty() {
         println!("updated {}", name(updated));
         println!("  If one is deployed, copy its credentials (and a post's members.csv) to it and restart it.");
+        if let Some(first) = announcements.first() {
+            println!("  Or announce each newcomer at any node: embermesh publish {}", first.display());
+        }
     }
     if enrolled.is_empty() && updated.is_empty() {
         println!("already enrolled; for the successor of a lost node, use --replace");

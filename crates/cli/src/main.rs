@@ -16,9 +16,12 @@ mod init;
 mod man;
 mod node;
 mod openapi;
+mod publish;
 mod reader;
 mod recv;
 mod reports;
+mod revoke;
+mod rotate;
 mod run;
 mod send;
 mod sim;
@@ -51,6 +54,12 @@ enum Command {
     Init(init::Args),
     /// Make credentials and a data folder for one node, or for a list
     Enrol(enrol::Args),
+    /// Give a node new keys
+    Rotate(rotate::Args),
+    /// Sign the decree that shuts a lost or captured node out
+    Revoke(revoke::Args),
+    /// Hand decrees to a running node, which spreads them through the mesh
+    Publish(publish::Args),
     /// Check a node's settings, credentials and data folder
     Check(check::Args),
     /// Run a node
@@ -93,6 +102,9 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Init(args) => init::run(args),
         Command::Enrol(args) => enrol::run(args),
+        Command::Rotate(args) => rotate::run(args),
+        Command::Revoke(args) => revoke::run(args),
+        Command::Publish(args) => publish::run(args),
         Command::Check(args) => check::run(args),
         Command::Node(args) => node::run(args),
         Command::Gateway(args) => gateway::run(args),

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{MessageId, Wire};
 use embermesh_node::api::{Entry, Page, Read, Refusal, Reply, Report, Request, Submission, TaskResult};
 use embermesh_node::status::{Status, Trace};
+use embermesh_trust::Decree;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -77,6 +78,11 @@ impl Client {
         self.post_for_done("/v1/doubts", &json::Settlement { had, lacks }).await
     }
 
+    /// Returns once the node has synced the decree. It then spreads through the mesh.
+    pub async fn publish(&self, decree: &Decree) -> Result<(), Error> {
+        self.post_for_done("/v1/decrees", &json::Publication { decree_base64: json::Base64(decree.to_bytes()) }).await
+    }
+
     pub async fn trace(&self, id: MessageId) -> Result<Trace, Error> {
         self.0.get(&format!("/v1/messages/{id}"), &()).await
     }
@@ -129,6 +135,7 @@ impl Client {
             Request::Finish { task, result } => self.finish(task, result).await.map(|()| Reply::Done),
             Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),
             Request::SettleDoubt { had, lacks } => self.settle_doubt(had, lacks).await.map(|()| Reply::Done),
+            Request::Publish(decree) => self.publish(&decree).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
             Request::Status => self.status().await.map(|status| Reply::Status(Box::new(status))),
             _ => Err(Error::bad_request("it has no HTTP call of its own")),

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use embermesh_bundle::{BadName, Class, Epoch, MessageId, NodeId, wire_enum, wire_struct};
+use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
 
 use crate::status::{Status, Trace};
@@ -45,6 +46,8 @@ pub enum Request {
     /// Settles messages in doubt from the application's own record: those that it `had` count as delivered, and
     /// those that it `lacks` join the inbox. Replies `Done`.
     SettleDoubt { had: Vec<MessageId>, lacks: Vec<MessageId> },
+    /// Obeys a decree of the fleet's authority, and spreads it through the mesh. Replies `Done` once it is synced.
+    Publish(Box<Decree>),
     /// Replies `Trace`.
     Trace(MessageId),
     /// Replies `Status`.
@@ -108,6 +111,8 @@ pub enum Refusal {
     UnknownMessage,
     #[error("more bytes were sent than were announced")]
     UploadOverrun,
+    #[error("the decree is not signed by this fleet's authority")]
+    ForeignDecree,
 }
 
 impl Refusal {

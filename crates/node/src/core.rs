@@ -108,6 +108,7 @@ impl Core {
             Request::SettleDoubt { had, lacks } => {
                 self.settle_doubt(&had, &lacks).map(|()| self.reply_when_synced(id, Reply::Done))
             }
+            Request::Publish(decree) => self.publish_decree(*decree).map(|()| self.reply_when_synced(id, Reply::Done)),
             Request::Trace(message) => now(Reply::Trace(self.trace(message))),
             Request::Status => now(Reply::Status(Box::new(self.status()))),
         };

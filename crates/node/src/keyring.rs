@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Seq, Wire};
-use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Ruling, Signature, Tag};
+use embermesh_bundle::{Class, FlowId, NodeId, Role, Seq, Wire};
+use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Ruling, Signature, Tag};
 
 use crate::piece::{Head, Piece, SealKind};
 use crate::tally::Tally;
@@ -12,13 +12,20 @@ use crate::wire::Notice;
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;
 
+struct SharedKey {
+    key: PairKey,
+    /// One end's generation is revoked, and either end's secret can make the tags.
+    is_revoked: bool,
+}
+
 pub struct Keyring {
     credentials: Credentials,
-    /// For each peer, a key for each generation of this node's secret, the newest first.
-    pair_keys: BTreeMap<NodeId, Vec<PairKey>>,
-    announced: BTreeMap<NodeId, Certificate>,
+    /// For each peer, a key for each of its generations with each of this node's, the newest pair first.
+    pair_keys: BTreeMap<NodeId, Vec<SharedKey>>,
+    announced: Roster,
     revoked: BTreeMap<NodeId, u16>,
-    decrees: Vec<Decree>,
+    /// By their encoded rulings, each with whether it is on disk.
+    decrees: BTreeMap<Vec<u8>, (Decree, bool)>,
     decrees_digest: u64,
     scratch: Vec<u8>,
 }
@@ -28,9 +35,9 @@ impl Keyring {
         Self {
             credentials,
             pair_keys: BTreeMap::new(),
-            announced: BTreeMap::new(),
+            announced: Roster::default(),
             revoked: BTreeMap::new(),
-            decrees: Vec::new(),
+            decrees: BTreeMap::new(),
             decrees_digest: 0,
             scratch: Vec::new(),
         }
@@ -41,8 +48,8 @@ impl Keyring {
     }
 
     pub fn is_post(&self, node: NodeId) -> bool {
-        match self.announced.get(&node) {
-            Some(certificate) => certificate.role == embermesh_bundle::Role::Post,
+        match self.announced.get(node) {
+            Some(certificate) => certificate.role == Role::Post,
             None => self.credentials.is_post(node),
         }
     }
@@ -62,7 +69,7 @@ impl Keyring {
         if head.seal == SealKind::Tag {
             self.derive_keys(flow.destination);
             // Only a post is sent tags, and a post's certificate is what makes it one.
-            self.pair_keys[&flow.destination][0].tag(&self.scratch).encode(out);
+            self.pair_keys[&flow.destination][0].key.tag(&self.scratch).encode(out);
         } else {
             self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);
         }
@@ -73,21 +80,24 @@ impl Keyring {
         self.describe(flow, piece.seq, &piece.head, piece.body());
         let is_task = flow.class == Class::Task;
         match &piece.head.seal {
-            SealKind::Tag => {
-                self.derive_keys(flow.source);
-                let mut keys = self.pair_keys.get(&flow.source).into_iter().flatten();
-                let trusted = self.trusted(flow.source, None).is_some();
-                let tag = Tag::from_bytes(piece.seal());
-                trusted && !is_task && tag.is_ok_and(|tag| keys.any(|key| key.tag(&self.scratch) == tag))
-            }
+            SealKind::Tag => !is_task && self.keys_of_tag(flow.source, piece).any(|shared| !shared.is_revoked),
             SealKind::Signature(enclosed) => {
-                let signer = self.trusted(flow.source, enclosed.as_deref());
-                let entitled = signer.filter(|signer| !is_task || (signer.issuer && piece.head.order.is_some()));
+                let Ok(signature) = Signature::from_bytes(piece.seal()) else { return false };
                 let digest = blake3::hash(&self.scratch);
-                let signed = entitled.zip(Signature::from_bytes(piece.seal()).ok());
-                signed.is_some_and(|(signer, signature)| signer.verifies(digest.as_bytes(), &signature))
+                let signer = self.signer(flow.source, enclosed.as_deref(), digest.as_bytes(), &signature);
+                signer.is_some_and(|signer| !is_task || (signer.issuer && piece.head.order.is_some()))
             }
         }
+    }
+
+    /// Whether this node sealed a piece that has come back to it.
+    pub fn is_own(&mut self, flow: &FlowId, piece: &Piece) -> bool {
+        self.describe(flow, piece.seq, &piece.head, piece.body());
+        if piece.head.seal == SealKind::Tag {
+            return self.keys_of_tag(flow.destination, piece).next().is_some();
+        }
+        let (digest, signature) = (blake3::hash(&self.scratch), Signature::from_bytes(piece.seal()));
+        signature.is_ok_and(|signature| self.credentials.has_signed(digest.as_bytes(), &signature))
     }
 
     pub fn sign_notice(&self, flow: FlowId, tally: Tally) -> Notice {
@@ -96,12 +106,18 @@ impl Keyring {
     }
 
     pub fn is_genuine_notice(&self, notice: &Notice) -> bool {
-        let signer = self.trusted(notice.flow.destination, notice.certificate.as_deref());
-        signer.is_some_and(|signer| signer.verifies(&notice_digest(&notice.flow, &notice.tally), &notice.signature))
+        let digest = notice_digest(&notice.flow, &notice.tally);
+        self.signer(notice.flow.destination, notice.certificate.as_deref(), &digest, &notice.signature).is_some()
     }
 
-    pub fn decrees(&self) -> &[Decree] {
-        &self.decrees
+    /// Revocations come first.
+    pub fn decrees(&self) -> impl ExactSizeIterator<Item = &Decree> {
+        self.decrees.values().map(|(decree, _)| decree)
+    }
+
+    /// Whether the decree is on disk, or `None` if it is news.
+    pub fn has_stored(&self, decree: &Decree) -> Option<bool> {
+        self.decrees.get(&decree.ruling.to_bytes()).map(|&(_, is_stored)| is_stored)
     }
 
     pub fn decrees_digest(&self) -> u64 {
@@ -112,22 +128,21 @@ impl Keyring {
         self.credentials.obeys(decree)
     }
 
-    pub fn obey(&mut self, decree: Decree) {
-        let node = decree.ruling.node();
+    pub fn obey(&mut self, decree: Decree, is_stored: bool) {
+        let (node, ruling) = (decree.ruling.node(), decree.ruling.to_bytes());
         match &decree.ruling {
             Ruling::Revoke { up_to_generation, .. } => {
                 let highest = self.revoked.entry(node).or_default();
                 *highest = (*highest).max(*up_to_generation);
             }
-            Ruling::Announce(new) if self.newest(node).is_none_or(|old| old.generation < new.generation) => {
-                self.announced.insert(node, new.clone());
-                self.pair_keys.remove(&node);
-            }
-            Ruling::Announce(_) => {}
+            Ruling::Announce(certificate) => self.announced.insert(certificate.clone()),
         }
-        let digest = blake3::hash(&decree.ruling.to_bytes());
-        self.decrees_digest ^= digest.as_bytes()[..8].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-        self.decrees.push(decree);
+        let me = self.me().node;
+        self.pair_keys.retain(|&peer, _| node != peer && node != me);
+        let digest = blake3::hash(&ruling);
+        if self.decrees.insert(ruling, (decree, is_stored)).is_none() {
+            self.decrees_digest ^= digest.as_bytes()[..8].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+        }
     }
 
     /// This node's certificate, unless every node was given it at enrolment.
@@ -136,24 +151,54 @@ impl Keyring {
         (!self.credentials.is_post(me.node) || me.generation > 0).then(|| Box::new(me.clone()))
     }
 
-    fn newest(&self, node: NodeId) -> Option<&Certificate> {
-        self.announced.get(&node).or_else(|| self.credentials.known(node))
+    fn certificates(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {
+        self.announced.generations(node).chain(self.credentials.roster().generations(node))
     }
 
-    fn trusted<'a>(&'a self, node: NodeId, enclosed: Option<&'a Certificate>) -> Option<&'a Certificate> {
-        let unrevoked = |one: &&Certificate| self.revoked.get(&node).is_none_or(|&up_to| one.generation > up_to);
+    fn is_revoked(&self, node: NodeId, generation: u16) -> bool {
+        self.revoked.get(&node).is_some_and(|&up_to| generation <= up_to)
+    }
+
+    /// The certificate of `node`, still in force, under which it made `signature`.
+    fn signer<'a>(
+        &'a self,
+        node: NodeId,
+        enclosed: Option<&'a Certificate>,
+        digest: &[u8; 32],
+        signature: &Signature,
+    ) -> Option<&'a Certificate> {
+        let has_signed = |one: &&Certificate| !self.is_revoked(node, one.generation) && one.verifies(digest, signature);
         match enclosed {
-            Some(one) => Some(one).filter(|one| one.node == node && self.credentials.vouches_for(one)),
-            None => self.newest(node),
+            Some(one) => {
+                Some(one).filter(|one| one.node == node && self.credentials.vouches_for(one)).filter(has_signed)
+            }
+            None => self.certificates(node).find(has_signed),
         }
-        .filter(unrevoked)
+    }
+
+    /// The keys shared with `peer` that give the tag of `piece`, which has just been described.
+    fn keys_of_tag(&mut self, peer: NodeId, piece: &Piece) -> impl Iterator<Item = &SharedKey> {
+        self.derive_keys(peer);
+        let (tag, described) = (Tag::from_bytes(piece.seal()), &self.scratch);
+        self.pair_keys.get(&peer).into_iter().flatten().filter(move |shared| tag == Ok(shared.key.tag(described)))
     }
 
     fn derive_keys(&mut self, peer: NodeId) {
-        if !self.pair_keys.contains_key(&peer)
-            && let Some(certificate) = self.newest(peer)
-        {
-            self.pair_keys.insert(peer, self.credentials.pair_keys(certificate).collect());
+        if self.pair_keys.contains_key(&peer) {
+            return;
+        }
+        let by_generation: BTreeMap<_, _> = self.certificates(peer).map(|one| (one.generation, one)).collect();
+        let mut keys = Vec::new();
+        for (&theirs, certificate) in by_generation.iter().rev() {
+            for (key, own) in self.credentials.pair_keys(certificate).zip((0..=self.me().generation).rev()) {
+                let is_revoked = self.is_revoked(peer, theirs) || self.is_revoked(self.me().node, own);
+                keys.push(SharedKey { key, is_revoked });
+            }
+        }
+        // Anyone can name a stranger as a source, so strangers take no memory.
+        if !keys.is_empty() {
+            keys.shrink_to_fit();
+            self.pair_keys.insert(peer, keys);
         }
     }
 

@@ -12,6 +12,7 @@ mod clock;
 mod config;
 mod control;
 mod core;
+mod decrees;
 #[cfg(test)]
 mod exhaustive;
 mod expiry;

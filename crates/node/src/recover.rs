@@ -221,7 +221,7 @@ impl Core {
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
-            Note::Decree(decree) => self.obey(*decree),
+            Note::Decree(decree) => self.obey(*decree, true),
         }
         Ok(())
     }

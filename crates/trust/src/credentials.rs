@@ -52,12 +52,12 @@ impl Credentials {
 
     pub fn is_post(&self, node: NodeId) -> bool {
         let own = self.certificate();
-        if own.node == node { own.role == Role::Post } else { self.roster().posts().contains_key(&node) }
+        if own.node == node { own.role == Role::Post } else { self.roster().is_post(node) }
     }
 
     /// The roster's posts, in order of node number.
     pub fn posts(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.roster().posts().keys().copied()
+        self.roster().posts()
     }
 
     /// Whether our authority signed `other`. It says nothing of revocation.
@@ -73,6 +73,12 @@ impl Credentials {
     /// The digest must cover what kind of thing is being signed, as well as the thing.
     pub fn sign(&self, digest: &[u8; 32]) -> Signature {
         self.keys().sign(digest)
+    }
+
+    /// Whether this node signed `digest`, under any of its generations.
+    pub fn has_signed(&self, digest: &[u8; 32], signature: &Signature) -> bool {
+        let earlier = self.issued().earlier_secrets.iter().map(|secret| KeyPair::new(secret).public());
+        iter::once(self.certificate().key).chain(earlier).any(|key| key.verifies(digest, signature))
     }
 
     /// The key shared with `other`. It costs a curve multiplication, so keep it.

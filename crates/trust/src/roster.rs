@@ -7,9 +7,12 @@ use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
 
 use crate::Certificate;
 
-type Certificates = Arc<BTreeMap<NodeId, Certificate>>;
+/// By node and generation.
+type Certificates = Arc<BTreeMap<(NodeId, u16), Certificate>>;
 
-/// One certificate for each node. Clones share their memory.
+/// The certificates of each node. Earlier ones stay, since messages sealed under them may still be on their way.
+///
+/// Clones share their memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster {
     all: Certificates,
@@ -18,31 +21,35 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// Replaces any certificate that the roster holds for the same node.
     pub fn insert(&mut self, certificate: Certificate) {
-        self.remove(certificate.node);
+        let key = (certificate.node, certificate.generation);
         if certificate.role == Role::Post {
-            Arc::make_mut(&mut self.posts).insert(certificate.node, certificate.clone());
+            Arc::make_mut(&mut self.posts).insert(key, certificate.clone());
         }
-        Arc::make_mut(&mut self.all).insert(certificate.node, certificate);
+        Arc::make_mut(&mut self.all).insert(key, certificate);
     }
 
-    pub fn remove(&mut self, node: NodeId) -> Option<Certificate> {
-        Arc::make_mut(&mut self.posts).remove(&node);
-        Arc::make_mut(&mut self.all).remove(&node)
-    }
-
+    /// The node's newest certificate.
     pub fn get(&self, node: NodeId) -> Option<&Certificate> {
-        self.all.get(&node)
+        self.generations(node).next()
     }
 
-    /// In order of node number.
+    /// Newest first.
+    pub fn generations(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {
+        self.all.range((node, 0)..=(node, u16::MAX)).rev().map(|(_, certificate)| certificate)
+    }
+
+    /// In order of node number, then of generation.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Certificate> {
         self.all.values()
     }
 
-    pub(crate) fn posts(&self) -> &BTreeMap<NodeId, Certificate> {
-        &self.posts
+    pub(crate) fn is_post(&self, node: NodeId) -> bool {
+        self.posts.range((node, 0)..).next().is_some_and(|(_, post)| post.node == node)
+    }
+
+    pub(crate) fn posts(&self) -> impl Iterator<Item = NodeId> {
+        self.posts.values().filter(|&post| self.get(post.node) == Some(post)).map(|post| post.node)
     }
 
     pub(crate) fn only_posts(&self) -> Self {

@@ -2,6 +2,7 @@
 
 mod enrolment;
 mod interface;
+mod keys;
 mod life;
 mod plain_udp;
 mod post;

@@ -43,7 +43,7 @@ async fn two_nodes_meet_by_broadcast() {
 #[tokio::test]
 async fn a_node_with_new_keys_is_still_heard() {
     let rig = Rig::new(&[Post, Sensor]);
-    assert!(run(rig.root(), "enrol . --rotate-keys 2").contains("updated nodes 1, 2"));
+    assert!(run(rig.root(), "rotate . 2").contains("node 2 has new keys"));
     let _post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
     let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[])).await;
     exchange_a_task_and_a_reading(&rig);

@@ -141,3 +141,10 @@ impl From<TaskResult> for api::TaskResult {
         Self { succeeded, text }
     }
 }
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Publication {
+    /// A decree of the fleet's authority, as it is encoded on air.
+    pub decree_base64: Base64,
+}

@@ -3,6 +3,7 @@
 //! ```text
 //! authority      the secret from which every key derives
 //! members.csv    who is enrolled
+//! decrees/       changes to the fleet, signed, for `embermesh publish`
 //! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, for a post, members.csv
 //! ```
 
@@ -16,7 +17,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
-use embermesh_trust::{Authority, Roster};
+use embermesh_trust::{Authority, Certificate, Roster, Ruling};
 pub use member::{Member, Position, read_members};
 
 use crate::enrol::{create_data_folder, mark_data_folder};
@@ -40,6 +41,8 @@ pub struct Changes {
     pub enrolled: Vec<NodeId>,
     /// These have new credentials or a new list of members, to be copied over the ones that they have.
     pub updated: Vec<NodeId>,
+    /// Decrees that tell the nodes already in the field of the new keys.
+    pub announcements: Vec<PathBuf>,
 }
 
 impl Fleet {
@@ -114,6 +117,12 @@ impl Fleet {
         self.save(members)
     }
 
+    /// Writes the decree that revokes every key that a node had before its present one.
+    pub fn revoke_earlier_keys(&self, node: NodeId) -> Result<PathBuf> {
+        let up_to_generation = self.member(node)?.generation.checked_sub(1).context("it has had no other keys")?;
+        self.write_decree(Ruling::Revoke { node, up_to_generation })
+    }
+
     /// The list is written last, so an interrupted enrolment is finished by repeating it.
     fn save(&mut self, members: BTreeMap<NodeId, Member>) -> Result<Changes> {
         let mut changes = Changes::default();
@@ -127,6 +136,10 @@ impl Fleet {
         let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
         for member in members.values().filter(|it| posts_changed || it.role == Role::Post || has_new_keys(it)) {
             self.write_identity(member, &roster, &list)?;
+            if has_new_keys(member) && !self.members.is_empty() {
+                let certificate = self.certify(member, member.generation);
+                changes.announcements.push(self.write_decree(Ruling::Announce(certificate))?);
+            }
             if self.members.contains_key(&member.node) {
                 changes.updated.push(member.node);
                 continue;
@@ -144,7 +157,22 @@ impl Fleet {
     }
 
     fn roster(&self, members: &BTreeMap<NodeId, Member>) -> Roster {
-        members.values().map(|it| self.authority.certify(it.node, it.role, it.issuer, it.generation)).collect()
+        members.values().flat_map(|it| (0..=it.generation).map(|generation| self.certify(it, generation))).collect()
+    }
+
+    fn certify(&self, member: &Member, generation: u16) -> Certificate {
+        self.authority.certify(member.node, member.role, member.issuer, generation)
+    }
+
+    fn write_decree(&self, ruling: Ruling) -> Result<PathBuf> {
+        let folder = self.folder.join("decrees");
+        fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
+        let path = folder.join(match &ruling {
+            Ruling::Revoke { node, up_to_generation } => format!("revoke-{node}-{up_to_generation}"),
+            Ruling::Announce(certificate) => format!("announce-{}-{}", certificate.node, certificate.generation),
+        });
+        self.authority.decree(ruling).save(&path)?;
+        Ok(path)
     }
 
     fn write_identity(&self, member: &Member, roster: &Roster, list: &[u8]) -> Result<()> {

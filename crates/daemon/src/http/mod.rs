@@ -33,6 +33,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/messages/{id}/body", get(files::download))
         .route("/v1/messages/{id}/cancel", post(sending::cancel))
         .route("/v1/messages/{id}/result", post(sending::finish))
+        .route("/v1/decrees", post(sending::publish))
         .route("/v1/status", get(state::status))
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .route("/metrics", get(metrics::metrics))
@@ -54,6 +55,7 @@ fn routes(node: Handle) -> Router {
         files::download,
         sending::cancel,
         sending::finish,
+        sending::publish,
         state::status,
         metrics::metrics,
     ),

@@ -1,9 +1,9 @@
 //! Submitting messages, and following them up.
 
 use axum::extract::State;
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{MessageId, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
-use embermesh_client::json::{Accepted, Batch, BatchResults, Done, Message, TaskResult};
+use embermesh_client::json::{Accepted, Batch, BatchResults, Done, Message, Publication, TaskResult};
 use embermesh_node::api::{Reply, Request, Submission};
 
 use super::{Failure, Json, Path};
@@ -58,6 +58,15 @@ pub async fn finish(
     Json(result): Json<TaskResult>,
 ) -> Result<Json<Done>, Failure> {
     done(node.call(Request::Finish { task, result: result.into() }).await?)
+}
+
+/// Spread a decree of the fleet's authority
+///
+/// The reply comes once the decree is synced to this node's disk. Publishing one again does no harm.
+#[utoipa::path(post, path = "/v1/decrees", request_body = Publication, responses((status = 200, body = Done), Failure))]
+pub async fn publish(State(node): State<Handle>, Json(publication): Json<Publication>) -> Result<Json<Done>, Failure> {
+    let decree = Wire::from_bytes(&publication.decree_base64.0).map_err(Failure::bad_request)?;
+    done(node.call(Request::Publish(decree)).await?)
 }
 
 pub(super) fn accepted(reply: Reply) -> Result<Json<Accepted>, Failure> {

@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Role};
 use embermesh_link::{Event, Lane};
-use embermesh_trust::{Decree, Ruling};
 
 use crate::core::{Core, LinkCall, flows_to};
 use crate::neighbour::{Greeting, Neighbour};
-use crate::notes::Note;
 use crate::wire::{Hello, Record, RunReader};
 
 const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
@@ -100,32 +98,6 @@ impl Core {
         }
     }
 
-    /// Returns whether the decree was genuine.
-    pub fn hear_decree(&mut self, decree: Decree) -> bool {
-        if self.keyring.decrees().contains(&decree) {
-            return true;
-        }
-        if !self.keyring.is_genuine_decree(&decree) {
-            return false;
-        }
-        // With no room it is still obeyed, and a neighbour supplies it again after a restart.
-        if self.vault.can_note(0) {
-            self.vault.write(&Note::Decree(Box::new(decree.clone())));
-        }
-        for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
-            self.tell(peer, Lane::Urgent, Record::Decree(Box::new(decree.clone())));
-        }
-        self.obey(decree);
-        true
-    }
-
-    pub fn obey(&mut self, decree: Decree) {
-        if let Ruling::Revoke { node, up_to_generation } = decree.ruling {
-            self.link_calls.push(LinkCall::Ban(node, up_to_generation));
-        }
-        self.keyring.obey(decree);
-    }
-
     fn hear_record(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), Malformed> {
         let now = self.now();
         let neighbour = self.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
@@ -154,11 +126,7 @@ impl Core {
             Record::GoAhead(flow) => self.hear_go_ahead(flow),
             Record::Wish(wish) => self.hear_wish(from, wish),
             Record::Parcel(parcel) => return self.hear_parcel(from, parcel),
-            Record::Decree(decree) => {
-                if !self.hear_decree(*decree) {
-                    return Err(Malformed("a decree that the authority did not sign"));
-                }
-            }
+            Record::Decree(decree) => return self.hear_decree(*decree),
         }
         Ok(())
     }
@@ -180,7 +148,7 @@ impl Core {
         neighbour.may_want_copies = may_want_copies;
         self.clock.hear(hello.time, lateness + neighbour.round_trip);
         if is_first && hello.decrees != self.keyring.decrees_digest() {
-            for decree in self.keyring.decrees().to_vec() {
+            for decree in self.keyring.decrees().cloned().collect::<Vec<_>>() {
                 self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));
             }
         }

@@ -170,6 +170,10 @@ impl Core {
         let Some(left_ms) = u64::from(piece.head.lifetime_ms).checked_sub(age.least).filter(|&left| left > 0) else {
             return Err(Reason::Needless);
         };
+        if id.source == self.me && !self.keyring.is_own(&id, &piece) {
+            self.counters.rejected += 1;
+            return Err(Reason::Invalid);
+        }
         self.admit(id, terms.purpose, seq, piece.sealed.len() as u64 + 64)?;
         if id.destination == self.me {
             self.vet_arrival(id, &piece, age)?;

@@ -1,0 +1,37 @@
+//! `embermesh publish`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use embermesh_client::json::Done;
+use embermesh_trust::{Decree, Ruling};
+
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Files from the fleet's `decrees` folder
+    #[arg(required = true)]
+    decrees: Vec<PathBuf>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { decrees: paths, target }: Args) -> anyhow::Result<ExitCode> {
+    let decrees: Vec<Decree> = paths.iter().map(|path| Decree::load(path)).collect::<Result<_, _>>()?;
+    target.run(async |client| {
+        for (path, decree) in paths.iter().zip(&decrees) {
+            client.publish(decree).await.with_context(|| path.display().to_string())?;
+            target.print(&Done {}, || match &decree.ruling {
+                Ruling::Revoke { node, up_to_generation } => {
+                    format!("published: node {node} is revoked, up to generation {up_to_generation}")
+                }
+                Ruling::Announce(new) => {
+                    format!("published: node {} has keys of generation {}", new.node, new.generation)
+                }
+            })?;
+        }
+        Ok(())
+    })
+}

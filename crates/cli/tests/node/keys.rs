@@ -1,0 +1,107 @@
+//! Revoking, rotating and late enrolment, as an operator does them.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::Wire;
+use embermesh_trust::Credentials;
+
+use crate::rig::{Rig, Running, eventually};
+use crate::shell::{fails, run};
+
+const RATE_BPS: u64 = 20_000_000;
+
+async fn neighbours(node: &Running) -> Vec<u32> {
+    node.client.status().await.unwrap().neighbours.iter().map(|neighbour| neighbour.node.0).collect()
+}
+
+#[tokio::test]
+async fn a_revocation_published_at_a_post_shuts_a_drone_out_two_hops_away() {
+    let rig = Rig::new(&[Post, Sensor, Drone]);
+    let _post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    let sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1, 3])).await;
+    let _drone = rig.start(3, &rig.radio(3, RATE_BPS, &[2])).await;
+    eventually(async || neighbours(&sensor).await == [1, 3]).await;
+
+    assert!(run(rig.root(), "revoke . 3").contains("embermesh publish ./decrees/revoke-3-0"));
+    run(&rig.path(1, ""), "publish ../../decrees/revoke-3-0");
+    eventually(async || neighbours(&sensor).await == [1]).await;
+}
+
+#[tokio::test]
+async fn a_sensor_enrolled_later_is_heard_by_a_running_post_once_it_is_announced() {
+    let rig = Rig::new(&[Post]);
+    let post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    assert!(run(rig.root(), "enrol . --node 2 --role sensor").contains("publish ./decrees/announce-2-0"));
+    let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    let reading = run(&rig.path(2, ""), "send --to 1 smoke=41");
+    eventually(async || post.client.status().await.unwrap().counters.rejected > 0).await;
+
+    run(&rig.path(2, ""), "publish ../../decrees/announce-2-0");
+    assert_eq!(run(&rig.path(1, ""), "recv --wait 2m"), format!("{reading} \"smoke=41\""));
+}
+
+#[tokio::test]
+async fn a_reading_from_before_a_rotation_reaches_a_post_with_the_new_roster() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    let reading = run(&rig.path(2, ""), "send --to 1 smoke=41");
+    drop(sensor);
+    run(rig.root(), "rotate . 2");
+    run(rig.root(), "rotate . 1");
+
+    let post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    assert_eq!(run(&rig.path(1, ""), "recv --wait 2m"), format!("{reading} \"smoke=41\""));
+    assert_eq!(post.client.status().await.unwrap().counters.rejected, 0);
+}
+
+#[tokio::test]
+async fn only_a_decree_of_this_fleet_can_be_published() {
+    let (rig, other) = (Rig::new(&[Post, Sensor]), Rig::new(&[Post, Sensor]));
+    run(other.root(), "revoke . 2");
+    let (_post, folder) = (rig.start(1, "").await, rig.path(1, ""));
+    fs::copy(other.root().join("decrees/revoke-2-0"), folder.join("foreign")).unwrap();
+    fails(&folder, "publish foreign", "foreign: the decree is not signed by this fleet's authority");
+    fails(&folder, "publish credentials", "some other kind of file");
+    fails(rig.root(), "revoke . 9", "node 9 is not enrolled");
+}
+
+#[test]
+fn rotated_credentials_are_private_and_a_node_refuses_ones_that_are_not() {
+    let rig = Rig::new(&[Post]);
+    run(rig.root(), "rotate . 1");
+    let credentials = rig.path(1, "credentials");
+    assert_eq!(fs::metadata(&credentials).unwrap().permissions().mode() & 0o777, 0o600);
+    fs::set_permissions(&credentials, Permissions::from_mode(0o644)).unwrap();
+    fails(&rig.path(1, ""), "node --settings node.toml", "every user can open this secret");
+}
+
+#[tokio::test]
+async fn no_key_shows_in_the_fullest_log() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let mut command = rig.command(1, &rig.radio(1, RATE_BPS, &[2]));
+    let log = File::create(rig.root().join("log")).unwrap();
+    command.env("EMBERMESH_LOG", "trace").stdout(log.try_clone().unwrap()).stderr(log);
+    let post = rig.start_with(1, &mut command).await;
+    let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    run(&rig.path(2, ""), "send --to 1 smoke=41");
+    run(&rig.path(1, ""), "recv --wait 2m");
+    post.process.terminate();
+
+    let log = fs::read_to_string(rig.root().join("log")).unwrap();
+    assert!(log.contains("Hello"), "the log does not show records");
+    let credentials = Credentials::load(&rig.path(1, "credentials")).unwrap();
+    let file = fs::read_to_string(rig.path(1, "credentials")).unwrap();
+    assert!(!file.lines().skip(1).any(|line| log.contains(line)));
+    // In the file, the node's secret follows its certificate.
+    let content = BASE64_STANDARD.decode(file.lines().skip(1).collect::<String>()).unwrap();
+    let secret = &content[credentials.certificate().to_bytes().len()..];
+    for key in [secret, &credentials.fleet_key(), &credentials.exchange_secret()].map(|key| &key[..9]) {
+        let hex: String = key.iter().map(|byte| format!("{byte:02x}")).collect();
+        let list = format!("{key:?}").replace(']', "");
+        assert!(![hex, list, BASE64_STANDARD.encode(key)].iter().any(|form| log.contains(form)));
+    }
+}
