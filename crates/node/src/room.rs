@@ -9,6 +9,7 @@ use embermesh_store::Full;
 
 use crate::api::Refusal;
 use crate::core::{Core, flows_to};
+use crate::flow::Flow;
 use crate::wire::Purpose;
 
 /// Levels, in percent of the store.
@@ -58,7 +59,9 @@ impl Core {
         };
         self.fits(level, bytes).or_else(|_| {
             self.evict_spares(bytes);
-            self.fits(if self.is_passing(id) { level.max(PASSING) } else { level }, bytes)
+            // Its own stay until their receipts come, so all of them count.
+            let is_passing = self.is_passing(id, |flow| flow.bytes);
+            self.fits(if is_passing { level.max(PASSING) } else { level }, bytes)
         })
     }
 
@@ -92,7 +95,9 @@ impl Core {
                 () if unblocks || (id.class == Class::Control && (ends_here || is_on_its_way)) => {
                     self.fits(FILLS_A_GAP, bytes)
                 }
-                () if is_on_its_way && self.is_passing(id) => self.fits(level.max(PASSING), bytes),
+                () if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&flow.active())) => {
+                    self.fits(level.max(PASSING), bytes)
+                }
                 () => Err(full),
             }
         })
@@ -143,8 +148,8 @@ impl Core {
     }
 
     /// The destination can be reached, and little is waiting here for it.
-    fn is_passing(&self, id: FlowId) -> bool {
-        let owed = self.flows.range(flows_to(id.destination)).map(|(_, flow)| flow.bytes_of(&flow.active()));
+    fn is_passing(&self, id: FlowId, waiting_bytes: impl Fn(&Flow) -> u64) -> bool {
+        let owed = self.flows.range(flows_to(id.destination)).map(|(_, flow)| waiting_bytes(flow));
         self.router.route(id.destination).is_some() && owed.sum::<u64>() < self.share(PASSING_SHARE)
     }
 

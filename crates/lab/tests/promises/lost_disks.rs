@@ -3,7 +3,7 @@
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, InDoubt, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::Request;
 
 use crate::*;
@@ -107,4 +107,37 @@ fn an_old_disk_at_the_issuer_reruns_nothing_and_stalls_nothing() {
     let last = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
     assert_eq!(mesh.delivered(2), [first, forgotten, last]);
+}
+
+#[test]
+fn tasks_that_were_in_doubt_run_in_the_order_issued() {
+    let mut mesh = pair();
+    let mut tasks = Vec::new();
+    for _ in 0..6 {
+        tasks.extend([mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)]);
+        mesh.act(1, POWER_CUT);
+    }
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    let lacks = mesh.in_doubt(2);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
+    mesh.run_for(1.0);
+    assert_eq!(mesh.delivered(2), tasks);
+}
+
+#[test]
+fn a_task_in_doubt_that_a_later_one_has_overtaken_is_skipped() {
+    for issuer_restarts in [false, true] {
+        let mut mesh = pair();
+        let old = mesh.task(1, 2, DAY_S);
+        mesh.act(2, WIPE);
+        mesh.act(1, POWER_CUT.into_iter().filter(|_| issuer_restarts));
+        mesh.run_for(10.0);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+        mesh.meet(1, 2, 30.0);
+        assert!(mesh.delivered(2) == [new] && mesh.was_skipped(old));
+        assert_eq!(mesh.outcomes(old), [InDoubt, Expired]);
+    }
 }

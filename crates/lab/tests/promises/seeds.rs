@@ -30,6 +30,8 @@ seeds! {
     a_mirror_does_not_choke_the_path_that_it_is_on: [890, 8892, 12354, 13784, 15892, 17807],
     a_relay_full_of_later_tasks_passes_on_their_predecessor: [5965, 12321, 13437],
     reports_written_since_a_rollback_do_not_hide_it: [29373],
+    a_run_that_overtakes_the_hello_is_not_put_in_doubt: [30432],
+    messages_in_doubt_do_not_stop_their_source_from_relaying: [30196],
     waits_after_refusals_grow: [8741],
     unanswered_questions_slow_down: [18648],
 }

@@ -128,6 +128,8 @@ impl Core {
             self.inbox.arriving.remove(&id);
         }
         let retry_at = match id.class {
+            // A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.
+            _ if self.inbox.lost_at.is_some() && self.clock.is_guessing_alone() => None,
             Class::Control => self.obey_waiting_controls(id),
             _ if !self.inbox.log.is_open() => None,
             Class::Task => self.admit_tasks(id),

@@ -103,6 +103,20 @@ impl Core {
         if !self.can_amend(id, 32) {
             return taken_if(false);
         }
+        self.note_issuer(id, task, &order);
+        taken_if(self.enter(id, [task.onward()]))
+    }
+
+    /// A task that was in doubt takes its place in the order, unless a later one may have overtaken it.
+    pub(super) fn take_turn_late(&mut self, id: FlowId, task: &Held) -> bool {
+        let ledger = self.ledger_mut(id);
+        let is_overtaken = ledger.tally.delivered.union(&ledger.queued).last() > Some(task.seq);
+        let order = self.vault.get_piece(task.record).and_then(|stored| stored.piece.head.order);
+        let order = order.filter(|order| !is_overtaken && self.epoch_is_newest(id, order, task.stamp) == Some(true));
+        order.inspect(|order| self.note_issuer(id, task, order)).is_some()
+    }
+
+    fn note_issuer(&mut self, id: FlowId, task: &Held, order: &Order) {
         if self.inbox.issuers.get(&id.source).is_none_or(|(issuer, _)| issuer.epoch != id.epoch) {
             let issuer = Issuer { node: id.source, epoch: id.epoch, task: task.stamp, uptime_s: order.uptime_s };
             let twins = self.vault.write(&Note::Issuer(issuer.clone()));
@@ -110,7 +124,6 @@ impl Core {
                 self.vault.erase(replaced);
             }
         }
-        taken_if(self.enter(id, [task.onward()]))
     }
 
     /// Whether no task has run here from a later start of the issuer than this task's. `None` if that is unclear.

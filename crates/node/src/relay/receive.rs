@@ -174,7 +174,7 @@ impl Core {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
         }
-        self.admit(id, terms.purpose, seq, piece.sealed.len() as u64 + 64)?;
+        self.admit(id, terms.purpose, seq, piece.sealed.len() as u64)?;
         if id.destination == self.me {
             self.vet_arrival(id, &piece, age)?;
             piece.travel.depth = NO_SHARE;
