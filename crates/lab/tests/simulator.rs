@@ -109,3 +109,11 @@ fn the_first_seeds_of_the_fault_search_find_nothing() {
     let found = search(0..300, Tuning::default(), |_| {});
     assert_eq!((found.tried, found.failed), (300, 0), "{:#?}", found.failures);
 }
+
+#[test]
+fn seeds_that_once_found_a_bug_find_nothing() {
+    for seed in [231, 244, 303, 890, 1504, 1643, 3767, 4980, 5023, 6424, 7116, 7296, 7333, 7771, 83_079] {
+        let found = search(seed..seed + 1, Tuning::default(), |_| {});
+        assert_eq!((found.tried, found.failed), (1, 0), "{:#?}", found.failures);
+    }
+}
