@@ -292,7 +292,8 @@ impl Clock {
             self.attest(lead);
             self.news.testimony = true;
         } else {
-            self.guess_gaps(shortest.unwrap_or(0));
+            let readings = [own, theirs].into_iter().filter_map(|lead| self.gaps_for(lead, tolerance_ms).max());
+            self.guess_gaps(readings.min().unwrap_or(0));
         }
     }
 

@@ -50,7 +50,7 @@ fn a_relay_that_is_full_for_an_unreachable_post_passes_on_readings_and_tasks() {
 fn two_full_nodes_take_each_others_messages() {
     let mut mesh = with_small_stores(&[Post, Post], &[1, 2]);
     let tasks: Vec<_> = [(1, 2), (2, 1)]
-        .map(|(from, to)| std::iter::from_fn(|| mesh.send(from, to, Class::Task, &READING, DAY_S).ok()).collect())
+        .map(|(from, to)| (0..1000).map_while(|_| mesh.send(from, to, Class::Task, &READING, DAY_S).ok()).collect())
         .into_iter()
         .collect::<Vec<Vec<_>>>();
     mesh.meet(1, 2, 120.0);

@@ -52,12 +52,13 @@ impl Field for Harness {
 
     fn fill(&mut self, from: u32, to: u32) -> (Vec<MessageId>, Refusal) {
         let mut accepted = Vec::new();
-        loop {
+        for _ in 0..20_000 {
             match self.send(from, to, Class::Reading, &READING, DAY_S) {
                 Ok(id) => accepted.push(id),
                 Err(refusal) => return (accepted, refusal),
             }
         }
+        panic!("the node never refuses")
     }
 
     fn meet(&mut self, a: u32, b: u32, for_s: f64) {
