@@ -33,6 +33,7 @@ seeds! {
     a_run_that_overtakes_the_hello_is_not_put_in_doubt: [30432],
     messages_in_doubt_do_not_stop_their_source_from_relaying: [30196],
     a_guess_allows_for_a_jump_before_the_restart: [60835],
+    a_mirror_keeps_what_it_asked_for: [2761],
     waits_after_refusals_grow: [8741],
     unanswered_questions_slow_down: [18648],
 }

@@ -111,11 +111,6 @@ impl Outlook<'_> {
 impl Core {
     /// Promises to keep `pieces` until they are settled, as the partner of `peer`. Returns whether it could.
     pub(super) fn become_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges, mirrors: Option<u8>) -> bool {
-        // Keeping what was only passing through would fill the room that the rest of its file needs to pass.
-        let first_new = self.flows.get(&id).and_then(|flow| pieces.without(&flow.kept).first());
-        if id.source != self.me && first_new.is_some_and(|first| self.admit(id, Purpose::Mirror, first, 0).is_err()) {
-            return false;
-        }
         let Some(flow) = self.flows.get_mut(&id) else { return false };
         if id.source != self.me && !flow.keeping.is_written() {
             if !self.vault.can_note(0) {
@@ -136,6 +131,13 @@ impl Core {
         flow.absences.iter_mut().filter(|absence| absence.peer == peer).for_each(|one| one.pieces.subtract(pieces));
         flow.deal(peer, self.relay.rounds).mirrors.add(pieces);
         true
+    }
+
+    /// Whether there is room to keep `pieces` that are already here. If they were only passing through, keeping
+    /// them could fill the room that the rest of their file needs to pass.
+    pub(super) fn may_keep(&self, id: FlowId, pieces: &Ranges) -> bool {
+        let first_unkept = self.flows.get(&id).and_then(|flow| pieces.without(&flow.kept).first());
+        id.source == self.me || first_unkept.is_none_or(|first| self.admit(id, Purpose::Mirror, first, 0).is_ok())
     }
 
     /// `peer` has confirmed that it mirrors `pieces`.

@@ -206,7 +206,10 @@ impl Core {
         if pieces.is_empty() {
             return;
         }
-        if purpose == Purpose::Mirror && id.destination != me && !self.become_mirror(id, from, pieces, mirrors) {
+        if purpose == Purpose::Mirror
+            && id.destination != me
+            && !(self.may_keep(id, &pieces.without(new)) && self.become_mirror(id, from, pieces, mirrors))
+        {
             return answer.refuse(self.vault.store().limit().into(), pieces);
         }
         if purpose == Purpose::Forward && !self.keyring.is_post(id.destination) {
