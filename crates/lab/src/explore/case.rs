@@ -141,10 +141,6 @@ impl Case {
         !self.workload.faults.iter().any(|fault| fault.node == node && loses(fault.kind))
     }
 
-    fn was_destroyed(&self, node: NodeId) -> bool {
-        self.workload.faults.iter().any(|fault| fault.node == node && fault.kind == FaultKind::Destroy)
-    }
-
     fn settle(&self, mesh: &mut Mesh) -> Result<Findings, Stuck> {
         mesh.run_until(self.workload.duration_s - QUIET_S)?;
         let before = self.pieces_sent(mesh)?;
@@ -152,14 +148,11 @@ impl Case {
         let mut findings = Findings::default();
         for ((node, before), after) in self.workload.nodes.iter().zip(before).zip(self.pieces_sent(mesh)?) {
             let node = node.id;
-            let holdings = mesh.node(node).map(|node| node.holdings()).unwrap_or_default();
-            // A message for a node that has burnt earns more copies as it ages, so each piece may go out once more.
-            let stranded = holdings.iter().filter(|holding| self.was_destroyed(holding.flow.destination));
-            if after > before + stranded.map(|holding| holding.held.count()).sum::<u64>() {
+            if after > before {
                 let example = || format!("node {node} sent {} pieces in the last minute", after - before);
                 findings.add(Promise::Settles, "messages still on air", example);
             }
-            for holding in holdings {
+            for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default() {
                 let flow = holding.flow;
                 if !holding.held.is_empty() && self.kept_its_disk(flow.source) && self.kept_its_disk(flow.destination) {
                     let what =

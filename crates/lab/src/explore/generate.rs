@@ -16,6 +16,8 @@ use crate::sim::Options;
 const DAY_S: f64 = 86_400.0;
 /// For routes to form, silent holders to be noticed, and short lifetimes to end and be reported.
 const SETTLE_S: f64 = 300.0;
+/// A message for a node that has burnt earns more copies as it ages, and reaches its bound within this.
+const SPREADING_S: f64 = 1800.0;
 /// A full disk that lasted longer would keep a source waiting for longer than the checker allows.
 const MOST_FULL_S: f64 = 15.0;
 
@@ -174,7 +176,8 @@ impl Draw {
         let one_hop_s = 8.0 * bytes as f64 / slowest_bps as f64 / (1.0 - loss);
         let round_trips_s =
             self.workload.radios.iter().map(|radio| radio.delay_ms).fold(0.0, f64::max) * bytes as f64 / 4e6;
-        let end_s = ((self.heal_s + SETTLE_S + 8.0 * (one_hop_s + round_trips_s) + QUIET_S) / 10.0).ceil() * 10.0;
+        let settle_s = if nodes.len() < self.workload.nodes.len() { SETTLE_S + SPREADING_S } else { SETTLE_S };
+        let end_s = ((self.heal_s + settle_s + 8.0 * (one_hop_s + round_trips_s) + QUIET_S) / 10.0).ceil() * 10.0;
         self.workload.duration_s = end_s;
 
         for index in 1..nodes.len() {
