@@ -88,6 +88,21 @@ def test_a_task_is_sent_cancelled_and_followed_to_its_result_and_all_text_stays_
     assert page.locator("img, .body b").count() == 0 and page.title() == "post 1"
 
 
+def test_a_task_that_another_node_holds_is_handed_on_and_stays_so_through_a_restart(rig, page):
+    post = rig.enrol().start(1, "[post]\nhide_controls = true")
+    rig.start(3)
+    post.send(Outgoing(2, "raise sample rate", "task"))
+    log_in(page, rig)
+    expect(state_of(page, "raise")).to_have_text("handed on")
+    assert page.locator("#send:visible, #tasks button:not(.link):visible").count() == 0
+    for state, count in ("handed_on", 1), ("accepted", 0):
+        assert len(post.call("GET", "/v1/post/tasks", state=state)["tasks"]) == count
+    rig.kill(3)
+    rig.nodes[1].terminate()
+    rig.nodes[1].wait()
+    assert rig.restart(1).call("GET", "/v1/post/tasks")["counts"] == {"handed_on": 1}
+
+
 def test_an_area_of_the_whole_fleet_becomes_a_group_and_gets_one_order(rig, page):
     sensors = "".join(f"{n},sensor,{38.4 + n // 65 / 250},{-122.8 + n % 65 / 200}\n" for n in range(2, 4163))
     post = rig.enrol("1,post,38.5,-122.7\n" + sensors).start(1, "[post]")

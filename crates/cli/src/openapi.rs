@@ -4,6 +4,6 @@ use std::io::Write;
 use std::process::ExitCode;
 
 pub fn run() -> anyhow::Result<ExitCode> {
-    writeln!(std::io::stdout(), "{}", embermesh_daemon::http::openapi().to_pretty_json()?)?;
+    writeln!(std::io::stdout(), "{}", embermesh_post::http::openapi().to_pretty_json()?)?;
     Ok(ExitCode::SUCCESS)
 }

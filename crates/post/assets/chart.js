@@ -4,6 +4,9 @@ import { byId, colour, duration, prepare, roundUp } from "./text.js";
 
 const [LEFT, TOP, BOTTOM] = [44, 6, 16];
 
+let redraw = () => {};
+new ResizeObserver(() => redraw()).observe(byId("charts"));
+
 /** `history` is oldest first, each sample with its age in seconds. */
 export function drawCharts(history, spanS) {
   const level = (name) => history.map(([age, sample]) => [age, sample[name]]);
@@ -13,8 +16,11 @@ export function drawCharts(history, spanS) {
       // The totals start again when the node reopens its store.
       return [age, Math.max(0, sample[name] - earlier[name]) / (earlierAge - age)];
     });
-  draw(byId("backlog"), spanS, { ember: level("owed"), blue: level("unread") });
-  draw(byId("throughput"), spanS, { ember: rate("delivered"), blue: rate("accepted") });
+  redraw = () => {
+    draw(byId("backlog"), spanS, { ember: level("owed"), blue: level("unread") });
+    draw(byId("throughput"), spanS, { ember: rate("delivered"), blue: rate("accepted") });
+  };
+  redraw();
 }
 
 function draw(canvas, spanS, lines) {

@@ -42,7 +42,10 @@ async function refresh() {
     if (thisRound !== round) return;
     if (error.cause === "unauthorized") return showLogin("That is not this post's token.");
     if (error.cause === "unknown_order") delete filter.order;
-    if (error.cause === "unknown_node") return say("bad", `Not found: ${error.message}.`), select([]);
+    if (error.cause === "unknown_node") {
+      say("bad", `Not found: ${error.message}.`);
+      return select([]);
+    }
     const trouble = error instanceof Refused ? error.message : "no answer from the post";
     byId("login-problem").textContent = trouble;
     byId("login").hidden = !byId("console").hidden;
@@ -51,7 +54,8 @@ async function refresh() {
   timer = setTimeout(refresh, POLL_MS);
 }
 
-function showOverview({ status, nodes: dots, alerts, history }, taskCounts, spanS) {
+function showOverview({ hide_controls, status, nodes: dots, alerts, history }, taskCounts, spanS) {
+  document.body.classList.toggle("without-controls", hide_controls);
   const nodes = dots.map(([id, role, heardS, place]) => ({ id, role, heardS, place }));
   if (status) showSummary({ status, nodes, alerts }, taskCounts);
   const alerting = alerts.filter((alert) => alert.s_ago < ALERT_SHOWS_FOR_S).map((alert) => alert.node);
@@ -86,11 +90,14 @@ function toggle(name, value) {
   else filter[name] = value;
 }
 
-async function cancel(path) {
+async function cancel(path, { cells: [, to, task] }) {
+  // New tasks push the rows down, perhaps just before the click.
+  if (!confirm(`Cancel this for ${to.textContent}?\n\n${task.textContent}`)) return;
   try {
     await call("POST", `${path}/cancel`);
   } catch (error) {
-    alert(error.cause === "unknown_message" ? "It already has its outcome." : `It may not be cancelled: ${error.message}`);
+    const isSettled = error.cause === "unknown_message";
+    alert(isSettled ? "It already has its outcome." : `It may not have been cancelled: ${error.message}`);
   }
 }
 
@@ -99,14 +106,14 @@ const ACTIONS = {
   state: (state) => toggle("state", state),
   to: (node) => toggle("to", node),
   order: (key) => toggle("order", key),
-  cancelTask: (id) => cancel(`/v1/messages/${id}`),
-  cancelOrder: (key) => confirm("Cancel it for every member?") && cancel(`/v1/post/orders/${encodeURIComponent(key)}`),
+  cancelTask: (id, row) => cancel(`/v1/messages/${id}`, row),
+  cancelOrder: (key, row) => cancel(`/v1/post/orders/${encodeURIComponent(key)}`, row),
 };
 
 document.onclick = async ({ target }) => {
   const { action, subject } = target.closest("[data-action]")?.dataset ?? {};
   if (!action) return;
-  await ACTIONS[action](subject);
+  await ACTIONS[action](subject, target.closest("tr"));
   refresh();
 };
 

@@ -130,7 +130,7 @@ export class FleetMap {
       for (const [band, path] of [...paths.entries()].reverse()) {
         pen.fillStyle = colour(`heard-${band}`);
         pen.fill(path);
-        if (paths === others) pen.stroke(path);
+        if (paths === others && band !== bandOf(null)) pen.stroke(path);
       }
     }
     pen.strokeStyle = colour("blue");

@@ -71,9 +71,11 @@ impl Post {
         let (is_new, unsent) = self.with(|picture, now| begin(picture, now, &key, group, &pattern))?;
         // The members are on disk before any is tasked, so a retry after a crash means the same ones.
         self.save().await?;
+        // The node may remember a key for longer than the post remembers its order.
+        let key_prefix = format!("\0order {key} {}", digest(&pattern));
         for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
             let task_for = |&to: &NodeId| Submission {
-                envelope: Envelope { to, key: Some(format!("\0order {key} {to}")), ..pattern.envelope },
+                envelope: Envelope { to, key: Some(format!("{key_prefix} {to}")), ..pattern.envelope },
                 body: pattern.body.clone(),
             };
             let answers = match self.node.call(Request::Submit(members.iter().map(task_for).collect())).await? {
@@ -90,11 +92,14 @@ impl Post {
             }
             self.with(|picture, _| {
                 let order = picture.groups.orders.edit(&key)?;
+                answers.iter().flatten().for_each(|&id| picture.tasks.join_order(id, order.number));
                 order.members.extend(members.iter().copied().zip(answers.into_iter().map(Some)));
                 Some(())
             });
         }
-        self.save().await
+        // The tasks are accepted whatever this says, and the node's own keys still cover a retry.
+        let _ = self.save().await;
+        Ok(())
     }
 
     /// Ends the lifetime of each of the order's tasks that has no outcome yet.
@@ -127,8 +132,7 @@ fn begin(
     group: String,
     pattern: &Submission,
 ) -> Result<(bool, Vec<NodeId>), Failure> {
-    let lifetime = pattern.envelope.lifetime.as_nanos().to_le_bytes();
-    let digest = blake3::Hasher::new().update(&lifetime).update(&pattern.body).finalize().to_string();
+    let digest = digest(pattern);
     if let Some(order) = picture.groups.orders.get(key) {
         if (&order.group, &order.digest) != (&group, &digest) {
             let advice = format!("the key {key:?} already names a different order; choose another");
@@ -144,6 +148,14 @@ fn begin(
         .groups
         .add_order(key.clone(), Order { number: 0, group, sent: now, body, digest, cancelled: false, members });
     Ok((true, nodes))
+}
+
+fn digest(task: &Submission) -> String {
+    blake3::Hasher::new()
+        .update(&task.envelope.lifetime.as_nanos().to_le_bytes())
+        .update(&task.body)
+        .finalize()
+        .to_string()
 }
 
 pub fn unknown(what: &str, name: &str) -> Failure {

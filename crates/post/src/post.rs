@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use tracing::{error, info};
 
 use crate::clock::{Clock, Moment};
-use crate::picture::Picture;
+use crate::picture::{Log, Picture};
 use crate::shelf::{Row, Shelf, Which};
 use crate::{Settings, Watcher, cot, http, mqtt, settings, watch};
 
@@ -29,6 +29,7 @@ const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 pub struct Post {
     pub(crate) me: NodeId,
     pub(crate) node: Handle,
+    pub(crate) hide_controls: bool,
     /// Held while an order is sent, so that all devices get two orders in the same sequence.
     pub(crate) sending: Arc<tokio::sync::Mutex<()>>,
     clock: Clock,
@@ -49,15 +50,18 @@ impl Post {
         let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         let (save_requests, requests) = mpsc::unbounded_channel();
         let (picture, sending) = (Arc::new(Mutex::new(picture)), Arc::default());
-        let post = Self { me, node: daemon.handle(), sending, clock: Clock::start(), picture, save_requests };
+        let (node, hide_controls) = (daemon.handle(), settings.hide_controls);
+        let post = Self { me, node, hide_controls, sending, clock: Clock::start(), picture, save_requests };
 
         daemon.observe(Box::new(Watcher::new(post.clone())));
         daemon.spawn(Keeper { post: post.clone(), folder, shelf: Some(shelf) }.run(requests));
         daemon.spawn(watch::poll_node(post.clone()));
         daemon.mount(http::routes(post.clone()));
         daemon.mount_without_token(http::console());
-        if let Some(mqtt) = &settings.mqtt {
-            daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt)?.run());
+        match &settings.mqtt {
+            Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt)?.run()),
+            // Another application reads now. Presented much later, an old position would pass for a lost disk.
+            None => post.with(|picture, _| Log::ALL.iter().for_each(|log| _ = picture.bookmarks.remove(log))),
         }
         if let Some(cot) = &settings.cot {
             daemon.spawn(cot::feed(post.clone(), cot.clone()));
@@ -79,7 +83,7 @@ impl Post {
         let (done, saved) = oneshot::channel();
         let _ = self.save_requests.send(done);
         let advice = "the post cannot write to its folder; its log says why";
-        saved.await.map_err(|_| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", advice))
+        saved.await.map_err(|_| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "cannot_save", advice))
     }
 }
 

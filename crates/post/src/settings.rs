@@ -13,6 +13,9 @@ use serde::{Deserialize, Deserializer, de};
 pub struct Settings {
     /// By default, `post` beside the node's data folder.
     folder: Option<PathBuf>,
+    /// Leaves the forms and the Cancel buttons out of the console. The token still opens every call.
+    #[serde(default)]
+    pub(crate) hide_controls: bool,
     pub(crate) mqtt: Option<Mqtt>,
     pub(crate) cot: Option<Cot>,
 }

@@ -13,7 +13,7 @@ use super::tasks::open_among;
 use crate::clock::Moment;
 pub use crate::orders::NewOrder;
 use crate::orders::unknown;
-use crate::picture::groups::{Order, OrderState, combine, count};
+use crate::picture::groups::{Order, OrderState, combine};
 use crate::picture::tasks::TaskState;
 use crate::picture::{Excerpt, Picture};
 use crate::{Post, watch};
@@ -66,7 +66,7 @@ pub struct MemberView {
 
 impl OrderView {
     fn brief(key: &str, order: &Order, picture: &Picture, now: Moment) -> Self {
-        let counts = count(order.states(&picture.tasks));
+        let counts = order.counts(&picture.tasks);
         Self {
             key: key.to_owned(),
             group: order.group.clone(),
@@ -96,7 +96,10 @@ impl OrderView {
 }
 
 /// List the groups
-#[utoipa::path(get, path = "/v1/post/groups", responses((status = 200, body = GroupList), Failure))]
+#[utoipa::path(
+    get, path = "/v1/post/groups", operation_id = "groups",
+    responses((status = 200, body = GroupList), Failure),
+)]
 pub(crate) async fn list(State(post): State<Post>) -> Json<GroupList> {
     let sizes = |picture: &Picture| picture.groups.members.iter().map(|(name, it)| (name.clone(), it.len())).collect();
     Json(GroupList { groups: post.with(|picture, _| sizes(picture)) })
@@ -104,7 +107,7 @@ pub(crate) async fn list(State(post): State<Post>) -> Json<GroupList> {
 
 /// A group's members
 #[utoipa::path(
-    get, path = "/v1/post/groups/{name}", params(("name" = String, Path)),
+    get, path = "/v1/post/groups/{name}", operation_id = "group", params(("name" = String, Path)),
     responses((status = 200, body = Group), Failure),
 )]
 pub(crate) async fn show(State(post): State<Post>, Path(name): Path<String>) -> Result<Json<Group>, Failure> {
@@ -114,8 +117,8 @@ pub(crate) async fn show(State(post): State<Post>, Path(name): Path<String>) -> 
 
 /// Create a group, or replace its members
 #[utoipa::path(
-    put, path = "/v1/post/groups/{name}", params(("name" = String, Path)), request_body = Group,
-    responses((status = 200, body = Done), Failure),
+    put, path = "/v1/post/groups/{name}", operation_id = "set_group", params(("name" = String, Path)),
+    request_body = Group, responses((status = 200, body = Done), Failure),
 )]
 pub(crate) async fn set(
     State(post): State<Post>,
@@ -129,7 +132,7 @@ pub(crate) async fn set(
 ///
 /// Its orders go on.
 #[utoipa::path(
-    delete, path = "/v1/post/groups/{name}", params(("name" = String, Path)),
+    delete, path = "/v1/post/groups/{name}", operation_id = "remove_group", params(("name" = String, Path)),
     responses((status = 200, body = Done), Failure),
 )]
 pub(crate) async fn remove(State(post): State<Post>, Path(name): Path<String>) -> Result<Json<Done>, Failure> {
@@ -150,7 +153,8 @@ pub(crate) async fn orders(State(post): State<Post>) -> Json<OrderList> {
 ///
 /// The reply comes once they are synced. If some members were refused, repeat the call.
 #[utoipa::path(
-    post, path = "/v1/post/orders", request_body = NewOrder, responses((status = 200, body = OrderView), Failure),
+    post, path = "/v1/post/orders", operation_id = "send_order", request_body = NewOrder,
+    responses((status = 200, body = OrderView), Failure),
 )]
 pub(crate) async fn send(State(post): State<Post>, Json(order): Json<NewOrder>) -> Result<Json<OrderView>, Failure> {
     let key = order.key.clone();
@@ -169,7 +173,7 @@ pub(crate) async fn order(State(post): State<Post>, Path(key): Path<String>) -> 
 
 /// Cancel each of an order's tasks that has no outcome yet
 #[utoipa::path(
-    post, path = "/v1/post/orders/{key}/cancel", params(("key" = String, Path)),
+    post, path = "/v1/post/orders/{key}/cancel", operation_id = "cancel_order", params(("key" = String, Path)),
     responses((status = 200, body = OrderView), Failure),
 )]
 pub(crate) async fn cancel(State(post): State<Post>, Path(key): Path<String>) -> Result<Json<OrderView>, Failure> {

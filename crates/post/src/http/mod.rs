@@ -23,27 +23,28 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/tasks", get(tasks::list))
         .route("/v1/post/nodes.geojson", get(nodes::geojson))
         .route("/v1/post/nodes/{node}", get(nodes::show))
-        .route("/v1/post/openapi.json", get(async || Json(Document::openapi())))
+        .route("/v1/post/openapi.json", get(async || Json(openapi())))
         .route("/console/overview", get(nodes::overview))
         .with_state(state)
 }
 
 #[derive(OpenApi)]
-#[openapi(
-    info(title = "embermesh post", description = "What a node with a `[post]` table adds to its interface."),
-    paths(
-        groups::list,
-        groups::show,
-        groups::set,
-        groups::remove,
-        groups::orders,
-        groups::send,
-        groups::order,
-        groups::cancel,
-        tasks::list,
-        nodes::geojson,
-        nodes::show,
-    ),
-    components(schemas(embermesh_client::json::Problem))
-)]
+#[openapi(paths(
+    groups::list,
+    groups::show,
+    groups::set,
+    groups::remove,
+    groups::orders,
+    groups::send,
+    groups::order,
+    groups::cancel,
+    tasks::list,
+    nodes::geojson,
+    nodes::show,
+))]
 struct Document;
+
+/// The node's own calls, and the post's.
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    embermesh_daemon::http::openapi().merge_from(Document::openapi())
+}

@@ -20,14 +20,14 @@ use crate::picture::nodes::Known;
 const ALERTS_SHOWN: usize = 50;
 
 #[derive(Serialize, ToSchema)]
-#[serde(tag = "type")]
 struct FeatureCollection<'a> {
+    r#type: &'static str,
     features: Vec<Feature<'a>>,
 }
 
 #[derive(Serialize, ToSchema)]
-#[serde(tag = "type")]
 struct Feature<'a> {
+    r#type: &'static str,
     id: u32,
     /// Null if the node's position is not known.
     geometry: Option<Point>,
@@ -35,8 +35,8 @@ struct Feature<'a> {
 }
 
 #[derive(Serialize, ToSchema)]
-#[serde(tag = "type")]
 struct Point {
+    r#type: &'static str,
     /// Longitude, then latitude.
     coordinates: [f64; 2],
 }
@@ -74,7 +74,8 @@ impl<'a> Feature<'a> {
             reading_bytes: reading.map(|reading| reading.body.bytes),
             reading_text: reading.and_then(|reading| reading.body.text.as_deref()),
         };
-        Self { id: node.0, geometry: place.map(|at| Point { coordinates: [at.longitude, at.latitude] }), properties }
+        let geometry = place.map(|at| Point { r#type: "Point", coordinates: [at.longitude, at.latitude] });
+        Self { r#type: "Feature", id: node.0, geometry, properties }
     }
 }
 
@@ -83,7 +84,8 @@ impl<'a> Feature<'a> {
 pub async fn geojson(State(post): State<Post>) -> Response {
     post.with(|picture, now| {
         let features = picture.nodes.all().map(|known| Feature::of(known, now)).collect();
-        ([(header::CONTENT_TYPE, "application/geo+json")], Json(FeatureCollection { features })).into_response()
+        let collection = FeatureCollection { r#type: "FeatureCollection", features };
+        ([(header::CONTENT_TYPE, "application/geo+json")], Json(collection)).into_response()
     })
 }
 
@@ -106,6 +108,7 @@ pub struct OverviewQuery {
 
 #[derive(Serialize)]
 struct Overview<'a> {
+    hide_controls: bool,
     status: Option<&'a Status>,
     nodes: Vec<Dot>,
     alerts: Vec<Alert<'a>>,
@@ -134,6 +137,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
             body: &alert.body,
         });
         let overview = Overview {
+            hide_controls: post.hide_controls,
             status: picture.history.latest.as_ref(),
             nodes: picture.nodes.all().map(dot).collect(),
             alerts: alerts.collect(),

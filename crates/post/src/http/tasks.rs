@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::orders::unknown;
-use crate::picture::groups::count;
 use crate::picture::tasks::TaskState;
 use crate::picture::{Excerpt, Picture};
 use crate::{Post, watch};
@@ -79,7 +78,7 @@ pub async fn list(State(post): State<Post>, Query(query): Query<TaskQuery>) -> R
                 waiting_for: reasons.remove(&id).filter(|_| task.state.is_open()),
             })
         };
-        TaskList { tasks: chosen.into_iter().filter_map(view).collect(), counts: count(picture.tasks.states()) }
+        TaskList { tasks: chosen.into_iter().filter_map(view).collect(), counts: picture.tasks.counts() }
     })))
 }
 
@@ -90,10 +89,11 @@ pub fn open_among(picture: &Picture, ids: impl Iterator<Item = MessageId>) -> Ve
 fn choose(picture: &Picture, query: &TaskQuery) -> Result<Vec<MessageId>, Failure> {
     let order = query.order.as_ref().map(|key| picture.groups.orders.get(key).ok_or_else(|| unknown("order", key)));
     let in_order: Option<HashSet<_>> = order.transpose()?.map(|order| order.ids().collect());
-    let is_wanted = |id: &MessageId| {
+    let is_wanted = |(id, state): &(MessageId, TaskState)| {
         query.to.is_none_or(|to| to == id.flow.destination.0)
             && in_order.as_ref().is_none_or(|ids| ids.contains(id))
-            && query.state.is_none_or(|state| picture.tasks.get(id).is_some_and(|task| task.state == state))
+            && query.state.is_none_or(|wanted| wanted == *state)
     };
-    Ok(picture.tasks.newest_first().filter(is_wanted).take(query.max.unwrap_or(DEFAULT_PAGE).min(MAX_PAGE)).collect())
+    let most = query.max.unwrap_or(DEFAULT_PAGE).min(MAX_PAGE);
+    Ok(picture.tasks.newest_first().filter(is_wanted).take(most).map(|(id, _)| id).collect())
 }

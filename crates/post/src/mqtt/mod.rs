@@ -5,6 +5,7 @@ mod inward;
 mod outward;
 mod session;
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -40,7 +41,7 @@ impl Bridge {
     }
 
     pub async fn run(self) -> Result<()> {
-        let mut readers = [Log::Inbox, Log::Reports].map(|log| Reader::new(self.post.clone(), log, &self.topic));
+        let mut readers = Log::ALL.map(|log| Reader::new(self.post.clone(), log, &self.topic));
         let mut has_warned = false;
         loop {
             for reader in &readers {
@@ -63,7 +64,7 @@ impl Bridge {
         }
     }
 
-    async fn serve(&self, session: Session, [inbox, reports]: &mut [Reader; 2]) -> Result<std::convert::Infallible> {
+    async fn serve(&self, session: Session, [inbox, reports]: &mut [Reader; 2]) -> Result<Infallible> {
         let (broker, publications, connection) = session.split();
         tokio::select! {
             failure = connection => failure,

@@ -1,4 +1,4 @@
-//! One MQTT 3.1.1 connection. The library's own client resends and acknowledges out of sight, so only its codec is used.
+//! One MQTT 3.1.1 connection. It uses only the library's codec, to tie each acknowledgement to its message.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -58,6 +58,10 @@ impl Session {
             let awaited = || awaited.lock().expect("nothing panics while it is held");
             let read = async {
                 loop {
+                    if incoming.read_buffer().is_empty() {
+                        // Otherwise Nagle's algorithm at the broker holds each page's last replies for 40 ms.
+                        incoming.get_ref().as_ref().set_quickack(true)?;
+                    }
                     let packet = timeout(KEEP_ALIVE, incoming.next()).await.context("it has fallen silent")?;
                     let id = match packet.context("it closed the connection")?? {
                         Packet::Publish(publication) => {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Excerpt;
-use super::tasks::{MOST_TASKS, TaskState, Tasks};
+use super::tasks::{Counts, MOST_TASKS, TaskState, Tasks};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
@@ -92,16 +92,19 @@ impl Order {
             None => TaskState::Unknown,
         })
     }
-}
 
-pub fn count(states: impl Iterator<Item = TaskState>) -> BTreeMap<TaskState, u64> {
-    states.fold(BTreeMap::new(), |mut counts, state| {
-        *counts.entry(state).or_default() += 1;
+    /// The same as counting [`Self::states`], without looking each task up.
+    pub fn counts(&self, tasks: &Tasks) -> Counts {
+        let mut counts = tasks.counts_in_order(self.number);
+        let refused = self.members.values().flatten().filter(|answer| answer.is_err()).count() as u64;
+        counts.insert(TaskState::Refused, refused);
+        *counts.entry(TaskState::Unknown).or_default() += self.members.len() as u64 - counts.values().sum::<u64>();
+        counts.retain(|_, count| *count > 0);
         counts
-    })
+    }
 }
 
-pub fn combine(counts: &BTreeMap<TaskState, u64>) -> OrderState {
+pub fn combine(counts: &Counts) -> OrderState {
     match () {
         () if counts.keys().any(|&state| state <= TaskState::Overdue) => OrderState::Waiting,
         () if counts.keys().all(|&state| state == TaskState::Done) => OrderState::Done,
@@ -119,7 +122,7 @@ mod tests {
 
     #[test]
     fn an_order_is_only_as_far_along_as_its_slowest_member() {
-        let combined = |states: &[TaskState]| combine(&count(states.iter().copied()));
+        let combined = |states: &[TaskState]| combine(&states.iter().map(|&state| (state, 1)).collect());
         assert_eq!(combined(&[Done, Done]), OrderState::Done);
         assert_eq!(combined(&[Done, Delivered]), OrderState::Delivered);
         for open in [Accepted, HandedOn, Overdue] {

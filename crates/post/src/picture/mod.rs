@@ -31,6 +31,10 @@ pub enum Log {
     Reports,
 }
 
+impl Log {
+    pub const ALL: [Self; 2] = [Self::Inbox, Self::Reports];
+}
+
 impl Picture {
     pub fn load(roles: impl Iterator<Item = (NodeId, Role)>, members: &[Member], saved: &[Row]) -> Result<Self> {
         Ok(Self {

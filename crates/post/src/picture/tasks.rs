@@ -52,6 +52,8 @@ impl TaskState {
 pub struct Task {
     number: u64,
     pub state: TaskState,
+    /// The number of the order that it is part of.
+    order: Option<u64>,
     /// Absent, like the next two, if the post saw only its report.
     pub sent: Option<Moment>,
     pub lifetime_s: Option<f64>,
@@ -62,13 +64,36 @@ pub struct Task {
 
 pub struct Tasks {
     tasks: Table<MessageId, Task>,
-    oldest_first: BTreeMap<u64, MessageId>,
+    /// It repeats each state, so that a search by state looks nothing up.
+    oldest_first: BTreeMap<u64, (MessageId, TaskState)>,
+    census: Census,
+}
+
+pub type Counts = BTreeMap<TaskState, u64>;
+
+/// How many tasks of each order are in each state. The console asks too often for them to be counted afresh.
+#[derive(Default)]
+struct Census(BTreeMap<(Option<u64>, TaskState), u64>);
+
+impl Census {
+    fn add(&mut self, task: &Task) {
+        *self.0.entry((task.order, task.state)).or_default() += 1;
+    }
+
+    fn remove(&mut self, task: &Task) {
+        if let Some(count @ 2..) = self.0.remove(&(task.order, task.state)) {
+            self.0.insert((task.order, task.state), count - 1);
+        }
+    }
 }
 
 impl Tasks {
     pub fn load(saved: &[Row]) -> Result<Self> {
         let tasks: Table<MessageId, Task> = Table::load("tasks", saved)?;
-        Ok(Self { oldest_first: tasks.iter().map(|(&id, task)| (task.number, id)).collect(), tasks })
+        let mut census = Census::default();
+        tasks.values().for_each(|task| census.add(task));
+        let oldest_first = tasks.iter().map(|(&id, task)| (task.number, (id, task.state))).collect();
+        Ok(Self { tasks, oldest_first, census })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -79,12 +104,19 @@ impl Tasks {
         self.tasks.get(id)
     }
 
-    pub fn newest_first(&self) -> impl Iterator<Item = MessageId> {
+    pub fn newest_first(&self) -> impl Iterator<Item = (MessageId, TaskState)> {
         self.oldest_first.values().rev().copied()
     }
 
-    pub fn states(&self) -> impl Iterator<Item = TaskState> {
-        self.tasks.values().map(|task| task.state)
+    pub fn counts(&self) -> Counts {
+        let mut counts = Counts::new();
+        self.census.0.iter().for_each(|(&(_, state), count)| *counts.entry(state).or_default() += count);
+        counts
+    }
+
+    pub fn counts_in_order(&self, order: u64) -> Counts {
+        let own = self.census.0.range((Some(order), TaskState::Accepted)..(Some(order + 1), TaskState::Accepted));
+        own.map(|(&(_, state), &count)| (state, count)).collect()
     }
 
     pub fn open(&self) -> impl Iterator<Item = MessageId> {
@@ -105,41 +137,38 @@ impl Tasks {
         }
     }
 
+    pub fn join_order(&mut self, id: MessageId, order: u64) {
+        self.reclassify(id, |task| task.order = Some(order));
+    }
+
     pub fn report(&mut self, report: &Report) {
         self.add(report.id, TaskState::Unknown);
-        let state = match &report.outcome {
-            Outcome::Delivered => TaskState::Delivered,
-            Outcome::Overdue => TaskState::Overdue,
-            Outcome::Expired => TaskState::Expired,
-            Outcome::InDoubt => TaskState::InDoubt,
-            Outcome::Finished(result) => {
-                if let Some(task) = self.tasks.edit(&report.id) {
-                    task.state = if result.succeeded { TaskState::Done } else { TaskState::Failed };
-                    task.result = Some(result.text.clone());
-                }
-                return;
-            }
-        };
-        self.advance(report.id, state);
+        match &report.outcome {
+            Outcome::Delivered => self.advance(report.id, TaskState::Delivered),
+            Outcome::Overdue => self.advance(report.id, TaskState::Overdue),
+            Outcome::Expired => self.advance(report.id, TaskState::Expired),
+            Outcome::InDoubt => self.advance(report.id, TaskState::InDoubt),
+            Outcome::Finished(result) => self.reclassify(report.id, |task| {
+                task.state = if result.succeeded { TaskState::Done } else { TaskState::Failed };
+                task.result = Some(result.text.clone());
+            }),
+        }
     }
 
     pub fn trace(&mut self, trace: &Trace) {
+        let Some(known) = self.get(&trace.id).map(|task| task.state) else { return };
         let state = match trace.state {
-            // A node that restarts forgets who has copies, so only a confirmed copy moves a task on.
-            status::State::HandedOn if trace.copies_on.is_empty() => return,
-            status::State::Accepted if self.get(&trace.id).is_some_and(|task| task.state == TaskState::HandedOn) => {
-                return;
-            }
-            status::State::Accepted => TaskState::Accepted,
-            status::State::HandedOn | status::State::Arrived => TaskState::HandedOn,
+            // A node that restarts forgets who has copies, so only a confirmed copy moves a task on, and none back.
+            status::State::HandedOn if !trace.copies_on.is_empty() => TaskState::HandedOn,
+            status::State::Accepted | status::State::HandedOn | status::State::Arrived => match known {
+                TaskState::Unknown => TaskState::Accepted,
+                _ => known,
+            },
             status::State::Delivered => TaskState::Delivered,
             status::State::Overdue => TaskState::Overdue,
             status::State::Expired => TaskState::Expired,
             status::State::InDoubt => TaskState::InDoubt,
-            // The node's last word on it stands, though the node has forgotten it.
-            status::State::Unknown if self.get(&trace.id).is_some_and(|task| task.state == TaskState::InDoubt) => {
-                return;
-            }
+            status::State::Unknown if known == TaskState::InDoubt => known,
             status::State::Unknown => TaskState::Unknown,
         };
         self.advance(trace.id, state);
@@ -147,9 +176,17 @@ impl Tasks {
 
     /// Reports are served again after a crash, and a result can overtake its receipt, so an outcome is never undone.
     fn advance(&mut self, id: MessageId, state: TaskState) {
-        let is_news = self.get(&id).is_some_and(|task| task.state.is_open() && task.state != state);
-        if is_news && let Some(task) = self.tasks.edit(&id) {
-            task.state = state;
+        if self.get(&id).is_some_and(|task| task.state.is_open() && task.state != state) {
+            self.reclassify(id, |task| task.state = state);
+        }
+    }
+
+    fn reclassify(&mut self, id: MessageId, change: impl FnOnce(&mut Task)) {
+        if let Some(task) = self.tasks.edit(&id) {
+            self.census.remove(task);
+            change(task);
+            self.oldest_first.insert(task.number, (id, task.state));
+            self.census.add(task);
         }
     }
 
@@ -162,19 +199,21 @@ impl Tasks {
         if self.tasks.len() >= MOST_TASKS {
             self.forget_some();
         }
-        self.oldest_first.insert(number, id);
-        let task = Task { number, state, sent: None, lifetime_s: None, body: None, cancelled: false, result: None };
+        self.oldest_first.insert(number, (id, state));
+        let (order, sent, lifetime_s, body, cancelled, result) = Default::default();
+        let task = Task { number, state, order, sent, lifetime_s, body, cancelled, result };
+        self.census.add(&task);
         self.tasks.insert(id, task);
         self.tasks.edit(&id)
     }
 
     /// The oldest go first, and those that the node still works on go last.
     fn forget_some(&mut self) {
-        let is_live = |id: &MessageId| self.tasks[id].state < TaskState::Unknown;
-        let among = |live| self.oldest_first.values().filter(move |id| is_live(id) == live);
-        for id in among(false).chain(among(true)).take(FORGOTTEN_AT_ONCE).copied().collect::<Vec<_>>() {
+        let among = |live| self.oldest_first.values().filter(move |(_, state)| (*state < TaskState::Unknown) == live);
+        for (id, _) in among(false).chain(among(true)).take(FORGOTTEN_AT_ONCE).copied().collect::<Vec<_>>() {
             if let Some(task) = self.tasks.remove(&id) {
                 self.oldest_first.remove(&task.number);
+                self.census.remove(&task);
             }
         }
     }
@@ -212,7 +251,9 @@ mod tests {
         let mut tasks = Tasks::load(&[]).unwrap();
         tasks.accept(id(0), None, Moment(0));
         (1..2 * MOST_TASKS).for_each(|seq| tasks.report(&Report { id: id(seq), outcome: Outcome::Delivered }));
-        assert!(tasks.states().count() <= MOST_TASKS);
+        let kept = tasks.newest_first().count();
+        assert!(kept <= MOST_TASKS);
+        assert_eq!(tasks.counts(), [(TaskState::Accepted, 1), (TaskState::Delivered, kept as u64 - 1)].into());
         assert_eq!(tasks.open().collect::<Vec<_>>(), [id(0)]);
     }
 }
