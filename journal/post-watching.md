@@ -1,0 +1,68 @@
+# The console watches, and does not read
+
+**Problem.** A console needs the readings and the reports, but each log has one reader, and a read acknowledges. A
+console that read them would take messages from the application and send receipts for them.
+
+| option | outcome |
+| --- | --- |
+| The console is the application, and passes messages on | Not built. It needs a second durable inbox, and "delivered" would stop meaning that the application has it. |
+| A second, read-only cursor in the node | Not built. Entries go when the first reader acknowledges, so it either misses some or holds the store full. |
+| Watch requests and replies in the daemon, and ask `Trace` and `Status` | Chosen. No change to the node or the wire. |
+
+The price is that a post whose inbox nobody reads shows no readings. The page says so.
+
+"Heard" is arrival less the message's age. By arrival alone, a sensor that burnt an hour ago would turn green when a
+drone brought its backlog.
+
+## Positions
+
+A `lat` and `lon` in a JSON reading, and nothing else. A new class, or a field in beacons, would change the wire for
+nodes that never move, and a beacon reaches only neighbours. This way a fix is authenticated and aged like any reading,
+and costs no message of its own. Applications with binary readings must send a JSON one now and then.
+
+## What it costs
+
+Release build, AMD EPYC, 32 cores shared with other work at a load of 25 to 60.
+
+| | without | with |
+| --- | --- | --- |
+| An idle sensor's private memory, with the crate linked in and no `[post]` table (median of 20, twice) | 760 kB | 784 kB |
+| A post's private memory with 4,162 members, without and with the table | 1.6 MB | 2.6 MB |
+| 100,000 readings of 300 bytes from the inbox into `recv`, a second, without and with the table (three runs) | 100,000 to 106,000 | 94,000 to 113,000 |
+
+The aim for the first row was zero. Nothing is allocated, so the 24 kB is probably relocated pointers in a larger
+binary; that was not confirmed. A second binary for posts would remove it.
+
+With 4,162 members and 49,932 open tasks, the post has 42 MB, uses 2.4% of a core with one console open, and restarts
+in 0.3 s. Chromium without a GPU shows the first view in 0.6 s and redraws the map in 24 ms.
+
+## Each call
+
+`cargo bench -p embermesh-post`, medians. The whole fleet has 49,932 tasks, all open, which is the most work.
+
+| call, under `/v1/post/` | 36 nodes | 4,162 nodes | 4,162, at first |
+| --- | --- | --- | --- |
+| watching one reading with a position | 0.3 µs | 0.9 µs | |
+| `/console/overview` | 0.03 ms | 2.0 ms | |
+| `orders` | 0.03 ms | 0.42 ms | 39 ms |
+| `tasks` | 0.27 ms | 0.37 ms | 2.7 ms |
+| `tasks?state=` | 0.02 ms | 3.4 ms | 9 to 29 ms |
+| `tasks?to=`; `tasks?order=` | 0.05; 0.13 ms | 3.4; 7.2 ms | |
+| `tasks?max=10000` | 1.2 ms | 67 ms | |
+| `orders/KEY` | 0.08 ms | 17 ms | |
+| `groups`; `groups/NAME`; `nodes/NODE` | 0.02 ms | 0.02; 0.22; 0.02 ms | |
+| `nodes.geojson` | 0.09 ms | 16 ms | |
+| `PUT groups/NAME` | 0.27 ms | 2.9 ms | |
+| send an order to all; cancel it | 3.0; 3.9 ms | 247; 236 ms | |
+
+The worst was not the longest. An order goes in batches of 128, with the radios served between them. But the list of
+orders held the node's thread for 39 ms, every two seconds, for each open console, looking up every member's task.
+Counts are now kept as states change.
+
+## Wrong guesses
+
+- That `Trace` could be taken at its word. A test that killed a post found tasks `handed_on` that had never left it:
+  recovery assumed that their copies were spent, and the trace read that as evidence. The post now moves a task on only
+  when a neighbour has confirmed a copy, and remembers that itself.
+- That the node's keys were enough to make an order safe to repeat. They last an hour, and a group can change between
+  tries. So an order's members are synced before the first task, and its ids before the reply.
