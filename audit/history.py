@@ -67,9 +67,33 @@ class History:
             story = Story(name, offer, event["tried"], event["t"], by_id[name])
             self.by_id.setdefault(name, story)
         self.stories = list(self.by_id.values())
+        self.task_chains: dict[tuple[int, int], list[Story]] = defaultdict(list)
+        for story in self.stories:
+            if story.is_task:
+                self.task_chains[story.source, story.destination].append(story)
+        self._listed_in_doubt = {
+            name for each in self.of("settled") for name in each["had"] + each["lacks"]
+        }
 
     def of(self, kind: str) -> list[Json]:
         return self._by_kind[kind]
+
+    def was_in_doubt(self, story: Story) -> bool:
+        return (
+            story.id in self._listed_in_doubt or story.reported("in_doubt") < math.inf
+        )
+
+    def was_overtaken(self, story: Story) -> bool:
+        """A later task of its issuer ran while it was in doubt, so it must never run."""
+        return (
+            story.is_task
+            and self.was_in_doubt(story)
+            and any(
+                later.accepted > story.accepted
+                and later.when("delivered") < story.when("skipped")
+                for later in self.task_chains[story.source, story.destination]
+            )
+        )
 
     def source_forgot(self, story: Story) -> list[Fault]:
         """The losses of its source's disk that took this message with them."""

@@ -1,6 +1,5 @@
 """One check for each promise. Each yields what went wrong, and an example."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 from math import inf
 
@@ -41,14 +40,19 @@ def may_be_lost(history: History, story: Story) -> bool:
     return False
 
 
+def may_end_early(history: History, story: Story) -> bool:
+    """After a lost disk at either end, a task is skipped rather than run out of order."""
+    forgotten = story.is_task and bool(history.source_forgot(story))
+    return forgotten or history.was_overtaken(story)
+
+
 def accepted_is_kept(history: History) -> Findings:
     """An accepted message is never dropped before it is delivered or expires."""
     for story in history.stories:
         if story.when("delivered") < inf or story.earliest_end < history.ended:
             continue
-        # The issuer's successor closes its predecessor's tasks, and the device says so.
-        closed = story.is_task and history.source_forgot(story)
-        if not (closed and story.when("skipped") < inf or may_be_lost(history, story)):
+        closed = story.when("skipped") < inf and may_end_early(history, story)
+        if not (closed or may_be_lost(history, story)):
             yield "never delivered", story
 
 
@@ -123,9 +127,8 @@ def reports_are_true(history: History) -> Findings:
             yield "delivered, and reported expired", story
         if delivered < inf and story.when("skipped") < inf:
             yield "delivered, and skipped", story
-        closed = story.is_task and history.source_forgot(story)
         ended = min(story.when("skipped"), story.reported("expired"))
-        if ended < story.earliest_end - SLACK_S and not closed:
+        if ended < story.earliest_end - SLACK_S and not may_end_early(history, story):
             yield "expired early", story
         if story.reported("overdue") < story.earliest_end - SLACK_S:
             yield "overdue early", story
@@ -147,6 +150,9 @@ def reports_come(history: History) -> Findings:
         if history.source_forgot(story):
             continue
         final = story.reported("delivered", "expired")
+        if story.earliest_end < history.ended:
+            # Once its lifetime is over, a doubt about a message is never settled.
+            final = min(final, story.reported("in_doubt"))
         if story.when("delivered") == inf:
             if story.earliest_end < history.ended and final == inf:
                 yield "no final expiry report", story
@@ -177,11 +183,7 @@ def reports_come(history: History) -> Findings:
 
 def task_order(history: History) -> Findings:
     """Tasks run in issue order and in their lifetime, past none not reported expired."""
-    chains: dict[tuple[int, int], list[Story]] = defaultdict(list)
-    for story in history.stories:
-        if story.is_task:
-            chains[story.source, story.destination].append(story)
-    for chain in chains.values():
+    for chain in history.task_chains.values():
         next_ran = inf
         for story in reversed(chain):
             ran = story.when("delivered")
@@ -189,7 +191,9 @@ def task_order(history: History) -> Findings:
             if next_ran < ran < inf:
                 yield "ran after a later task", story
             passed_over = ran == inf and next_ran + SLACK_S < written_off
-            if passed_over and not history.source_forgot(story):
+            if passed_over and not (
+                history.source_forgot(story) or history.was_in_doubt(story)
+            ):
                 yield "passed over with no expiry report", story
             next_ran = min(next_ran, ran)
             # The read that got it began after its lifetime, so no delay explains it.
@@ -220,27 +224,35 @@ def nothing_is_left(history: History) -> Findings:
         if not event["retry"] and not history.faults.losses(event["node"], *around):
             yield "a documented call failed", event
     statuses = {event["node"]: event["status"] for event in history.of("status")}
-    # Nobody can know that the rest of a file burnt, so its pieces are owed until it expires.
-    burnt_files = sum(
-        story.offer["class"] == "bulk"
-        and story.when("delivered") == inf
-        and may_be_lost(history, story)
-        for story in history.stories
-    )
     for node in NODES:
         if node not in statuses:
             yield "no status at the end", node
-        elif left := _leftovers(statuses[node], burnt_files):
+        elif left := _leftovers(history, node, statuses[node]):
             yield "left over at the end", (node, left)
 
 
-def _leftovers(status: Json, burnt_files: int) -> Json:
-    """What a node still holds or waits for, by its own account."""
+def _leftovers(history: History, node: int, status: Json) -> Json:
     waiting = ("in_doubt", "tasks_behind_a_gap", "inbox_unread", "reports_unread")
-    counts = {name: status[name] for name in waiting}
-    counts |= {f"owed {each['class']}": each["messages"] for each in status["owed"]}
-    allowed = {"owed bulk": burnt_files}
-    return {name: n for name, n in counts.items() if n > allowed.get(name, 0)}
+    left = {name: status[name] for name in waiting if status[name]}
+    for owed in status["owed"]:
+        allowed = owed["messages"] and sum(
+            story.offer["class"] == owed["class"] and _may_linger(history, node, story)
+            for story in history.stories
+        )
+        if owed["messages"] > allowed:
+            left[owed["class"]] = owed["messages"]
+    return left
+
+
+def _may_linger(history: History, node: int, story: Story) -> bool:
+    if story.latest_end < history.ended:
+        return False
+    # A mirror need not hear how a doubt was settled.
+    if story.source in neighbours(node) and history.was_in_doubt(story):
+        return True
+    # Nobody can know that the rest of a file burnt with its source.
+    is_missing_file = story.offer["class"] == "bulk" and story.when("delivered") == inf
+    return is_missing_file and may_be_lost(history, story)
 
 
 CHECKS: list[Callable[[History], Findings]] = [
