@@ -166,8 +166,11 @@ impl Core {
             self.flow_mut(id).alarm = None;
         }
         if is_due(self.router.deadline()) {
-            let is_wanted =
-                |&sought: &NodeId| self.flows.range(flows_to(sought)).any(|(_, flow)| self.needs_route(flow));
+            let is_wanted = |&sought: &NodeId| {
+                self.flows
+                    .range(flows_to(sought))
+                    .any(|(&id, flow)| self.needs_route(flow) || self.doubts_route(id, flow))
+            };
             let wanted: BTreeSet<NodeId> = self.router.sought(now).filter(is_wanted).collect();
             self.router.handle_timeout(now, |destination| wanted.contains(&destination));
         }
@@ -189,6 +192,7 @@ impl Core {
             self.outbox.keys.forget_old(&self.clock, &mut self.vault);
             self.retire_ledgers();
             self.refresh_hellos();
+            self.attest_arrivals();
             self.send_wishes();
             self.wake_idle_copies();
         }

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use crate::clock::Stamp;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::NO_SHARE;
+use crate::relay::Stall;
 use crate::vault::{Ticket, Twins, Vault};
 use crate::wire::Purpose;
 
@@ -156,7 +157,7 @@ pub struct Flow {
     pub embargoed: Ranges,
     /// Their destination has them in doubt.
     pub in_doubt: Ranges,
-    /// Their records are unreadable, and a neighbour may yet replace them.
+    /// Their records are unreadable or disputed, and a neighbour may yet replace them.
     pub damaged: Ranges,
     /// Their source has raised `overdue`.
     pub overdue: Ranges,
@@ -171,6 +172,13 @@ pub struct Flow {
     pub spent: (Ranges, Instant),
     /// The part of `spent` that has no share of the copies at all.
     pub shareless: Ranges,
+    /// The destination signed for these, unread, at the time given.
+    pub attested: (Ranges, Instant),
+    pub stall: Option<Stall>,
+    /// Since when offers have been put off for another neighbour's, with nothing arriving.
+    pub put_off_since: Option<Instant>,
+    /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
+    pub reseals: bool,
     pub dealings: Vec<Dealing>,
     pub absences: Vec<Absence>,
     pub keeping: Twins,
@@ -237,6 +245,15 @@ impl Flow {
         self.pieces.insert(self.index_of(held.seq), held);
         self.held.insert_one(held.seq);
         self.bytes += u64::from(held.bytes);
+    }
+
+    /// Puts a new copy in the place of a damaged one, and returns the old record.
+    pub fn mend(&mut self, new: Held) -> Option<RecordId> {
+        let place = self.get_mut(new.seq)?;
+        let old = std::mem::replace(place, Held { depth: place.depth, mirrors: place.mirrors, ..new });
+        self.bytes = self.bytes + u64::from(new.bytes) - u64::from(old.bytes);
+        self.damaged.remove(new.seq..new.seq + 1);
+        Some(old.record)
     }
 
     /// Records how much of a share of the copies piece `seq` now has.

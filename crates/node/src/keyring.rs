@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Role, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Ruling, Signature, Tag};
 
 use crate::piece::{Head, Piece, SealKind};
@@ -11,6 +11,7 @@ use crate::wire::Notice;
 
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;
+const ARRIVAL_DOMAIN: u8 = 3;
 
 struct SharedKey {
     key: PairKey,
@@ -101,13 +102,20 @@ impl Keyring {
     }
 
     pub fn sign_notice(&self, flow: FlowId, tally: Tally) -> Notice {
-        let signature = self.credentials.sign(&notice_digest(&flow, &tally));
-        Notice { flow, tally, certificate: self.introduction(), signature }
+        self.sign_tally(NOTICE_DOMAIN, flow, tally)
     }
 
     pub fn is_genuine_notice(&self, notice: &Notice) -> bool {
-        let digest = notice_digest(&notice.flow, &notice.tally);
-        self.signer(notice.flow.destination, notice.certificate.as_deref(), &digest, &notice.signature).is_some()
+        self.is_signed_as(NOTICE_DOMAIN, notice)
+    }
+
+    /// It has the form of a notice, but cannot pass for one.
+    pub fn sign_arrival(&self, flow: FlowId, pieces: Ranges) -> Notice {
+        self.sign_tally(ARRIVAL_DOMAIN, flow, Tally { delivered: pieces, ..Tally::default() })
+    }
+
+    pub fn is_genuine_arrival(&self, word: &Notice) -> bool {
+        self.is_signed_as(ARRIVAL_DOMAIN, word)
     }
 
     /// Revocations come first.
@@ -149,6 +157,16 @@ impl Keyring {
     fn introduction(&self) -> Option<Box<Certificate>> {
         let me = self.me();
         (!self.credentials.is_post(me.node) || me.generation > 0).then(|| Box::new(me.clone()))
+    }
+
+    fn sign_tally(&self, domain: u8, flow: FlowId, tally: Tally) -> Notice {
+        let signature = self.credentials.sign(&tally_digest(domain, &flow, &tally));
+        Notice { flow, tally, certificate: self.introduction(), signature }
+    }
+
+    fn is_signed_as(&self, domain: u8, notice: &Notice) -> bool {
+        let digest = tally_digest(domain, &notice.flow, &notice.tally);
+        self.signer(notice.flow.destination, notice.certificate.as_deref(), &digest, &notice.signature).is_some()
     }
 
     fn certificates(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {
@@ -210,8 +228,8 @@ impl Keyring {
     }
 }
 
-fn notice_digest(flow: &FlowId, tally: &Tally) -> [u8; 32] {
-    let mut bytes = (NOTICE_DOMAIN, *flow).to_bytes();
+fn tally_digest(domain: u8, flow: &FlowId, tally: &Tally) -> [u8; 32] {
+    let mut bytes = (domain, *flow).to_bytes();
     tally.encode(&mut bytes);
     blake3::hash(&bytes).into()
 }

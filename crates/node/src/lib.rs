@@ -31,6 +31,8 @@ mod relay;
 mod room;
 pub mod status;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod vault;
 mod wire;
 

@@ -115,6 +115,8 @@ pub struct Neighbour {
     /// Since when it has had custody on a live route with no notice coming back through it.
     pub unanswered_since: Option<Instant>,
     pub suspect: bool,
+    /// Until then, no notice clears it.
+    pub on_probation_until: Instant,
     /// Destinations for which it wants no more backlog just now.
     pub holds: BTreeSet<(NodeId, Class)>,
 
@@ -145,6 +147,7 @@ impl Neighbour {
             last_progress: None,
             unanswered_since: None,
             suspect: false,
+            on_probation_until: now,
             holds: BTreeSet::new(),
 
             offered_bytes: [0; 2],

@@ -47,6 +47,13 @@ pub enum Record {
     GoAhead(FlowId),
     Wish(Wish),
     Parcel(Parcel),
+    /// Passed back: the pieces that the tally calls delivered are at their destination, unread. It releases nothing.
+    Arrived(SharedNotice),
+    /// Passed back: the destination found the seals of these false.
+    Disowned {
+        flow: FlowId,
+        pieces: Ranges,
+    },
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -62,6 +69,8 @@ wire_enum!(Record {
     10 => GoAhead(flow),
     11 => Wish(wish),
     12 => Parcel(parcel),
+    13 => Arrived(word),
+    14 => Disowned { flow, pieces },
 });
 
 /// Opens a meeting, and is repeated when something in it has changed.

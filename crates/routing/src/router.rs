@@ -130,6 +130,13 @@ impl Router {
         self.talkative.insert(peer);
     }
 
+    /// Forgets the trails through `peer`, since nothing but a cheaper one would ever replace them.
+    pub fn distrust(&mut self, peer: NodeId) {
+        for destination in self.trails.through(peer) {
+            self.drop_trail(destination);
+        }
+    }
+
     pub fn part(&mut self, peer: NodeId) {
         self.neighbours.remove(&peer);
         self.told_of_me.remove(&peer);

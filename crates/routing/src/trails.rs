@@ -58,6 +58,10 @@ impl Trails {
         self.by_destination.iter().min_by_key(|(_, trail)| trail.learnt_at).map(|(&destination, _)| destination)
     }
 
+    pub fn through(&self, neighbour: NodeId) -> Vec<NodeId> {
+        self.by_destination.iter().filter(|(_, trail)| trail.via == neighbour).map(|(&node, _)| node).collect()
+    }
+
     /// Forgets what `neighbour` was told, and returns the destinations that were reached through it.
     pub fn part_with(&mut self, neighbour: NodeId) -> Vec<NodeId> {
         let mut broken = Vec::new();

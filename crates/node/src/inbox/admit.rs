@@ -146,7 +146,7 @@ impl Core {
         flow.whole_messages(&waiting).filter(|held| self.is_in_time(id.class, held)).take(most).copied().collect()
     }
 
-    pub(super) fn is_in_time(&self, class: Class, held: &Held) -> bool {
+    pub fn is_in_time(&self, class: Class, held: &Held) -> bool {
         // A board with no clock of its own resumes from the time at which it stopped, however long ago that was.
         let may_be_stale = class == Class::Task && self.clock.is_unsure_of(held.stamp);
         class == Class::Control || (!may_be_stale && self.clock.age(held.stamp).most < held.lifetime_ms.into())

@@ -37,7 +37,8 @@ impl Core {
     pub(super) fn hear_question(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
         let (now, round) = (self.now(), self.relay.rounds);
         let open = pieces.without(&self.answer_with_notice(from, id, pieces));
-        let onward = self.router.route(id.destination).map(|hop| hop.via).filter(|&via| via != from);
+        let onward =
+            self.router.route(id.destination).map(|hop| hop.via).filter(|&via| via != from && !self.is_crowded());
         let flow = self.flow_mut(id);
         // What is here already costs nothing to offer.
         let Some(via) = onward.filter(|_| !open.without(&flow.held).is_empty()) else {

@@ -126,6 +126,8 @@ impl Core {
             Record::GoAhead(flow) => self.hear_go_ahead(flow),
             Record::Wish(wish) => self.hear_wish(from, wish),
             Record::Parcel(parcel) => return self.hear_parcel(from, parcel),
+            Record::Arrived(word) => self.hear_arrival(from, &word),
+            Record::Disowned { flow, pieces } => _ = self.hear_disowned(from, flow, &pieces),
             Record::Decree(decree) => return self.hear_decree(*decree),
         }
         Ok(())

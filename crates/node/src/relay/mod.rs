@@ -8,12 +8,14 @@ mod asking;
 mod backpressure;
 mod bloom;
 mod bridge;
+mod dispute;
 mod meeting;
 mod mirror;
 mod notices;
 mod plan;
 mod receive;
 mod send;
+mod suspicion;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +29,7 @@ pub use bridge::{Parcel, Wish};
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
 pub use plan::may_split;
+pub use suspicion::Stall;
 
 #[derive(Default)]
 pub struct Relay {

@@ -1,16 +1,12 @@
 //! Delivery notices: they release every copy that they reach, and follow the copies back to the source.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_bundle::{FlowId, NodeId, Ranges, Role};
 
 use crate::core::{Core, LinkCall, STALL};
 use crate::neighbour::lane_of;
 use crate::wire::{Purpose, SharedNotice};
-
-/// A neighbour on a live route that brings no notice at all for this long may be discarding what it takes.
-const SUSPECT_AFTER: Duration = Duration::from_secs(120);
 
 /// The latest notice heard for each of the flows most recently heard of.
 #[derive(Default)]
@@ -77,11 +73,8 @@ impl Core {
             .and_then(|flow| flow.dealing(from))
             .map(|dealing| dealing.open(Purpose::moves_custody).union(&dealing.succeeds).intersection(&settled));
         let handed_on = handed_on.unwrap_or_default();
-        if let Some(neighbour) = self.neighbours.get_mut(&from).filter(|_| !handed_on.is_empty()) {
-            (neighbour.last_progress, neighbour.unanswered_since) = (Some(now), None);
-            if std::mem::take(&mut neighbour.suspect) {
-                self.price_link(from);
-            }
+        if !handed_on.is_empty() {
+            self.acquit(from);
         }
         if id.source == self.me && !self.conclude(id, tally) {
             // There is no room to report it yet. Offering the pieces again will bring the notice back.
@@ -129,32 +122,6 @@ impl Core {
         if let Some(notice) = (!concerned.is_empty()).then(|| notice(self)).flatten() {
             concerned.into_iter().for_each(|peer| self.send_notice(peer, notice.clone()));
         }
-    }
-
-    /// Routes around a successor that claims a path and never brings a notice. Returns when to look again.
-    pub(super) fn review_successors(&mut self, id: FlowId) -> Option<Instant> {
-        let now = self.now();
-        let flow = self.flows.get(&id)?;
-        let dealing = flow.dealings.iter().find(|one| !one.succeeds.is_empty() && one.peer != id.destination)?;
-        let neighbour = self.neighbours.get_mut(&dealing.peer)?;
-        let Some(route) = self.router.route(id.destination) else {
-            neighbour.unanswered_since = None;
-            return None;
-        };
-        let (peer, pieces) = (dealing.peer, dealing.succeeds.clone());
-        if neighbour.suspect {
-            if route.via != peer {
-                self.take_up_again(id, &pieces);
-            }
-            return None;
-        }
-        let due = *neighbour.unanswered_since.get_or_insert(now) + SUSPECT_AFTER;
-        if due > now {
-            return Some(due);
-        }
-        neighbour.suspect = true;
-        self.price_link(peer);
-        None
     }
 
     fn send_notice(&mut self, peer: NodeId, notice: SharedNotice) {

@@ -262,7 +262,8 @@ impl Core {
                 turns.extend(outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand)));
             }
         }
-        let (wake_at, is_lost) = (outlook.wake_at.get(), outlook.hops.is_empty() && self.needs_route(flow));
+        let (wake_at, is_lost) =
+            (outlook.wake_at.get(), (outlook.hops.is_empty() && self.needs_route(flow)) || self.doubts_route(id, flow));
         drop(outlook);
         for (peer, tier, errand) in turns {
             if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id)) {

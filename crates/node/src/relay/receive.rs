@@ -19,6 +19,7 @@ use crate::wire::{Answer, MOST_RANGES, Offer, Purpose, Reason, Record, RunHeader
 
 /// How long pieces that were asked of one neighbour are not asked of another.
 const EXPECTED_FOR: Duration = Duration::from_secs(4);
+const PUT_OFF_FOR: Duration = Duration::from_secs(20);
 /// How long a relay on a live path waits for a notice before it syncs and takes custody.
 const NOTICE_MAY_COME_WITHIN: Duration = Duration::from_secs(1);
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
@@ -44,7 +45,7 @@ impl Answer {
 
 impl Core {
     pub(super) fn hear_offer(&mut self, from: NodeId, offer: &Offer) {
-        let (Terms { flow: id, purpose, .. }, now) = (offer.terms, self.now());
+        let Terms { flow: id, purpose, .. } = offer.terms;
         let mut answer = Answer { offered_bytes: offer.bytes, ..Answer::new(offer.terms) };
         let mut missing = offer.pieces.clone();
         answer.refuse(Reason::Needless, &missing.extract(&self.answer_with_notice(from, id, &offer.pieces)));
@@ -52,10 +53,7 @@ impl Core {
         for (full, pieces) in self.turned_away(id) {
             answer.refuse(full.into(), &missing.extract(&pieces));
         }
-        let flow = self.flow_mut(id);
-        for other in flow.dealings.iter().filter(|other| other.peer != from && other.expected.1 > now) {
-            answer.refuse(Reason::Needless, &missing.extract(&other.expected.0));
-        }
+        answer.refuse(Reason::Needless, &self.put_off(from, id, &mut missing));
         if let Some(first) = missing.first() {
             // Room for the first piece is enough: the run is refused from wherever the room ends.
             let bytes_each = u64::from(offer.bytes) / offer.pieces.count();
@@ -63,10 +61,7 @@ impl Core {
                 Ok(()) => {
                     let (affordable, rest) = self.affordable(offer.terms, missing, bytes_each);
                     answer.refuse(Reason::StoreFull, &rest);
-                    let round = self.relay.rounds;
-                    let expected = &mut self.flow_mut(id).deal(from, round).expected;
-                    let earlier = if expected.1 > now { expected.0.clone() } else { Ranges::default() };
-                    *expected = (earlier.union(&affordable), now + EXPECTED_FOR);
+                    self.expect(from, id, &affordable);
                     answer.wanted = affordable;
                 }
                 Err(full) => answer.refuse(full.into(), &missing),
@@ -119,6 +114,34 @@ impl Core {
             self.consider_holding(from, id, bytes);
         }
         Ok(())
+    }
+
+    /// Takes from `missing` what other neighbours have been asked for, unless they have long sent nothing.
+    fn put_off(&mut self, from: NodeId, id: FlowId, missing: &mut Ranges) -> Ranges {
+        let now = self.now();
+        let flow = self.flow_mut(id);
+        let others = flow.dealings.iter().filter(|other| other.peer != from && other.expected.1 > now);
+        let coming = others.fold(Ranges::default(), |all, other| all.union(&missing.intersection(&other.expected.0)));
+        if coming.is_empty() || now - *flow.put_off_since.get_or_insert(now) > PUT_OFF_FOR {
+            return Ranges::default();
+        }
+        missing.extract(&coming)
+    }
+
+    /// This only saves airtime, so it is skipped where a neighbour could use it to fill the memory.
+    fn expect(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
+        let (now, round) = (self.now(), self.relay.rounds);
+        if !self.is_crowded() {
+            let (expected, until) = &mut self.flow_mut(id).deal(from, round).expected;
+            let adds_up = *until > now && expected.iter().len() < 4 * MOST_RANGES;
+            (*expected, *until) = (if adds_up { expected.union(pieces) } else { pieces.clone() }, now + EXPECTED_FOR);
+        }
+    }
+
+    /// Whether more flows are remembered than the store's contents can account for.
+    pub(super) fn is_crowded(&self) -> bool {
+        let empty_flows = if self.role == Role::Sensor { 2048 } else { 16_384 };
+        self.flows.len() as u64 > empty_flows + self.vault.store().used_bytes() / 256
     }
 
     /// Sends the custody signals whose pieces are now synced.
@@ -180,20 +203,20 @@ impl Core {
             piece.travel.depth = NO_SHARE;
         }
         let flow = self.flows.entry(id).or_default();
-        let origin = flow.get(seq).map_or(Origin::Received, |damaged| damaged.origin);
-        let stored = StoredPiece { flow: id, stamp: self.clock.stamp(age), origin, piece };
+        // A source goes by its own record of a message's age, never by a neighbour's.
+        let own = flow.get(seq).filter(|_| id.source == self.me).map(|damaged| (damaged.origin, damaged.stamp));
+        let (origin, stamp) = own.unwrap_or((Origin::Received, self.clock.stamp(age)));
+        let stored = StoredPiece { flow: id, stamp, origin, piece };
         let (record, bytes) = self.vault.put_piece(&stored)?;
-        flow.written = self.vault.ticket();
-        if let Some(damaged) = flow.get_mut(seq) {
-            self.vault.remove(std::mem::replace(&mut damaged.record, record));
-            flow.damaged.remove(seq..seq + 1);
+        let (held, ends_at) = (Held::new(&stored, record, bytes), now + Duration::from_millis(left_ms));
+        (flow.written, flow.put_off_since) = (self.vault.ticket(), None);
+        flow.sweep_by(ends_at);
+        if let Some(damaged) = flow.mend(held) {
+            self.vault.remove(damaged);
             return Ok(());
         }
-        let held = Held::new(&stored, record, bytes);
         flow.insert(held);
         flow.note_share(seq, held.depth, may_split(self.tuning.policy, id.class, held.depth, age.least));
-        let ends_at = now + Duration::from_millis(left_ms);
-        flow.sweep_by(ends_at);
         if id.class.is_urgent() && self.role != Role::Sensor {
             self.relay.bridge.note_seen(Key::new(&id, seq), ends_at);
         }

@@ -108,6 +108,7 @@ impl Core {
         let (flow, policy) = (self.flows.get_mut(&id)?, self.tuning.policy);
         flow.unshared.subtract(pieces);
         let (mut writer, mut unreadable, mut withheld) = (RunWriter::default(), Ranges::default(), Ranges::default());
+        let reseals = flow.reseals;
         let hands_over = purpose == Purpose::Move || (purpose == Purpose::Lift && id.class == Class::Bulk);
         for seq in pieces.iter().flatten() {
             let held = flow.get_mut(seq)?;
@@ -129,6 +130,13 @@ impl Core {
             };
             let mirrors = if purpose == Purpose::Mirror { held.mirrors.saturating_sub(1) } else { 0 };
             stored.piece.travel = Travel { hops: stored.piece.travel.hops.saturating_add(1), depth: theirs, mirrors };
+            let mut resealed = Vec::new();
+            if reseals {
+                let body = stored.piece.body();
+                stored.piece.head.seal = self.keyring.seal_kind(&id);
+                self.keyring.seal(&id, seq, &stored.piece.head, body, &mut resealed);
+                stored.piece.sealed = &resealed;
+            }
             writer.push(stored.piece, age, out);
             held.depth = mine;
             flow.note_share(seq, mine, may_split(policy, id.class, mine, age.least));
@@ -153,7 +161,8 @@ impl Core {
         let transfer = dealing.transfer(purpose);
         transfer.wanted.add(&answer.wanted.intersection(&transfer.open));
         let taken = transfer.open.extract(&answer.taken);
-        let refused = answer.refused.filter(|(_, pieces)| !transfer.open.extract(pieces).is_empty());
+        let refused = answer.refused.map(|(reason, pieces)| (reason, transfer.open.extract(&pieces)));
+        let refused = refused.filter(|(_, pieces)| !pieces.is_empty());
         transfer.wanted = transfer.wanted.intersection(&transfer.open);
         if let Some((reason, _)) = refused {
             dealing.refusals = dealing.refusals.saturating_add(1);
@@ -164,25 +173,31 @@ impl Core {
                 neighbour.full_until = now + FULL_FOR;
             }
         }
-        if taken.is_empty() {
-            return None;
+        if !taken.is_empty() {
+            (dealing.refusals, neighbour.last_progress) = (0, Some(now));
+            self.note_taken(from, answer.terms, &taken);
         }
-        (dealing.refusals, neighbour.last_progress) = (0, Some(now));
-        dealing.has.add(&taken);
+        if let Some((Reason::Invalid, pieces)) = refused {
+            self.dispute(id, from, &pieces);
+        }
+        Some(())
+    }
+
+    fn note_taken(&mut self, from: NodeId, Terms { flow: id, purpose, .. }: Terms, taken: &Ranges) -> Option<()> {
+        let flow = self.flows.get_mut(&id)?;
+        let dealing = flow.dealings.iter_mut().find(|dealing| dealing.peer == from)?;
+        dealing.has.add(taken);
         match purpose {
-            Purpose::Forward | Purpose::Lift => dealing.succeeds.add(&taken),
-            Purpose::Move => dealing.shadows.add(&taken),
+            Purpose::Forward | Purpose::Lift => dealing.succeeds.add(taken),
+            Purpose::Move => dealing.shadows.add(taken),
             Purpose::Mirror | Purpose::Copy => {}
         }
-        if purpose == Purpose::Forward {
-            neighbour.unanswered_since.get_or_insert(now);
-        }
         // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
-        flow.unshared.subtract(&taken);
+        flow.unshared.subtract(taken);
         if purpose.moves_custody() {
-            flow.custody.subtract(&taken);
+            flow.custody.subtract(taken);
         } else if purpose == Purpose::Mirror {
-            self.gain_mirror(id, from, &taken);
+            self.gain_mirror(id, from, taken);
         }
         Some(())
     }

@@ -1,0 +1,55 @@
+//! Only a destination can check a seal, so a relay may hold a forgery under the number of a real piece.
+//!
+//! The destination's refusal travels back along the chain of custody. Each relay gives up its copy if the one
+//! before it can send another, so the chain is filled afresh from its head, and a false refusal loses nothing.
+
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, NodeId, Ranges};
+
+use crate::core::Core;
+use crate::neighbour::lane_of;
+use crate::wire::{MOST_RANGES, Purpose, Record};
+
+/// A real piece is refused for as long as its destination has not heard of its source's keys.
+const RESEND_AFTER: Duration = Duration::from_secs(30);
+
+impl Core {
+    /// `accuser` says that the seals of `pieces`, which it had from this node, are false.
+    pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        self.dirty.insert(id);
+        if id.source == self.me {
+            flow.reseals = true;
+            return;
+        }
+        let (mut replaceable, mut disowned) = (Ranges::default(), Vec::new());
+        for dealing in flow.dealings.iter_mut().filter(|dealing| dealing.peer != accuser) {
+            let mut theirs = dealing.precedes.intersection(pieces);
+            dealing.forget(&theirs);
+            replaceable.add(&theirs);
+            while !theirs.is_empty() {
+                disowned.push((dealing.peer, theirs.split_lowest(MOST_RANGES)));
+            }
+        }
+        flow.damaged.add(&replaceable.intersection(&flow.kept));
+        let condemned = if accuser == id.destination { pieces } else { &replaceable };
+        flow.discard(&condemned.without(&flow.kept), &mut self.vault);
+        for (peer, pieces) in disowned {
+            self.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
+        }
+    }
+
+    pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
+        let now = self.now();
+        let flow = self.flows.get_mut(&id)?;
+        let dealing = flow.dealings.iter_mut().find(|dealing| dealing.peer == from)?;
+        let given = dealing.open(Purpose::moves_custody).union(&dealing.succeeds).intersection(pieces);
+        given.first()?;
+        dealing.forget(&given);
+        dealing.retry_at[Purpose::Forward as usize] = now + RESEND_AFTER;
+        flow.take_custody(&given.intersection(&flow.held), || self.relay.new_round());
+        self.dispute(id, from, &given);
+        Some(())
+    }
+}

@@ -1,0 +1,159 @@
+//! A neighbour that lies about routes or custody delays messages, loses none, and shows in status.
+
+use embermesh_bundle::Class::{Bulk, Reading, Task};
+use embermesh_bundle::NodeId;
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_routing::Gossip;
+
+use super::mesh::{Mesh, ROGUE};
+use super::rogue::{Conduct, Voice, black_hole, numbers};
+use crate::api::Outcome::Delivered;
+use crate::clock::Age;
+use crate::piece::Piece;
+use crate::wire::{Answer, Purpose, Reason, Record};
+
+/// A post, two relays and sensor 4 in a line, and a rogue that is on no path of theirs.
+fn line(rogues_neighbours: &[u32], conduct: impl Conduct) -> Mesh {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)]);
+    mesh.capture(rogues_neighbours, conduct);
+    mesh.run_for(30);
+    mesh
+}
+
+#[track_caller]
+fn delays_a_reading_and_is_suspected(next_to: u32, conduct: impl Conduct) {
+    let mut mesh = line(&[next_to], conduct);
+    let id = mesh.send(4, 1, Reading, b"fire");
+    mesh.run_for(60);
+    assert!(mesh.bodies(1).is_empty(), "the rogue was not believed, so this tests nothing");
+    mesh.run_for(120);
+    assert_eq!((mesh.bodies(1), mesh.outcomes(id)), (vec!["fire"], vec![Delivered]));
+    let suspects: Vec<_> = (1..=4).flat_map(|node| mesh.suspects(node)).collect();
+    assert_eq!(suspects, [ROGUE]);
+
+    mesh.send(4, 1, Reading, b"more fire");
+    mesh.run_for(5);
+    assert_eq!(mesh.bodies(1).len(), 2);
+}
+
+fn only_claims(voice: &mut Voice, from: NodeId, record: &Record, _: &[Piece]) {
+    if let Record::Hello(_) = record {
+        voice.claim_route(from, NodeId(1));
+    }
+}
+
+#[test]
+fn one_that_takes_custody_and_discards() {
+    delays_a_reading_and_is_suspected(4, black_hole);
+}
+
+#[test]
+fn one_that_takes_custody_from_a_relay_and_discards() {
+    delays_a_reading_and_is_suspected(3, black_hole);
+}
+
+#[test]
+fn one_that_claims_a_route_and_never_answers() {
+    delays_a_reading_and_is_suspected(4, only_claims);
+}
+
+#[test]
+fn one_that_claims_a_route_and_refuses_everything() {
+    delays_a_reading_and_is_suspected(4, |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+        only_claims(voice, from, record, pieces);
+        let (terms, offered_bytes, pieces) = match record {
+            Record::Offer(offer) => (offer.terms, offer.bytes, offer.pieces.clone()),
+            Record::Run(run) => (run.terms, 0, numbers(pieces)),
+            _ => return,
+        };
+        let refused = Some((Reason::StoreFull, pieces));
+        voice.say(from, &Record::Answer(Answer { offered_bytes, refused, ..Answer::new(terms) }));
+    });
+}
+
+#[test]
+fn one_that_claims_a_route_and_asks_for_everything_to_be_held() {
+    let mut mesh = line(&[4], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+        only_claims(voice, from, record, pieces);
+        if let Record::Hello(_) = record {
+            voice.say(from, &Record::Hold { destination: NodeId(1), class: Bulk, held: true });
+        }
+    });
+    mesh.send(4, 1, Bulk, b"photograph");
+    mesh.run_for(900);
+    assert_eq!((mesh.suspects(4), mesh.bodies(1)), (vec![ROGUE], vec!["photograph"]));
+}
+
+#[test]
+fn one_that_claims_a_trail_to_a_device() {
+    // Trucks pass on no gradient to a sensor, so only a search finds it.
+    let mut mesh = Mesh::new(&[Post, Truck, Truck, Sensor], &[(1, 2), (2, 3), (3, 4)]);
+    mesh.capture(&[1], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+        let answers = match record {
+            Record::Hello(_) => None,
+            Record::Gossip(Gossip::Seek(seek)) => Some(seek.id),
+            _ => return voice.swallow(from, record, pieces),
+        };
+        voice.say(from, &Record::Gossip(Gossip::Trail { destination: NodeId(4), cost: 0, answers }));
+    });
+    mesh.run_for(30);
+    let id = mesh.send(1, 4, Task, b"land");
+    mesh.run_for(60);
+    assert!(mesh.bodies(4).is_empty(), "the rogue was not believed, so this tests nothing");
+    mesh.run_for(120);
+    assert_eq!((mesh.suspects(1), mesh.bodies(4), mesh.outcomes(id)), (vec![ROGUE], vec!["land"], vec![Delivered]));
+}
+
+/// Carries whatever `spoil` leaves of sensor 4's readings to the post, and the notices back.
+fn relays(spoil: impl Fn(&Piece) -> Option<Age> + 'static) -> impl Conduct {
+    move |voice: &mut Voice, from: NodeId, record: &Record, pieces: &[Piece]| {
+        black_hole(voice, from, record, pieces);
+        match record {
+            Record::Run(run) => {
+                for (piece, age) in pieces.iter().filter_map(|piece| Some((piece, spoil(piece)?))) {
+                    voice.pass(NodeId(1), run.terms.flow, Purpose::Forward, piece.clone(), age);
+                }
+            }
+            Record::Notice(_) if from == NodeId(1) => voice.say(NodeId(4), record),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn one_that_discards_only_the_reading_that_matters() {
+    let mut mesh = line(&[1, 4], relays(|piece| (piece.body() != b"fire").then(Age::default)));
+    mesh.send(4, 1, Reading, b"fire");
+    for _ in 0..30 {
+        mesh.send(4, 1, Reading, b"calm");
+        mesh.run_for(30);
+    }
+    assert_eq!((mesh.bodies(1)[0], mesh.bodies(1).len()), ("calm", 31));
+}
+
+#[test]
+fn one_that_makes_a_reading_look_too_old_to_deliver() {
+    for age in [Age::default().plus(1 << 30), Age { most: 1 << 30, ..Age::default() }] {
+        let mut mesh = line(&[1, 4], relays(move |_| Some(age)));
+        let id = mesh.send(4, 1, Reading, b"fire");
+        mesh.run_for(60);
+        assert!(mesh.bodies(1).is_empty(), "the rogue was not believed, so this tests nothing");
+        mesh.run_for(240);
+        assert_eq!((mesh.bodies(1), mesh.outcomes(id)), (vec!["fire"], vec![Delivered]), "{age:?}");
+    }
+}
+
+#[test]
+fn a_post_whose_application_is_down_makes_nobody_suspect() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)]);
+    mesh.run_for(30);
+    mesh.set_application_stuck(1, true);
+    for _ in 0..40 {
+        mesh.send(4, 1, Reading, b"calm");
+        mesh.run_for(30);
+        assert!((2..=4).all(|node| mesh.suspects(node).is_empty()));
+    }
+    mesh.set_application_stuck(1, false);
+    mesh.run_for(30);
+    assert_eq!((mesh.bodies(1).len(), mesh.hosts[&4].reports.len()), (40, 40));
+}

@@ -1,0 +1,147 @@
+//! Revoking, rotating and enrolling while messages wait.
+
+use embermesh_bundle::Class::{Reading, Task};
+use embermesh_bundle::NodeId;
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_trust::{Certificate, Ruling};
+
+use super::mesh::{Mesh, ROGUE};
+use super::rogue::silent;
+use crate::api::Outcome::Delivered;
+use crate::keyring::Keyring;
+use crate::piece::{Head, Piece, SealKind, Travel};
+use crate::wire::Purpose;
+
+fn revocation(node: u32) -> Ruling {
+    Ruling::Revoke { node: NodeId(node), up_to_generation: 0 }
+}
+
+/// Restarts the node with its next keys. Nobody else has been told.
+fn rotate(mesh: &mut Mesh, node: u32) -> Certificate {
+    let old = mesh.roster.get(NodeId(node)).unwrap();
+    let new = mesh.authority.certify(old.node, old.role, old.issuer, old.generation + 1);
+    mesh.roster.insert(new.clone());
+    mesh.start(node);
+    new
+}
+
+#[test]
+fn a_revoked_drone_is_refused_everywhere_and_what_it_held_is_sent_again() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Drone, Sensor], &[(1, 2), (3, 4), (4, 5)]);
+    let id = mesh.send(3, 1, Reading, b"fire");
+    mesh.run_for(60);
+    assert!(mesh.owes(4, id));
+
+    mesh.publish(1, revocation(4));
+    mesh.start(1);
+    mesh.connect(2, 3);
+    mesh.connect(3, 5);
+    mesh.connect(1, 4);
+    mesh.connect(2, 4);
+    mesh.run_for(90);
+    assert_eq!((mesh.bodies(1), mesh.outcomes(id)), (vec!["fire"], vec![Delivered]));
+    assert!(mesh.neighbours(4).is_empty());
+
+    // Alone after a power loss, a node has only its own disk to go by.
+    mesh.cut(3, 5);
+    mesh.start(5);
+    mesh.start(4);
+    mesh.run_for(90);
+    assert_eq!((mesh.neighbours(4), mesh.neighbours(5)), (vec![], vec![]));
+}
+
+#[test]
+fn what_a_revoked_sensor_sends_through_a_node_that_has_not_heard_is_refused() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    mesh.capture(&[2], silent);
+    let mut id = mesh.send(2, 1, Reading, b"honest");
+    id.flow.source = NodeId(ROGUE);
+    mesh.rogue().voice.forge(2, id, Purpose::Forward, b"revoked");
+    mesh.run_for(30);
+    assert!(mesh.owes(2, id));
+    mesh.publish(1, revocation(ROGUE));
+    mesh.connect(1, 2);
+    mesh.run_for(90);
+    assert_eq!(mesh.bodies(1), ["honest"]);
+    assert!(!mesh.owes(2, id));
+}
+
+/// A reading and a task wait on either side of a cut while `change` is made, and one more of each follows it.
+#[track_caller]
+fn loses_nothing(case: &str, change: impl Fn(&mut Mesh)) {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (3, 4)]);
+    mesh.run_for(30);
+    mesh.cut(2, 3);
+    let mut ids = vec![mesh.send(4, 1, Reading, b"reading"), mesh.send(1, 4, Task, b"before")];
+    mesh.run_for(30);
+    change(&mut mesh);
+    mesh.run_for(30);
+    ids.extend([mesh.send(4, 1, Reading, b"reading"), mesh.send(1, 4, Task, b"after")]);
+    mesh.connect(2, 3);
+    mesh.run_for(300);
+    assert_eq!((mesh.bodies(1), mesh.bodies(4)), (vec!["reading"; 2], vec!["before", "after"]), "{case}");
+    assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]), "{case}");
+}
+
+#[test]
+fn rotation_loses_no_waiting_message() {
+    for (node, other) in [(1, 4), (4, 1)] {
+        loses_nothing(&format!("{node}, announced"), |mesh| {
+            let new = rotate(mesh, node);
+            mesh.publish(other, Ruling::Announce(new));
+        });
+        loses_nothing(&format!("{node}, by new credentials"), |mesh| {
+            rotate(mesh, node);
+            mesh.start(other);
+        });
+    }
+    loses_nothing("both, twice", |mesh| {
+        [1, 4, 4, 1].into_iter().for_each(|node| _ = rotate(mesh, node));
+        mesh.start(4);
+    });
+}
+
+#[test]
+fn revoking_the_old_keys_loses_no_waiting_message() {
+    for node in [1, 4] {
+        loses_nothing(&node.to_string(), |mesh| {
+            let new = rotate(mesh, node);
+            mesh.publish(1, Ruling::Announce(new));
+            mesh.publish(1, revocation(node));
+        });
+    }
+}
+
+#[test]
+fn a_posts_revoked_key_cannot_forge_readings_for_its_successor() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let flow = mesh.send(2, 1, Reading, b"").flow;
+    let head = Head { lifetime_ms: 9, floor: 0, len: 0, first: None, order: None, seal: SealKind::Tag };
+    // A pair key is the same at both ends, so whoever has the post's old secret can make this tag too.
+    let mut sealed = Vec::new();
+    Keyring::new(mesh.credentials(2)).seal(&flow, 7, &head, b"", &mut sealed);
+    let piece = Piece { seq: 7, head, travel: Travel::default(), sealed: &sealed };
+
+    rotate(&mut mesh, 1);
+    let mut successor = Keyring::new(mesh.credentials(1));
+    assert!(successor.is_genuine(&flow, &piece));
+    successor.obey(mesh.authority.decree(revocation(1)), true);
+    assert!(!successor.is_genuine(&flow, &piece));
+}
+
+#[test]
+fn a_post_enrolled_later_works_with_old_sensors_once_it_is_announced() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    let post = mesh.authority.certify(NodeId(3), Post, true, 0);
+    mesh.roster.insert(post.clone());
+    mesh.start(3);
+    mesh.connect(2, 3);
+    let mut ids = vec![mesh.send(2, 3, Reading, b"reading"), mesh.send(3, 2, Task, b"task")];
+    mesh.run_for(60);
+    mesh.publish(3, Ruling::Announce(post));
+    mesh.run_for(90);
+    ids.push(mesh.send(2, 3, Reading, b"reading"));
+    mesh.run_for(300);
+    assert_eq!((mesh.bodies(3), mesh.bodies(2)), (vec!["reading"; 2], vec!["task"]));
+    assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
+}

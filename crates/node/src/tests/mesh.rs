@@ -1,0 +1,265 @@
+//! Real nodes and one [`Rogue`], on links with a fixed delay and no loss.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Role};
+use embermesh_store::{LogStore, SimDisk};
+use embermesh_trust::{Authority, Credentials, Roster, Ruling};
+
+use super::rogue::{Conduct, Rogue};
+use crate::api::{Entry, Envelope, Outcome, Read, Reply, Report, Request, RequestId, Submission};
+use crate::status::Status;
+use crate::{Config, Node, RadioSpec, Transmit, Tuning};
+
+pub const ROGUE: u32 = 9;
+pub const RADIO: RadioSpec = RadioSpec { rate_bps: 1_000_000, mtu: 1200 };
+const DELAY: Duration = Duration::from_millis(5);
+const CAP_BYTES: u64 = 4_000_000;
+const DAY: Duration = Duration::from_secs(86_400);
+const INBOX: RequestId = RequestId(0);
+const REPORTS: RequestId = RequestId(1);
+const CALL: RequestId = RequestId(2);
+
+#[derive(Clone)]
+pub struct Datagram {
+    pub from: u32,
+    pub to: u32,
+    pub bytes: Vec<u8>,
+}
+
+pub struct Host {
+    node: Node,
+    disk: SimDisk,
+    /// The application's latest read of the inbox, and of the reports.
+    reads: [Read; 2],
+    reply: Option<Reply>,
+    /// While it is set, the application takes a page and never asks for the next.
+    is_stuck: bool,
+    pub inbox: Vec<Entry>,
+    pub reports: Vec<Report>,
+}
+
+pub struct Mesh {
+    now: Instant,
+    starts: u8,
+    pub authority: Authority,
+    pub roster: Roster,
+    pub hosts: BTreeMap<u32, Host>,
+    rogue: Option<Rogue>,
+    links: BTreeSet<(u32, u32)>,
+    in_flight: VecDeque<(Instant, Datagram)>,
+    /// Everything that has been on the air.
+    pub tape: Vec<Datagram>,
+}
+
+impl Mesh {
+    /// Nodes numbered from 1, and the links between them. Posts are issuers.
+    pub fn new(roles: &[Role], links: &[(u32, u32)]) -> Self {
+        let authority = Authority::from_seed([7; 32]);
+        let members = (1..).zip(roles.iter().copied()).chain([(ROGUE, Role::Sensor)]);
+        let roster = members.map(|(node, role)| authority.certify(NodeId(node), role, role == Role::Post, 0)).collect();
+        let (now, starts, hosts, rogue, in_flight, tape) = Default::default();
+        let mut mesh = Self { now, starts, authority, roster, hosts, rogue, links: BTreeSet::new(), in_flight, tape };
+        (1..=roles.len() as u32).for_each(|node| mesh.start(node));
+        links.iter().for_each(|&(a, b)| mesh.connect(a, b));
+        mesh
+    }
+
+    /// As the roster stands now.
+    pub fn credentials(&self, node: u32) -> Credentials {
+        let listed = self.roster.get(NodeId(node)).unwrap();
+        self.authority.enrol(listed.node, listed.role, listed.issuer, listed.generation, &self.roster)
+    }
+
+    /// Starts a node, or starts it again after a power loss, with the credentials that it would be given now.
+    pub fn start(&mut self, node: u32) {
+        let first_read = Read { from: None, max_entries: 1000, wait: Duration::from_secs(3600) };
+        let (disk, reads, inbox, reports) = match self.hosts.remove(&node) {
+            Some(Host { disk, reads, inbox, reports, .. }) => (disk, reads, inbox, reports),
+            None => (SimDisk::new(), [first_read; 2], Vec::new(), Vec::new()),
+        };
+        disk.power_loss(1);
+        let mut store = LogStore::open(disk.clone(), CAP_BYTES).unwrap();
+        if reads[0].from.is_none() {
+            _ = Node::enrol(&mut store);
+        }
+        self.starts += 1;
+        let config = Config { credentials: self.credentials(node), radios: vec![RADIO], tuning: Tuning::default() };
+        let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
+        opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));
+        opened.handle_request(self.clocks(), REPORTS, Request::ReadReports(reads[1]));
+        self.hosts.insert(node, Host { node: opened, disk, reads, reply: None, is_stuck: false, inbox, reports });
+        self.drain(node);
+    }
+
+    /// Puts a captured sensor next to `neighbours`.
+    pub fn capture(&mut self, neighbours: &[u32], conduct: impl Conduct) {
+        self.rogue = Some(Rogue::new(self.credentials(ROGUE), self.clocks(), conduct));
+        neighbours.iter().for_each(|&neighbour| self.connect(ROGUE, neighbour));
+    }
+
+    pub fn rogue(&mut self) -> &mut Rogue {
+        self.rogue.as_mut().unwrap()
+    }
+
+    pub fn connect(&mut self, a: u32, b: u32) {
+        self.links.extend([(a, b), (b, a)]);
+    }
+
+    pub fn cut(&mut self, a: u32, b: u32) {
+        self.links.retain(|&link| link != (a, b) && link != (b, a));
+    }
+
+    pub fn set_application_stuck(&mut self, node: u32, is_stuck: bool) {
+        let now = self.clocks();
+        let host = self.hosts.get_mut(&node).unwrap();
+        if std::mem::replace(&mut host.is_stuck, is_stuck) {
+            host.node.handle_request(now, INBOX, Request::ReadInbox(host.reads[0]));
+            self.drain(node);
+        }
+    }
+
+    pub fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.drain_rogue();
+            let deadlines = self.hosts.iter().map(|(&node, host)| (host.node.poll_deadline(), node));
+            let deadlines = deadlines.chain(self.rogue.as_ref().map(|rogue| (rogue.link.poll_deadline(), ROGUE)));
+            let (at, node) = deadlines.filter_map(|(at, node)| Some((at?, node))).min().unwrap();
+            if let Some((at, datagram)) = self.in_flight.pop_front_if(|(arrives, _)| *arrives <= at.min(end)) {
+                self.now = self.now.max(at);
+                self.inject(datagram);
+                continue;
+            }
+            self.now = self.now.max(at.min(end));
+            let now = self.clocks();
+            match self.hosts.get_mut(&node) {
+                Some(host) => host.node.handle_timeout(now),
+                None => self.rogue().link.handle_timeout(now.mono),
+            }
+            self.drain(node);
+        }
+    }
+
+    pub fn inject(&mut self, Datagram { from, to, mut bytes }: Datagram) {
+        let (now, address) = (self.clocks(), SocketAddr::from((Ipv4Addr::from(from), 1)));
+        match self.hosts.get_mut(&to) {
+            Some(host) => host.node.handle_datagram(now, 0, address, &mut bytes),
+            None => self.rogue().link.handle_datagram(now.mono, 0, address, &mut bytes),
+        }
+        self.drain(to);
+    }
+
+    /// Disks take no time, so the reply comes at once.
+    pub fn call(&mut self, node: u32, request: Request) -> Reply {
+        let now = self.clocks();
+        self.hosts.get_mut(&node).unwrap().node.handle_request(now, CALL, request);
+        self.drain(node);
+        self.hosts.get_mut(&node).unwrap().reply.take().unwrap()
+    }
+
+    /// Submits a message that lives for a day, and asks for its receipt.
+    pub fn send(&mut self, from: u32, to: u32, class: Class, body: &[u8]) -> MessageId {
+        let envelope = Envelope { to: NodeId(to), class, lifetime: DAY, key: None, receipt: true };
+        match self.call(from, Request::Submit(vec![Submission { envelope, body: body.to_vec() }])) {
+            Reply::Submitted(mut results) => results.remove(0).unwrap(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn publish(&mut self, node: u32, ruling: Ruling) {
+        let reply = self.call(node, Request::Publish(Box::new(self.authority.decree(ruling))));
+        assert!(matches!(reply, Reply::Done), "{reply:?}");
+    }
+
+    pub fn status(&mut self, node: u32) -> Status {
+        match self.call(node, Request::Status) {
+            Reply::Status(status) => *status,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn neighbours(&mut self, node: u32) -> Vec<u32> {
+        self.status(node).neighbours.iter().map(|neighbour| neighbour.node.0).collect()
+    }
+
+    pub fn suspects(&mut self, node: u32) -> Vec<u32> {
+        self.status(node).neighbours.iter().filter(|one| one.suspect).map(|one| one.node.0).collect()
+    }
+
+    /// The bodies that the node's application has been handed.
+    pub fn bodies(&self, node: u32) -> Vec<&str> {
+        let bodies = self.hosts[&node].inbox.iter().map(|entry| match entry {
+            Entry::Message(delivery) => str::from_utf8(delivery.body.as_ref().unwrap()).unwrap(),
+            Entry::Skipped(_) => "(skipped)",
+        });
+        bodies.collect()
+    }
+
+    pub fn outcomes(&self, id: MessageId) -> Vec<Outcome> {
+        let reports = self.hosts[&id.flow.source.0].reports.iter().filter(|report| report.id == id);
+        reports.map(|report| report.outcome.clone()).collect()
+    }
+
+    pub fn owes(&self, node: u32, id: MessageId) -> bool {
+        self.hosts[&node].node.holdings().iter().any(|holding| holding.flow == id.flow && holding.owed.contains(id.seq))
+    }
+
+    fn clocks(&self) -> Now {
+        Now { mono: self.now, wall_ms: 1_800_000_000_000 + self.now.as_millis() as i64 }
+    }
+
+    fn drain(&mut self, node: u32) {
+        let now = self.clocks();
+        while let Some(host) = self.hosts.get_mut(&node) {
+            let mut bytes = Vec::new();
+            if let Some((id, reply)) = host.node.poll_reply() {
+                host.take_reply(now, id, reply);
+            } else if let Some(transmit) = host.node.poll_transmit(now, &mut bytes) {
+                self.transmit(node, transmit, &bytes);
+            } else if let Some(commit) = host.node.poll_commit(now) {
+                host.node.handle_committed(now, commit.run()).unwrap();
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn drain_rogue(&mut self) {
+        let now = self.clocks();
+        while let Some((transmit, bytes)) = self.rogue.as_mut().and_then(|rogue| rogue.poll_transmit(now)) {
+            self.transmit(ROGUE, transmit, &bytes);
+        }
+    }
+
+    fn transmit(&mut self, from: u32, transmit: Transmit, bytes: &[u8]) {
+        for &(_, to) in self.links.range((from, 0)..(from + 1, 0)) {
+            if transmit.to.is_none_or(|address| address.ip() == Ipv4Addr::from(to)) {
+                let datagram = Datagram { from, to, bytes: bytes.to_vec() };
+                self.tape.push(datagram.clone());
+                self.in_flight.push_back((self.now + DELAY, datagram));
+            }
+        }
+    }
+}
+
+impl Host {
+    fn take_reply(&mut self, now: Now, id: RequestId, reply: Reply) {
+        match reply {
+            Reply::Inbox(_) if self.is_stuck => {}
+            Reply::Inbox(page) => {
+                self.reads[0].from = Some(page.next);
+                self.inbox.extend(page.items.into_iter().map(|(entry, _)| entry));
+                self.node.handle_request(now, id, Request::ReadInbox(self.reads[0]));
+            }
+            Reply::Reports(page) => {
+                self.reads[1].from = Some(page.next);
+                self.reports.extend(page.items.into_iter().map(|(report, _)| report));
+                self.node.handle_request(now, id, Request::ReadReports(self.reads[1]));
+            }
+            other => self.reply = Some(other),
+        }
+    }
+}

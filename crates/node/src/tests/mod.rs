@@ -1,0 +1,7 @@
+//! Tests that must speak the node's own records. The other promises are tested from outside, in the simulator.
+
+mod black_holes;
+mod forgery;
+mod keys;
+mod mesh;
+mod rogue;

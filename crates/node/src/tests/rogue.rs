@@ -1,0 +1,129 @@
+//! A captured sensor: it has real credentials and a real link layer, and says whatever a test tells it to.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use embermesh_bundle::{FlowId, MessageId, NodeId, Now, Ranges, Reader, Role, Wire};
+use embermesh_link::{Event, Lane, Link, Outbound, Transmit};
+use embermesh_routing::{Profile, Router};
+use embermesh_trust::Credentials;
+
+use super::mesh::RADIO;
+use crate::clock::{Age, Clock};
+use crate::keyring::Keyring;
+use crate::piece::{Head, Order, Piece, Travel};
+use crate::wire::{Answer, Hello, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
+
+/// What the rogue does on hearing a record. A run comes with its pieces.
+pub trait Conduct: FnMut(&mut Voice, NodeId, &Record, &[Piece]) + 'static {}
+impl<F: FnMut(&mut Voice, NodeId, &Record, &[Piece]) + 'static> Conduct for F {}
+
+pub struct Rogue {
+    pub link: Link,
+    pub voice: Voice,
+    conduct: Box<dyn Conduct>,
+}
+
+pub struct Voice {
+    pub keyring: Keyring,
+    now: Now,
+    queues: BTreeMap<NodeId, VecDeque<Vec<u8>>>,
+}
+
+impl Rogue {
+    pub fn new(credentials: Credentials, now: Now, conduct: impl Conduct) -> Self {
+        let link = Link::new(credentials.clone(), &[RADIO], now.mono, [0; 32]);
+        let voice = Voice { keyring: Keyring::new(credentials), now, queues: BTreeMap::new() };
+        Self { link, voice, conduct: Box::new(conduct) }
+    }
+
+    pub fn poll_transmit(&mut self, now: Now) -> Option<(Transmit, Vec<u8>)> {
+        self.voice.now = now;
+        while let Some(event) = self.link.poll_event() {
+            match event {
+                Event::Up { peer, .. } => self.voice.greet(peer),
+                Event::Record { peer, bytes, .. } => {
+                    let mut input = Reader::new(&bytes);
+                    let record = input.get().unwrap();
+                    let mut run = RunReader::new(input);
+                    let pieces: Vec<_> = std::iter::from_fn(|| Some(run.next_piece().unwrap()?.0)).collect();
+                    (self.conduct)(&mut self.voice, peer, &record, &pieces);
+                }
+                Event::Cost { .. } | Event::Down { .. } => {}
+            }
+        }
+        for (&peer, _) in self.voice.queues.iter().filter(|(_, queue)| !queue.is_empty()) {
+            self.link.wake(peer, Lane::Urgent);
+        }
+        let mut bytes = Vec::new();
+        self.link.poll_transmit(now.mono, &mut self.voice, &mut bytes).map(|transmit| (transmit, bytes))
+    }
+}
+
+impl Outbound for Voice {
+    fn pull(&mut self, peer: NodeId, _: Lane, out: &mut Vec<u8>) {
+        out.extend(self.queues.get_mut(&peer).and_then(VecDeque::pop_front).unwrap_or_default());
+    }
+}
+
+impl Voice {
+    pub fn say(&mut self, to: NodeId, record: &Record) {
+        self.queues.entry(to).or_default().push_back(record.to_bytes());
+    }
+
+    /// Advertises `post` as the post itself would, at no cost.
+    pub fn claim_route(&mut self, to: NodeId, post: NodeId) {
+        let mut router = Router::new(post, Role::Post, 0);
+        router.meet(to, Role::Sensor, 0);
+        self.say(to, &Record::Gossip(router.next_gossip(to).unwrap()));
+    }
+
+    /// Wants whatever is offered and signals custody of whatever is sent, as an honest node does.
+    pub fn swallow(&mut self, from: NodeId, record: &Record, pieces: &[Piece]) {
+        let answer = match record {
+            Record::Offer(offer) => {
+                Answer { offered_bytes: offer.bytes, wanted: offer.pieces.clone(), ..Answer::new(offer.terms) }
+            }
+            Record::Run(run) => Answer { taken: numbers(pieces), ..Answer::new(run.terms) },
+            _ => return,
+        };
+        self.say(from, &Record::Answer(answer));
+    }
+
+    pub fn pass(&mut self, to: NodeId, flow: FlowId, purpose: Purpose, piece: Piece, age: Age) {
+        let (terms, takers_ms) = (Terms { flow, purpose, round: 0 }, self.now.mono.as_millis());
+        let mut bytes = Record::Run(RunHeader { terms, unshared: true, fresh: true, takers_ms }).to_bytes();
+        RunWriter::default().push(piece, age, &mut bytes);
+        self.queues.entry(to).or_default().push_back(bytes);
+    }
+
+    /// Makes up message `id`, and seals it as well as the rogue's keys allow.
+    pub fn forge(&mut self, to: u32, id: MessageId, purpose: Purpose, body: &[u8]) {
+        let order = id.flow.class.is_urgent().then(|| Box::new(Order { uptime_s: 1, after: Vec::new() }));
+        let (len, seal) = (body.len() as u64, self.keyring.seal_kind(&id.flow));
+        let head = Head { lifetime_ms: 1 << 30, floor: id.seq, len, first: None, order, seal };
+        let mut sealed = Vec::new();
+        self.keyring.seal(&id.flow, id.seq, &head, body, &mut sealed);
+        let piece = Piece { seq: id.seq, head, travel: Travel::default(), sealed: &sealed };
+        self.pass(NodeId(to), id.flow, purpose, piece, Age::default());
+    }
+
+    fn greet(&mut self, peer: NodeId) {
+        let (time, monotonic_ms) = (Clock::start(None, 0, self.now).testify(), self.now.mono.as_millis());
+        self.say(peer, &Record::Hello(Hello { time, monotonic_ms, profile: Profile::default(), decrees: 0 }));
+    }
+}
+
+pub fn numbers(pieces: &[Piece]) -> Ranges {
+    pieces.iter().map(|piece| piece.seq).collect()
+}
+
+/// Says nothing unless the test speaks for it.
+pub fn silent(_: &mut Voice, _: NodeId, _: &Record, _: &[Piece]) {}
+
+/// Claims to be next to post 1, takes custody of everything, and keeps nothing.
+pub fn black_hole(voice: &mut Voice, from: NodeId, record: &Record, pieces: &[Piece]) {
+    if let Record::Hello(_) = record {
+        voice.claim_route(from, NodeId(1));
+    }
+    voice.swallow(from, record, pieces);
+}
