@@ -22,6 +22,7 @@ pub enum Policy {
     Ember,
     Epidemic,
     Spray,
+    SprayPlus,
     Prophet,
 }
 
@@ -30,7 +31,8 @@ impl Policy {
         match self {
             Self::Ember => Box::new(ember::Ember::new(role, now)),
             Self::Epidemic => Box::new(epidemic::Epidemic),
-            Self::Spray => Box::new(spray::SprayAndWait),
+            Self::Spray => Box::new(spray::SprayAndWait { knows_islands: false }),
+            Self::SprayPlus => Box::new(spray::SprayAndWait { knows_islands: true }),
             Self::Prophet => Box::new(prophet::Prophet::new(me, now)),
         }
     }
@@ -39,7 +41,7 @@ impl Policy {
     pub fn depth_limit(self, class: Class, age: Duration) -> Option<u8> {
         match self {
             Self::Ember => Some(ember::depth_limit(class, age)),
-            Self::Spray => Some(spray::DEPTH),
+            Self::Spray | Self::SprayPlus => Some(spray::DEPTH),
             Self::Epidemic | Self::Prophet => None,
         }
     }
@@ -50,7 +52,7 @@ impl FromStr for Policy {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let name = serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text);
-        let expected = "ember, epidemic, spray or prophet";
+        let expected = "ember, epidemic, spray, spray-plus or prophet";
         Self::deserialize(name).map_err(|_| BadName { found: text.to_owned(), expected })
     }
 }

@@ -12,7 +12,8 @@ const FIRST_THRESHOLD: f32 = 0.1;
 const BETA: f32 = 0.9;
 const GAMMA: f32 = 0.999;
 const DELTA: f32 = 0.01;
-const TIME_UNIT_S: f32 = 1.0;
+/// The RFC leaves this to the deployment. A post must be remembered for longer than a carrier's round.
+const TIME_UNIT_S: f32 = 30.0;
 const TYPICAL_INTERVAL_S: f32 = 600.0;
 /// As many as fit in one record.
 const MOST_LISTED: usize = 2000;
@@ -85,6 +86,12 @@ impl Scheme for Prophet {
         self.age(now);
         let scaled = |(&node, entry): (&NodeId, &Entry)| (node, (entry.predictability * SCALE) as u16);
         Profile { roaming: false, prospects: self.table.iter().map(scaled).take(MOST_LISTED).collect() }
+    }
+
+    /// The RFC repeats its exchange during a long contact, so that a sensor learns which neighbours carriers pass.
+    /// Here it happens once a meeting, and the route to the nearest carrier stands in for the repeats.
+    fn drains_islands(&self) -> bool {
+        true
     }
 
     fn appetite(&self, flow: &FlowId, _: bool, other: Encounter, now: Instant) -> Option<Appetite> {

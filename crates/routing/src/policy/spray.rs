@@ -7,9 +7,20 @@ use super::{Appetite, Encounter, Scheme};
 /// 32 copies.
 pub(super) const DEPTH: u8 = 5;
 
-pub(super) struct SprayAndWait;
+pub(super) struct SprayAndWait {
+    /// It crosses islands of sensors as the default scheme does, and so differs only in who gets a copy.
+    pub knows_islands: bool,
+}
 
 impl Scheme for SprayAndWait {
+    fn drains_islands(&self) -> bool {
+        self.knows_islands
+    }
+
+    fn bridges_islands(&self, _: Instant) -> bool {
+        self.knows_islands
+    }
+
     /// Only carriers are sprayed. The scheme assumes that every node moves, and fixed ones would strand its copies.
     fn appetite(&self, _: &FlowId, _: bool, other: Encounter, _: Instant) -> Option<Appetite> {
         other.role.is_carrier().then(Appetite::default)
