@@ -16,6 +16,7 @@ mod init;
 mod man;
 mod node;
 mod openapi;
+mod plan;
 mod publish;
 mod reader;
 mod recv;
@@ -78,6 +79,8 @@ enum Command {
     Group(group::Args),
     /// Tell a task's issuer how it went
     Finish(finish::Args),
+    /// Tell carriers when they will be in reach of which post
+    Plan(plan::Args),
     /// Say where a message is known to be, and why it waits
     Trace(trace::Args),
     /// Settle messages that may have been delivered before a disk was lost
@@ -114,6 +117,7 @@ fn main() -> ExitCode {
         Command::Cancel(args) => cancel::run(args),
         Command::Group(args) => group::run(args),
         Command::Finish(args) => finish::run(args),
+        Command::Plan(args) => plan::run(args),
         Command::Trace(args) => trace::run(args),
         Command::Doubt(args) => doubt::run(args),
         Command::Status(args) => status::run(args),

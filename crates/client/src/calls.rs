@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use embermesh_bundle::{MessageId, Wire};
-use embermesh_node::api::{Entry, Page, Read, Refusal, Reply, Report, Request, Submission, TaskResult};
+use embermesh_bundle::{MessageId, NodeId, Wire};
+use embermesh_node::api::{Entry, Page, Read, Refusal, Reply, Report, Request, Submission, TaskResult, Visit};
 use embermesh_node::status::{Status, Trace};
 use embermesh_trust::Decree;
 use serde::Serialize;
@@ -66,6 +66,12 @@ impl Client {
     /// Tells a task's issuer how it went.
     pub async fn finish(&self, task: MessageId, result: TaskResult) -> Result<(), Error> {
         self.post_for_done(&format!("/v1/messages/{task}/result"), &json::TaskResult::from(result)).await
+    }
+
+    /// Sends a carrier its flight plan, in place of any earlier one.
+    pub async fn plan(&self, carrier: NodeId, visits: Vec<Visit>) -> Result<(), Error> {
+        let visits = visits.into_iter().map(Into::into).collect();
+        self.post_for_done("/v1/plans", &json::Plan { carrier, visits }).await
     }
 
     pub async fn in_doubt(&self, max_entries: usize) -> Result<Vec<MessageId>, Error> {
@@ -136,6 +142,7 @@ impl Client {
             Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),
             Request::SettleDoubt { had, lacks } => self.settle_doubt(had, lacks).await.map(|()| Reply::Done),
             Request::Publish(decree) => self.publish(&decree).await.map(|()| Reply::Done),
+            Request::Plan { carrier, visits } => self.plan(carrier, visits).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
             Request::Status => self.status().await.map(|status| Reply::Status(Box::new(status))),
             _ => Err(Error::bad_request("it has no HTTP call of its own")),

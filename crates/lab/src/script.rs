@@ -41,9 +41,10 @@ impl Script {
         self.node_indices.get(&node).map(|&index| &self.workload.nodes[index])
     }
 
-    /// A workload's task senders are certified as issuers.
+    /// A workload's task senders and planners are certified as issuers.
     pub fn is_issuer(&self, node: NodeId) -> bool {
         self.rows_of_node[self.index_of(node)].iter().any(|&row| self.workload.traffic[row].kind == Class::Task)
+            || self.workload.plans.iter().any(|row| row.by == node)
     }
 
     pub fn message_count(&self) -> usize {

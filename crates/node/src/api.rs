@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use embermesh_bundle::{BadName, Class, Epoch, MessageId, NodeId, wire_enum, wire_struct};
+pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,8 @@ pub const MAX_INLINE_BYTES: u64 = 64 << 10;
 pub const MAX_MESSAGE_BYTES: u64 = 256 << 20;
 pub const MAX_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 pub const MAX_RESULT_BYTES: usize = 512;
+pub const MAX_PLAN_VISITS: usize = 128;
+pub const MAX_PLAN_SPAN: Duration = Duration::from_secs(48 * 3600);
 
 /// Chosen by the caller, to match a reply with its request. Every request gets exactly one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,6 +51,8 @@ pub enum Request {
     SettleDoubt { had: Vec<MessageId>, lacks: Vec<MessageId> },
     /// Obeys a decree of the fleet's authority, and spreads it through the mesh. Replies `Done` once it is synced.
     Publish(Box<Decree>),
+    /// Sends a carrier its flight plan, in place of any earlier one. Replies `Done` once that is synced.
+    Plan { carrier: NodeId, visits: Vec<Visit> },
     /// Replies `Trace`.
     Trace(MessageId),
     /// Replies `Status`.
@@ -103,6 +108,10 @@ pub enum Refusal {
     BadLifetime,
     #[error("this node is not certified to issue tasks")]
     NotAnIssuer,
+    #[error("only a post that is certified to issue tasks can publish plans")]
+    NotAPlanner,
+    #[error("the plan cannot be used: {fault}")]
+    BadPlan { fault: String },
     #[error("applications cannot send control messages")]
     ReservedClass,
     #[error("a node cannot send a message to itself")]

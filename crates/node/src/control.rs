@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
 
-use crate::api::{MAX_LIFETIME, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult};
+use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
 use crate::core::{Core, Effect};
 use crate::outbox::Draft;
@@ -26,8 +26,10 @@ pub enum Control {
     Outcomes(SharedNotice),
     /// From a device: its application has finished a task.
     Finished { task: MessageId, result: TaskResult },
+    /// From a post: when this carrier will be in reach of which post.
+    Plan(Vec<Visit>),
 }
-wire_enum!(Control { 0 => Close { flow, spans }, 1 => Outcomes(notice), 2 => Finished { task, result } });
+wire_enum!(Control { 0 => Close { flow, spans }, 1 => Outcomes(notice), 2 => Finished { task, result }, 3 => Plan(visits) });
 
 impl Core {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
@@ -49,6 +51,7 @@ impl Core {
     pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
         let (lifetime, mirrors) = match control {
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
+            Control::Plan(_) => (MAX_PLAN_SPAN, 0),
             Control::Close { .. } | Control::Outcomes { .. } => (QUESTION_LIFETIME, 0),
         };
         let body = control.to_bytes();
@@ -67,6 +70,10 @@ impl Core {
             Ok(Control::Outcomes(notice)) if between(&notice.0.flow, self.me, sender) => self.hear_outcomes(notice),
             Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
                 self.report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
+            }
+            Ok(Control::Plan(visits)) => {
+                self.hear_plan(sender, visits, sent);
+                true
             }
             _ => {
                 self.counters.rejected += 1;

@@ -13,7 +13,7 @@ use embermesh_routing::{Router, Scheme};
 use embermesh_store::{Committed, Failed};
 
 use crate::api::{Refusal, Reply, Request, RequestId};
-use crate::clock::Clock;
+use crate::clock::{Clock, Stamp};
 use crate::config::Tuning;
 use crate::flow::Flow;
 use crate::inbox::Inbox;
@@ -55,6 +55,8 @@ pub struct Core {
     pub vault: Vault,
     pub router: Router,
     pub scheme: Box<dyn Scheme>,
+    /// When the latest flight plan was published, and its note.
+    pub flight_plan: Option<(Stamp, Twins)>,
     pub flows: BTreeMap<FlowId, Box<Flow>>,
     pub neighbours: BTreeMap<NodeId, Box<Neighbour>>,
     pub outbox: Outbox,
@@ -109,6 +111,9 @@ impl Core {
                 self.settle_doubt(&had, &lacks).map(|()| self.reply_when_synced(id, Reply::Done))
             }
             Request::Publish(decree) => self.publish_decree(*decree).map(|()| self.reply_when_synced(id, Reply::Done)),
+            Request::Plan { carrier, visits } => {
+                self.publish_plan(carrier, visits).map(|()| self.reply_when_synced(id, Reply::Done))
+            }
             Request::Trace(message) => now(Reply::Trace(self.trace(message))),
             Request::Status => now(Reply::Status(Box::new(self.status()))),
         };

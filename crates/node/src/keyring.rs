@@ -55,6 +55,12 @@ impl Keyring {
         }
     }
 
+    /// A plan does not say which of its post's keys signed it, so all that are valid must be an issuer's.
+    pub fn may_publish_plans(&self, node: NodeId) -> bool {
+        let valid = self.certificates(node).filter(|one| !self.is_revoked(node, one.generation));
+        self.is_post(node) && valid.map(|one| one.issuer).min() == Some(true)
+    }
+
     pub fn seal_kind(&self, flow: &FlowId) -> SealKind {
         match (self.is_post(flow.destination), flow.class) {
             (true, Class::Task) => SealKind::Signature(None),

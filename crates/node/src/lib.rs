@@ -16,6 +16,7 @@ mod decrees;
 #[cfg(test)]
 mod exhaustive;
 mod expiry;
+mod flight_plan;
 mod flow;
 mod inbox;
 mod inspect;

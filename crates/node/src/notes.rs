@@ -5,6 +5,7 @@ use embermesh_trust::Decree;
 
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp};
+use crate::flight_plan::FlightPlan;
 use crate::inbox::{Issuer, Run};
 use crate::log::Marks;
 use crate::outbox::{Awaited, KeyBatch};
@@ -45,6 +46,7 @@ pub enum Note {
     Decree(Box<Decree>),
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
     Census(u32),
+    FlightPlan(FlightPlan),
 }
 wire_enum!(Note {
     1 => Mark { version, lost_at },
@@ -61,6 +63,7 @@ wire_enum!(Note {
     12 => Reports { index, reports },
     13 => Decree(decree),
     14 => Census(sum),
+    15 => FlightPlan(plan),
 });
 
 impl Note {
@@ -82,6 +85,7 @@ impl Note {
             Self::Awaited(awaited) => Some(awaited.stamp.at),
             Self::Ledger { touched, .. } => Some(touched.at),
             Self::Issuer(issuer) => Some(issuer.task.at),
+            Self::FlightPlan(plan) => Some(plan.published.at),
             _ => None,
         }
     }

@@ -156,6 +156,7 @@ impl Core {
             vault,
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, now),
+            flight_plan: None,
             flows: BTreeMap::new(),
             neighbours: BTreeMap::new(),
             outbox: Outbox::new(epoch),
@@ -221,6 +222,7 @@ impl Core {
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
+            Note::FlightPlan(plan) => self.follow_plan(&plan, twins),
             Note::Decree(decree) => self.obey(*decree, true),
         }
         Ok(())

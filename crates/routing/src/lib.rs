@@ -11,5 +11,5 @@ mod search;
 mod trails;
 
 pub use gossip::Gossip;
-pub use policy::{Appetite, Encounter, Policy, Profile, Scheme};
+pub use policy::{Appetite, Encounter, Policy, Profile, Scheme, Visit};
 pub use router::{Hop, Router};

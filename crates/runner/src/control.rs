@@ -57,8 +57,8 @@ pub struct Whole {
 
 /// Tells apart the workloads, and the versions of this program, that must not meet in one run.
 pub fn fingerprint(workload: &Workload) -> String {
-    let Workload { duration_s, seed, radios, nodes, traffic, faults, contacts, .. } = workload;
-    let facts = (env!("CARGO_PKG_VERSION"), duration_s, seed, radios, nodes, traffic, faults, contacts.len());
+    let Workload { duration_s, seed, radios, nodes, traffic, faults, plans, contacts, .. } = workload;
+    let facts = (env!("CARGO_PKG_VERSION"), duration_s, seed, radios, nodes, traffic, faults, plans, contacts.len());
     blake3::hash(format!("{facts:?}").as_bytes()).to_string()
 }
 

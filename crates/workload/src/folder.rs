@@ -1,4 +1,4 @@
-//! A workload as a folder of five files, with an optional sixth for the replay.
+//! A workload as a folder of five files, with optional ones for flight plans and the replay.
 
 mod read;
 mod write;
@@ -15,4 +15,5 @@ const NODES: Sheet = Sheet { file: "nodes.csv", columns: &["node", "role", "radi
 const CONTACTS: Sheet = Sheet { file: "contacts.csv", columns: &["start_s", "end_s", "a", "b", "radio", "loss"] };
 const TRAFFIC: Sheet =
     Sheet { file: "traffic.csv", columns: &["at_s", "from", "to", "kind", "bytes", "lifetime_s", "count", "every_s"] };
+const PLANS: Sheet = Sheet { file: "plans.csv", columns: &["at_s", "by", "carrier", "post", "from_s", "until_s"] };
 const FAULTS: Sheet = Sheet { file: "faults.csv", columns: &["at_s", "node", "fault", "for_s", "value"] };

@@ -19,7 +19,7 @@ mod table;
 use std::path::Path;
 
 pub use error::Error;
-pub use model::{Contact, Fault, FaultKind, Message, Node, Radio, Traffic, Workload};
+pub use model::{Contact, Fault, FaultKind, Message, Node, PlannedVisit, Radio, Traffic, Workload};
 pub use scene::{Fix, Jammer, Point, Scene, Track};
 pub use table::{Row, Table};
 

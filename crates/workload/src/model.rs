@@ -22,6 +22,7 @@ pub struct Workload {
     pub contacts: Vec<Contact>,
     pub traffic: Vec<Traffic>,
     pub faults: Vec<Fault>,
+    pub plans: Vec<PlannedVisit>,
     pub scene: Option<Scene>,
 }
 
@@ -98,6 +99,17 @@ pub enum FaultKind {
     Rollback,
     Clock,
     AppDown,
+}
+
+/// What the post `by` publishes at `at_s`, truly or not. Rows that share those and a carrier are one flight plan.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PlannedVisit {
+    pub at_s: f64,
+    pub by: NodeId,
+    pub carrier: NodeId,
+    pub post: NodeId,
+    pub from_s: f64,
+    pub until_s: f64,
 }
 
 impl Workload {
@@ -180,6 +192,14 @@ impl Fault {
             // A receiver that has lost GPS can be wrong by decades.
             _ => within("value", self.value, -1e10, 1e10),
         }
+    }
+}
+
+impl PlannedVisit {
+    pub(crate) fn check(&self) -> Result<(), String> {
+        within("at_s", self.at_s, 0.0, limits::SECONDS)?;
+        within("from_s", self.from_s, -limits::SECONDS, limits::SECONDS)?;
+        within("until_s", self.until_s, self.from_s, limits::SECONDS)
     }
 }
 

@@ -5,6 +5,7 @@ mod fleet;
 mod links;
 mod mobility;
 mod placement;
+mod plans;
 mod spec;
 mod values;
 
@@ -55,6 +56,7 @@ enum Stream {
     Partitions,
     Traffic,
     Faults,
+    Plans,
 }
 
 impl Scenario<'_> {
@@ -99,10 +101,11 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let (contacts, jammers) = links::contacts(&scenario, &fleet)?;
     let traffic = activity::traffic(&scenario, &fleet)?;
     let faults = activity::faults(&scenario, &fleet)?;
+    let plans = plans::plans(&scenario, &fleet, &contacts)?;
 
     let (nodes, tracks) = fleet.into_nodes_and_tracks();
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
     let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers });
     let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
-    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, scene })
+    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, plans, scene })
 }

@@ -5,6 +5,7 @@ mod interface;
 mod keys;
 mod life;
 mod plain_udp;
+mod plans;
 mod post;
 mod rig;
 mod settings;

@@ -2,11 +2,13 @@
 
 mod fields;
 pub mod limits;
+mod plans;
 mod problem;
 mod receiving;
 mod sending;
 
 pub use fields::{Base64, Seconds};
+pub use plans::{Plan, Visit};
 pub use problem::Problem;
 pub use receiving::*;
 pub use sending::*;

@@ -56,7 +56,7 @@ impl From<Refusal> for Failure {
         let status = match refusal {
             _ if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
-            Refusal::NotAnIssuer | Refusal::ForeignDecree => StatusCode::FORBIDDEN,
+            Refusal::NotAnIssuer | Refusal::NotAPlanner | Refusal::ForeignDecree => StatusCode::FORBIDDEN,
             Refusal::UnknownMessage => StatusCode::NOT_FOUND,
             _ => StatusCode::BAD_REQUEST,
         };

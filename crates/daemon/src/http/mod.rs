@@ -34,6 +34,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/messages/{id}/cancel", post(sending::cancel))
         .route("/v1/messages/{id}/result", post(sending::finish))
         .route("/v1/decrees", post(sending::publish))
+        .route("/v1/plans", post(sending::plan))
         .route("/v1/status", get(state::status))
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .route("/metrics", get(metrics::metrics))
@@ -55,6 +56,7 @@ fn routes(node: Handle) -> Router {
         files::download,
         sending::cancel,
         sending::finish,
+        sending::plan,
         sending::publish,
         state::status,
         metrics::metrics,

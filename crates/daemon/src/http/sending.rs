@@ -1,9 +1,9 @@
 //! Submitting messages, and following them up.
 
 use axum::extract::State;
-use embermesh_bundle::{MessageId, Wire};
+use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
-use embermesh_client::json::{Accepted, Batch, BatchResults, Done, Message, Publication, TaskResult};
+use embermesh_client::json::{Accepted, Batch, BatchResults, Done, Message, Plan, Publication, TaskResult};
 use embermesh_node::api::{Reply, Request, Submission};
 
 use super::{Failure, Json, Path};
@@ -67,6 +67,20 @@ pub async fn finish(
 pub async fn publish(State(node): State<Handle>, Json(publication): Json<Publication>) -> Result<Json<Done>, Failure> {
     let decree = Wire::from_bytes(&publication.decree_base64.0).map_err(Failure::bad_request)?;
     done(node.call(Request::Publish(decree)).await?)
+}
+
+/// Send a carrier its flight plan
+///
+/// Only a post that may issue tasks can. The reply comes once the plan is synced to this node's disk.
+#[utoipa::path(post, path = "/v1/plans", request_body = Plan, responses((status = 200, body = Done), Failure))]
+pub async fn plan(
+    State(node): State<Handle>,
+    Json(Plan { carrier, visits }): Json<Plan>,
+) -> Result<Json<Done>, Failure> {
+    if carrier == NodeId(0) {
+        return Err(Failure::bad_request("`carrier` must be a node number, and those start at 1"));
+    }
+    done(node.call(Request::Plan { carrier, visits: visits.into_iter().map(Into::into).collect() }).await?)
 }
 
 pub(super) fn accepted(reply: Reply) -> Result<Json<Accepted>, Failure> {

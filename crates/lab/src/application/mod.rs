@@ -3,6 +3,7 @@
 //! It is as simple as a real one may be. It outlives its node's faults, retries a submit under the same key,
 //! remembers only its two positions, and never filters duplicates.
 
+mod planner;
 mod reader;
 mod sender;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_node::api::{Reply, Request, RequestId};
 
+use self::planner::Planner;
 use self::reader::{Inbox, Reports};
 use self::sender::Sender;
 use crate::{Log, Script};
@@ -28,6 +30,7 @@ pub enum Failure {
 /// [`Self::poll_deadline`]. Several requests may be out at once; each must get a reply or a failure.
 pub struct Application {
     sender: Sender,
+    planner: Planner,
     inbox: Inbox,
     reports: Reports,
     requests_made: u64,
@@ -39,6 +42,7 @@ impl Application {
     pub fn new(script: &Arc<Script>, node: NodeId) -> Self {
         Self {
             sender: Sender::new(Arc::clone(script), node),
+            planner: Planner::new(script, node),
             inbox: Inbox::new(Arc::clone(script), node),
             reports: Reports::new(node),
             requests_made: 0,
@@ -54,6 +58,7 @@ impl Application {
     /// `zero` is the workload's time 0.
     pub fn start_clock(&mut self, zero: Instant) {
         self.sender.start_clock(zero);
+        self.planner.start_clock(zero);
     }
 
     /// While down it makes no requests, and the replies to its reads are lost.
@@ -71,7 +76,7 @@ impl Application {
         }
         let id = RequestId(self.requests_made);
         let read = self.inbox.poll(now, id).or_else(|| self.reports.poll(now, id));
-        let request = read.or_else(|| self.sender.poll(now, id))?;
+        let request = read.or_else(|| self.sender.poll(now, id)).or_else(|| self.planner.poll(now, id))?;
         self.requests_made += 1;
         Some((id, request))
     }
@@ -81,6 +86,8 @@ impl Application {
             self.inbox.handle_reply(now, reply, log);
         } else if self.reports.awaits(id) {
             self.reports.handle_reply(now, reply, log);
+        } else if self.planner.awaits(id) {
+            self.planner.handle_reply(now, &reply);
         } else {
             self.sender.handle_reply(now, id, reply, log);
         }
@@ -91,13 +98,16 @@ impl Application {
             self.inbox.retry_later(now);
         } else if self.reports.awaits(id) {
             self.reports.retry_later(now);
+        } else if self.planner.awaits(id) {
+            self.planner.retry_later(now);
         } else {
             self.sender.handle_failure(now, id, failure);
         }
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        let deadlines = [self.sender.deadline(), self.inbox.deadline(), self.reports.deadline()];
+        let deadlines =
+            [self.sender.deadline(), self.planner.deadline(), self.inbox.deadline(), self.reports.deadline()];
         deadlines.into_iter().flatten().min().filter(|_| !self.down)
     }
 }

@@ -3,6 +3,7 @@
 mod clocks;
 mod custody;
 mod damage;
+mod flight_plans;
 mod full_stores;
 mod lost_disks;
 mod reports;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 
 use super::history::History;
-use super::{Appetite, Encounter, Profile, Scheme};
+use super::{Appetite, Encounter, Profile, Scheme, Visit};
 
 pub(super) fn depth_limit(class: Class, age: Duration) -> u8 {
     let (at_first, doubling_s, at_last) = match class {
@@ -62,7 +62,14 @@ impl Scheme for Ember {
         }
     }
 
+    fn follow_plan(&mut self, visits: &[Visit], age: Duration, now: Instant) {
+        if self.role.is_carrier() {
+            self.history.timetable.follow(visits, age, now);
+        }
+    }
+
     fn profile(&mut self, listener: Role, now: Instant) -> Profile {
+        self.history.timetable.review(now);
         let most = if listener == Role::Sensor { 3 } else { usize::MAX };
         Profile { roaming: self.history.is_roaming(now), prospects: self.history.prospects(most, now) }
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 
 use super::Profile;
+use super::timetable::Timetable;
 
 /// Old habits fade with this time constant, so that a change of shift is learnt.
 const MEMORY_S: f32 = 3600.0;
@@ -58,15 +59,24 @@ pub(super) struct History {
     hearsay: BTreeMap<NodeId, (f32, Instant)>,
     faces: VecDeque<NodeId>,
     last_stranger: Option<Instant>,
+    pub timetable: Timetable,
 }
 
 impl History {
     pub fn new(now: Instant) -> Self {
         let (direct, hearsay) = (BTreeMap::new(), BTreeMap::new());
-        Self { started: now, direct, hearsay, faces: VecDeque::new(), last_stranger: None }
+        Self {
+            started: now,
+            direct,
+            hearsay,
+            faces: VecDeque::new(),
+            last_stranger: None,
+            timetable: Timetable::default(),
+        }
     }
 
     pub fn reach(&mut self, posts: &[NodeId], now: Instant) {
+        self.timetable.reach(posts, now);
         for &post in posts {
             self.direct.entry(post).or_insert(Spells { since: self.started, ..Spells::default() });
         }
@@ -95,21 +105,23 @@ impl History {
     }
 
     pub fn is_roaming(&self, now: Instant) -> bool {
-        self.last_stranger.is_some_and(|met| now - met < ROAMING_MEMORY)
+        self.last_stranger.is_some_and(|met| now - met < ROAMING_MEMORY) || self.timetable.is_in_force()
     }
 
     /// How long something for `post` can expect to wait here.
     pub fn wait_s(&self, post: NodeId, now: Instant) -> Option<f32> {
         let direct = self.direct.get(&post).map(|spells| spells.mean_wait_s(now));
+        let direct = self.timetable.wait_s(post, direct.unwrap_or(HORIZON_S), now).or(direct);
         let hearsay = self.hearsay.get(&post).map(|&claim| aged(claim, now));
         direct.into_iter().chain(hearsay).reduce(f32::min).filter(|&wait_s| wait_s < HORIZON_S)
     }
 
     /// The `most` shortest waits, sorted by post.
     pub fn prospects(&self, most: usize, now: Instant) -> Vec<(NodeId, u16)> {
-        let posts = self.direct.keys().chain(self.hearsay.keys().filter(|post| !self.direct.contains_key(post)));
-        let mut waits: Vec<_> = posts.filter_map(|&post| Some((post, self.wait_s(post, now)? as u16))).collect();
+        let posts = self.direct.keys().chain(self.hearsay.keys()).copied().chain(self.timetable.posts());
+        let mut waits: Vec<_> = posts.filter_map(|post| Some((post, self.wait_s(post, now)? as u16))).collect();
         waits.sort_unstable_by_key(|&(post, wait_s)| (wait_s, post));
+        waits.dedup();
         waits.truncate(most.min(MOST_POSTS));
         waits.sort_unstable();
         waits

@@ -8,12 +8,14 @@ mod epidemic;
 mod history;
 mod prophet;
 mod spray;
+mod timetable;
 
 use std::str::FromStr;
 use std::time::Duration;
 
 use embermesh_bundle::{BadName, Class, FlowId, Instant, NodeId, Role, wire_struct};
 use serde::{Deserialize, Serialize};
+pub use timetable::Visit;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -97,6 +99,9 @@ pub trait Scheme: Send {
 
     /// The posts to which there is a live route have changed.
     fn reach(&mut self, _posts: &[NodeId], _now: Instant) {}
+
+    /// An operator has said, `age` ago, when this node will be in reach of which post.
+    fn follow_plan(&mut self, _visits: &[Visit], _age: Duration, _now: Instant) {}
 
     fn profile(&mut self, _listener: Role, _now: Instant) -> Profile {
         Profile::default()

@@ -1,14 +1,16 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{NodeId, Role};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{CONTACTS, FAULTS, NODES, SCENE, SETTINGS, Sheet, TRAFFIC};
+use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TRAFFIC};
 use crate::model::{radio_index, within};
 use crate::source::Source;
-use crate::{Contact, Error, Fault, FaultKind, Node, Radio, Row, Scene, Table, Traffic, Workload, limits};
+use crate::{
+    Contact, Error, Fault, FaultKind, Node, PlannedVisit, Radio, Row, Scene, Table, Traffic, Workload, limits,
+};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,8 +48,10 @@ impl Workload {
             Ok(traffic)
         })?;
         let faults = open(FAULTS)?.rows(|row| roster.fault(row))?;
+        let has_plans = folder.join(PLANS.file).exists();
+        let plans = if has_plans { open(PLANS)?.rows(|row| roster.planned_visit(row))? } else { Vec::new() };
         let scene = read_scene(&folder.join(SCENE))?;
-        Ok(Self { nodes, contacts, traffic, faults, scene, ..settings })
+        Ok(Self { nodes, contacts, traffic, faults, plans, scene, ..settings })
     }
 }
 
@@ -129,6 +133,17 @@ impl Roster<'_> {
         };
         traffic.check().map_err(|cause| row.error(cause))?;
         Ok(traffic)
+    }
+
+    fn planned_visit(&self, row: &Row) -> Result<PlannedVisit, Error> {
+        let (by, carrier, post) = (self.node(row, "by")?, self.node(row, "carrier")?, self.node(row, "post")?);
+        if by.role != Role::Post || post.role != Role::Post || !carrier.role.is_carrier() {
+            return Err(row.error("`by` and `post` must be posts, and `carrier` a drone or a truck"));
+        }
+        let (at_s, from_s, until_s) = (row.number("at_s")?, row.number("from_s")?, row.number("until_s")?);
+        let visit = PlannedVisit { at_s, by: by.id, carrier: carrier.id, post: post.id, from_s, until_s };
+        visit.check().map_err(|cause| row.error(cause))?;
+        Ok(visit)
     }
 
     fn fault(&self, row: &Row) -> Result<Fault, Error> {

@@ -2,8 +2,8 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use super::{CONTACTS, FAULTS, NODES, SCENE, SETTINGS, Sheet, TRAFFIC};
-use crate::{Contact, Error, Fault, Node, Radio, Traffic, Workload};
+use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TRAFFIC};
+use crate::{Contact, Error, Fault, Node, PlannedVisit, Radio, Traffic, Workload};
 
 type Out = BufWriter<File>;
 
@@ -26,6 +26,16 @@ impl Workload {
         write_sheet(folder, FAULTS, &self.faults, |out, Fault { at_s, node, kind, for_s, value }| {
             writeln!(out, "{at_s},{node},{kind},{for_s},{value}")
         })?;
+        if !self.plans.is_empty() || folder.join(PLANS.file).exists() {
+            write_sheet(
+                folder,
+                PLANS,
+                &self.plans,
+                |out, PlannedVisit { at_s, by, carrier, post, from_s, until_s }| {
+                    writeln!(out, "{at_s},{by},{carrier},{post},{from_s},{until_s}")
+                },
+            )?;
+        }
         let path = folder.join(SCENE);
         match &self.scene {
             Some(scene) => write_file(&path, |out| Ok(serde_json::to_writer(out, scene)?)),

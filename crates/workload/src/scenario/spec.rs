@@ -35,6 +35,8 @@ pub struct Spec {
     pub traffic: Vec<Spanned<TrafficSpec>>,
     #[serde(default)]
     pub faults: Vec<Spanned<FaultSpec>>,
+    #[serde(default)]
+    pub plans: Vec<Spanned<PlanSpec>>,
 }
 
 #[derive(Deserialize)]
@@ -173,6 +175,19 @@ pub struct TrafficSpec {
     pub until_s: Option<Time>,
     pub at_s: Option<Time>,
     pub count: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlanSpec {
+    pub nodes: Spanned<Selector>,
+    #[serde(default)]
+    pub at_s: Length,
+    pub until_s: Option<Length>,
+    #[serde(default)]
+    pub error_s: Spread,
+    #[serde(default)]
+    pub swapped: bool,
 }
 
 #[derive(Deserialize)]

@@ -158,3 +158,15 @@ fn the_busybodies_never_meet_the_post() {
     assert_eq!(pairs.iter().filter(|(a, _)| *a == Role::Post).collect::<Vec<_>>(), [&(Role::Post, Role::Truck)]);
     assert!(pairs.contains(&(Role::Drone, Role::Truck)));
 }
+
+#[test]
+fn a_plan_lists_the_true_visits_unless_it_is_asked_to_be_wrong() {
+    let planned = |keys: &str| {
+        let drone = passing("drone", "{ waypoints = [[-500, 60], [500, 60]], speed_mps = 10 }");
+        let workload = compile(&format!("{drone}[[plans]]\nnodes = 'drone'\n{keys}")).unwrap();
+        assert_eq!(crate::saved_and_loaded(&workload).plans, workload.plans);
+        workload.plans.iter().map(|row| (row.carrier.0, row.post.0, row.from_s, row.until_s)).collect::<Vec<_>>()
+    };
+    assert_eq!(planned(""), [(2, 1, 42.0, 58.0)]);
+    assert!([[(2, 1, 12.0, 28.0)], [(2, 1, 72.0, 88.0)]].iter().any(|moved| planned("error_s = 30") == moved));
+}
