@@ -16,6 +16,7 @@ SECOND_COPY_S = 30
 REPAIR_S = 90
 PATH_S = 60
 DELIVERY_S = 30
+CANCELLED_OVERDUE_S = 10
 TEMPORARY_CAUSES = {"store_full", "disk_full", "too_many_unsettled", "rate_limited"}
 
 
@@ -161,7 +162,8 @@ def reports_come(history: History) -> Findings:
                 yield "no receipt", story
         elif final == inf and story.reported("overdue") < inf:
             yield "overdue never settled", story
-        due = story.latest_end + 2 * SLACK_S
+        grace_s = CANCELLED_OVERDUE_S if story.when("cancel") < inf else SLACK_S
+        due = story.latest_end + grace_s + SLACK_S
         if (
             min(story.when("delivered"), history.ended, final) > due
             and story.reported("overdue") > due
