@@ -22,7 +22,7 @@ few lines can ask for any amount (`on_s = 1e-300`), every list that the compiler
 
 Pure noise rarely gets past a parser's syntax. The property tests instead swap the numbers of a good file for awkward
 ones, and demand an error or a workload that survives being saved and loaded. A cargo-fuzz target
-(`crates/workload/fuzz`) offers each input to all ten parsers; ten minutes and 271,000 inputs found nothing.
+(`fuzz/workload.rs`) offers each input to all ten parsers; ten minutes and 271,000 inputs found nothing.
 
 **Traces.** Each format says something that a workload cannot, and each loss is printed as a note.
 

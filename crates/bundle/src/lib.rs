@@ -1,6 +1,8 @@
 //! The vocabulary that every other crate shares: names, time, sets of ranges, and their encoding.
 
 mod codec;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod ids;
 mod ranges;
 mod time;

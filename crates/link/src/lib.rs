@@ -23,3 +23,5 @@ mod wire;
 
 pub use api::{Event, Lane, MAX_PEERS, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit};
 pub use link::Link;
+#[cfg(feature = "fuzzing")]
+pub use link::fuzzing;

@@ -18,6 +18,8 @@ mod exhaustive;
 mod expiry;
 mod flight_plan;
 mod flow;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod inbox;
 mod inspect;
 mod keyring;

@@ -17,7 +17,7 @@ use crate::status::Holding;
 /// order, then call [`Node::handle_timeout`] at [`Node::poll_deadline`]. Time must never run backward.
 pub struct Node {
     link: Link,
-    core: Core,
+    pub(crate) core: Core,
 }
 
 impl Node {

@@ -1,5 +1,7 @@
 //! The link layer of one node: its radios, its peers and their timers.
 
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod greet;
 mod receive;
 mod transmit;

@@ -207,6 +207,10 @@ impl Mesh {
         self.hosts[&node].node.holdings().iter().any(|holding| holding.flow == id.flow && holding.owed.contains(id.seq))
     }
 
+    pub fn flows_in_memory(&self, node: u32) -> usize {
+        self.hosts[&node].node.core.flows.len()
+    }
+
     fn clocks(&self) -> Now {
         Now { mono: self.now, wall_ms: 1_800_000_000_000 + self.now.as_millis() as i64 }
     }

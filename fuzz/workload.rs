@@ -1,9 +1,4 @@
-//! Offers the same bytes to every parser. From `crates/workload`:
-//!
-//!     mkdir -p fuzz/corpus && cp ../../scenarios/{demo,flapping}.toml fuzz/corpus
-//!     cargo +nightly fuzz run --sanitizer none files fuzz/corpus
-//!
-//! Workload tables and traces make further good seeds.
+//! Offers the same bytes to every parser. Seed it with `scenarios`, workload tables and traces.
 
 #![no_main]
 

@@ -1,6 +1,4 @@
-//! Reads the same bytes as each thing that a peer can send. From `crates/gateway`:
-//!
-//!     mkdir -p fuzz/corpus && cargo fuzz run --sanitizer none peer fuzz/corpus tests/vectors
+//! Reads the same bytes as each thing that a peer can send. Seed it with `crates/gateway/tests/vectors`.
 
 #![no_main]
 

@@ -1,0 +1,51 @@
+//! No record panics a node, makes it spin, or makes it grow without bound.
+
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::fuzzing::Dice;
+use embermesh_bundle::{Class, Epoch, FlowId, NodeId, Ranges};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::mesh::Mesh;
+use super::rogue::silent;
+use crate::fuzzing::{converse, decode};
+use crate::wire::{Offer, Purpose, Record, Terms};
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 1000, rng_seed: RngSeed::Fixed(7), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn any_bytes_decode_or_are_refused(bytes in vec(any::<u8>(), 0..200)) {
+        decode(&bytes);
+    }
+
+    #[test]
+    fn live_nodes_survive_any_conversation_and_its_records_decode_when_spoilt(bytes in vec(any::<u8>(), 0..1500)) {
+        let mut dice = Dice(&bytes);
+        for mut record in converse(&bytes) {
+            decode(&record);
+            dice.spoil(&mut record);
+            decode(&record);
+        }
+    }
+}
+
+#[test]
+fn offers_and_questions_about_endless_flows_take_bounded_memory() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.capture(&[2], silent);
+    mesh.run_for(30);
+    for number in 0..20_000 {
+        let flow =
+            FlowId { destination: NodeId(1), source: NodeId(5), class: Class::Reading, epoch: Epoch::new(number) };
+        let (terms, pieces) = (Terms { flow, purpose: Purpose::Forward, round: 0 }, Ranges::from(0..9));
+        let offer = Record::Offer(Offer { terms, pieces: pieces.clone(), bytes: 900, mirrors: 0 });
+        mesh.rogue().voice.say(NodeId(2), &if number % 2 == 0 { offer } else { Record::Question { flow, pieces } });
+    }
+    mesh.run_for(60);
+    assert!((1000..2100).contains(&mesh.flows_in_memory(2)), "{}", mesh.flows_in_memory(2));
+    mesh.send(2, 1, Class::Reading, b"fire");
+    mesh.run_for(5);
+    assert_eq!(mesh.bodies(1), ["fire"]);
+}

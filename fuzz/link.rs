@@ -1,0 +1,5 @@
+//! Calls, handshakes and frames, spoilt outside and inside their encryption.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = embermesh_link::fuzzing::converse(bytes));

@@ -1,0 +1,5 @@
+//! Live nodes that hear spoilt, misdirected and forged records.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = embermesh_node::fuzzing::converse(bytes));
