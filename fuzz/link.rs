@@ -2,4 +2,6 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = embermesh_link::fuzzing::converse(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    embermesh_link::fuzzing::converse(bytes);
+});

@@ -2,4 +2,6 @@
 
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = embermesh_node::fuzzing::converse(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    embermesh_node::fuzzing::converse(bytes);
+});

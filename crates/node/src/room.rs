@@ -19,6 +19,8 @@ const SPARES_EVICTED_FROM: u64 = 50;
 const IN_TRANSIT: u64 = 55;
 const MIRRORS: u64 = 68;
 const FILE_MIRRORS: u64 = 73;
+/// So that a neighbour's files cannot deny another's few readings their second disk.
+const SMALL_MIRRORS: u64 = 77;
 const OWN: u64 = 80;
 const PASSING: u64 = 86;
 const URGENT: u64 = 91;
@@ -80,6 +82,7 @@ impl Core {
             _ if ends_here => PASSING,
             Purpose::Mirror if id.class == Class::Bulk => FILE_MIRRORS,
             _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
+            Purpose::Mirror if flow_bytes < self.share(SMALL_MIRRORS - FILE_MIRRORS) => SMALL_MIRRORS,
             Purpose::Mirror => MIRRORS,
             _ => IN_TRANSIT,
         };

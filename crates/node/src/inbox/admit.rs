@@ -5,7 +5,7 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq, Wire};
 use embermesh_store::Full;
 
-use super::Run;
+use super::{Run, largest_of};
 use crate::clock::Age;
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
@@ -36,9 +36,12 @@ pub struct TurnedAway {
 impl Core {
     /// Checks a piece that has reached its destination, before it is stored.
     pub fn vet_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
-        if !self.keyring.is_genuine(&id, piece) {
+        if piece.head.len > largest_of(id.class) || !self.keyring.is_genuine(&id, piece) {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
+        }
+        if !self.may_keep_ledger(id) {
+            return Err(Reason::StoreFull);
         }
         let ledger = self.ledger_mut(id);
         if piece.head.floor > ledger.tally.floor {
@@ -46,6 +49,9 @@ impl Core {
             let forgotten = Ranges::from(0..piece.head.floor).without(&ledger.queued);
             self.flows.entry(id).or_default().discard(&forgotten, &mut self.vault);
             self.reconsider(id);
+        }
+        if !self.may_record(id, piece.seq) {
+            return Err(Reason::StoreFull);
         }
         if !self.is_arriving(id, piece.seq) {
             self.begin_arrival(id, piece, age)?;

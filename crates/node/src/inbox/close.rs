@@ -20,6 +20,10 @@ impl Core {
         }
         let mut asked = Ranges::default();
         for span in spans {
+            if !self.may_record(id, span.first) {
+                // An honest source asks again about the rest.
+                break;
+            }
             let pieces = Ranges::from(span.pieces());
             let missing = pieces.without(&self.ledger_mut(id).cleared());
             let done = if self.may_predate_loss(asked_at, span.oldest_s) {

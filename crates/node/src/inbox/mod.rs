@@ -9,6 +9,7 @@ mod close;
 mod doubt;
 mod ledger;
 mod order;
+mod quota;
 mod serve;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use crate::vault::Twins;
 use admit::{Arriving, TurnedAway};
 pub use ledger::Ledger;
 pub use order::Issuer;
+pub use quota::largest_of;
 
 /// Consecutive inbox entries for consecutive messages of one size.
 #[derive(Clone, Copy, Debug)]

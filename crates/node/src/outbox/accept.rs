@@ -6,10 +6,11 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
 use super::keys::digest;
-use crate::api::{Envelope, MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES, Refusal, Reply, RequestId, Submission};
+use crate::api::{Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
 use crate::flow::Held;
+use crate::inbox::largest_of;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{Head, Piece, Travel, pieces_in};
 use crate::relay::{may_split, mirrors_for};
@@ -105,11 +106,8 @@ impl Core {
         let limit_bytes = match envelope.class {
             Class::Control => return Err(Refusal::ReservedClass),
             Class::Task if !self.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
-            Class::Task => MAX_INLINE_BYTES,
-            Class::Alert => PIECE_BYTES as u64,
-            Class::Reading | Class::Bulk => MAX_MESSAGE_BYTES,
-        }
-        .min(self.largest_message());
+            class => largest_of(class).min(self.largest_message()),
+        };
         if len > limit_bytes {
             return Err(Refusal::TooLarge { limit_bytes });
         } else if envelope.to == self.me {

@@ -100,7 +100,9 @@ impl Voice {
     pub fn forge(&mut self, to: u32, id: MessageId, purpose: Purpose, body: &[u8]) {
         let order = id.flow.class.is_urgent().then(|| Box::new(Order { uptime_s: 1, after: Vec::new() }));
         let (len, seal) = (body.len() as u64, self.keyring.seal_kind(&id.flow));
-        let head = Head { lifetime_ms: 1 << 30, floor: id.seq, len, first: None, order, seal };
+        // A floor in another's name tries to make the destination forget. Its own flows it leaves full of holes.
+        let floor = if id.flow.source == self.keyring.me().node { 0 } else { id.seq };
+        let head = Head { lifetime_ms: 1 << 30, floor, len, first: None, order, seal };
         let mut sealed = Vec::new();
         self.keyring.seal(&id.flow, id.seq, &head, body, &mut sealed);
         let piece = Piece { seq: id.seq, head, travel: Travel::default(), sealed: &sealed };
