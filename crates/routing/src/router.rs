@@ -49,7 +49,7 @@ pub struct Router {
     serial: Serial,
     neighbours: BTreeMap<NodeId, Neighbour>,
     gradients: BTreeMap<NodeId, Gradient>,
-    nearest_carrier: Option<NodeId>,
+    nearest_carriers: [Option<NodeId>; NEAREST_CARRIERS],
     trails: Trails,
     /// The neighbours that have been told that this node is next to them.
     told_of_me: BTreeSet<NodeId>,
@@ -68,7 +68,7 @@ impl Router {
             serial: Serial::default(),
             neighbours: BTreeMap::new(),
             gradients: BTreeMap::new(),
-            nearest_carrier: None,
+            nearest_carriers: Default::default(),
             trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
             told_of_me: BTreeSet::new(),
             search: Search::new(seed),
@@ -94,9 +94,9 @@ impl Router {
         }
     }
 
-    /// The carrier that this sensor's island drains toward.
-    pub fn nearest_carrier(&self) -> Option<NodeId> {
-        self.nearest_carrier
+    /// The next hops toward this sensor's nearest carriers, the nearest first. Its island drains that way.
+    pub fn uplinks(&self) -> [Option<NodeId>; NEAREST_CARRIERS] {
+        self.nearest_carriers.map(|carrier| Some(self.route(carrier?)?.via))
     }
 
     /// The posts and nearby carriers that can be reached now.
@@ -337,7 +337,8 @@ impl Router {
             let left = &mut places[usize::from(role.is_carrier()) + 2 * usize::from(*role == Role::Post)];
             left.checked_sub(1).map(|fewer| *left = fewer).is_some()
         });
-        self.nearest_carrier = ranked.iter().find(|(_, _, role)| role.is_carrier()).map(|&(_, node, _)| node);
+        let mut carriers = ranked.iter().filter(|(_, _, role)| role.is_carrier()).map(|&(_, node, _)| node);
+        self.nearest_carriers = std::array::from_fn(|_| carriers.next());
         for (&destination, gradient) in &mut self.gradients {
             if !gradient.exported && !is_sensor && gradient.role != Role::Post {
                 continue;

@@ -53,8 +53,8 @@ impl Core {
     /// How full the queue toward a destination is. With no way onward there is no queue, only storage.
     fn queue_percent(&self, (destination, class): (NodeId, Class)) -> u64 {
         let route = self.router.route(destination);
-        let onward = route.or_else(|| self.router.route(self.router.nearest_carrier()?));
-        let Some(next) = onward.and_then(|hop| self.neighbours.get(&hop.via)) else { return 0 };
+        let onward = route.map(|hop| hop.via).or(self.relay.uplinks[0]);
+        let Some(next) = onward.and_then(|via| self.neighbours.get(&via)) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
         let movable = |flow: &crate::flow::Flow| {
             if route.is_some() { flow.active() } else { flow.active().without(&flow.spent.0) }

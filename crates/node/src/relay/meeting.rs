@@ -41,7 +41,7 @@ impl Core {
     /// Replans the flows whose routes have changed, and wakes the links that have gossip to carry.
     pub fn follow_routes(&mut self) {
         let now = self.now();
-        let carrier_before = self.router.nearest_carrier();
+        
         self.router.settle(now);
         let wakes = self.router.take_talkative().into_iter().map(|peer| LinkCall::Wake(peer, Lane::Urgent));
         self.link_calls.extend(wakes);
@@ -52,8 +52,8 @@ impl Core {
         if self.router.hubs().any(|(hub, _)| changed.contains(&hub)) {
             self.send_wishes();
         }
-        let carrier = self.router.nearest_carrier();
-        if carrier != carrier_before || carrier.is_some_and(|carrier| changed.contains(&carrier)) {
+        let uplinks = self.router.uplinks();
+        if std::mem::replace(&mut self.relay.uplinks, uplinks) != uplinks {
             self.dirty.extend(self.flows.keys());
         }
         for &destination in &changed {

@@ -6,7 +6,7 @@
 
 mod asking;
 mod backpressure;
-mod bloom;
+
 mod bridge;
 mod dispute;
 mod meeting;
@@ -16,6 +16,7 @@ mod plan;
 mod receive;
 mod send;
 mod suspicion;
+mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,6 +47,8 @@ pub struct Relay {
     review_holds_at: Option<Instant>,
     bytes_since_review: u64,
     rounds: u32,
+    /// As they were when the flows were last planned.
+    uplinks: [Option<NodeId>; 2],
     /// The posts that can be reached now, and since when.
     pub reachable_since: BTreeMap<NodeId, Instant>,
 }

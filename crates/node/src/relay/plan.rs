@@ -44,6 +44,7 @@ pub struct Outlook<'a> {
     hops: SmallVec<[NodeId; 4]>,
     to_post: bool,
     pub uplink: Option<NodeId>,
+    second_uplink: Option<NodeId>,
     mirror: Option<(NodeId, Ranges)>,
     /// The soonest time at which something that is ruled out now would not be.
     wake_at: Cell<Option<Instant>>,
@@ -53,8 +54,7 @@ impl<'a> Outlook<'a> {
     pub fn new(core: &'a Core, id: FlowId, flow: &'a Flow) -> Self {
         let hops = core.router.downhill(id.destination);
         let lifts = hops.is_empty() && core.role == Role::Sensor && core.scheme.drains_islands();
-        let carrier = core.router.nearest_carrier().filter(|_| lifts);
-        let uplink = carrier.and_then(|carrier| core.router.route(carrier)).map(|hop| hop.via);
+        let [uplink, second_uplink] = core.relay.uplinks.map(|via| via.filter(|_| lifts));
         let (active, wake_at) = (flow.active(), Cell::new(None));
         let mut outlook = Self {
             core,
@@ -63,8 +63,7 @@ impl<'a> Outlook<'a> {
             active,
             hops,
             to_post: core.keyring.is_post(id.destination),
-            uplink,
-            mirror: None,
+            uplink, second_uplink, mirror: None,
             wake_at,
         };
         outlook.mirror = outlook.next_mirror();
@@ -89,12 +88,16 @@ impl<'a> Outlook<'a> {
         self.flow.dealing(peer).is_none_or(|dealing| self.has_come(dealing.retry_at[purpose as usize]))
     }
 
+    fn leads_to_carrier(&self, peer: NodeId) -> bool {
+        [self.uplink, self.second_uplink].contains(&Some(peer))
+    }
+
     /// A quick way to rule out most neighbours.
     fn may_concern(&self, neighbour: &Neighbour) -> bool {
         let peer = neighbour.node;
         self.hops.contains(&peer)
             || (self.hops.is_empty() && neighbour.may_want_copies)
-            || self.uplink == Some(peer)
+            || self.leads_to_carrier(peer)
             || self.mirror.as_ref().is_some_and(|(partner, _)| *partner == peer)
             || self.flow.absences.iter().any(|absence| absence.peer == peer)
             || self.flow.dealing(peer).is_some_and(|dealing| !dealing.transfers.is_empty())
@@ -175,8 +178,8 @@ impl<'a> Outlook<'a> {
         }
         let (core, id) = (self.core, &self.id);
         let appetite = core.scheme.appetite(id, self.to_post, neighbour.encounter()?, core.now());
-        let second_uplink = Appetite { min_age: SECOND_UPLINK_AFTER, hand_over: false };
-        let appetite = appetite.or((self.uplink == Some(neighbour.node)).then_some(second_uplink))?;
+        let second_uplink = Appetite { min_age: Duration::from_secs(embermesh_routing::policy::ember::knob("U2", 60)), hand_over: false };
+        let appetite = appetite.or(self.leads_to_carrier(neighbour.node).then_some(second_uplink))?;
         let mut lacking = self.flow.sendable().without(&self.flow.shareless);
         if let Some(dealing) = self.flow.dealing(neighbour.node) {
             lacking.subtract(&dealing.has);

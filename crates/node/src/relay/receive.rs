@@ -6,7 +6,7 @@ use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Role};
 use embermesh_link::Lane;
 use embermesh_store::Full;
 
-use super::bloom::Key;
+use super::summary::Key;
 use super::plan::may_split;
 use crate::clock::Age;
 use crate::config::Custody;

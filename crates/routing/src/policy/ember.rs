@@ -11,7 +11,7 @@ pub(super) fn depth_limit(class: Class, age: Duration) -> u8 {
     let (at_first, doubling_s, at_last) = match class {
         // Only hubs take copies of these, so it is their number that binds. The depth is for crossing the fleet.
         Class::Task | Class::Alert => (16, 60, 16),
-        Class::Reading => (5, 120, 8),
+        Class::Reading => (knob("R0", 7), knob("RD", 120), knob("R1", 12)),
         Class::Control => (3, 300, 5),
         Class::Bulk => (0, 600, 2),
     };
@@ -38,9 +38,9 @@ impl Ember {
             _ if !other.profile.roaming => None,
             _ if self.role == Role::Sensor || flow.class.is_urgent() => after(0),
             (Some(mine), Some(theirs)) if theirs < mine => after(0),
-            (Some(mine), Some(theirs)) if theirs < 2.0 * mine + 600.0 => after(120),
+            (Some(mine), Some(theirs)) if theirs < 2.0 * mine + 600.0 => after(knob("A1", 60)),
             (None, _) => after(60),
-            _ => after(600),
+            _ => after(knob("A3", 300)),
         }
     }
 }
@@ -78,6 +78,13 @@ impl Scheme for Ember {
         self.history.is_roaming(now)
     }
 
+    fn bridges_from(&self, flow: &FlowId, other: &Profile, now: Instant) -> Option<Duration> {
+        let theirs = f32::from(other.prospect(flow.destination)?);
+        let mine = self.history.wait_s(flow.destination, now);
+        let is_better = mine.is_none_or(|mine| theirs < mine);
+        Some(Duration::from_secs(if is_better { knob("B1", 60) } else { knob("B2", 300) }))
+    }
+
     fn drains_islands(&self) -> bool {
         true
     }
@@ -98,4 +105,10 @@ impl Scheme for Ember {
         let min_age = Duration::from_secs(2);
         (other.profile.roaming || self.history.is_roaming(now)).then_some(Appetite { min_age, hand_over: false })
     }
+}
+
+// TEMPORARY
+pub fn knob(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
+    ALL.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }

@@ -3,7 +3,7 @@
 //! Copies are bounded by *depth*: a piece starts at depth 0, and when a holder gives a copy, both go one deeper.
 //! A scheme that allows depth `d` therefore allows at most `2^d` copies, without anyone counting them.
 
-mod ember;
+pub mod ember;
 mod epidemic;
 mod history;
 mod prophet;
@@ -115,6 +115,11 @@ pub trait Scheme: Send {
     /// Whether this hub should swap urgent messages with hubs that it can reach only through sensors.
     fn bridges_islands(&self, _now: Instant) -> bool {
         false
+    }
+
+    /// The age from which readings are worth sending through sensors to a hub with this profile.
+    fn bridges_from(&self, _flow: &FlowId, _other: &Profile, _now: Instant) -> Option<Duration> {
+        None
     }
 
     /// Whether a neighbour could have an appetite for any flow at all.

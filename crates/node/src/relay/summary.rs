@@ -1,8 +1,11 @@
-//! A Bloom filter of pieces: a byte each, and wrong for about one in forty.
+//! Short summaries of what a hub has. They may be a little wrong, which costs a copy too many or too few.
 
-use embermesh_bundle::{FlowId, Seq, wire_struct};
+use std::collections::BTreeMap;
+
+use embermesh_bundle::{FlowId, Malformed, Reader, Seq, Wire, wire_struct};
 
 const PROBES: u64 = 4;
+const MOST_WATERMARKS: usize = 800;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(u64);
@@ -14,6 +17,7 @@ impl Key {
     }
 }
 
+/// A Bloom filter of pieces: a byte each, and wrong for about one in forty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bloom {
     /// Differs from filter to filter, so that a false match does not last.
@@ -41,6 +45,47 @@ impl Bloom {
         let (mixed, bits) = (mix(key.0 ^ u64::from(self.salt)), self.bytes.len() as u64 * 8);
         let probe = move |number| mixed.wrapping_add(number * (mixed >> 32 | 1)).checked_rem(bits);
         (0..PROBES).filter_map(probe).map(|bit| ((bit / 8) as usize, 1 << (bit % 8)))
+    }
+}
+
+/// How far each of many flows has been seen, in about three bytes a flow.
+///
+/// Readings travel mostly in order, so holes below a mark are ignored.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Watermarks(BTreeMap<u32, Seq>);
+
+impl Watermarks {
+    pub fn raise(&mut self, id: &FlowId, end: Seq) {
+        let mark = self.0.entry(Self::name(id)).or_default();
+        *mark = end.max(*mark);
+    }
+
+    pub fn of(&self, id: &FlowId) -> Seq {
+        self.0.get(&Self::name(id)).copied().unwrap_or(0)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MOST_WATERMARKS
+    }
+
+    fn name(id: &FlowId) -> u32 {
+        Key::new(id, 0).0 as u16 as u32
+    }
+}
+
+impl Wire for Watermarks {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let steps = self.0.iter().scan(0, |last, (&name, &mark)| Some((name - std::mem::replace(last, name), mark)));
+        steps.collect::<Vec<_>>().encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let steps = input.get::<Vec<(u32, Seq)>>()?.into_iter();
+        let marks = steps.scan(0_u32, |name, (step, mark)| {
+            *name = name.wrapping_add(step);
+            Some((*name, mark))
+        });
+        Ok(Self(marks.collect()))
     }
 }
 
