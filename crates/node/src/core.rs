@@ -198,7 +198,8 @@ impl Core {
             self.retire_ledgers();
             self.refresh_hellos();
             self.attest_arrivals();
-            self.send_wishes();
+            self.relay.wishing.forget_old(now);
+            self.send_wish();
             self.wake_idle_copies();
         }
     }

@@ -77,7 +77,7 @@ impl Core {
         if !self.conclude(id, &notice.0.tally) {
             return false;
         }
-        self.hear_notice(self.me, notice);
+        self.hear_notice(self.me, notice, None);
         self.inquire_afresh(id);
         true
     }

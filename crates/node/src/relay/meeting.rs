@@ -41,7 +41,7 @@ impl Core {
     /// Replans the flows whose routes have changed, and wakes the links that have gossip to carry.
     pub fn follow_routes(&mut self) {
         let now = self.now();
-        
+
         self.router.settle(now);
         let wakes = self.router.take_talkative().into_iter().map(|peer| LinkCall::Wake(peer, Lane::Urgent));
         self.link_calls.extend(wakes);
@@ -50,7 +50,7 @@ impl Core {
             return;
         }
         if self.router.hubs().any(|(hub, _)| changed.contains(&hub)) {
-            self.send_wishes();
+            self.send_wish();
         }
         let uplinks = self.router.uplinks();
         if std::mem::replace(&mut self.relay.uplinks, uplinks) != uplinks {
@@ -110,7 +110,7 @@ impl Core {
             Record::Gossip(gossip) => self.router.hear(from, gossip, now),
             Record::Offer(offer) => self.hear_offer(from, &offer),
             Record::Answer(answer) => _ = self.hear_answer(from, answer),
-            Record::Notice(notice) => self.hear_notice(from, notice),
+            Record::Notice(notice) => self.hear_notice(from, notice, None),
             Record::Returned { flow, pieces } => _ = self.hear_returned(from, flow, &pieces),
             Record::Hold { destination, class, held } => {
                 if held && neighbour.holds.len() < MOST_HOLDS {
@@ -124,7 +124,7 @@ impl Core {
             }
             Record::Question { flow, pieces } => self.hear_question(from, flow, &pieces),
             Record::GoAhead(flow) => self.hear_go_ahead(flow),
-            Record::Wish(wish) => self.hear_wish(from, wish),
+            Record::Wish(wish) => _ = self.hear_wish(from, wish),
             Record::Parcel(parcel) => return self.hear_parcel(from, parcel),
             Record::Arrived(word) => self.hear_arrival(from, &word),
             Record::Disowned { flow, pieces } => _ = self.hear_disowned(from, flow, &pieces),

@@ -7,16 +7,17 @@
 mod asking;
 mod backpressure;
 
-mod bridge;
 mod dispute;
 mod meeting;
 mod mirror;
 mod notices;
+mod parcels;
 mod plan;
 mod receive;
 mod send;
 mod suspicion;
 mod summary;
+mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,12 +26,14 @@ use embermesh_bundle::{Class, Instant, NodeId, Ranges};
 use crate::core::Core;
 use crate::vault::Ticket;
 use crate::wire::Terms;
-use bridge::Bridge;
-pub use bridge::{Parcel, Wish};
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
+pub use parcels::Parcel;
+use parcels::Standing;
 pub use plan::may_split;
 pub use suspicion::Stall;
+pub use wishes::Wish;
+use wishes::Wishing;
 
 #[derive(Default)]
 pub struct Relay {
@@ -39,7 +42,8 @@ pub struct Relay {
     /// When to sync for signals that a notice has not made needless by then.
     signals_at: Option<Instant>,
     board: NoticeBoard,
-    bridge: Bridge,
+    pub wishing: Wishing,
+    standing: Vec<Standing>,
     /// When a meeting last began.
     stirred_at: Instant,
     /// The neighbours that have been asked to hold back, by destination and class.
@@ -55,7 +59,7 @@ pub struct Relay {
 
 impl Relay {
     pub fn deadline(&self) -> Option<Instant> {
-        self.signals_at.into_iter().chain(self.review_holds_at).min()
+        [self.signals_at, self.review_holds_at, self.wishing.next_at].into_iter().flatten().min()
     }
 
     fn new_round(&mut self) -> u32 {
@@ -72,6 +76,9 @@ impl Core {
         }
         if self.relay.review_holds_at.take_if(|at| *at <= now).is_some() {
             self.review_holds();
+        }
+        if self.relay.wishing.next_at.take_if(|at| *at <= now).is_some() {
+            self.send_wish();
         }
     }
 }

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embermesh_bundle::{FlowId, NodeId, Ranges, Role};
+use std::time::Duration;
 
-use crate::core::{Core, LinkCall, STALL};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
+
+use super::parcels::CHASE_FOR;
+use crate::core::{Core, LinkCall, STALL, flows_to};
 use crate::neighbour::lane_of;
-use crate::core::flows_to;
 use crate::wire::{Notice, Purpose, SharedNotice};
 
 /// The latest notice heard for each of the flows most recently heard of.
@@ -58,7 +60,8 @@ impl Core {
         settled
     }
 
-    pub fn hear_notice(&mut self, from: NodeId, notice: SharedNotice) {
+    /// One that came in a parcel says how much longer it is to chase copies.
+    pub fn hear_notice(&mut self, from: NodeId, notice: SharedNotice, chase_for: Option<Duration>) {
         let (id, tally, now) = (notice.0.flow, &notice.0.tally, self.now());
         if id.destination == self.me {
             return;
@@ -72,6 +75,9 @@ impl Core {
             self.relay.board.pin(&notice, if self.role == Role::Sensor { 128 } else { 16_384 });
         }
         let mut settled = tally.arrived();
+        if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(CHASE_FOR)) {
+            self.relay.wishing.chase(&notice, now + span);
+        }
         let handed_on = self
             .flows
             .get(&id)
@@ -127,6 +133,13 @@ impl Core {
         if let Some(notice) = (!concerned.is_empty()).then(|| notice(self)).flatten() {
             concerned.into_iter().for_each(|peer| self.send_notice(peer, notice.clone()));
         }
+    }
+
+    /// Whether this hub holds tasks of `settled` that are old enough to have copies on other hubs.
+    fn has_spread(&self, id: FlowId, settled: &Ranges) -> bool {
+        let spreads = self.role != Role::Sensor && id.class == Class::Task && self.tuning.notices;
+        let flow = self.flows.get(&id).filter(|_| spreads);
+        flow.is_some_and(|flow| flow.among(settled).any(|held| self.clock.age(held.stamp).least > 3000))
     }
 
     fn send_notice(&mut self, peer: NodeId, notice: SharedNotice) {

@@ -63,7 +63,9 @@ impl<'a> Outlook<'a> {
             active,
             hops,
             to_post: core.keyring.is_post(id.destination),
-            uplink, second_uplink, mirror: None,
+            uplink,
+            second_uplink,
+            mirror: None,
             wake_at,
         };
         outlook.mirror = outlook.next_mirror();
@@ -178,7 +180,10 @@ impl<'a> Outlook<'a> {
         }
         let (core, id) = (self.core, &self.id);
         let appetite = core.scheme.appetite(id, self.to_post, neighbour.encounter()?, core.now());
-        let second_uplink = Appetite { min_age: Duration::from_secs(embermesh_routing::policy::ember::knob("U2", 60)), hand_over: false };
+        let second_uplink = Appetite {
+            min_age: Duration::from_secs(embermesh_routing::policy::ember::knob("U2", 60)),
+            hand_over: false,
+        };
         let appetite = appetite.or(self.leads_to_carrier(neighbour.node).then_some(second_uplink))?;
         let mut lacking = self.flow.sendable().without(&self.flow.shareless);
         if let Some(dealing) = self.flow.dealing(neighbour.node) {

@@ -6,8 +6,8 @@ use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Role};
 use embermesh_link::Lane;
 use embermesh_store::Full;
 
-use super::summary::Key;
 use super::plan::may_split;
+use super::summary::Key;
 use crate::clock::Age;
 use crate::config::Custody;
 use crate::core::{Core, LinkCall};
@@ -218,7 +218,7 @@ impl Core {
         flow.insert(held);
         flow.note_share(seq, held.depth, may_split(self.tuning.policy, id.class, held.depth, age.least));
         if id.class.is_urgent() && self.role != Role::Sensor {
-            self.relay.bridge.note_seen(Key::new(&id, seq), ends_at);
+            self.relay.wishing.note_seen(Key::new(&id, seq), ends_at);
         }
         Ok(())
     }

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{FlowId, Malformed, Reader, Seq, Wire, wire_struct};
 
+use crate::wire::Notice;
+
 const PROBES: u64 = 4;
 const MOST_WATERMARKS: usize = 800;
 
@@ -11,6 +13,10 @@ const MOST_WATERMARKS: usize = 800;
 pub struct Key(u64);
 
 impl Key {
+    pub fn of_notice(notice: &Notice) -> Self {
+        Self::new(&notice.flow, !notice.tally.arrived().count())
+    }
+
     pub fn new(id: &FlowId, seq: Seq) -> Self {
         let ends = u64::from(id.source.0) << 32 | u64::from(id.destination.0);
         Self(mix(mix(mix(ends) ^ id.epoch.bits() ^ (id.class as u64) << 56) ^ seq))

@@ -7,15 +7,16 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 use super::history::History;
 use super::{Appetite, Encounter, Profile, Scheme, Visit};
 
-pub(super) fn depth_limit(class: Class, age: Duration) -> u8 {
+/// Tasks and alerts are few, go only to hubs, and may have to cross the whole fleet, which no halving reaches.
+/// Their bound is one copy a hub.
+pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
     let (at_first, doubling_s, at_last) = match class {
-        // Only hubs take copies of these, so it is their number that binds. The depth is for crossing the fleet.
-        Class::Task | Class::Alert => (16, 60, 16),
+        Class::Task | Class::Alert => return None,
         Class::Reading => (knob("R0", 7), knob("RD", 120), knob("R1", 12)),
         Class::Control => (3, 300, 5),
         Class::Bulk => (0, 600, 2),
     };
-    (at_first + age.as_secs() / doubling_s).min(at_last) as u8
+    Some((at_first + age.as_secs() / doubling_s).min(at_last) as u8)
 }
 
 pub(super) struct Ember {
@@ -36,7 +37,7 @@ impl Ember {
         match (mine, theirs) {
             _ if much_better => Some(Appetite { min_age: Duration::ZERO, hand_over: other.role.is_carrier() }),
             _ if !other.profile.roaming => None,
-            _ if self.role == Role::Sensor || flow.class.is_urgent() => after(0),
+            _ if self.role == Role::Sensor => after(0),
             (Some(mine), Some(theirs)) if theirs < mine => after(0),
             (Some(mine), Some(theirs)) if theirs < 2.0 * mine + 600.0 => after(knob("A1", 60)),
             (None, _) => after(60),
@@ -47,8 +48,9 @@ impl Ember {
 
 impl Scheme for Ember {
     fn meet(&mut self, other: Encounter, now: Instant) {
-        // A sensor is not roaming just because carriers pass it, but it may stand by a link that comes and goes.
-        if self.role != Role::Sensor || other.role == Role::Sensor {
+        // A sensor is not roaming just because carriers pass it or jamming lifts, but it may stand by a link that
+        // comes and goes.
+        if self.role != Role::Sensor || (other.role == Role::Sensor && !self.history.is_resident(other.peer)) {
             self.history.meet(other.peer, now);
         }
         if (self.role == Role::Sensor) == (other.role == Role::Sensor) {
@@ -74,8 +76,8 @@ impl Scheme for Ember {
         Profile { roaming: self.history.is_roaming(now), prospects: self.history.prospects(most, now) }
     }
 
-    fn bridges_islands(&self, now: Instant) -> bool {
-        self.history.is_roaming(now)
+    fn makes_wishes(&self, now: Instant) -> bool {
+        self.history.is_roaming(now) || self.history.is_young(now)
     }
 
     fn bridges_from(&self, flow: &FlowId, other: &Profile, now: Instant) -> Option<Duration> {
@@ -98,6 +100,10 @@ impl Scheme for Ember {
         if other.role == Role::Sensor {
             return self.is_candidate(other).then_some(Appetite { min_age: Duration::ZERO, hand_over: true });
         }
+        if flow.class.is_urgent() && self.role != Role::Sensor {
+            // Hubs get these from each other by wishing, which costs a byte each and not an offer.
+            return None;
+        }
         if to_post {
             return self.appetite_toward_post(flow, other, now);
         }
@@ -109,6 +115,8 @@ impl Scheme for Ember {
 
 // TEMPORARY
 pub fn knob(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect());
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()
+    });
     ALL.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }

@@ -1,6 +1,6 @@
 //! What a node has learnt from its own contacts: how long it usually waits for each post, and whether it roams.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
@@ -18,7 +18,8 @@ const MOST_POSTS: usize = 16;
 /// Those met this soon after a start were there all along.
 const SETTLING: Duration = Duration::from_secs(15);
 const ROAMING_MEMORY: Duration = Duration::from_secs(900);
-const FACES_REMEMBERED: usize = 64;
+const YOUTH: Duration = Duration::from_secs(60);
+const MOST_RESIDENTS: usize = 512;
 
 /// The spells without a route to one post.
 #[derive(Debug, Default)]
@@ -57,8 +58,8 @@ pub(super) struct History {
     direct: BTreeMap<NodeId, Spells>,
     /// The best wait that another node has claimed, plus a hand-off, and when that was.
     hearsay: BTreeMap<NodeId, (f32, Instant)>,
-    faces: VecDeque<NodeId>,
-    last_stranger: Option<Instant>,
+    residents: Vec<NodeId>,
+    last_encounter: Option<Instant>,
     pub timetable: Timetable,
 }
 
@@ -69,8 +70,8 @@ impl History {
             started: now,
             direct,
             hearsay,
-            faces: VecDeque::new(),
-            last_stranger: None,
+            residents: Vec::new(),
+            last_encounter: None,
             timetable: Timetable::default(),
         }
     }
@@ -87,11 +88,20 @@ impl History {
     }
 
     pub fn meet(&mut self, peer: NodeId, now: Instant) {
-        if !self.faces.contains(&peer) {
-            self.faces.truncate(FACES_REMEMBERED - 1);
-            self.faces.push_front(peer);
-            self.last_stranger = Some(now).filter(|_| now - self.started > SETTLING);
+        if now - self.started > SETTLING {
+            self.last_encounter = Some(now);
+        } else if self.residents.len() < MOST_RESIDENTS {
+            self.residents.push(peer);
         }
+    }
+
+    pub fn is_resident(&self, peer: NodeId) -> bool {
+        self.residents.contains(&peer)
+    }
+
+    /// It has not been running long enough to tell whether it roams.
+    pub fn is_young(&self, now: Instant) -> bool {
+        now - self.started < YOUTH
     }
 
     pub fn hear(&mut self, profile: &Profile, now: Instant) {
@@ -105,7 +115,7 @@ impl History {
     }
 
     pub fn is_roaming(&self, now: Instant) -> bool {
-        self.last_stranger.is_some_and(|met| now - met < ROAMING_MEMORY) || self.timetable.is_in_force()
+        self.last_encounter.is_some_and(|met| now - met < ROAMING_MEMORY) || self.timetable.is_in_force()
     }
 
     /// How long something for `post` can expect to wait here.

@@ -42,7 +42,7 @@ impl Policy {
     /// How deep a piece of this class and age may go. `None` is no bound.
     pub fn depth_limit(self, class: Class, age: Duration) -> Option<u8> {
         match self {
-            Self::Ember => Some(ember::depth_limit(class, age)),
+            Self::Ember => ember::depth_limit(class, age),
             Self::Spray | Self::SprayPlus => Some(spray::DEPTH),
             Self::Epidemic | Self::Prophet => None,
         }
@@ -112,8 +112,8 @@ pub trait Scheme: Send {
         false
     }
 
-    /// Whether this hub should swap urgent messages with hubs that it can reach only through sensors.
-    fn bridges_islands(&self, _now: Instant) -> bool {
+    /// Whether this hub asks the hubs around it for what it lacks.
+    fn makes_wishes(&self, _now: Instant) -> bool {
         false
     }
 
