@@ -180,12 +180,10 @@ impl<'a> Outlook<'a> {
         }
         let (core, id) = (self.core, &self.id);
         let appetite = core.scheme.appetite(id, self.to_post, neighbour.encounter()?, core.now());
-        let second_uplink = Appetite {
-            min_age: Duration::from_secs(embermesh_routing::policy::ember::knob("U2", 60)),
-            hand_over: false,
-        };
+        let second_uplink = Appetite { min_age: SECOND_UPLINK_AFTER, hand_over: false };
         let appetite = appetite.or(self.leads_to_carrier(neighbour.node).then_some(second_uplink))?;
         let mut lacking = self.flow.sendable().without(&self.flow.shareless);
+        lacking.remove(0..core.relay.bulletins.delivered_below(id));
         if let Some(dealing) = self.flow.dealing(neighbour.node) {
             lacking.subtract(&dealing.has);
         }

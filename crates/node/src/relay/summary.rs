@@ -8,6 +8,7 @@ use crate::wire::Notice;
 
 const PROBES: u64 = 4;
 const MOST_WATERMARKS: usize = 800;
+const NAME_BITS: u32 = 21;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(u64);
@@ -54,7 +55,7 @@ impl Bloom {
     }
 }
 
-/// How far each of many flows has been seen, in about three bytes a flow.
+/// How far each of many flows has been seen, in about four bytes a flow.
 ///
 /// Readings travel mostly in order, so holes below a mark are ignored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -62,20 +63,18 @@ pub struct Watermarks(BTreeMap<u32, Seq>);
 
 impl Watermarks {
     pub fn raise(&mut self, id: &FlowId, end: Seq) {
-        let mark = self.0.entry(Self::name(id)).or_default();
-        *mark = end.max(*mark);
+        if end > 0 && self.0.len() < MOST_WATERMARKS {
+            let mark = self.0.entry(Self::name(id)).or_default();
+            *mark = end.max(*mark);
+        }
     }
 
     pub fn of(&self, id: &FlowId) -> Seq {
         self.0.get(&Self::name(id)).copied().unwrap_or(0)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= MOST_WATERMARKS
-    }
-
     fn name(id: &FlowId) -> u32 {
-        Key::new(id, 0).0 as u16 as u32
+        (Key::new(id, 0).0 >> (64 - NAME_BITS)) as u32
     }
 }
 

@@ -13,11 +13,10 @@ use embermesh_routing::Profile;
 use super::summary::{Bloom, Key, Watermarks};
 use crate::core::{Core, flows_to};
 use crate::wire::{Record, SharedNotice};
-use embermesh_routing::policy::ember::knob;
 
 pub(super) const RENEW_AFTER: Duration = Duration::from_secs(100);
 /// A wish is sent again sooner if the way has changed, since parcels follow the way that it took.
-pub(super) const SOONEST_AGAIN: Duration = Duration::from_secs(25);
+const SOONEST_AGAIN: Duration = Duration::from_secs(25);
 /// One wish at a time, so that the next does not ask for what the last is bringing.
 const APART: Duration = Duration::from_millis(1500);
 const MOST_SEEN: usize = 4096;
@@ -31,8 +30,10 @@ pub struct Wish {
     /// The posts that it would take readings for, and how far it has seen the flows to them.
     pub(super) profile: Profile,
     pub(super) readings: Watermarks,
+    /// The bulletins that it has.
+    pub(super) editions: Vec<(NodeId, u32)>,
 }
-wire_struct!(Wish { to, way, seen, profile, readings });
+wire_struct!(Wish { to, way, seen, profile, readings, editions });
 
 #[derive(Default)]
 pub struct Wishing {
@@ -95,21 +96,19 @@ impl Core {
         // A neighbour offers its readings itself, and a post delivers all that it could give.
         let takes_readings = hop.via != to && self.role.is_carrier() && !self.keyring.is_post(to);
         let (profile, readings) = if takes_readings { self.summarise_readings() } else { Default::default() };
-        self.tell(hop.via, Lane::Normal, Record::Wish(Wish { to, way: Vec::new(), seen, profile, readings }));
+        let wish = Wish { to, way: Vec::new(), seen, profile, readings, editions: self.editions_held() };
+        self.tell(hop.via, Lane::Normal, Record::Wish(wish));
     }
 
     fn summarise_readings(&mut self) -> (Profile, Watermarks) {
-        let mut profile = self.scheme.profile(Role::Sensor, self.clock.now());
-        profile
-            .prospects
-            .retain(|&(post, wait)| self.router.route(post).is_none() && u64::from(wait) < knob("W", 1500));
+        let mut profile = self.scheme.profile(self.role, self.clock.now());
+        profile.prospects.retain(|&(post, _)| self.router.route(post).is_none());
         let mut marks = Watermarks::default();
         for &(post, _) in &profile.prospects {
-            let held = self.flows.range(flows_to(post)).map(|(&id, flow)| (id, flow.held.last()));
-            let settled = self.relay.board.about(post).map(|notice| (notice.flow, notice.tally.arrived().last()));
-            for (id, last) in held.chain(settled).filter(|(id, _)| id.class == Class::Reading) {
-                if let Some(last) = last.filter(|_| !marks.is_full()) {
-                    marks.raise(&id, last.saturating_add(1));
+            for (id, flow) in self.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
+                let end = flow.held.last().map_or(0, |last| last + 1);
+                if end > self.relay.bulletins.delivered_below(id) {
+                    marks.raise(id, end);
                 }
             }
         }

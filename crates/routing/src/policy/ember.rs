@@ -12,7 +12,7 @@ use super::{Appetite, Encounter, Profile, Scheme, Visit};
 pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
     let (at_first, doubling_s, at_last) = match class {
         Class::Task | Class::Alert => return None,
-        Class::Reading => (knob("R0", 7), knob("RD", 120), knob("R1", 12)),
+        Class::Reading => (7, 120, 12),
         Class::Control => (3, 300, 5),
         Class::Bulk => (0, 600, 2),
     };
@@ -39,9 +39,9 @@ impl Ember {
             _ if !other.profile.roaming => None,
             _ if self.role == Role::Sensor => after(0),
             (Some(mine), Some(theirs)) if theirs < mine => after(0),
-            (Some(mine), Some(theirs)) if theirs < 2.0 * mine + 600.0 => after(knob("A1", 60)),
+            (Some(mine), Some(theirs)) if theirs < 2.0 * mine + 600.0 => after(60),
             (None, _) => after(60),
-            _ => after(knob("A3", 300)),
+            _ => after(300),
         }
     }
 }
@@ -84,7 +84,7 @@ impl Scheme for Ember {
         let theirs = f32::from(other.prospect(flow.destination)?);
         let mine = self.history.wait_s(flow.destination, now);
         let is_better = mine.is_none_or(|mine| theirs < mine);
-        Some(Duration::from_secs(if is_better { knob("B1", 60) } else { knob("B2", 300) }))
+        Some(Duration::from_secs(if is_better { 60 } else { 300 }))
     }
 
     fn drains_islands(&self) -> bool {
@@ -111,12 +111,4 @@ impl Scheme for Ember {
         let min_age = Duration::from_secs(2);
         (other.profile.roaming || self.history.is_roaming(now)).then_some(Appetite { min_age, hand_over: false })
     }
-}
-
-// TEMPORARY
-pub fn knob(name: &str, default: u64) -> u64 {
-    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?))).collect()
-    });
-    ALL.iter().find(|(k, _)| k == name).map_or(default, |x| x.1)
 }

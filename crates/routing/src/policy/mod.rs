@@ -3,7 +3,7 @@
 //! Copies are bounded by *depth*: a piece starts at depth 0, and when a holder gives a copy, both go one deeper.
 //! A scheme that allows depth `d` therefore allows at most `2^d` copies, without anyone counting them.
 
-pub mod ember;
+mod ember;
 mod epidemic;
 mod history;
 mod prophet;
