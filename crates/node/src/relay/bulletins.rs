@@ -1,7 +1,7 @@
 //! A post's bulletin says, in four bytes a flow, how far its readings have been delivered.
 //!
 //! Most copies on a carrier are of something that another carrier has delivered already. A bulletin releases
-//! nothing, but it stops those copies from spreading, which is what makes spreading the rest affordable.
+//! nothing, but it stops those copies from spreading. Only the `ember-wide` policy asks for them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

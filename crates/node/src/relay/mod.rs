@@ -16,8 +16,8 @@ mod parcels;
 mod plan;
 mod receive;
 mod send;
-mod suspicion;
 mod summary;
+mod suspicion;
 mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};

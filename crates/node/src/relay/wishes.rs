@@ -93,10 +93,12 @@ impl Core {
         wishing.last_sent = Some(now);
         wishing.sent.insert(to, (now, hop.via));
         let seen = Bloom::of(wishing.seen.keys().copied(), now.as_millis() as u8);
+        let editions = if self.scheme.bridges_readings() { self.editions_held() } else { Vec::new() };
         // A neighbour offers its readings itself, and a post delivers all that it could give.
-        let takes_readings = hop.via != to && self.role.is_carrier() && !self.keyring.is_post(to);
+        let takes_readings =
+            self.scheme.bridges_readings() && hop.via != to && self.role.is_carrier() && !self.keyring.is_post(to);
         let (profile, readings) = if takes_readings { self.summarise_readings() } else { Default::default() };
-        let wish = Wish { to, way: Vec::new(), seen, profile, readings, editions: self.editions_held() };
+        let wish = Wish { to, way: Vec::new(), seen, profile, readings, editions };
         self.tell(hop.via, Lane::Normal, Record::Wish(wish));
     }
 

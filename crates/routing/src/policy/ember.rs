@@ -9,10 +9,11 @@ use super::{Appetite, Encounter, Profile, Scheme, Visit};
 
 /// Tasks and alerts are few, go only to hubs, and may have to cross the whole fleet, which no halving reaches.
 /// Their bound is one copy a hub.
-pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
+pub(super) fn depth_limit(class: Class, wide: bool, age: Duration) -> Option<u8> {
     let (at_first, doubling_s, at_last) = match class {
         Class::Task | Class::Alert => return None,
-        Class::Reading => (7, 120, 12),
+        Class::Reading if wide => (7, 120, 12),
+        Class::Reading => (6, 120, 9),
         Class::Control => (3, 300, 5),
         Class::Bulk => (0, 600, 2),
     };
@@ -21,12 +22,13 @@ pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
 
 pub(super) struct Ember {
     role: Role,
+    wide: bool,
     history: History,
 }
 
 impl Ember {
-    pub fn new(role: Role, now: Instant) -> Self {
-        Self { role, history: History::new(now) }
+    pub fn new(role: Role, wide: bool, now: Instant) -> Self {
+        Self { role, wide, history: History::new(now) }
     }
 
     fn appetite_toward_post(&self, flow: &FlowId, other: Encounter, now: Instant) -> Option<Appetite> {
@@ -78,6 +80,10 @@ impl Scheme for Ember {
 
     fn makes_wishes(&self, now: Instant) -> bool {
         self.history.is_roaming(now) || self.history.is_young(now)
+    }
+
+    fn bridges_readings(&self) -> bool {
+        self.wide
     }
 
     fn bridges_from(&self, flow: &FlowId, other: &Profile, now: Instant) -> Option<Duration> {

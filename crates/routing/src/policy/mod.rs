@@ -22,6 +22,8 @@ pub use timetable::Visit;
 pub enum Policy {
     #[default]
     Ember,
+    /// Also passes late readings between carriers through sensors: shorter waits in a large fleet, more bytes.
+    EmberWide,
     Epidemic,
     Spray,
     SprayPlus,
@@ -31,7 +33,7 @@ pub enum Policy {
 impl Policy {
     pub fn scheme(self, me: NodeId, role: Role, now: Instant) -> Box<dyn Scheme> {
         match self {
-            Self::Ember => Box::new(ember::Ember::new(role, now)),
+            Self::Ember | Self::EmberWide => Box::new(ember::Ember::new(role, self == Self::EmberWide, now)),
             Self::Epidemic => Box::new(epidemic::Epidemic),
             Self::Spray => Box::new(spray::SprayAndWait { knows_islands: false }),
             Self::SprayPlus => Box::new(spray::SprayAndWait { knows_islands: true }),
@@ -42,7 +44,7 @@ impl Policy {
     /// How deep a piece of this class and age may go. `None` is no bound.
     pub fn depth_limit(self, class: Class, age: Duration) -> Option<u8> {
         match self {
-            Self::Ember => ember::depth_limit(class, age),
+            Self::Ember | Self::EmberWide => ember::depth_limit(class, self == Self::EmberWide, age),
             Self::Spray | Self::SprayPlus => Some(spray::DEPTH),
             Self::Epidemic | Self::Prophet => None,
         }
@@ -54,7 +56,7 @@ impl FromStr for Policy {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let name = serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text);
-        let expected = "ember, epidemic, spray, spray-plus or prophet";
+        let expected = "ember, ember-wide, epidemic, spray, spray-plus or prophet";
         Self::deserialize(name).map_err(|_| BadName { found: text.to_owned(), expected })
     }
 }
@@ -114,6 +116,11 @@ pub trait Scheme: Send {
 
     /// Whether this hub asks the hubs around it for what it lacks.
     fn makes_wishes(&self, _now: Instant) -> bool {
+        false
+    }
+
+    /// Whether hubs swap readings through sensors too, and so need the posts' bulletins.
+    fn bridges_readings(&self) -> bool {
         false
     }
 

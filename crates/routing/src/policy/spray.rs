@@ -17,7 +17,7 @@ impl Scheme for SprayAndWait {
         self.knows_islands
     }
 
-    fn bridges_islands(&self, _: Instant) -> bool {
+    fn makes_wishes(&self, _: Instant) -> bool {
         self.knows_islands
     }
 
