@@ -12,6 +12,7 @@ use crate::wire::{Record, SharedNotice};
 
 /// Far more than an honest neighbour's offers can cause.
 const MOST_QUEUED_RECORDS: usize = 16_384;
+const MOST_QUEUED_IF_EXPENDABLE: usize = 1024;
 
 /// The order in which traffic gets the air.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,7 +176,8 @@ impl Neighbour {
     }
 
     pub fn queue(&mut self, lane: Lane, record: Record) {
-        if self.records[lane as usize].len() < MOST_QUEUED_RECORDS {
+        let most = if record.is_expendable() { MOST_QUEUED_IF_EXPENDABLE } else { MOST_QUEUED_RECORDS };
+        if self.records[lane as usize].len() < most {
             self.records[lane as usize].push_back(record);
         }
     }

@@ -16,6 +16,8 @@ use crate::tally::Tally;
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
 pub const MOST_RANGES: usize = 128;
+/// A record can grow by a few bytes as it is passed on.
+const LONGEST_RECORD_BYTES: usize = embermesh_link::MAX_RECORD_BYTES - 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
@@ -72,6 +74,26 @@ wire_enum!(Record {
     13 => Arrived(word),
     14 => Disowned { flow, pieces },
 });
+
+impl Record {
+    /// Refuses what no honest node sends, and what would be costly to keep or too long to pass on.
+    pub fn check_size(&self, encoded_bytes: usize) -> Result<(), Malformed> {
+        let sets = match self {
+            Self::Notice(SharedNotice(notice)) | Self::Arrived(SharedNotice(notice)) => {
+                &[&notice.tally.delivered, &notice.tally.expired, &notice.tally.in_doubt][..]
+            }
+            Self::Offer(Offer { pieces, .. }) | Self::Question { pieces, .. } => &[pieces],
+            _ => &[],
+        };
+        let fits = encoded_bytes <= LONGEST_RECORD_BYTES && sets.iter().all(|set| set.iter().len() <= MOST_RANGES);
+        fits.then_some(()).ok_or(Malformed("a record is too large"))
+    }
+
+    /// Losing one of these costs only a copy.
+    pub fn is_expendable(&self) -> bool {
+        matches!(self, Self::Wish(_) | Self::Parcel(_))
+    }
+}
 
 /// Opens a meeting, and is repeated when something in it has changed.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -102,8 +102,9 @@ impl Core {
         let now = self.now();
         let neighbour = self.neighbours.get_mut(&from).ok_or(Malformed("a record outside a meeting"))?;
         let mut input = Reader::new(bytes);
-        let record = input.get()?;
+        let record: Record = input.get()?;
         tracing::trace!(%from, ?record);
+        record.check_size(bytes.len())?;
         match record {
             Record::Run(header) => return self.hear_run(from, header, RunReader::new(input)),
             Record::Hello(hello) => self.hear_hello(from, hello),

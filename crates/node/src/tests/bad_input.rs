@@ -9,8 +9,11 @@ use proptest::test_runner::RngSeed;
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::silent;
+use crate::clock::Age;
 use crate::fuzzing::{converse, decode};
-use crate::wire::{Offer, Purpose, Record, Terms};
+use crate::piece::{Head, Order, Piece, SealKind, Span, TAG_BYTES, Travel};
+use crate::tally::Tally;
+use crate::wire::{Offer, Purpose, Record, SharedNotice, Terms};
 
 proptest! {
     #![proptest_config(ProptestConfig { cases: 1000, rng_seed: RngSeed::Fixed(7), failure_persistence: None, ..Default::default() })]
@@ -70,4 +73,23 @@ fn one_source_cannot_fill_its_destination_with_epochs_or_holes() {
         mesh.run_for(5);
         assert_eq!(mesh.bodies(1).last(), Some(&"fire"));
     }
+}
+
+#[test]
+fn a_piece_too_long_to_pass_on_and_a_notice_too_large_to_keep_are_refused() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.capture(&[2], silent);
+    mesh.run_for(30);
+    let flow = FlowId { destination: NodeId(1), source: NodeId(ROGUE), class: Class::Task, epoch: Epoch::new(1) };
+    let span = Span { epoch: None, first: 0, messages: 1, pieces_each: 1, ends_in_s: 1, oldest_s: 1 };
+    let order = Some(Box::new(Order { uptime_s: 1, after: vec![span; 2720] }));
+    let head = Head { lifetime_ms: 1 << 30, floor: 0, len: 0, first: None, order, seal: SealKind::Tag };
+    let voice = &mut mesh.rogue().voice;
+    let piece = Piece { seq: 0, head, travel: Travel::default(), sealed: &[0; TAG_BYTES] };
+    voice.pass(NodeId(2), flow, Purpose::Forward, piece, Age::default());
+    let tally = Tally { delivered: (0..4000).step_by(2).collect(), ..Tally::default() };
+    let notice = voice.keyring.sign_notice(FlowId { destination: NodeId(ROGUE), ..flow }, tally);
+    voice.say(NodeId(2), &Record::Notice(SharedNotice(notice.into())));
+    mesh.run_for(30);
+    assert_eq!((mesh.status(2).counters.rejected, mesh.neighbours(2)), (2, vec![1, ROGUE]));
 }
