@@ -137,7 +137,8 @@ impl Vault {
     }
 
     pub fn has_room_for(&self, note_bytes: usize) -> bool {
-        self.store.free_bytes() >= 2 * (note_bytes as u64 + RECORD_OVERHEAD)
+        let needed = 2 * (note_bytes as u64 + RECORD_OVERHEAD);
+        self.store.free_bytes() >= needed || self.store.free_bytes_with_reserve() >= needed
     }
 
     /// Writes `note` in place of whatever `twins` held. The caller has checked [`Vault::can_note`].
@@ -151,7 +152,8 @@ impl Vault {
         note.encode(&mut self.buffer);
         self.untidy = true;
         // Going on without the note could break a promise. A restart from the last commit cannot.
-        let records = [(); 2].map(|()| Some(self.store.put(&self.buffer).expect("room for a note was checked")));
+        let records =
+            [(); 2].map(|()| Some(self.store.put_from_reserve(&self.buffer).expect("room for a note was checked")));
         let fingerprint = note.fingerprint(&self.buffer);
         self.census = self.census.wrapping_add(fingerprint);
         Twins { records, fingerprint }

@@ -66,6 +66,16 @@ pub trait Store: Send {
     /// Always succeeds if `record.len() + RECORD_OVERHEAD <= free_bytes()`.
     fn put(&mut self, record: &[u8]) -> Result<RecordId, Full>;
 
+    /// As `put`, but on a full disk it may draw on the reserve. It is for the few bytes that let a caller remove more.
+    fn put_from_reserve(&mut self, record: &[u8]) -> Result<RecordId, Full> {
+        self.put(record)
+    }
+
+    /// What `put_from_reserve` can take now.
+    fn free_bytes_with_reserve(&self) -> u64 {
+        self.free_bytes()
+    }
+
     /// Replaces the contents of `out` with the record, committed or not.
     fn get(&mut self, id: RecordId, out: &mut Vec<u8>) -> Result<(), Damaged>;
 

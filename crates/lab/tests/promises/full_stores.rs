@@ -93,3 +93,17 @@ fn an_application_can_always_read_a_store_that_unread_reports_have_filled() {
     mesh.run_for(120.0);
     assert_eq!(mesh.outcomes(task).len(), 201);
 }
+
+#[test]
+fn a_node_whose_disk_another_program_has_filled_records_releases_and_recovers() {
+    let mut mesh = pair();
+    let mut ids = mesh.readings(2, 1, 2000);
+    mesh.disk(2).set_size_limit(Some(0));
+    let (more, refusal) = mesh.fill(2, 1);
+    assert_eq!(refusal, Refusal::DiskFull);
+    ids.extend(more);
+    mesh.meet(1, 2, 120.0);
+    assert_eq!(mesh.received(1), ids);
+    assert_eq!(mesh.holdings(2), []);
+    mesh.reading(2, 1, DAY_S);
+}

@@ -10,6 +10,9 @@ use super::lane::SendLane;
 use crate::radio::Channel;
 use crate::wire::Ack;
 
+/// More than the longest delay both ways and a full queue on the slowest radio.
+const LONGEST_SAMPLE: Duration = Duration::from_secs(6);
+
 /// Above this share of frames lost, it pays to spend airtime on not stalling.
 pub const HEAVY_LOSS: f32 = 0.1;
 /// About how many frames an estimate of loss spans.
@@ -113,6 +116,8 @@ impl Recovery {
 
     /// As in RFC 9002, section 5.3.
     fn sample(&mut self, elapsed: Duration, held: Duration) {
+        // An acknowledgement that waited out a pause would stretch every timeout to minutes.
+        let elapsed = elapsed.min(LONGEST_SAMPLE);
         let first = RoundTrip { min: elapsed, smoothed: elapsed, variation: elapsed / 4 };
         let estimate = self.round_trip.get_or_insert(first);
         estimate.min = estimate.min.min(elapsed);

@@ -127,6 +127,17 @@ impl LogStore {
         Err(Damaged)
     }
 
+    fn append(&mut self, record: &[u8]) -> RecordId {
+        let offset = self.pending.bytes.len();
+        let slot = Slot::new(Place::Pending(offset), record.len());
+        let id = self.index.insert(slot);
+        self.used_bytes += cost_bytes(record.len());
+        self.pending.bytes.extend_from_slice(record);
+        self.pending.puts.push((id, offset));
+        self.pending.entry_bytes += slot.entry_bytes();
+        id
+    }
+
     fn bury(&mut self, address: Address, slot: Slot) {
         self.segments.remove_live(address, slot.entry_bytes());
         self.pending.removed_records += 1;
@@ -141,14 +152,18 @@ impl Store for LogStore {
         }
         let cost = cost_bytes(record.len());
         self.admit(cost)?;
-        let offset = self.pending.bytes.len();
-        let slot = Slot::new(Place::Pending(offset), record.len());
-        let id = self.index.insert(slot);
-        self.used_bytes += cost;
-        self.pending.bytes.extend_from_slice(record);
-        self.pending.puts.push((id, offset));
-        self.pending.entry_bytes += slot.entry_bytes();
-        Ok(id)
+        Ok(self.append(record))
+    }
+
+    fn put_from_reserve(&mut self, record: &[u8]) -> Result<RecordId, Full> {
+        self.put(record).or_else(|full| {
+            let fits = full == Full::Disk && cost_bytes(record.len()) <= self.free_bytes_with_reserve();
+            if fits { Ok(self.append(record)) } else { Err(full) }
+        })
+    }
+
+    fn free_bytes_with_reserve(&self) -> u64 {
+        self.free_bytes().max(self.free_under_cap().min(self.free_in_reserve()))
     }
 
     fn get(&mut self, id: RecordId, out: &mut Vec<u8>) -> Result<(), Damaged> {

@@ -40,6 +40,13 @@ impl LogStore {
         (available_bytes / 8 * 7).saturating_sub(in_flight + self.pending.entry_bytes + DISK_MARGIN_BYTES)
     }
 
+    /// Half of the reserve stays for tombstones and compaction, which are what win the space back.
+    pub(super) fn free_in_reserve(&self) -> u64 {
+        let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes());
+        let kept = self.budget.reserve_bytes(self.segments.largest_bytes()) / 2 + in_flight + self.pending.entry_bytes;
+        self.disk.available_bytes().saturating_add(self.disk.reserve_bytes()).saturating_sub(kept)
+    }
+
     /// Whether there is garbage that is worth a commit of its own.
     pub(super) fn must_compact(&self) -> bool {
         let goal = self.compaction_goal();
