@@ -196,6 +196,11 @@ impl Router {
         }
     }
 
+    /// A new urgent message for `destination` should not wait for an old search's slow rhythm.
+    pub fn renew_search(&mut self, destination: NodeId) {
+        self.search.renew(destination);
+    }
+
     /// Something from `source` is going to `next`, which can then learn the way back.
     pub fn leave_trail(&mut self, source: NodeId, next: NodeId) {
         let cost = if source == self.me {

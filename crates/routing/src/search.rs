@@ -7,9 +7,16 @@ use embermesh_bundle::{Instant, NodeId};
 
 use crate::gossip::{MAX_ENTRIES, Seek, SeekId};
 
-/// The wait after each try. The last repeats: a new path has 60 s + 30 s, so two floods cross it in time.
-const WAITS: [Duration; 3] = [Duration::from_millis(250), Duration::from_secs(12), Duration::from_secs(40)];
-const LAST: usize = WAITS.len() - 1;
+/// Whether each try skips the sensors, and the wait after it. The last repeats: a new path has 60 s + 30 s, so two
+/// floods cross it in time.
+const TRIES: [(bool, Duration); 5] = [
+    (true, Duration::from_millis(250)),
+    (false, Duration::from_secs(1)),
+    (true, Duration::from_secs(2)),
+    (true, Duration::from_secs(9)),
+    (false, Duration::from_secs(40)),
+];
+const LAST: usize = TRIES.len() - 1;
 /// Searches that fall due this close together go out as one.
 const BATCH: Duration = Duration::from_millis(100);
 const REMEMBERED: usize = 256;
@@ -54,6 +61,13 @@ impl Search {
         self.due = Some(self.due.map_or(soonest, |due| due.min(soonest)));
     }
 
+    /// Lets the next [`Search::begin`] start from the quick tries again, unless those are still under way.
+    pub fn renew(&mut self, destination: NodeId) {
+        if self.quests.get(&destination).is_some_and(|quest| quest.tries > 2) {
+            self.end(destination);
+        }
+    }
+
     pub fn end(&mut self, destination: NodeId) {
         self.quests.remove(&destination);
     }
@@ -76,7 +90,7 @@ impl Search {
     /// The searches to send now, for the destinations that are `still_wanted`.
     pub fn take_due(&mut self, me: NodeId, now: Instant, mut still_wanted: impl FnMut(NodeId) -> bool) -> Vec<Seek> {
         let is_due = self.due_test(now);
-        let (mut first_tries, mut retries) = (Vec::new(), Vec::new());
+        let (mut among_hubs, mut everywhere) = (Vec::new(), Vec::new());
         self.quests.retain(|&destination, quest| {
             if !is_due(quest) {
                 return true;
@@ -84,15 +98,16 @@ impl Search {
             if !still_wanted(destination) {
                 return false;
             }
-            if quest.tries == 0 { &mut first_tries } else { &mut retries }.push(destination);
-            quest.due = now + WAITS[quest.tries.min(LAST)];
+            let (hubs_only, wait) = TRIES[quest.tries.min(LAST)];
+            if hubs_only { &mut among_hubs } else { &mut everywhere }.push(destination);
+            quest.due = now + wait;
             quest.tries += 1;
             true
         });
         self.last_sent = now;
         self.due = self.quests.values().map(|quest| quest.due).min().map(|due| due.max(now + BATCH));
         let mut seeks = Vec::new();
-        for (hubs_only, destinations) in [(true, first_tries), (false, retries)] {
+        for (hubs_only, destinations) in [(true, among_hubs), (false, everywhere)] {
             for wanted in destinations.chunks(MAX_ENTRIES) {
                 self.next_number = self.next_number.wrapping_add(1);
                 seeks.push(Seek {

@@ -82,6 +82,9 @@ impl Core {
 
     pub(super) fn note_accepted(&mut self, draft: &Draft, key: Option<super::keys::Digest>) {
         self.counters.accepted += 1;
+        if draft.id.flow.class.is_urgent() {
+            self.router.renew_search(draft.id.flow.destination);
+        }
         if let Some(key) = key {
             self.outbox.keys.insert(key, draft.id, &self.clock, &mut self.vault);
         }

@@ -80,7 +80,8 @@ impl Core {
             return None;
         }
         if self.role == Role::Sensor {
-            return Some(self.tell(self.router.route(wish.to)?.via, Lane::Normal, Record::Wish(wish)));
+            self.tell(self.router.route(wish.to)?.via, Lane::Normal, Record::Wish(wish));
+            return Some(());
         }
         let bytes_left = self.neighbours.get(&from)?.bytes_in(ALLOWANCE);
         // With an older bulletin than the wisher, this hub would mistake stale readings for late ones.

@@ -13,7 +13,7 @@ use crate::neighbour::{Errand, Neighbour, Tier};
 use crate::piece::NO_SHARE;
 use crate::wire::Purpose;
 
-const FRESH_FOR_MS: u64 = 20_000;
+const FRESH_FOR_MS: u64 = 28_000;
 /// Depth limits rise with age, and are looked at again this often.
 const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
 /// Routes need a moment to cross a new link, and copies are only for what has none.
@@ -22,6 +22,7 @@ const ROUTES_SETTLE: Duration = Duration::from_millis(300);
 const SECOND_UPLINK_AFTER: Duration = Duration::from_secs(60);
 /// Holders of mere copies leave searching to the custodian, until nothing around them has moved for this long.
 const STILL_AFTER: Duration = Duration::from_secs(100);
+const HURRIED_BYTES: u64 = 1 << 10;
 /// A backlog smaller than this is not worth a detour.
 const DETOUR_FROM_BYTES: u64 = 8 << 10;
 /// A flow with no pieces is remembered this long, to pass its notices back.
@@ -125,14 +126,21 @@ impl<'a> Outlook<'a> {
             if !self.is_old_enough(pieces.first()?, min_age) || !self.may_ask(neighbour.node, purpose) {
                 return None;
             }
-            let unshared = pieces.intersection(&self.flow.unshared);
+            // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
+            let hurries =
+                tier == Tier::Urgent && purpose == Purpose::Forward && self.flow.bytes_of(&pieces) < HURRIED_BYTES;
+            let unshared = pieces.intersection(if hurries { &self.flow.custody } else { &self.flow.unshared });
             let skips_offer =
                 !unshared.is_empty() && matches!(purpose, Purpose::Forward | Purpose::Lift | Purpose::Mirror);
             let (errand, pieces) = if skips_offer { (Errand::Send, unshared) } else { (Errand::Offer, pieces) };
             Some(Step { errand, purpose, pieces, min_age })
         };
         let custody = || {
-            let (purpose, pieces) = self.custody_for(neighbour, tier)?;
+            let (purpose, mut pieces) = self.custody_for(neighbour, tier)?;
+            if tier == Tier::Backlog {
+                // In a run with older pieces they would lose their place ahead at every later hop.
+                pieces.subtract(&self.flow.fresh);
+            }
             attempt(purpose, &pieces, Duration::ZERO)
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
