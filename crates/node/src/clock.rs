@@ -79,7 +79,7 @@ pub struct Calendar {
     offset_ms: i64,
     /// Another node's clock has agreed with `offset_ms`.
     attested: bool,
-    /// Until then, how far the wall clock has jumped from it. Either of the two may be the right one.
+    /// How far the wall clock has jumped from it. Until it is attested, either of the two may be the right one.
     jump_ms: i64,
     gaps: Vec<Gap>,
     /// How many of the last gaps still wait for a neighbour.
@@ -164,12 +164,12 @@ impl Clock {
         let wall_offset_ms = now.wall_ms.saturating_sub_unsigned(self.steady_ms());
         if wall_offset_ms.abs_diff(self.wall_offset_ms) > TOLERANCE_MS {
             self.wall_offset_ms = wall_offset_ms;
-            self.news.testimony |= !self.is_attested();
+            self.news.testimony = true;
             if self.is_guessing() {
                 let guessed_ms: u64 = self.unconfirmed_gaps().iter().map(|gap| gap.length.most).sum();
                 let strayed = drift.saturating_sub_unsigned(guessed_ms).unsigned_abs() > TOLERANCE_MS;
                 (self.calendar.strayed, self.needs_saving) = (strayed, true);
-            } else if !self.calendar.attested {
+            } else {
                 (self.calendar.jump_ms, self.needs_saving) = (drift, true);
             }
             self.weigh();
@@ -292,6 +292,8 @@ impl Clock {
             self.attest(lead);
             self.news.testimony = true;
         } else {
+            // A wall clock that had jumped back before the restart may still be behind.
+            let own = if self.calendar.attested { own.saturating_sub(self.calendar.jump_ms.min(0)) } else { own };
             let readings = [own, theirs].into_iter().filter_map(|lead| self.gaps_for(lead, tolerance_ms).max());
             self.guess_gaps(readings.min().unwrap_or(0));
         }
@@ -300,7 +302,8 @@ impl Clock {
     /// The times off that a clock this far ahead of the calendar can mean.
     fn gaps_for(&self, lead_ms: i64, tolerance_ms: u64) -> impl Iterator<Item = u64> {
         // A gap cannot be negative, so a clock that says so is known to be wrong.
-        let readings = [lead_ms, lead_ms.saturating_sub(self.calendar.jump_ms)].into_iter();
+        let rival_ms = if self.calendar.attested { lead_ms } else { lead_ms.saturating_sub(self.calendar.jump_ms) };
+        let readings = [lead_ms, rival_ms].into_iter();
         let gaps = readings.filter(move |ms| ms.saturating_add_unsigned(tolerance_ms) >= 0);
         gaps.map(|ms| ms.max(0).unsigned_abs()).filter(|&ms| self.calendar.attested || ms <= LONGEST_UNATTESTED_GAP_MS)
     }
@@ -308,7 +311,7 @@ impl Clock {
     fn attest(&mut self, shift_ms: i64) {
         let is_new = shift_ms != 0 || !self.calendar.attested;
         self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(shift_ms);
-        (self.calendar.attested, self.calendar.jump_ms) = (true, 0);
+        (self.calendar.attested, self.calendar.jump_ms) = (true, self.wall_lead_ms());
         self.needs_saving |= is_new;
         self.news.testimony |= is_new;
     }

@@ -76,6 +76,17 @@ fn a_newcomer_with_the_same_wrong_clock_cannot_move_an_attested_calendar() {
 }
 
 #[test]
+fn a_jump_back_before_a_restart_is_not_taken_off_the_guess() {
+    let mut bench = Bench::new(0);
+    bench.meet(0, true);
+    let stamp = bench.stamp();
+    bench.run(1000, -30_000);
+    bench.restart(59_000, -30_000);
+    bench.meet(0, false);
+    assert_eq!(bench.clock.age(stamp).most, 60_000);
+}
+
+#[test]
 fn more_restarts_than_there_is_room_for_keep_the_bounds_true() {
     let mut bench = Bench::new(0);
     let stamp = bench.stamp();
