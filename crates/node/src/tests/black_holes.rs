@@ -38,7 +38,7 @@ fn delays_a_reading_and_is_suspected(next_to: u32, conduct: impl Conduct) {
 
 fn only_claims(voice: &mut Voice, from: NodeId, record: &Record, _: &[Piece]) {
     if let Record::Hello(_) = record {
-        voice.claim_route(from, NodeId(1));
+        voice.claim_route(from, NodeId(1), Post);
     }
 }
 
@@ -102,6 +102,25 @@ fn one_that_claims_a_trail_to_a_device() {
     assert!(mesh.bodies(4).is_empty(), "the rogue was not believed, so this tests nothing");
     mesh.run_for(120);
     assert_eq!((mesh.suspects(1), mesh.bodies(4), mesh.outcomes(id)), (vec![ROGUE], vec!["land"], vec![Delivered]));
+}
+
+#[test]
+fn one_that_claims_a_carrier_while_there_is_no_path() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    mesh.capture(&[2], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
+        if let Record::Hello(_) = record {
+            voice.claim_route(from, NodeId(77), Truck);
+        }
+        voice.swallow(from, record, pieces);
+    });
+    mesh.send(2, 1, Reading, b"fire");
+    mesh.send(2, 1, Bulk, b"fire");
+    mesh.run_for(600);
+    mesh.connect(1, 2);
+    mesh.run_for(60);
+    assert!(mesh.bodies(1).is_empty(), "the rogue was not believed, so this tests nothing");
+    mesh.run_for(120);
+    assert_eq!((mesh.suspects(2), mesh.bodies(1)), (vec![ROGUE], vec!["fire"; 2]));
 }
 
 /// Carries whatever `spoil` leaves of sensor 4's readings to the post, and the notices back.

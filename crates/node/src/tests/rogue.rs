@@ -70,9 +70,9 @@ impl Voice {
         self.queues.entry(to).or_default().push_back(record.to_bytes());
     }
 
-    /// Advertises `post` as the post itself would, at no cost.
-    pub fn claim_route(&mut self, to: NodeId, post: NodeId) {
-        let mut router = Router::new(post, Role::Post, 0);
+    /// Advertises `node` as it would itself, at no cost.
+    pub fn claim_route(&mut self, to: NodeId, node: NodeId, role: Role) {
+        let mut router = Router::new(node, role, 0);
         router.meet(to, Role::Sensor, 0);
         self.say(to, &Record::Gossip(router.next_gossip(to).unwrap()));
     }
@@ -125,7 +125,7 @@ pub fn silent(_: &mut Voice, _: NodeId, _: &Record, _: &[Piece]) {}
 /// Claims to be next to post 1, takes custody of everything, and keeps nothing.
 pub fn black_hole(voice: &mut Voice, from: NodeId, record: &Record, pieces: &[Piece]) {
     if let Record::Hello(_) = record {
-        voice.claim_route(from, NodeId(1));
+        voice.claim_route(from, NodeId(1), Role::Post);
     }
     voice.swallow(from, record, pieces);
 }
