@@ -66,9 +66,19 @@ def keys_and_ids(history: History) -> Findings:
             yield "one id for two keys", story
         earlier = latest.get(event["key"], story)
         losses = history.source_forgot(earlier)
-        if earlier is not story and all(each.start > event["t"] for each in losses):
+        lost = any(each.start <= event["t"] for each in losses)
+        if not (earlier is story or lost or _key_pushed_out(history, earlier, story)):
             yield "two ids for one key", story
         latest[event["key"]] = story
+
+
+def _key_pushed_out(history: History, first: Story, second: Story) -> bool:
+    kept = max(64, cap_bytes(first.source) * 4 // 5 // 1024)
+    return kept <= sum(
+        story.source == first.source and first.tried < story.accepted < second.accepted
+        for story in history.stories
+        if story is not first
+    )
 
 
 def at_most_once(history: History) -> Findings:
