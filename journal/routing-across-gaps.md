@@ -58,12 +58,17 @@ A wish also carries watermarks of the readings that its hub has, and gets late o
 | --- | --- | --- |
 | fire-day 1 | 1.18, 802, 562 MB | 1.19, 1,086, 758 MB |
 | fire-day 3 | 1.25, 742, 645 MB | 1.20, 724, 808 MB |
-| fleet-day 1 | 1.27, 1,209, 16.8 GB | 1.22, 941, 23.9 GB (depth 24), and 4 readings broke the 30 s promise |
+| fleet-day 1 | 1.27, 1,209, 16.8 GB | 1.21, 942, 19.0 GB |
+| fleet-day 1, depth 24 | | 1.22, 941, 23.9 GB, and 4 readings broke the 30 s promise |
+| fleet-day 1, toward every known post, with bulletins | | 1.25, 987, 21.8 GB |
 
 That is far from the model's 1.05. We guessed that stale copies were the waste, and added a signed bulletin from each
-post of what it has delivered. It took parcels on fire-day from 318 to 235 MB and left the waits alone. The worse p99
+post of what it has delivered. It took parcels on fire-day from 318 to 235 MB and left the waits alone, so we removed it again.
+The worse p99
 on seed 1 suggests that short contacts near a post are the limit, and that more copies aboard crowd out the one that
-matters; we did not confirm it. It is kept as `ember-wide`. The next thing to try is sending the least-copied
+matters; we did not confirm it. Bridging wins on the whole fleet, but it loses on one seed of fire-day, and a variant
+of it broke a promise for a reason that we did not trace. So it is not the default, and is kept as `ember-wide`.
+ The next thing to try is sending the least-copied
 readings first when a route appears.
 
 ## Searches

@@ -199,7 +199,7 @@ impl Core {
             self.refresh_hellos();
             self.attest_arrivals();
             self.relay.wishing.forget_old(now);
-            self.relay.bulletins.forget_old(now);
+
             self.send_wish();
             self.wake_idle_copies();
         }

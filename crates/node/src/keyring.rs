@@ -12,7 +12,6 @@ use crate::wire::Notice;
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;
 const ARRIVAL_DOMAIN: u8 = 3;
-const BULLETIN_DOMAIN: u8 = 4;
 
 struct SharedKey {
     key: PairKey,
@@ -125,14 +124,6 @@ impl Keyring {
         self.is_signed_as(ARRIVAL_DOMAIN, word)
     }
 
-    pub fn sign_bulletin(&self, contents: &[u8]) -> Signature {
-        self.credentials.sign(&bulletin_digest(contents))
-    }
-
-    pub fn is_genuine_bulletin(&self, post: NodeId, contents: &[u8], signature: &Signature) -> bool {
-        self.is_post(post) && self.signer(post, None, &bulletin_digest(contents), signature).is_some()
-    }
-
     /// Revocations come first.
     pub fn decrees(&self) -> impl ExactSizeIterator<Item = &Decree> {
         self.decrees.values().map(|(decree, _)| decree)
@@ -241,10 +232,6 @@ impl Keyring {
         head.encode(&mut self.scratch);
         self.scratch.extend_from_slice(body);
     }
-}
-
-fn bulletin_digest(contents: &[u8]) -> [u8; 32] {
-    blake3::Hasher::new().update(&[BULLETIN_DOMAIN]).update(contents).finalize().into()
 }
 
 fn tally_digest(domain: u8, flow: &FlowId, tally: &Tally) -> [u8; 32] {

@@ -7,7 +7,6 @@
 mod asking;
 mod backpressure;
 
-mod bulletins;
 mod dispute;
 mod meeting;
 mod mirror;
@@ -27,7 +26,7 @@ use embermesh_bundle::{Class, Instant, NodeId, Ranges};
 use crate::core::Core;
 use crate::vault::Ticket;
 use crate::wire::Terms;
-use bulletins::Bulletins;
+
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
 pub use parcels::Parcel;
@@ -45,7 +44,7 @@ pub struct Relay {
     signals_at: Option<Instant>,
     board: NoticeBoard,
     pub wishing: Wishing,
-    pub bulletins: Bulletins,
+
     standing: Vec<Standing>,
     /// When a meeting last began.
     stirred_at: Instant,

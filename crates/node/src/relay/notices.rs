@@ -7,9 +7,9 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
 
 use super::parcels::CHASE_FOR;
-use crate::core::{Core, LinkCall, STALL};
+use crate::core::{Core, LinkCall, STALL, flows_to};
 use crate::neighbour::lane_of;
-use crate::wire::{Purpose, SharedNotice};
+use crate::wire::{Notice, Purpose, SharedNotice};
 
 /// The latest notice heard for each of the flows most recently heard of.
 #[derive(Default)]
@@ -19,6 +19,10 @@ pub struct NoticeBoard {
 }
 
 impl NoticeBoard {
+    pub fn about(&self, destination: NodeId) -> impl Iterator<Item = &Notice> {
+        self.by_flow.range(flows_to(destination)).map(|(_, notice)| &*notice.0)
+    }
+
     fn pin(&mut self, notice: &SharedNotice, limit: usize) {
         let id = notice.0.flow;
         match self.by_flow.get_mut(&id) {

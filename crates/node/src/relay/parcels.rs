@@ -9,7 +9,6 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, Malformed, NodeId, Ranges, Reader, Role, wire_enum, wire_struct};
 use embermesh_link::Lane;
 
-use super::bulletins::{Bulletin, Bulletins, MOST_WANTED};
 use super::summary::Key;
 use super::wishes::{RENEW_AFTER, Wish};
 use crate::core::Core;
@@ -50,9 +49,8 @@ enum Contents {
         notice: SharedNotice,
         chase_s: u16,
     },
-    Bulletin(Bulletin),
 }
-wire_enum!(Contents { 0 => Pieces { flow, takers_ms, transit_ms, run }, 1 => Notice { notice, chase_s }, 2 => Bulletin(bulletin) });
+wire_enum!(Contents { 0 => Pieces { flow, takers_ms, transit_ms, run }, 1 => Notice { notice, chase_s } });
 
 /// A wish that has arrived. It stands for a while, so that a task which turns up later follows at once.
 pub struct Standing {
@@ -63,9 +61,8 @@ pub struct Standing {
 }
 
 impl Standing {
-    fn lacks(&self, id: FlowId, flow: &Flow, bulletins: &Bulletins) -> Ranges {
+    fn lacks(&self, id: FlowId, flow: &Flow) -> Ranges {
         let mut pieces = flow.sendable().without(&flow.spent.0);
-        pieces.remove(0..bulletins.delivered_below(&id));
         self.granted.get(&id).inspect(|granted| pieces.subtract(granted));
         self.wish.lacks(id, pieces)
     }
@@ -84,19 +81,10 @@ impl Core {
             return Some(());
         }
         let bytes_left = self.neighbours.get(&from)?.bytes_in(ALLOWANCE);
-        // With an older bulletin than the wisher, this hub would mistake stale readings for late ones.
-        wish.profile.prospects.retain(|&(post, _)| !self.relay.bulletins.is_behind(post, &wish.editions));
-        for &(post, edition) in wish.editions.iter().take(MOST_WANTED) {
-            if let Some(bulletin) = self.bulletin_after(post, edition) {
-                self.pass_parcel(Parcel { way: wish.way.clone(), contents: Contents::Bulletin(bulletin) });
-            }
-        }
         self.relay.standing.retain(|old| old.wish.way[0] != wish.way[0] && now - old.made_at < RENEW_AFTER);
         self.relay.standing.truncate(MOST_STANDING - 1);
         let new = Standing { wish, made_at: now, bytes_left, granted: BTreeMap::new() };
-        let is_wished = |id: FlowId, flow| {
-            self.wished_from(&new, id).is_some() && !new.lacks(id, flow, &self.relay.bulletins).is_empty()
-        };
+        let is_wished = |id: FlowId, flow| self.wished_from(&new, id).is_some() && !new.lacks(id, flow).is_empty();
         let lacked = self.flows.iter().filter(|(id, flow)| is_wished(**id, flow)).map(|(&id, _)| id);
         let (urgent, readings): (Vec<FlowId>, Vec<FlowId>) = lacked.partition(|id| id.class.is_urgent());
         self.relay.standing.insert(0, new);
@@ -123,7 +111,6 @@ impl Core {
         match parcel.contents {
             _ if !parcel.way.is_empty() => _ = self.pass_parcel(parcel),
             Contents::Pieces { flow, transit_ms, run, .. } => self.unpack(flow, transit_ms, &run)?,
-            Contents::Bulletin(bulletin) => self.hear_bulletin(bulletin),
             Contents::Notice { notice, chase_s } => {
                 self.hear_notice(from, notice, Some(Duration::from_secs(chase_s.into()).min(CHASE_FOR)));
             }
@@ -149,7 +136,7 @@ impl Core {
         let is_open = self.neighbours.contains_key(standing.wish.way.last()?);
         let min_age = self.wished_from(standing, id).filter(|_| is_open)?;
         let flow = self.flows.get(&id)?;
-        let lacked = standing.lacks(id, flow, &self.relay.bulletins);
+        let lacked = standing.lacks(id, flow);
         let standing = &mut self.relay.standing[index];
         let (mut parcels, mut ripe_at): (Vec<(Ranges, u64)>, _) = (Vec::new(), None);
         for held in flow.among(&lacked) {

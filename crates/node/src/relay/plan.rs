@@ -191,7 +191,7 @@ impl<'a> Outlook<'a> {
         let second_uplink = Appetite { min_age: SECOND_UPLINK_AFTER, hand_over: false };
         let appetite = appetite.or(self.leads_to_carrier(neighbour.node).then_some(second_uplink))?;
         let mut lacking = self.flow.sendable().without(&self.flow.shareless);
-        lacking.remove(0..core.relay.bulletins.delivered_below(id));
+
         if let Some(dealing) = self.flow.dealing(neighbour.node) {
             lacking.subtract(&dealing.has);
         }

@@ -19,6 +19,8 @@ pub(super) const RENEW_AFTER: Duration = Duration::from_secs(100);
 const SOONEST_AGAIN: Duration = Duration::from_secs(25);
 /// One wish at a time, so that the next does not ask for what the last is bringing.
 const APART: Duration = Duration::from_millis(1500);
+/// A carrier asks for readings only toward the posts that it expects to reach sooner than this.
+const LONGEST_USEFUL_WAIT_S: u16 = 1500;
 const MOST_SEEN: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,10 +32,8 @@ pub struct Wish {
     /// The posts that it would take readings for, and how far it has seen the flows to them.
     pub(super) profile: Profile,
     pub(super) readings: Watermarks,
-    /// The bulletins that it has.
-    pub(super) editions: Vec<(NodeId, u32)>,
 }
-wire_struct!(Wish { to, way, seen, profile, readings, editions });
+wire_struct!(Wish { to, way, seen, profile, readings });
 
 #[derive(Default)]
 pub struct Wishing {
@@ -93,25 +93,24 @@ impl Core {
         wishing.last_sent = Some(now);
         wishing.sent.insert(to, (now, hop.via));
         let seen = Bloom::of(wishing.seen.keys().copied(), now.as_millis() as u8);
-        let editions = if self.scheme.bridges_readings() { self.editions_held() } else { Vec::new() };
+
         // A neighbour offers its readings itself, and a post delivers all that it could give.
         let takes_readings =
             self.scheme.bridges_readings() && hop.via != to && self.role.is_carrier() && !self.keyring.is_post(to);
         let (profile, readings) = if takes_readings { self.summarise_readings() } else { Default::default() };
-        let wish = Wish { to, way: Vec::new(), seen, profile, readings, editions };
+        let wish = Wish { to, way: Vec::new(), seen, profile, readings };
         self.tell(hop.via, Lane::Normal, Record::Wish(wish));
     }
 
     fn summarise_readings(&mut self) -> (Profile, Watermarks) {
-        let mut profile = self.scheme.profile(self.role, self.clock.now());
-        profile.prospects.retain(|&(post, _)| self.router.route(post).is_none());
+        let mut profile = self.scheme.profile(Role::Sensor, self.clock.now());
+        profile.prospects.retain(|&(post, wait_s)| self.router.route(post).is_none() && wait_s < LONGEST_USEFUL_WAIT_S);
         let mut marks = Watermarks::default();
         for &(post, _) in &profile.prospects {
-            for (id, flow) in self.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
-                let end = flow.held.last().map_or(0, |last| last + 1);
-                if end > self.relay.bulletins.delivered_below(id) {
-                    marks.raise(id, end);
-                }
+            let held = self.flows.range(flows_to(post)).map(|(&id, flow)| (id, flow.held.last()));
+            let settled = self.relay.board.about(post).map(|notice| (notice.flow, notice.tally.arrived().last()));
+            for (id, last) in held.chain(settled).filter(|(id, _)| id.class == Class::Reading) {
+                marks.raise(&id, last.map_or(0, |last| last.saturating_add(1)));
             }
         }
         (profile, marks)

@@ -119,7 +119,7 @@ pub trait Scheme: Send {
         false
     }
 
-    /// Whether hubs swap readings through sensors too, and so need the posts' bulletins.
+    /// Whether hubs swap readings through sensors too.
     fn bridges_readings(&self) -> bool {
         false
     }

@@ -1,0 +1,129 @@
+//! Routers joined by links that deliver in order but at any pace, while the links change.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_routing::{Gossip, Router};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const POST: u32 = 0;
+
+struct Mesh {
+    routers: Vec<Router>,
+    roles: Vec<Role>,
+    in_flight: BTreeMap<(u32, u32), VecDeque<Gossip>>,
+    now: Instant,
+}
+
+impl Mesh {
+    fn new(roles: Vec<Role>) -> Self {
+        let routers = (0..).zip(&roles).map(|(node, &role)| Router::new(NodeId(node), role, 0)).collect();
+        Self { routers, roles, in_flight: BTreeMap::new(), now: Instant::ZERO }
+    }
+
+    fn toggle(&mut self, a: u32, b: u32, airtime_us: u32) {
+        for (from, to) in [(a, b), (b, a)] {
+            if self.in_flight.remove(&(from, to)).is_some() {
+                self.routers[from as usize].part(NodeId(to));
+            } else {
+                self.in_flight.insert((from, to), VecDeque::new());
+                self.routers[from as usize].meet(NodeId(to), self.roles[to as usize], airtime_us);
+            }
+        }
+    }
+
+    /// Ten milliseconds, in which each link delivers one record if `delivers` says so.
+    fn tick(&mut self, mut delivers: impl FnMut() -> bool) {
+        self.now += Duration::from_millis(10);
+        for router in &mut self.routers {
+            router.handle_timeout(self.now, |_| true);
+            router.settle(self.now);
+        }
+        for (&(from, to), queue) in &mut self.in_flight {
+            queue.extend(self.routers[from as usize].next_gossip(NodeId(to)));
+            if let Some(gossip) = queue.pop_front_if(|_| delivers()) {
+                self.routers[to as usize].hear(NodeId(from), gossip, self.now);
+                self.routers[to as usize].settle(self.now);
+            }
+        }
+    }
+
+    fn run_for(&mut self, seconds: u32) {
+        (0..seconds * 100).for_each(|_| self.tick(|| true));
+    }
+
+    /// Whether the routes from `node` end at `destination`. Panics if they loop.
+    fn leads(&self, mut node: u32, destination: u32) -> bool {
+        let mut passed = BTreeSet::new();
+        while node != destination {
+            assert!(passed.insert(node), "a loop through {passed:?}");
+            let Some(hop) = self.routers[node as usize].route(NodeId(destination)) else { return false };
+            node = hop.via.0;
+        }
+        true
+    }
+
+    fn connected_to(&self, node: u32) -> BTreeSet<u32> {
+        let mut reached = BTreeSet::from([node]);
+        while let Some(&(_, to)) =
+            self.in_flight.keys().find(|(from, to)| reached.contains(from) && !reached.contains(to))
+        {
+            reached.insert(to);
+        }
+        reached
+    }
+}
+
+/// A mesh after 200 random changes, each made before the last had been heard of.
+fn churned(seed: u64) -> Mesh {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Drone; 4], vec![Role::Sensor; 15]].concat());
+    for _ in 0..200 {
+        let a = random.random_range(0..20);
+        mesh.toggle(a, (a + random.random_range(1..4)) % 20, random.random_range(400..9000));
+        for _ in 0..3 {
+            mesh.tick(|| random.random_bool(0.4));
+            (0..20).for_each(|node| _ = mesh.leads(node, POST));
+        }
+    }
+    mesh
+}
+
+#[test]
+fn routes_to_a_post_never_loop_and_end_up_wherever_there_is_a_path() {
+    for seed in 0..40 {
+        let mut mesh = churned(seed);
+        mesh.run_for(10);
+        let routed: BTreeSet<u32> = (0..20).filter(|&node| mesh.leads(node, POST)).collect();
+        assert_eq!(routed, mesh.connected_to(POST), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_search_finds_every_connected_node() {
+    for seed in 0..40 {
+        let mut mesh = churned(seed);
+        mesh.run_for(10);
+        (1..20).for_each(|node| mesh.routers[0].seek(NodeId(node), false, mesh.now));
+        mesh.run_for(3);
+        let found: BTreeSet<u32> = (0..20).filter(|&node| mesh.leads(POST, node)).collect();
+        assert_eq!(found, mesh.connected_to(POST), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_search_reaches_the_far_end_of_an_island_too_large_to_know() {
+    let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Sensor; 80]].concat());
+    (0..80).for_each(|node| mesh.toggle(node, node + 1, 8000));
+    mesh.run_for(5);
+    assert!(!mesh.leads(POST, 80));
+    mesh.routers[0].seek(NodeId(80), false, mesh.now);
+    mesh.run_for(5);
+    assert!(mesh.leads(POST, 80));
+
+    mesh.toggle(60, 61, 8000);
+    mesh.run_for(5);
+    assert_eq!(mesh.routers[0].route(NodeId(80)), None, "the trail is withdrawn all the way back");
+}
