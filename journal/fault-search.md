@@ -1,0 +1,81 @@
+# What the fault search, and reading, found in the node
+
+The node was written before any test of it. The first search failed 784 of 10,000 seeds. None was a loss or a duplicate;
+the wrong answers came later, from deeper searches and from reading. The seeds are in `crates/lab/tests/promises/seeds.rs`.
+
+| after | seeds failed |
+| --- | --- |
+| nothing | 784 of 10,000 |
+| reports, ages and room at the destination | 48 of 10,000 |
+| room on relays | 73 of 30,000, of which 65 left a spare copy behind |
+| holders of spares search once all is still | 5 of 15,000 |
+
+## Reports
+
+A cancelled message lost its lifetime when it became a short note, so it was never `overdue` (631 seeds). Raising
+`overdue` at the cancellation would be simpler, but it says "cannot start now", and a cancelled task still can. The note
+keeps the deadline.
+
+I first let a cancellation of something that had never left be `expired` at once. An old disk at the source brings the
+message back within its lifetime, so that report could be false. Only the destination makes a cancellation final.
+
+A task lists its predecessors in merged spans, and a span took the latest deadline. A 5 s task beside a 30-day one was
+waited for for 30 days. Spans now merge only while deadlines rise. That was not enough: a wiped device cannot skip a
+missing task by itself, and nobody told it of one that had expired at its source. Now the source does.
+
+Reports are appended before the application's first read, so after a rollback the log could grow past the reader's old
+position and make it look valid (seed 29373, one receipt lost). The end of each start is now fixed when the next begins.
+
+## Room
+
+Most liveness failures were stores full of things that waited for something that did not fit.
+
+| full of | waiting for | cure |
+| --- | --- | --- |
+| later tasks, at the device | their predecessor | A task leaves room for the largest that it waits for. |
+| later tasks, on a relay | the same | A relay always takes a piece below all that it is trying to pass on. |
+| the mirror of a file, on its only path | the rest of the file | Keeping a piece that is already here is checked like taking one. |
+| spares | a commit, the only thing that evicted them | A refusal evicts too. |
+| own messages, at both ends | each other | A trickle always reaches the inbox. |
+| messages in doubt | the operator | They stop at 68%. |
+
+My first version of the third checked again after storing a run. The mirror then refused, evicted and asked for the same
+pieces every 15 s (seed 2761). I did not see it, because I had just let the search allow one more sending of each piece
+for a destroyed node. That allowance was wrong, and such cases now run longer instead.
+
+For messages in doubt I weighed dropping their bodies. Their keepers would then have to be woken when the doubt is settled,
+and the list that the application settles from would be incomplete. Refusing needs neither.
+
+A disk that another program had filled stopped the node for good: a release needs a note first, and only removals could
+use the store's reserve. The search missed it because its disks fill for 15 s. Notes may now use half of the reserve.
+
+## Clocks
+
+Reading found the two worst. A sensor that boots in 1970, is set by GPS and restarts saw decades of time off, confirmed by
+any neighbour, and deleted everything. And a board with no clock, which resumes from the time at which it stopped, ran
+stale tasks. So a calendar that nobody has attested believes at most 15 minutes off, and tasks from before a restart wait
+for a neighbour. The 15 minutes is a judgement: with none, a node that had met nobody would be late with every final
+report after an ordinary restart.
+
+The search then found what my changes had missed. Capping an earlier guess to fit a later total gave the real gap no length
+(6441). Treating every jump as a contradiction widened bounds enough to raise `overdue` early (7496). A hello held up by
+loss looked like a wrong clock (13292; inferred from the shrunk case, not traced).
+
+## Damage
+
+Notes are written twice, side by side, so one bad sector can take both copies of a ledger, and then a message is
+delivered again. Treating all damage as a lost disk is safe, but one spoilt piece would put a whole post in doubt. Each
+commit that changes the inbox's notes now carries a sum of their hashes, and only a wrong sum counts as a loss.
+
+## What is left
+
+The search does not excuse these, so that their rate stays in view.
+
+- **Large messages in small stores.** A source keeps its copy, so two nodes that each owe the other a third of their cap
+  cannot take each other's (52610). A cure would have one give up its copy.
+- **A source full of doubt** refuses new messages (7800). Giving those up would leave them on one disk. Two requirements
+  conflict here, and I kept the one that loses nothing.
+- **A key lost with its disk**, between a lost reply and its retry, makes two messages (26759). Holding the message until
+  its key is retried would strand it if the application never came back.
+- **Wide bounds on an age** put a message in doubt that was accepted 14 s after the loss, at 60% loss (83788), or raise
+  `overdue` early after an old disk that was saved under a wrong clock (48048).
