@@ -9,6 +9,7 @@ the wrong answers came later, from deeper searches and from reading. The seeds a
 | reports, ages and room at the destination | 48 of 10,000 |
 | room on relays | 73 of 30,000, of which 65 left a spare copy behind |
 | holders of spares search once all is still | 5 of 15,000 |
+| all of the below, at a049c65 | 51 of 100,000 |
 
 ## Reports
 
@@ -69,7 +70,10 @@ commit that changes the inbox's notes now carries a sum of their hashes, and onl
 
 ## What is left
 
-The search does not excuse these, so that their rate stays in view.
+The search does not excuse these, so that their rate stays in view. By symptom, of which a seed can have several: 24 still
+owed, 22 neither delivered nor expired, 11 still on air, 6 never accepted, 4 delivered twice, 3 with a spare left, 2 expired
+early, 2 past a predecessor, and one each of a false `expired`, a late delivery, a missing second copy and air that is never
+quiet. I read shrunk cases of most symptoms, not every seed.
 
 - **Large messages in small stores.** A source keeps its copy, so two nodes that each owe the other a third of their cap
   cannot take each other's (52610). A cure would have one give up its copy.
@@ -79,3 +83,9 @@ The search does not excuse these, so that their rate stays in view.
   its key is retried would strand it if the application never came back.
 - **Wide bounds on an age** put a message in doubt that was accepted 14 s after the loss, at 60% loss (83788), or raise
   `overdue` early after an old disk that was saved under a wrong clock (48048).
+- **A false `expired`** (36865). The source expired a message that had never left, and came back on a disk from a second
+  earlier with its clock years behind, so the message looked alive. Its reports' position shows the old disk and could be
+  used to hold such messages back. That is not done.
+- **A slow second copy** (67762), in a 37 s contact that delays 30% of datagrams by up to 20 s. The checker allows for loss
+  but not for that.
+- **A piece still on air** half an hour after its destination burnt (5739). Not diagnosed.
