@@ -1,0 +1,81 @@
+# Comparing the policies
+
+The aim was half or less of the best bounded scheme's time over the floor, for no more bytes. **Tasks meet the half
+but not the bytes; readings miss it.** The table is in docs/routing-compared.md. All times here are means over the floor.
+
+## Making the yardsticks fair
+
+Spray and wait and PRoPHET assume that every node moves. Most of ours do not, and stand in islands several hops deep.
+I tried each with and without our passing of readings toward the nearest carrier ("drain") and our swapping of tasks
+between hubs through sensors ("bridge"). This was a first, denser draft of the scenario (30 carriers, 4 posts, 2 hours;
+floor 83 s), on seed 4, which the published table does not use.
+
+| scheme | MB | readings | tasks |
+| --- | --- | --- | --- |
+| spray, 32 copies | 172 | 10.2 s | 9.6 s |
+| spray, 32, drain | 198 | 4.0 s | 11.5 s |
+| spray, 256, drain | 199 | 3.8 s | 9.5 s |
+| spray, 4,096, drain | 193 | 3.8 s | 9.9 s |
+| spray, 256, drain and bridge | 203 | 4.0 s | 1.3 s |
+| PRoPHET, time unit 1 s | 290 | 14.8 s | 10.7 s |
+| PRoPHET, 30 s | 204 | 17.0 s | 10.0 s |
+| PRoPHET, 1 s, drain | 323 | 3.6 s | 11.7 s |
+| PRoPHET, 30 s, drain | 239 | 5.0 s | 12.5 s |
+| ember, as it then was | 194 | 5.3 s | 4.3 s |
+| epidemic | 1,043 | 1.4 s | 0.6 s |
+
+I had expected the choice of carrier to matter most. It is the drain: with it, blind spraying beat ember on readings.
+A comparison with textbook spray alone would have flattered us, so `spray-plus` (32 copies, drain and bridge) is
+published beside it.
+
+PRoPHET was unfair in two ways. With a time unit of 1 s it forgot a post in 27 minutes, and used a third more bytes
+than with 30 s. And it exchanged tables only when a meeting began, so sensors that are always linked learnt nothing from
+each other, where the RFC repeats the exchange. I gave it the drain in place of the repeats, which costs it no bytes
+for tables. Its equations were right.
+
+The draft had more carriers and posts for its ground than the fleet has, so I thinned it to the fleet's density. I also
+halved its readings, since epidemic routing without notices had played only 1,870 of 7,200 s after four minutes.
+
+## What the result says
+
+- Ember's readings wait 32.5 s against 35.6 s for `spray-plus`, both at 173 MB. `ember-wide` has 26.3 s for 193 MB.
+- Ember, `spray-plus` and PRoPHET all have a worst p99 of 442 to 454 s, and epidemic has 52 s. So what is left is not
+  the choice among carriers. My guess, not tested, is that the floor leaves readings on sensors for a later carrier.
+- With 24 carriers, 32 copies hardly bind. On the reference fire-day (1,000 nodes, seed 1, at the draft's commit) the gap
+  for readings was no wider: ember 60 s for 526 MB, spray 79 s for 505 MB, and spray with drain and bridge 62 s for
+  589 MB. For tasks it was 41, 166 and 183 s.
+- The bridge, as it now is, harms `spray-plus`'s tasks (243 s against `spray`'s 36 s), probably by spending their 32
+  copies near the post. Tasks are therefore compared with `spray`. Ember's tasks have a looser bound, one copy a hub.
+- Both sprays broke the 30 s promise on one seed, with a task that was late from a holder.
+
+The rows were not all played at one commit. Epidemic, and the other yardsticks without notices, date from before
+posts' bulletins, which raised PRoPHET's bytes with notices from 209 to 251 MB. Ember with notices is from 5dd25d2, and
+the rest from 155d0c9.
+
+## Carriers that mislead
+
+At 155d0c9, on each scenario's own seed. Ember kept every promise and delivered everything in all three. The figures
+are measured; the mechanisms are read from the code, and I did not switch them off one by one.
+
+| scenario | policy | MB | readings: mean, p99 | never arrived | tasks: mean |
+| --- | --- | --- | --- | --- | --- |
+| busybodies | ember | 177 | 183 s, 1,256 s | 0 | 2.3 s |
+| | spray-plus | 106 | 703 s, 3,046 s | 1,635 of 6,400 | 4.7 s |
+| shift change | ember | 112 | 32 s, 368 s | 0 | 10.7 s |
+| | spray-plus | 101 | 32 s, 360 s | 0 | 15.8 s |
+| full stores | ember | 299 | 460 s, 986 s | 0 | 26 s |
+| | spray-plus | 185 | 797 s, 3,319 s | 3,873 of 18,000 | 22 s |
+
+**Busybodies.** Sprayed copies end on drones that never go home, and cannot be split again. Ember ranks a carrier by its
+wait for a post, not by whom it meets; its bound rises with age; and a much better carrier gets even a last share. The
+mean wait, by the ten minutes in which a reading was taken, is 758, 746, 613 and 648 s, so nothing builds up. The p99 is
+still two of the truck's round trips.
+
+**Shift change.** The change comes at minute 40. Mean waits are 212, 213, 214 and 231 s before it, and 348, 343 and
+332 s after, with four couriers fewer. There is no spike to recover from, and blind spraying does as well. History
+fades over an hour, too slowly to be the reason. Rather, a carrier that looks worse still gets a copy of anything that
+is a few minutes old, so false history delays a copy and never withholds it.
+
+**Full stores.** A full drone refuses, the sensors keep what they owe, and the rising bound leaves a share for the slow
+truck. Waits are 586, 603, 735 and 624 s, and the last message arrives at 3,155 s. The floor ignores storage, so
+much of the 460 s cannot be had. Tasks still find room. This is ember's dearest case, at 1.6 times the bytes.
