@@ -81,7 +81,8 @@ The slow period then showed in the heal storm, on one seed: a search just before
 for the next, and their p99 was 5.1 s. A new task now restarts the search, and a custodian's tasks skip the offer:
 1.6 s.
 
-Holders of spare copies do not search while things move. By our estimate that would add 700 MB on fleet-day.
+At first the holders of spare copies did not search, to save bytes, and our checker found about one task a day that
+stayed on a carrier with a path for over 90 s. They now search every 80 s, which costs 5% more bytes on fire-day.
 
 ## Where the bytes go
 

@@ -174,7 +174,7 @@ impl Core {
             let is_wanted = |&sought: &NodeId| {
                 self.flows
                     .range(flows_to(sought))
-                    .any(|(&id, flow)| self.needs_route(flow) || self.doubts_route(id, flow))
+                    .any(|(&id, flow)| !flow.active().is_empty() || self.doubts_route(id, flow))
             };
             let wanted: BTreeSet<NodeId> = self.router.sought(now).filter(is_wanted).collect();
             self.router.handle_timeout(now, |destination| wanted.contains(&destination));
@@ -201,7 +201,6 @@ impl Core {
             self.relay.wishing.forget_old(now);
 
             self.send_wish();
-            self.wake_idle_copies();
         }
     }
 

@@ -13,3 +13,4 @@ mod trails;
 pub use gossip::Gossip;
 pub use policy::{Appetite, Encounter, Policy, Profile, Scheme, Visit};
 pub use router::{Hop, Router};
+pub use search::Zeal;

@@ -17,6 +17,8 @@ const TRIES: [(bool, Duration); 5] = [
     (false, Duration::from_secs(40)),
 ];
 const LAST: usize = TRIES.len() - 1;
+/// Every hub may hold a spare, so those search only this often: just enough to cross a new path once in time.
+const PATIENT_PERIOD: Duration = Duration::from_secs(80);
 /// Searches that fall due this close together go out as one.
 const BATCH: Duration = Duration::from_millis(100);
 const REMEMBERED: usize = 256;
@@ -24,8 +26,17 @@ const MEMORY: Duration = Duration::from_secs(60);
 /// Above an honest seeker's rate, so that a captured node cannot flood the mesh through its neighbours.
 const MOST_PER_SEEKER_IN_A_SECOND: usize = 40;
 
+/// How hard to look for a destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Zeal {
+    /// For a spare copy, whose custodian is searching too.
+    Patient,
+    Eager,
+}
+
 #[derive(Debug)]
 struct Quest {
+    zeal: Zeal,
     tries: usize,
     due: Instant,
 }
@@ -42,6 +53,8 @@ pub(crate) struct Search {
     quests: BTreeMap<NodeId, Quest>,
     due: Option<Instant>,
     last_sent: Instant,
+    /// When all the patient quests next go out together.
+    patient_at: Instant,
     next_number: u16,
     passed: VecDeque<Passed>,
 }
@@ -52,12 +65,16 @@ impl Search {
         Self { next_number: first_number, ..Self::default() }
     }
 
-    pub fn begin(&mut self, destination: NodeId, now: Instant) {
-        if self.quests.contains_key(&destination) {
+    pub fn begin(&mut self, destination: NodeId, zeal: Zeal, now: Instant) {
+        if self.quests.get(&destination).is_some_and(|quest| quest.zeal >= zeal) {
             return;
         }
-        self.quests.insert(destination, Quest { tries: 0, due: now });
-        let soonest = now.max(self.last_sent + BATCH);
+        let quest = match zeal {
+            Zeal::Eager => Quest { zeal, tries: 0, due: now },
+            Zeal::Patient => Quest { zeal, tries: LAST, due: self.patient_at.max(now) },
+        };
+        let soonest = quest.due.max(self.last_sent + BATCH);
+        self.quests.insert(destination, quest);
         self.due = Some(self.due.map_or(soonest, |due| due.min(soonest)));
     }
 
@@ -83,8 +100,9 @@ impl Search {
 
     /// Old quests share one flood, rather than each keep its own rhythm.
     fn due_test(&self, now: Instant) -> impl Fn(&Quest) -> bool + use<> {
-        let sweep = self.quests.values().any(|quest| quest.tries >= LAST && quest.due <= now);
-        move |quest| quest.due <= now || (sweep && quest.tries >= LAST)
+        let is_old = |quest: &Quest| quest.zeal == Zeal::Eager && quest.tries >= LAST;
+        let sweep = self.quests.values().any(|quest| is_old(quest) && quest.due <= now);
+        move |quest| quest.due <= now || (sweep && is_old(quest))
     }
 
     /// The searches to send now, for the destinations that are `still_wanted`.
@@ -100,7 +118,10 @@ impl Search {
             }
             let (hubs_only, wait) = TRIES[quest.tries.min(LAST)];
             if hubs_only { &mut among_hubs } else { &mut everywhere }.push(destination);
-            quest.due = now + wait;
+            quest.due = now + if quest.zeal == Zeal::Patient { PATIENT_PERIOD } else { wait };
+            if quest.zeal == Zeal::Patient {
+                self.patient_at = quest.due;
+            }
             quest.tries += 1;
             true
         });

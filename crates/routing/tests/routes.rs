@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_routing::{Gossip, Router};
+use embermesh_routing::{Gossip, Router, Zeal};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -106,7 +106,7 @@ fn a_search_finds_every_connected_node() {
     for seed in 0..40 {
         let mut mesh = churned(seed);
         mesh.run_for(10);
-        (1..20).for_each(|node| mesh.routers[0].seek(NodeId(node), false, mesh.now));
+        (1..20).for_each(|node| mesh.routers[0].seek(NodeId(node), false, Zeal::Eager, mesh.now));
         mesh.run_for(3);
         let found: BTreeSet<u32> = (0..20).filter(|&node| mesh.leads(POST, node)).collect();
         assert_eq!(found, mesh.connected_to(POST), "seed {seed}");
@@ -119,7 +119,7 @@ fn a_search_reaches_the_far_end_of_an_island_too_large_to_know() {
     (0..80).for_each(|node| mesh.toggle(node, node + 1, 8000));
     mesh.run_for(5);
     assert!(!mesh.leads(POST, 80));
-    mesh.routers[0].seek(NodeId(80), false, mesh.now);
+    mesh.routers[0].seek(NodeId(80), false, Zeal::Eager, mesh.now);
     mesh.run_for(5);
     assert!(mesh.leads(POST, 80));
 

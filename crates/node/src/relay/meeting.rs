@@ -19,7 +19,7 @@ impl Core {
                 tracing::debug!(%peer, cost, "a meeting begins");
                 let neighbour = Neighbour::new(peer, certificate.role, cost, min_round_trip, self.now());
                 self.neighbours.insert(peer, Box::new(neighbour));
-                self.relay.stirred_at = self.now();
+
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
                 self.router.meet(peer, certificate.role, cost);
             }

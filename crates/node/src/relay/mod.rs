@@ -46,8 +46,7 @@ pub struct Relay {
     pub wishing: Wishing,
 
     standing: Vec<Standing>,
-    /// When a meeting last began.
-    stirred_at: Instant,
+
     /// The neighbours that have been asked to hold back, by destination and class.
     holding: BTreeMap<(NodeId, Class), BTreeSet<NodeId>>,
     review_holds_at: Option<Instant>,

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_routing::Appetite;
+use embermesh_routing::{Appetite, Zeal};
 use smallvec::SmallVec;
 
 use crate::core::{Core, LinkCall};
@@ -20,8 +20,6 @@ const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
 const ROUTES_SETTLE: Duration = Duration::from_millis(300);
 /// An island whose carrier has not delivered by now tries its next nearest too.
 const SECOND_UPLINK_AFTER: Duration = Duration::from_secs(60);
-/// Holders of mere copies leave searching to the custodian, until nothing around them has moved for this long.
-const STILL_AFTER: Duration = Duration::from_secs(100);
 const HURRIED_BYTES: u64 = 1 << 10;
 /// A backlog smaller than this is not worth a detour.
 const DETOUR_FROM_BYTES: u64 = 8 << 10;
@@ -89,6 +87,17 @@ impl<'a> Outlook<'a> {
     /// Whether the neighbour has not lately refused this flow for this purpose.
     pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
         self.flow.dealing(peer).is_none_or(|dealing| self.has_come(dealing.retry_at[purpose as usize]))
+    }
+
+    /// How hard to look for the destination, if that is up to this node.
+    fn search(&self) -> Option<Zeal> {
+        let is_lost = self.hops.is_empty() && !self.active.is_empty();
+        let is_owed = is_lost && !self.active.intersection(&self.flow.owed()).is_empty();
+        if is_owed || self.core.doubts_route(self.id, self.flow) {
+            Some(Zeal::Eager)
+        } else {
+            is_lost.then_some(Zeal::Patient)
+        }
     }
 
     fn leads_to_carrier(&self, peer: NodeId) -> bool {
@@ -276,32 +285,17 @@ impl Core {
                 turns.extend(outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand)));
             }
         }
-        let (wake_at, is_lost) =
-            (outlook.wake_at.get(), (outlook.hops.is_empty() && self.needs_route(flow)) || self.doubts_route(id, flow));
+        let (wake_at, search) = (outlook.wake_at.get(), outlook.search());
         drop(outlook);
         for (peer, tier, errand) in turns {
             if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id)) {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }
-        if is_lost {
-            self.router.seek(id.destination, self.keyring.is_post(id.destination), self.clock.now());
+        if let Some(zeal) = search {
+            self.router.seek(id.destination, self.keyring.is_post(id.destination), zeal, self.clock.now());
         }
         [wake_at, suspicion_at, answer_by, ripe_at].into_iter().flatten().min()
-    }
-
-    /// Whether it is up to this node to search for a flow's destination.
-    pub fn needs_route(&self, flow: &Flow) -> bool {
-        let active = flow.active();
-        let is_still = self.now() - self.relay.stirred_at > STILL_AFTER;
-        !(if is_still { active } else { active.intersection(&flow.owed()) }).is_empty()
-    }
-
-    /// Once all is still, copies that nothing else has cleared away look for their own way.
-    pub fn wake_idle_copies(&mut self) {
-        let is_still = self.now() - self.relay.stirred_at > STILL_AFTER;
-        let idle = self.flows.iter().filter(|(id, _)| is_still && !self.keyring.is_post(id.destination));
-        self.dirty.extend(idle.map(|(&id, _)| id));
     }
 
     /// Updates what depends on age: which pieces are still fresh, and which may be split again.

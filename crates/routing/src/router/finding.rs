@@ -6,13 +6,14 @@ use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::{Hop, NEAREST_POSTS, NEAREST_SENSORS, Neighbour, Router};
 use crate::gossip::{Gossip, MAX_ENTRIES, Seek, SeekId};
+use crate::search::Zeal;
 
 impl Router {
     /// Asks for a route to `destination`, until one is found or it is no longer wanted.
-    pub fn seek(&mut self, destination: NodeId, is_post: bool, now: Instant) {
+    pub fn seek(&mut self, destination: NodeId, is_post: bool, zeal: Zeal, now: Instant) {
         // Every reachable post advertises itself, unless nearer ones crowd it out.
         if !is_post || self.reachable_posts().count() >= NEAREST_POSTS {
-            self.search.begin(destination, now);
+            self.search.begin(destination, zeal, now);
         }
     }
 
