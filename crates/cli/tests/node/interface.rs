@@ -10,6 +10,7 @@ use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_client::json::limits::{MAX_CONNECTIONS, MAX_JSON_BYTES, MAX_PAGES_UNDER_WAY};
 use embermesh_client::{Address, Client, Error};
 use embermesh_node::api::Refusal;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
 
 use crate::rig::{Rig, envelope, eventually, reading};
@@ -81,6 +82,26 @@ async fn a_bad_request_gets_its_cause_and_submits_nothing() {
     }
     assert_eq!(sensor.client.status().await.unwrap().counters.accepted, 0);
     assert_eq!(http(&rig, one, good).0, 200);
+}
+
+#[tokio::test]
+async fn many_oversized_requests_at_once_are_refused_within_a_memory_cap() {
+    const CAP_BYTES: u64 = 96 << 20;
+    let rig = Rig::new(&[Sensor, Post]);
+    let sensor = rig.start(1, "").await;
+    let cap = Rlimit { current: Some(CAP_BYTES), maximum: Some(CAP_BYTES) };
+    prlimit(Some(Pid::from_child(&sensor.process.0)), Resource::Data, cap).unwrap();
+
+    // Four times the cap in all.
+    let bodies = [(" ".repeat(MAX_JSON_BYTES + 1), 413), ("[".repeat(MAX_JSON_BYTES), 400)];
+    std::thread::scope(|scope| {
+        for (body, status) in bodies.iter().cycle().take(96) {
+            let rig = &rig;
+            scope.spawn(move || assert_eq!(http(rig, "POST /v1/batches", body).0, *status));
+        }
+    });
+    let results = sensor.client.submit_batch(vec![reading(2, b"still here")]).await.unwrap();
+    assert!(results[0].is_ok());
 }
 
 #[tokio::test]
