@@ -48,7 +48,7 @@ that files are extended with. A disk that chaos wipes or rolls back is counted o
 
 `at-breaks` needs 20 to 60% fewer syncs and writes 8 to 29% fewer bytes. Waits hardly differ, because neither side makes
 forwarding wait for the disk. The risk of `at-breaks` is that a message is on fewer disks for a second. Under chaos it
-missed no more messages for that.
+missed about as many messages as `every-hop` did.
 
 In a storm the saving is mostly the carriers': on seed 11 they made 19,494 syncs against 93,264, and the sensors 78,377
 against 102,811.
