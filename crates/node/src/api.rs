@@ -231,7 +231,7 @@ pub enum Outcome {
     Overdue,
     /// Final: it was not delivered and never will be.
     Expired,
-    /// The destination lost its disk and cannot tell whether it had delivered this.
+    /// Nobody can tell whether it was delivered: the destination lost its disk, or the outcome went with this node's.
     InDoubt,
     /// The device's application has finished this task.
     Finished(TaskResult),

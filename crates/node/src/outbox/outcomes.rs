@@ -30,11 +30,12 @@ impl Core {
         if id.class == Class::Control {
             return true;
         }
-        let outcome_of = |seq, wants_receipt: bool| match () {
+        let outcome_of = |seq, wants_receipt: bool, is_overdue: bool| match () {
             () if tally.delivered.contains(seq) => wants_receipt.then_some(Outcome::Delivered),
             () if tally.expired.contains(seq) => Some(Outcome::Expired),
-            // Anything else is below the floor: a former self of this node has reported it already.
-            () => tally.in_doubt.contains(seq).then_some(Outcome::InDoubt),
+            // Below the floor, a former self of this node has reported the outcome, and nobody remembers it now.
+            // That needs saying only if `overdue` would otherwise be the last word.
+            () => (tally.in_doubt.contains(seq) || is_overdue).then_some(Outcome::InDoubt),
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
         let mut reports = Vec::new();
@@ -45,13 +46,13 @@ impl Core {
                 // Whoever was told `overdue` or `in doubt` is owed the end of the story, receipts or not.
                 let was_warned = flow.overdue.contains(held.seq) || flow.in_doubt.contains(held.seq);
                 let asked = held.origin == Origin::AcceptedWithReceipt || id.class == Class::Task;
-                let outcome = outcome_of(held.seq, asked || was_warned);
+                let outcome = outcome_of(held.seq, asked || was_warned, flow.overdue.contains(held.seq));
                 reports.extend(outcome.map(|outcome| Report { id: MessageId { flow: id, seq: held.seq }, outcome }));
             }
         }
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(|one| arrived.contains(one.id.seq)).cloned().collect();
         for awaited in answered.iter().filter(|awaited| awaited.told != Told::Expired) {
-            let outcome = outcome_of(awaited.id.seq, true);
+            let outcome = outcome_of(awaited.id.seq, true, true);
             // Nothing more will be heard of it, and its lifetime was ended by the application.
             if outcome == Some(Outcome::InDoubt) && awaited.told == Told::Nothing {
                 reports.push(Report { id: awaited.id, outcome: Outcome::Overdue });
