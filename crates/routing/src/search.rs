@@ -21,8 +21,8 @@ const LAST: usize = TRIES.len() - 1;
 const PATIENT_PERIOD: Duration = Duration::from_secs(80);
 /// Searches that fall due this close together go out as one.
 const BATCH: Duration = Duration::from_millis(100);
-const REMEMBERED: usize = 256;
-const MEMORY: Duration = Duration::from_secs(60);
+const REMEMBERED: usize = 2048;
+const MEMORY: Duration = Duration::from_secs(30);
 /// Above an honest seeker's rate, so that a captured node cannot flood the mesh through its neighbours.
 const MOST_PER_SEEKER_IN_A_SECOND: usize = 40;
 
@@ -143,8 +143,12 @@ impl Search {
 
     /// Whether to act on another node's search: it is new, and within its seeker's rate.
     pub fn admit(&mut self, seek: &Seek, from: NodeId, now: Instant) -> bool {
-        while self.passed.len() >= REMEMBERED || self.passed.front().is_some_and(|old| now - old.at > MEMORY) {
+        while self.passed.front().is_some_and(|old| now - old.at > MEMORY) {
             self.passed.pop_front();
+        }
+        // Forgetting a search that is still echoing would flood it again, so an excess waits for its next try.
+        if self.passed.len() >= REMEMBERED {
+            return false;
         }
         let earlier = || self.passed.iter().filter(|passed| passed.id.seeker == seek.id.seeker);
         let recent = earlier().filter(|passed| now - passed.at < Duration::from_secs(1)).count();
@@ -157,5 +161,20 @@ impl Search {
 
     pub fn way_back(&self, id: SeekId) -> Option<NodeId> {
         self.passed.iter().rev().find(|passed| passed.id == id).map(|passed| passed.from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_is_not_passed_on_twice_however_many_others_come_between() {
+        let seek = |seeker| Seek { id: SeekId { seeker: NodeId(seeker), number: 1 }, hubs_only: false, wanted: vec![] };
+        let mut search = Search::new(0);
+        let admitted = (0..5000).filter(|&seeker| search.admit(&seek(seeker), NodeId(1), Instant::ZERO)).count();
+        assert_eq!(admitted, REMEMBERED);
+        assert!(!search.admit(&seek(0), NodeId(2), Instant::ZERO));
+        assert!(search.admit(&seek(4999), NodeId(1), Instant::ZERO + 2 * MEMORY));
     }
 }
