@@ -19,7 +19,7 @@ The verdict prints how often each promise was put to the test, which is how that
 
 ## What it found
 
-No run lost an accepted message without a stated excuse, delivered one twice, or gave a false report.
+No run is known to have lost an accepted message without a stated excuse. None delivered one twice or gave a false final report.
 
 | finding | outcome |
 | --- | --- |
@@ -27,7 +27,13 @@ No run lost an accepted message without a stated excuse, delivered one twice, or
 | A `lacks` task ran after a later task that had passed it while it was in doubt. | Fixed: it is now skipped. |
 | A message in doubt whose lifetime is over gets no final report, and cannot be settled. | Stated as a limit. |
 | A rolled-back sensor still owed 74 delivered readings after 220 s. | Within the stated limit on mirrors of what was in doubt. |
-| A relay still owed an overtaken task 378 s after it was accepted (`--seed 5 --rounds 3`). | Open. It costs space until the lifetime ends. |
+| A relay still owed an overtaken task 378 s after it was accepted (`--seed 5 --rounds 3`). | Not diagnosed. It costs space until the lifetime ends. The same seed passed at `3dc495f`. |
+| A rolled-back source raised `overdue` for readings that had been delivered, and nothing followed (`--seed 6`). | Changed to settle as `in_doubt`. |
+| Three readings stalled on a mesh that was whole from 68 s. One arrived at 201 s, and two had not by 255 s (`--seed 6`, `3dc495f`). | **Open**: it breaks the 60 s / 30 s promise. |
+
+In that stall the source and a neighbour still held the readings, the source had a route to the post, and it had marked an
+honest neighbour as suspect. They were accepted at 57 to 60 s, when the small relay on their way was killed twice, and their
+post was rolled back at 66 s. It depends on timing: an earlier run of that seed did not show it.
 
 Two of those limits fall short of the plain promise that a task is skipped only after its predecessor is reported expired.
 After a device loses its disk, later tasks pass those in doubt, and a task that was passed is skipped within its lifetime.
@@ -42,6 +48,7 @@ and a machine destroyed behind a partition and replaced.
 | commit | accepted | delivered | stranded on the destroyed machine: promised, arrived | verdict |
 | --- | --- | --- | --- | --- |
 | `0a8b5be` | 38,622 | 36,615 | 814: 297, 776 | kept |
+| `9eb5c88` | 38,680 | 36,734 | 810: 290, 810 | kept |
 
 The others expired, or went with the destroyed machine before a second copy was due.
 
