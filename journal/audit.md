@@ -28,12 +28,17 @@ No run is known to have lost an accepted message without a stated excuse. None d
 | A message in doubt whose lifetime is over gets no final report, and cannot be settled. | Stated as a limit. |
 | A rolled-back sensor still owed 74 delivered readings after 220 s. | Within the stated limit on mirrors of what was in doubt. |
 | A relay still owed an overtaken task 378 s after it was accepted (`--seed 5 --rounds 3`). | Not diagnosed. It costs space until the lifetime ends. The same seed passed at `3dc495f`. |
-| A rolled-back source raised `overdue` for readings that had been delivered, and nothing followed (`--seed 6`). | Changed to settle as `in_doubt`. |
+| A rolled-back source raised `overdue` for readings that had been delivered, and nothing followed (`--seed 6`). | Fixed: it settles as `in_doubt`. |
 | Three readings stalled on a mesh that was whole from 68 s. One arrived at 201 s, and two had not by 255 s (`--seed 6`, `3dc495f`). | **Open**: it breaks the 60 s / 30 s promise. |
 
 In that stall the source and a neighbour still held the readings, the source had a route to the post, and it had marked an
 honest neighbour as suspect. They were accepted at 57 to 60 s, when the small relay on their way was killed twice, and their
 post was rolled back at 66 s. It depends on timing: an earlier run of that seed did not show it.
+
+At `c0be61b`, seed 1 kept every promise in its one run, and seed 6 in four of seven. The other three were stopped at about
+105 s, before the promise fell due at 158 s. They still lacked a file, a file and seven readings, and those listed were
+again accepted at 59 s, where a passing run has everything by 86 s. It looks like the same stall; several runs of
+`--seed 6` at once should show it.
 
 Two of those limits fall short of the plain promise that a task is skipped only after its predecessor is reported expired.
 After a device loses its disk, later tasks pass those in doubt, and a task that was passed is skipped within its lifetime.
