@@ -79,6 +79,7 @@ impl Ranges {
         }
     }
 
+    #[inline]
     pub fn add(&mut self, other: &Self) {
         other.iter().for_each(|range| self.insert(range));
     }
@@ -91,25 +92,27 @@ impl Ranges {
     }
 
     #[must_use]
+    #[inline]
     pub fn union(&self, other: &Self) -> Self {
-        let mut either = self.clone();
-        either.add(other);
+        let (larger, smaller) = if self.0.len() < other.0.len() { (other, self) } else { (self, other) };
+        let mut either = larger.clone();
+        either.add(smaller);
         either
     }
 
     #[must_use]
+    #[inline]
     pub fn without(&self, other: &Self) -> Self {
-        let mut left = self.clone();
-        left.subtract(other);
-        left
+        if self.is_empty() || other.is_empty() { self.clone() } else { self.gaps_in(other) }
     }
 
     #[must_use]
     pub fn intersection(&self, other: &Self) -> Self {
         let mut both = SmallVec::new();
         for range in self.iter() {
-            let overlapping = other.0[other.index_after(range.start)..].iter().take_while(|one| one.0 < range.end);
-            both.extend(overlapping.map(|&(start, end)| (start.max(range.start), end.min(range.end))));
+            for &(start, end) in other.overlapping(&range) {
+                both.push((start.max(range.start), end.min(range.end)));
+            }
         }
         Self(both)
     }
@@ -126,17 +129,43 @@ impl Ranges {
         Self(self.0.drain(..most.min(self.0.len())).collect())
     }
 
+    /// What lies between the ranges of `other`, in one pass.
+    fn gaps_in(&self, other: &Self) -> Self {
+        let mut left = SmallVec::new();
+        for range in self.iter() {
+            let mut from = range.start;
+            for &(start, end) in other.overlapping(&range) {
+                if from < start {
+                    left.push((from, start));
+                }
+                from = end;
+            }
+            if from < range.end {
+                left.push((from, range.end));
+            }
+        }
+        Self(left)
+    }
+
+    fn overlapping(&self, range: &Range<Seq>) -> impl Iterator<Item = &(Seq, Seq)> {
+        self.0[self.index_after(range.start)..].iter().take_while(|&&(start, _)| start < range.end)
+    }
+
     /// The index of the first range that ends after `seq`.
     fn index_after(&self, seq: Seq) -> usize {
         self.0.partition_point(|&(_, end)| end <= seq)
     }
 }
 
-/// The derived clone goes item by item, and shows in profiles.
+/// The derived clone goes item by item and `from_slice` calls `memcpy`. Both show in profiles.
 impl Clone for Ranges {
     #[inline]
     fn clone(&self) -> Self {
-        Self(SmallVec::from_slice(&self.0))
+        Self(match self.0[..] {
+            [] => SmallVec::new(),
+            [only] => SmallVec::from_buf([only]),
+            _ => SmallVec::from_slice(&self.0),
+        })
     }
 }
 
