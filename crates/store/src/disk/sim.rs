@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::mem;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, SeedableRng};
@@ -29,7 +30,14 @@ pub struct DiskStats {
 
 /// A handle to a simulated disk. Clones share the disk; `snapshot` makes another.
 #[derive(Clone, Debug, Default)]
-pub struct SimDisk(Arc<Mutex<State>>);
+pub struct SimDisk(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    state: Mutex<State>,
+    /// The store asks for the free space after every datagram. With no limit, the answer needs no lock.
+    is_limited: AtomicBool,
+}
 
 #[derive(Clone, Debug, Default)]
 struct State {
@@ -57,7 +65,8 @@ impl SimDisk {
 
     /// A separate disk with the same files and no faults. The bytes are shared until one side writes them.
     pub fn snapshot(&self) -> Self {
-        Self(Arc::new(Mutex::new(State { faults: Faults::default(), ..self.state().clone() })))
+        let state = Mutex::new(State { faults: Faults::default(), ..self.state().clone() });
+        Self(Arc::new(Shared { state, ..Shared::default() }))
     }
 
     /// The sum of the files' lengths.
@@ -94,6 +103,7 @@ impl SimDisk {
     pub fn set_size_limit(&self, limit_bytes: Option<u64>) {
         let state = &mut *self.state();
         state.faults.size_limit = limit_bytes.map(|limit| limit.max(state.size_bytes()));
+        self.0.is_limited.store(limit_bytes.is_some(), Ordering::Relaxed);
     }
 
     pub fn fail_next_read(&self) {
@@ -142,7 +152,7 @@ impl SimDisk {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        lock(&self.0)
+        lock(&self.0.state)
     }
 
     /// The state, if the power lasts for one more change.
@@ -247,7 +257,7 @@ impl Disk for SimDisk {
     }
 
     fn available_bytes(&self) -> u64 {
-        self.state().available_bytes()
+        if self.0.is_limited.load(Ordering::Relaxed) { self.state().available_bytes() } else { u64::MAX }
     }
 
     fn reserve_bytes(&self) -> u64 {

@@ -49,19 +49,23 @@ impl LogStore {
 
     /// Whether there is garbage that is worth a commit of its own.
     pub(super) fn must_compact(&self) -> bool {
-        let goal = self.compaction_goal();
-        self.segments.garbage_bytes() > goal.garbage_bytes / 3 * 4 && !self.segments.choose(goal).is_empty()
+        self.segments.garbage_bytes() > self.garbage_goal_bytes(self.disk.available_bytes()) / 3 * 4
+            && !self.segments.choose(self.compaction_goal()).is_empty()
     }
 
     /// Aims below the garbage that may stay, so that compaction mostly rides on commits that are made anyway.
-    pub(super) fn compaction_goal(&self) -> Goal {
-        let available = self.disk.available_bytes();
+    fn garbage_goal_bytes(&self, available_bytes: u64) -> u64 {
         let mut allowed = self.budget.garbage_bytes(self.used_bytes);
-        if self.free_on_disk(available) < self.budget.segment_bytes(self.used_bytes) {
+        if self.free_on_disk(available_bytes) < self.budget.segment_bytes(self.used_bytes) {
             allowed = allowed.min((self.used_bytes / 16).max(self.budget.floor_bytes / 4));
         }
+        allowed / 4 * 3
+    }
+
+    pub(super) fn compaction_goal(&self) -> Goal {
+        let available = self.disk.available_bytes();
         Goal {
-            garbage_bytes: allowed / 4 * 3,
+            garbage_bytes: self.garbage_goal_bytes(available),
             copy_bytes: self.budget.max_segment_bytes(),
             disk_bytes: available
                 .saturating_add(self.disk.reserve_bytes() / 4 * 3)
