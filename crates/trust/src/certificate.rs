@@ -19,7 +19,7 @@ pub struct Certificate {
 wire_struct!(Certificate { node, role, issuer, generation, key, signature });
 
 impl Certificate {
-    /// Whether this node signed `digest`. Each thread remembers good signatures, so asking again is cheap.
+    /// Whether this node signed `digest`. Good signatures are remembered, so asking again is cheap.
     pub fn verifies(&self, digest: &[u8; 32], signature: &Signature) -> bool {
         self.key.verifies(digest, signature)
     }

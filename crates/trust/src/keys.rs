@@ -1,12 +1,12 @@
 //! Keys, signatures and tags. No other file touches the curve.
 
-use std::cell::RefCell;
-use std::collections::HashSet;
 use std::fmt;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use embermesh_bundle::wire_struct;
 use subtle::ConstantTimeEq;
+
+use crate::verified::Claim;
 
 /// Hashes `bytes` so that the result means nothing under any other `purpose`.
 pub(crate) fn derive(purpose: &'static str, bytes: &[u8]) -> [u8; 32] {
@@ -43,7 +43,9 @@ impl KeyPair {
     }
 
     pub fn sign(&self, digest: &[u8; 32]) -> Signature {
-        Signature(self.0.sign(digest).to_bytes())
+        let signature = Signature(self.0.sign(digest).to_bytes());
+        Claim::new(&self.public(), digest, &signature).remember();
+        signature
     }
 
     pub fn exchange_secret(&self) -> [u8; 32] {
@@ -72,31 +74,22 @@ impl fmt::Debug for PublicKey {
     }
 }
 
-/// How many good signatures a thread remembers before it starts afresh: 4 MiB of them at most.
-const MOST_REMEMBERED: usize = 100_000;
-
-thread_local! {
-    /// A notice or certificate is shown to a node many times, and in the simulator to thousands of nodes.
-    static VERIFIED: RefCell<HashSet<[u8; 32]>> = RefCell::default();
-}
-
 impl PublicKey {
     pub fn verifies(&self, digest: &[u8; 32], signature: &Signature) -> bool {
-        let claim = *blake3::Hasher::new().update(&self.0).update(digest).update(&signature.0).finalize().as_bytes();
-        VERIFIED.with_borrow_mut(|verified| {
-            if verified.contains(&claim) {
-                return true;
-            }
-            let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-            let good = self.point().is_some_and(|key| key.verify_strict(digest, &signature).is_ok());
-            if good {
-                if verified.len() >= MOST_REMEMBERED {
-                    verified.clear();
-                }
-                verified.insert(claim);
-            }
-            good
-        })
+        let claim = Claim::new(self, digest, signature);
+        if claim.is_known() {
+            return true;
+        }
+        let good = self.checks_out(digest, signature);
+        if good {
+            claim.remember();
+        }
+        good
+    }
+
+    fn checks_out(&self, digest: &[u8; 32], signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        self.point().is_some_and(|key| key.verify_strict(digest, &signature).is_ok())
     }
 
     pub fn exchange_key(&self) -> [u8; 32] {
@@ -143,5 +136,19 @@ wire_struct!(Tag { 0 });
 impl PartialEq for Tag {
     fn eq(&self, other: &Self) -> bool {
         self.0.ct_eq(&other.0).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every other test signs and checks in one process, and so is answered from memory.
+    #[test]
+    fn a_signature_checks_out_on_the_curve() {
+        let keys = KeyPair::new(&Secret([1; 32]));
+        let signature = keys.sign(&[2; 32]);
+        assert!(keys.public().checks_out(&[2; 32], &signature));
+        assert!(!keys.public().verifies(&[3; 32], &signature));
     }
 }

@@ -10,6 +10,7 @@ mod decree;
 mod file;
 mod keys;
 mod roster;
+mod verified;
 
 pub use authority::Authority;
 pub use certificate::Certificate;
@@ -18,3 +19,4 @@ pub use decree::{Decree, Ruling};
 pub use file::{FileError, FileProblem};
 pub use keys::{PairKey, Signature, Tag};
 pub use roster::Roster;
+pub use verified::remember_signatures;
