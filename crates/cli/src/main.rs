@@ -35,6 +35,9 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+#[global_allocator]
+static HEAP: embermesh_heap::Heap = embermesh_heap::Heap;
+
 /// A store-carry-forward mesh with custody transfer, for links that never hold steady.
 #[derive(Parser)]
 #[command(name = "embermesh", version)]

@@ -21,6 +21,8 @@ use tracing_subscriber::prelude::*;
 
 /// The virtual time between looks at the progress line.
 const STRIDE_S: f64 = 10.0;
+/// About as many as a whole fleet makes in two hours.
+const REMEMBERED_SIGNATURES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
@@ -65,6 +67,8 @@ struct SearchArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    embermesh_heap::prefer_speed();
+    embermesh_trust::remember_signatures(REMEMBERED_SIGNATURES);
     let tuning = args.tuning.into();
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs.map_or(0, NonZero::get)).build_global()?;
     let passed = match (&args.workload, args.out.as_deref(), args.replay) {
