@@ -9,8 +9,9 @@ use std::{fs, io, panic};
 
 use anyhow::Context;
 use embermesh_bundle::Class;
+use embermesh_heap::Mode;
 use embermesh_lab::explore::{Case, Search, Trial, search};
-use embermesh_lab::sim::{Mesh, Options, Spotlight};
+use embermesh_lab::sim::{Footprint, Mesh, Options, Spotlight};
 use embermesh_lab::{Progress, Record, Script, Summary};
 use embermesh_node::Tuning;
 use embermesh_report::{Played, Run};
@@ -41,6 +42,9 @@ pub struct Args {
     /// Log only these nodes. EMBERMESH_LOG says what is logged, such as `debug`
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     log_nodes: Vec<u32>,
+    /// Also write footprint.csv: the memory, disk and air that the nodes of each role use, every ten seconds
+    #[arg(long, requires = "workload")]
+    footprint: bool,
     /// Search small random meshes for broken promises
     #[arg(long, group = "mode")]
     explore: bool,
@@ -67,32 +71,33 @@ struct SearchArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    embermesh_heap::prefer_speed();
+    embermesh_heap::switch(if args.footprint { Mode::Metered } else { Mode::Fast });
     embermesh_trust::remember_signatures(REMEMBERED_SIGNATURES);
     let tuning = args.tuning.into();
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs.map_or(0, NonZero::get)).build_global()?;
     let passed = match (&args.workload, args.out.as_deref(), args.replay) {
-        (Some(workload), Some(out), _) => simulate(workload, out, tuning, args.log_nodes)?,
+        (Some(workload), Some(out), _) => simulate(workload, out, &args)?,
         (_, out, Some(seed)) => replay(shrunk(Case::from_seed(seed, tuning), args.shrink)?, out, args.log_nodes)?,
         _ => explore(&args.search, tuning)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn simulate(workload: &Path, out: &Path, tuning: Tuning, log_nodes: Vec<u32>) -> anyhow::Result<bool> {
+fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
     let script = Arc::new(Script::new(Workload::load(workload)?));
     fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
-    log_in_virtual_time(log_nodes)?;
+    log_in_virtual_time(args.log_nodes.clone())?;
 
     let (began, duration_s) = (Instant::now(), script.workload.duration_s);
-    let mut progress = Progress::default();
-    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning, ..Options::default() })?;
-    while mesh.now_s() + STRIDE_S < duration_s {
-        mesh.run_until(mesh.now_s() + STRIDE_S)?;
+    let (mut progress, mut footprint) = (Progress::default(), args.footprint.then(Footprint::default));
+    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning: args.tuning.into(), ..Options::default() })?;
+    for stride in 1..=(duration_s / STRIDE_S).ceil() as u64 {
+        mesh.run_until(duration_s.min(stride as f64 * STRIDE_S))?;
+        footprint.iter_mut().for_each(|footprint| mesh.measure(footprint));
         progress.show_run(mesh.now_s(), duration_s, mesh.log().accepted_count(), mesh.log().delivered_count());
     }
-    mesh.run_until(duration_s)?;
     drop(progress);
+    footprint.map_or(Ok(()), |footprint| footprint.save(out))?;
     eprintln!("Simulated {} events in {:.1} s.", mesh.events(), began.elapsed().as_secs_f64());
 
     let (record, inside) = mesh.finish()?;

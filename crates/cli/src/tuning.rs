@@ -2,7 +2,7 @@
 
 use embermesh_node::{Custody, Policy, Tuning};
 
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 #[group(id = "tuning")]
 pub struct Args {
     /// How to route across gaps: ember (the default), epidemic, spray, spray-plus or prophet

@@ -1,51 +1,67 @@
 //! The allocator of a binary that is both a node, which must be small, and the simulator, which must be fast.
 //!
-//! [`Heap`] is the system's allocator until [`prefer_speed`] is called, and mimalloc from then on.
+//! [`Heap`] is the system's allocator until [`switch`] is called, and mimalloc from then on.
 #![expect(unsafe_code, reason = "an allocator")]
 
+mod account;
+
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::OnceLock;
 
 use mimalloc::MiMalloc;
 
-/// A thread that is handed one of mimalloc's blocks sees this set, since it was set before the block was made.
-static FAST: AtomicBool = AtomicBool::new(false);
+pub use self::account::Account;
+use self::account::Metered;
+
+static MODE: OnceLock<Mode> = OnceLock::new();
 
 /// For `#[global_allocator]`.
 pub struct Heap;
 
-/// Trades some megabytes for speed, for the rest of the process's life.
-pub fn prefer_speed() {
-    FAST.store(true, Relaxed);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// Trades some megabytes for speed.
+    Fast,
+    /// Also keeps each [`Account`], at eight bytes a block.
+    Metered,
 }
 
-fn is_mimallocs(block: *mut u8) -> bool {
+/// It holds for the rest of the process's life, so only the first call counts.
+pub fn switch(mode: Mode) {
+    MODE.get_or_init(|| mode);
+}
+
+/// The mode in which a block was made, if it was after the switch.
+fn mode_of(block: *mut u8) -> Option<&'static Mode> {
     // SAFETY: it looks the address up in a table, and takes any.
-    FAST.load(Relaxed) && unsafe { libmimalloc_sys::mi_any_heap_contains(block.cast()) }
+    MODE.get().filter(|_| unsafe { libmimalloc_sys::mi_any_heap_contains(block.cast()) })
+}
+
+macro_rules! pass_on {
+    ($mode:expr, $method:ident($($argument:expr),*)) => {
+        match $mode {
+            None => System.$method($($argument),*),
+            Some(Mode::Fast) => MiMalloc.$method($($argument),*),
+            Some(Mode::Metered) => Metered.$method($($argument),*),
+        }
+    };
 }
 
 // SAFETY: each call is passed on unchanged, and a block goes back to the allocator that made it.
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if FAST.load(Relaxed) { MiMalloc.alloc(layout) } else { System.alloc(layout) } }
+        unsafe { pass_on!(MODE.get(), alloc(layout)) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { if FAST.load(Relaxed) { MiMalloc.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
+        unsafe { pass_on!(MODE.get(), alloc_zeroed(layout)) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        unsafe {
-            if is_mimallocs(block) {
-                MiMalloc.realloc(block, layout, size)
-            } else {
-                System.realloc(block, layout, size)
-            }
-        }
+        unsafe { pass_on!(mode_of(block), realloc(block, layout, size)) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { if is_mimallocs(block) { MiMalloc.dealloc(block, layout) } else { System.dealloc(block, layout) } }
+        unsafe { pass_on!(mode_of(block), dealloc(block, layout)) }
     }
 }

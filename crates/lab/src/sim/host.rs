@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use embermesh_bundle::{Instant, NodeId, Now};
+use embermesh_heap::Account;
 use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_node::status::Holding;
 use embermesh_node::{Config, Node, holdings_on};
@@ -11,6 +12,7 @@ use embermesh_store::{Commit, LogStore, SimDisk};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::footprint::Use;
 use super::{Options, Spotlight, Stuck};
 use crate::faults::Action;
 use crate::{Airspace, Application, Failure, Log};
@@ -72,6 +74,8 @@ pub struct Host {
 
 struct Process {
     node: Box<Node>,
+    memory: Account,
+    sent_bytes: u64,
     /// Its monotonic clock counts from here, so nothing of it survives a restart.
     started_at: Instant,
     deadline: Option<Instant>,
@@ -125,6 +129,17 @@ impl Host {
         self.earlier_peak_bytes.max(self.disk.stats().peak_size_bytes)
     }
 
+    /// `None` while it is stopped, or if the heap is not metered.
+    pub fn usage(&self) -> Option<Use> {
+        let Process { memory, sent_bytes, .. } = self.process.as_ref()?;
+        Some(Use {
+            role: self.config.credentials.certificate().role,
+            memory: memory.bytes()?,
+            disk: self.disk.size_bytes(),
+            sent: *sent_bytes,
+        })
+    }
+
     /// What a power loss now would leave.
     pub fn synced_holdings(&self) -> Result<Vec<Holding>, Stuck> {
         let copy = self.disk.snapshot();
@@ -146,7 +161,8 @@ impl Host {
         }
         let Some((process, now)) = self.running(world) else { return Ok(()) };
         if let Some((_, commit)) = process.commit.take_if(|(done_at, _)| *done_at <= world.now) {
-            let outcome = process.node.handle_committed(now, commit.run());
+            let done = commit.run();
+            let outcome = process.run(|node| node.handle_committed(now, done));
             self.disk_changed = true;
             if let Err(failed) = outcome {
                 tracing::info!(%failed, "reopening");
@@ -156,7 +172,7 @@ impl Host {
             }
         } else {
             process.count_turn(world.now, "its deadline never moves on")?;
-            process.node.handle_timeout(now);
+            process.run(|node| node.handle_timeout(now));
         }
         self.drain(world)
     }
@@ -178,7 +194,8 @@ impl Host {
             return Ok(());
         }
         tracing::trace!(%from, len = datagram.len(), "received");
-        process.node.handle_datagram(now, radio, SocketAddr::from((Ipv4Addr::from(from.0), 1)), datagram);
+        let address = SocketAddr::from((Ipv4Addr::from(from.0), 1));
+        process.run(|node| node.handle_datagram(now, radio, address, datagram));
         self.drain(world)
     }
 
@@ -192,7 +209,7 @@ impl Host {
             backed.requests.push((id, request));
             return Ok(());
         }
-        process.node.handle_request(now, id, request);
+        process.run(|node| node.handle_request(now, id, request));
         self.drain(world)
     }
 
@@ -233,9 +250,13 @@ impl Host {
         }
         self.disk_changed = true;
         // A fault that was planted in the disk may strike while it is being opened. A supervisor would try again.
-        let node = self.open(world).or_else(|_| self.open(world)).or_else(|_| self.open(world))?;
+        let memory = Account::open();
+        let mut open = || memory.charge(|| self.open(world).map(Box::new));
+        let node = open().or_else(|_| open()).or_else(|_| open())?;
         self.process = Some(Process {
-            node: Box::new(node),
+            node,
+            memory,
+            sent_bytes: 0,
             started_at: world.now,
             deadline: None,
             commit: None,
@@ -299,9 +320,10 @@ impl Host {
         let now = clocks(world.now, process.started_at, self.clock_offset_ms);
         while let Some(transmit) = {
             world.outgoing.clear();
-            process.node.poll_transmit(now, &mut world.outgoing)
+            process.run(|node| node.poll_transmit(now, &mut world.outgoing))
         } {
             process.count_turn(world.now, "it never stops transmitting")?;
+            process.sent_bytes += world.outgoing.len() as u64;
             let to = transmit.to.map(|address| match address {
                 SocketAddr::V4(address) => NodeId(address.ip().to_bits()),
                 SocketAddr::V6(_) => NodeId(0),
@@ -315,7 +337,7 @@ impl Host {
                     .map_err(Spotlight::stuck)?;
             }
         }
-        if let Some(commit) = process.node.poll_commit(now) {
+        if let Some(commit) = process.run(|node| node.poll_commit(now)) {
             let done_at = world.now + world.options.commit_time.mul_f64(world.dice.random_range(0.5..1.5));
             if process.commit.replace((done_at, commit)).is_some() {
                 return Err(Spotlight::stuck("it began a commit while another was running"));
@@ -344,6 +366,10 @@ impl Host {
 }
 
 impl Process {
+    fn run<T>(&mut self, work: impl FnOnce(&mut Node) -> T) -> T {
+        self.memory.charge(|| work(&mut self.node))
+    }
+
     fn count_turn(&mut self, now: Instant, complaint: &str) -> Result<(), Stuck> {
         let second = now.as_millis() / 1000;
         self.turns = (second, if self.turns.0 == second { self.turns.1 + 1 } else { 1 });

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use super::host::{FIRST_DIRECT_REQUEST, Host, World};
 use super::inspector::Inspector;
 use super::island::Island;
-use super::{Options, SPOTLIGHT, Spotlight, Stuck};
+use super::{Footprint, Options, SPOTLIGHT, Spotlight, Stuck};
 use crate::check::Inside;
 use crate::faults::{self, Action, Step};
 use crate::{Airspace, Application, EventKind, Log, Msg, Record, Script, after};
@@ -134,6 +134,11 @@ impl Mesh {
     /// How many times a host has been run.
     pub fn events(&self) -> u64 {
         self.whole.events
+    }
+
+    /// Adds what the running nodes use now. The process's heap must be metered.
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.add(self.now_s(), self.whole.hosts.iter().filter_map(Host::usage));
     }
 
     /// Stops every node, and reads their disks.

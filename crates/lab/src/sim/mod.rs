@@ -2,6 +2,7 @@
 //!
 //! [`Mesh`] plays a workload. [`Harness`] scripts a few nodes directly, for tests.
 
+mod footprint;
 mod harness;
 mod host;
 mod inspector;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use embermesh_bundle::NodeId;
 use embermesh_node::Tuning;
 
+pub use self::footprint::Footprint;
 pub use self::harness::Harness;
 pub use self::mesh::Mesh;
 
