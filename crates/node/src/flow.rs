@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use crate::clock::Stamp;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::NO_SHARE;
-use crate::relay::Stall;
+use crate::relay::{Stall, Vigil};
 use crate::vault::{Ticket, Twins, Vault};
 use crate::wire::Purpose;
 
@@ -175,6 +175,7 @@ pub struct Flow {
     /// The destination signed for these, unread, at the time given.
     pub attested: (Ranges, Instant),
     pub stall: Option<Stall>,
+    pub vigil: Option<Box<Vigil>>,
     /// Since when offers have been put off for another neighbour's, with nothing arriving.
     pub put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.

@@ -11,7 +11,7 @@ use embermesh_trust::{Certificate, Decree, Signature};
 
 use crate::clock::{Age, Testimony};
 use crate::piece::{Head, MAX_SEQ, Piece, Travel};
-use crate::relay::{Parcel, Wish};
+use crate::relay::{Parcel, Probe, Wish};
 use crate::tally::Tally;
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
@@ -56,6 +56,8 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// Passed along a chain of holders: does any of them act on these?
+    Probe(Probe),
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -73,6 +75,7 @@ wire_enum!(Record {
     12 => Parcel(parcel),
     13 => Arrived(word),
     14 => Disowned { flow, pieces },
+    15 => Probe(probe),
 });
 
 impl Record {
@@ -82,7 +85,9 @@ impl Record {
             Self::Notice(SharedNotice(notice)) | Self::Arrived(SharedNotice(notice)) => {
                 &[&notice.tally.delivered, &notice.tally.expired, &notice.tally.in_doubt][..]
             }
-            Self::Offer(Offer { pieces, .. }) | Self::Question { pieces, .. } => &[pieces],
+            Self::Offer(Offer { pieces, .. }) | Self::Question { pieces, .. } | Self::Probe(Probe { pieces, .. }) => {
+                &[pieces]
+            }
             _ => &[],
         };
         let fits = encoded_bytes <= LONGEST_RECORD_BYTES && sets.iter().all(|set| set.iter().len() <= MOST_RANGES);

@@ -129,6 +129,7 @@ impl Core {
             Record::Parcel(parcel) => return self.hear_parcel(from, parcel),
             Record::Arrived(word) => self.hear_arrival(from, &word),
             Record::Disowned { flow, pieces } => _ = self.hear_disowned(from, flow, &pieces),
+            Record::Probe(probe) => self.hear_probe(from, probe),
             Record::Decree(decree) => return self.hear_decree(*decree),
         }
         Ok(())
@@ -174,7 +175,7 @@ impl Core {
             }
         }
         for (id, dealing) in ended {
-            self.take_up_again(id, &dealing.succeeds);
+            self.mend_chain(id, &dealing.succeeds, &dealing.shadows);
             self.miss_partner(id, peer, dealing.mirrors);
         }
     }

@@ -6,7 +6,7 @@
 
 mod asking;
 mod backpressure;
-
+mod chain;
 mod dispute;
 mod meeting;
 mod mirror;
@@ -27,6 +27,7 @@ use crate::core::Core;
 use crate::vault::Ticket;
 use crate::wire::Terms;
 
+pub use chain::{Probe, Vigil};
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
 pub use parcels::Parcel;

@@ -277,6 +277,7 @@ impl Core {
         self.review_ages(id);
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
         let ripe_at = self.grant_wishes(id);
+        let probe_at = self.check_chains(id);
         let flow = self.flows.get(&id).filter(|flow| !flow.held.is_empty())?;
         let outlook = Outlook::new(self, id, flow);
         let mut turns: SmallVec<[(NodeId, Tier, Errand); 4]> = SmallVec::new();
@@ -295,7 +296,7 @@ impl Core {
         if let Some(zeal) = search {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), zeal, self.clock.now());
         }
-        [wake_at, suspicion_at, answer_by, ripe_at].into_iter().flatten().min()
+        [wake_at, suspicion_at, answer_by, ripe_at, probe_at].into_iter().flatten().min()
     }
 
     /// Updates what depends on age: which pieces are still fresh, and which may be split again.

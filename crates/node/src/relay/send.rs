@@ -215,8 +215,9 @@ impl Core {
     pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
         let dealing = self.flows.get_mut(&id)?.dealings.iter_mut().find(|dealing| dealing.peer == from)?;
         let (succeeded, mirrored) = (dealing.succeeds.intersection(pieces), dealing.mirrors.intersection(pieces));
+        let shadowed = dealing.shadows.intersection(pieces);
         dealing.forget(pieces);
-        self.take_up_again(id, &succeeded);
+        self.mend_chain(id, &succeeded, &shadowed);
         self.miss_partner(id, from, mirrored);
         Some(())
     }

@@ -31,6 +31,14 @@ pub struct Stall {
     since: Instant,
 }
 
+impl Flow {
+    /// The pieces that may be sent, less those that the destination has lately signed for.
+    pub(super) fn unattested(&self, now: Instant) -> Ranges {
+        let (attested, at) = &self.attested;
+        if now - *at < SILENCE + ATTEST_EVERY { self.sendable().without(attested) } else { self.sendable() }
+    }
+}
+
 impl Core {
     /// Looks for a neighbour that sits on the flow. Returns when to look again.
     pub(super) fn review_successors(&mut self, id: FlowId) -> Option<Instant> {
@@ -38,8 +46,7 @@ impl Core {
         let flow = self.flows.get_mut(&id)?;
         let earlier = flow.stall.take();
         let (via, is_own) = (route?.via, id.source == self.me);
-        let attested = Some(&flow.attested.0).filter(|_| now - flow.attested.1 < SILENCE + ATTEST_EVERY);
-        let seq = attested.map_or_else(|| flow.sendable(), |attested| flow.sendable().without(attested)).first()?;
+        let seq = flow.unattested(now).first()?;
         let (with, given) =
             match flow.dealings.iter().map(|one| (one.peer, entrusted(one, is_own))).find(|one| one.1.contains(seq)) {
                 Some(found) => found,

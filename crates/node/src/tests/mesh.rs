@@ -10,6 +10,7 @@ use embermesh_trust::{Authority, Credentials, Roster, Ruling};
 
 use super::rogue::{Conduct, Rogue};
 use crate::api::{Entry, Envelope, Outcome, Read, Reply, Report, Request, RequestId, Submission};
+use crate::core::Core;
 use crate::status::Status;
 use crate::{Config, Node, RadioSpec, Transmit, Tuning};
 
@@ -98,6 +99,11 @@ impl Mesh {
     pub fn capture(&mut self, neighbours: &[u32], conduct: impl Conduct) {
         self.rogue = Some(Rogue::new(self.credentials(ROGUE), self.clocks(), conduct));
         neighbours.iter().for_each(|&neighbour| self.connect(ROGUE, neighbour));
+    }
+
+    /// For planting a fault in a node's state.
+    pub fn core(&mut self, node: u32) -> &mut Core {
+        &mut self.hosts.get_mut(&node).unwrap().node.core
     }
 
     pub fn rogue(&mut self) -> &mut Rogue {

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod black_holes;
+mod chains;
 mod forgery;
 mod keys;
 mod mesh;

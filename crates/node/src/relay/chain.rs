@@ -1,0 +1,119 @@
+//! A holder that leaves a piece to a neighbour trusts that the chain of such holders ends in one that acts.
+//!
+//! This keeps that so when a link of the chain goes, and checks it: the head of a chain that has brought no notice
+//! sends a *probe* along it. A probe costs a few bytes, stops at the first node that acts, and moves no piece unless
+//! the chain is broken, so a slow drain is never mistaken for a loss.
+
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, wire_struct};
+
+use crate::core::Core;
+use crate::flow::{Dealing, Flow};
+use crate::neighbour::lane_of;
+use crate::wire::{MOST_RANGES, Purpose, Record};
+
+/// A piece is probed once it has been with others at two checks running, so a stall lasts twice this at most.
+const CHECK_EVERY: Duration = Duration::from_secs(8);
+/// A chain that is longer is taken for a loop, which at worst costs an offer.
+const MOST_HOPS: u8 = 48;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Probe {
+    flow: FlowId,
+    pub(crate) pieces: Ranges,
+    head: NodeId,
+    hops: u8,
+}
+wire_struct!(Probe { flow, pieces, head, hops });
+
+/// What was with others at the last check, and when the next is due.
+#[derive(Debug)]
+pub struct Vigil {
+    pieces: Ranges,
+    due: Instant,
+}
+
+impl Core {
+    /// A neighbour that answered for these pieces no longer does.
+    ///
+    /// Of those that it only `shadowed`, this node had washed its hands. But a predecessor that is still in earshot
+    /// counts on it for them all the same, even if they have been evicted since.
+    pub(super) fn mend_chain(&mut self, id: FlowId, succeeded: &Ranges, shadowed: &Ranges) {
+        let counted_on = self.flows.get(&id).map(|flow| counted_on(flow).intersection(shadowed));
+        self.take_up_again(id, &succeeded.union(&counted_on.unwrap_or_default()));
+    }
+
+    /// Probes the chains that begin here and have been silent on a live route. Returns when to check again.
+    pub(super) fn check_chains(&mut self, id: FlowId) -> Option<Instant> {
+        let now = self.now();
+        let flow = self.flows.get_mut(&id)?;
+        if flow.held.is_empty() || self.router.route(id.destination).is_none() {
+            flow.vigil = None;
+            return None;
+        }
+        if let Some(vigil) = flow.vigil.as_ref().filter(|vigil| vigil.due > now) {
+            return Some(vigil.due);
+        }
+        let mut pieces = flow.unattested(now).without(&flow.active());
+        if id.source != self.me {
+            pieces.subtract(&counted_on(flow));
+        }
+        let silent = flow.vigil.take().map(|last| last.pieces.intersection(&pieces).split_lowest(MOST_RANGES));
+        pieces.first()?;
+        flow.vigil = Some(Box::new(Vigil { pieces, due: now + CHECK_EVERY }));
+        if let Some(pieces) = silent {
+            self.pass_probe(Probe { flow: id, pieces, head: self.me, hops: 0 });
+        }
+        Some(now + CHECK_EVERY)
+    }
+
+    pub(super) fn hear_probe(&mut self, from: NodeId, mut probe: Probe) {
+        let (id, now) = (probe.flow, self.now());
+        let settled = self.answer_with_notice(from, id, &probe.pieces);
+        probe.pieces.subtract(&settled);
+        if let Some(flow) = self.flows.get(&id).filter(|_| id.destination != self.me) {
+            let dealing = flow.dealing(from);
+            let coming = dealing.filter(|one| one.expected.1 > now).map(|one| one.expected.0.clone());
+            probe.pieces.subtract(&coming.unwrap_or_default().union(&flow.active()).union(&flow.in_doubt));
+            let is_loop = probe.head == self.me || probe.hops >= MOST_HOPS;
+            let looped = if is_loop { Some(probe.pieces.clone()) } else { dealing.map(left_to) };
+            let looped = probe.pieces.extract(&looped.unwrap_or_default());
+            if id.source == self.me && flow.vigil.is_some() {
+                // The source probes for itself.
+                probe.pieces.subtract(&flow.held);
+            }
+            if !looped.is_empty() {
+                tracing::warn!(?id, "holders were waiting for one another");
+                self.take_up_again(id, &looped);
+            }
+        }
+        let mut unknown = self.pass_probe(Probe { hops: probe.hops.saturating_add(1), ..probe });
+        unknown.subtract(&self.already_here(id));
+        if !unknown.is_empty() {
+            self.tell(from, lane_of(id.class), Record::Returned { flow: id, pieces: unknown });
+        }
+    }
+
+    /// Passes each piece's probe to whoever it was left to, and returns those that were left to nobody.
+    fn pass_probe(&mut self, mut probe: Probe) -> Ranges {
+        let dealings = self.flows.get(&probe.flow).into_iter().flat_map(|flow| &flow.dealings);
+        let shares: Vec<_> = dealings.map(|dealing| (dealing.peer, probe.pieces.extract(&left_to(dealing)))).collect();
+        for (peer, mut pieces) in shares.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
+            let pieces = pieces.split_lowest(MOST_RANGES);
+            self.tell(peer, lane_of(probe.flow.class), Record::Probe(Probe { pieces, ..probe }));
+        }
+        probe.pieces
+    }
+}
+
+/// The pieces that neighbours in earshot have handed to this node.
+fn counted_on(flow: &Flow) -> Ranges {
+    flow.dealings.iter().fold(Ranges::default(), |all, dealing| all.union(&dealing.precedes))
+}
+
+/// The pieces for which the next move is this neighbour's.
+fn left_to(dealing: &Dealing) -> Ranges {
+    let unsent = dealing.transfers.iter().fold(Ranges::default(), |all, transfer| all.union(&transfer.wanted));
+    dealing.open(Purpose::moves_custody).without(&unsent).union(&dealing.succeeds).union(&dealing.shadows)
+}

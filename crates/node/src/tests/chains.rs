@@ -1,0 +1,35 @@
+//! Whatever bug breaks a chain of holders, a probe finds the break.
+
+use embermesh_bundle::Class::Reading;
+use embermesh_bundle::NodeId;
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+
+use super::mesh::Mesh;
+use crate::flow::Flow;
+use crate::vault::Vault;
+
+/// A reading goes from sensor 4 through sensor 3 to truck 2, where `damage` is done before the post appears.
+#[track_caller]
+fn is_mended(damage: impl FnOnce(&mut Flow, &mut Vault)) {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor, Sensor], &[(2, 3), (3, 4)]);
+    mesh.run_for(30);
+    let id = mesh.send(4, 1, Reading, b"fire");
+    mesh.run_for(30);
+    let truck = mesh.core(2);
+    damage(truck.flows.get_mut(&id.flow).unwrap(), &mut truck.vault);
+    mesh.connect(1, 2);
+    mesh.run_for(5);
+    assert!(mesh.bodies(1).is_empty(), "the chain was not broken, so this tests nothing");
+    mesh.run_for(15);
+    assert_eq!(mesh.bodies(1), ["fire"]);
+}
+
+#[test]
+fn one_whose_last_holder_has_lost_the_piece() {
+    is_mended(|flow, vault| flow.discard(&flow.held.clone(), vault));
+}
+
+#[test]
+fn one_whose_last_two_holders_wait_for_each_other() {
+    is_mended(|flow, _| flow.deal(NodeId(3), 0).shadows = flow.held.clone());
+}
