@@ -11,7 +11,7 @@ use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
 use crate::recover::{self, OpenError};
-use crate::status::Holding;
+use crate::status::{Counters, Holding};
 
 /// After any `handle_` call, drain [`Node::poll_reply`], [`Node::poll_transmit`] and [`Node::poll_commit`] in that
 /// order, then call [`Node::handle_timeout`] at [`Node::poll_deadline`]. Time must never run backward.
@@ -86,6 +86,10 @@ impl Node {
 
     pub fn poll_deadline(&self) -> Option<Instant> {
         self.link.poll_deadline().into_iter().chain(self.core.deadline()).min()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.core.counters
     }
 
     pub fn holdings(&self) -> Vec<Holding> {

@@ -59,6 +59,8 @@ pub struct Counters {
     pub custody_refused: u64,
     pub custody_refused_by_neighbours: u64,
     pub pieces_sent: u64,
+    /// What those pieces carried for applications. All else on air is control.
+    pub body_bytes_sent: u64,
     pub pieces_received: u64,
     pub duplicates_received: u64,
     pub spares_evicted: u64,

@@ -9,7 +9,7 @@ use embermesh_workload::Error;
 
 use crate::record::write_file;
 
-const COLUMNS: &str = "t_s,role,nodes,memory_mean,memory_max,disk_mean,disk_max,sent_mean";
+const COLUMNS: &str = "t_s,role,nodes,memory_mean,memory_max,disk_mean,disk_max,sent_mean,control_mean";
 
 /// One running node's use, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +19,8 @@ pub(super) struct Use {
     pub disk: u64,
     /// Since it started.
     pub sent: u64,
+    /// The part of `sent` that is not the body of a piece.
+    pub control: u64,
 }
 
 /// The rows of `footprint.csv`.
@@ -38,8 +40,8 @@ impl Footprint {
             let mean = |bytes: fn(&Use) -> u64| nodes.iter().map(bytes).sum::<u64>() / count;
             let spread = |bytes| format!("{},{}", mean(bytes), nodes.iter().map(bytes).max().unwrap_or(0));
             let (memory, disk) = (spread(|node| node.memory), spread(|node| node.disk));
-            let sent = mean(|node| node.sent);
-            self.0.push(format!("{t_s:.0},{role},{count},{memory},{disk},{sent}"));
+            let (sent, control) = (mean(|node| node.sent), mean(|node| node.control));
+            self.0.push(format!("{t_s:.0},{role},{count},{memory},{disk},{sent},{control}"));
         }
     }
 }

@@ -131,12 +131,13 @@ impl Host {
 
     /// `None` while it is stopped, or if the heap is not metered.
     pub fn usage(&self) -> Option<Use> {
-        let Process { memory, sent_bytes, .. } = self.process.as_ref()?;
+        let Process { node, memory, sent_bytes, .. } = self.process.as_ref()?;
         Some(Use {
             role: self.config.credentials.certificate().role,
             memory: memory.bytes()?,
             disk: self.disk.size_bytes(),
             sent: *sent_bytes,
+            control: sent_bytes.saturating_sub(node.counters().body_bytes_sent),
         })
     }
 

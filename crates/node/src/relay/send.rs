@@ -137,6 +137,7 @@ impl Core {
                 self.keyring.seal(&id, seq, &stored.piece.head, body, &mut resealed);
                 stored.piece.sealed = &resealed;
             }
+            self.counters.body_bytes_sent += stored.piece.body().len() as u64;
             writer.push(stored.piece, age, out);
             held.depth = mine;
             flow.note_share(seq, mine, may_split(policy, id.class, mine, age.least));
