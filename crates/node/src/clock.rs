@@ -16,6 +16,8 @@ const TOLERANCE_MS: u64 = 2500;
 const MOST_GAPS: usize = 32;
 /// If nobody ever agreed with the calendar, a longer gap is as likely to be a clock that was set while off.
 const LONGEST_UNATTESTED_GAP_MS: u64 = 900_000;
+/// How long `overdue` may wait, past the upper bound of an age, for the likelier reading of the clocks.
+const WARNING_DEFERRED_MS: u64 = 40_000;
 
 /// Bounds on how long ago something happened, in milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -166,8 +168,7 @@ impl Clock {
             self.wall_offset_ms = wall_offset_ms;
             self.news.testimony = true;
             if self.is_guessing() {
-                let guessed_ms: u64 = self.unconfirmed_gaps().iter().map(|gap| gap.length.most).sum();
-                let strayed = drift.saturating_sub_unsigned(guessed_ms).unsigned_abs() > TOLERANCE_MS;
+                let strayed = drift.saturating_sub_unsigned(self.guessed_ms()).unsigned_abs() > TOLERANCE_MS;
                 (self.calendar.strayed, self.needs_saving) = (strayed, true);
             } else {
                 (self.calendar.jump_ms, self.needs_saving) = (drift, true);
@@ -218,6 +219,14 @@ impl Clock {
         self.age_at(stamp, self.steady_ms())
     }
 
+    /// How long until it is time to say that a lifetime is over. Clocks that have jumped can be read in two ways.
+    pub fn until_overdue_ms(&self, stamp: Stamp, lifetime_ms: u32) -> u64 {
+        let age = self.age(stamp);
+        let guesses = self.gaps_since(stamp).filter(|gap| gap.length.guessed);
+        let likely = guesses.fold(age.least, |sum, gap| sum.saturating_add(gap.length.most - gap.length.least));
+        u64::from(lifetime_ms).saturating_sub(likely.max(age.most.saturating_sub(WARNING_DEFERRED_MS)))
+    }
+
     /// Both ages as they were at the later stamp, which leaves out the uncertainty that they share.
     pub fn ages_together(&self, one: Stamp, other: Stamp) -> (Age, Age) {
         let at = one.at.max(other.at);
@@ -257,10 +266,13 @@ impl Clock {
         self.calendar.attested && !self.is_guessing()
     }
 
+    fn gaps_since(&self, stamp: Stamp) -> impl Iterator<Item = &Gap> {
+        self.calendar.gaps.iter().rev().take_while(move |gap| gap.at > stamp.at)
+    }
+
     fn age_at(&self, stamp: Stamp, at: u64) -> Age {
         let mut age = Age::with_slack(stamp.least.into(), stamp.slack).plus(at.saturating_sub(stamp.at));
-        let since = self.calendar.gaps.iter().rev().take_while(|gap| gap.at > stamp.at);
-        for gap in since.filter(|gap| gap.at <= at) {
+        for gap in self.gaps_since(stamp).filter(|gap| gap.at <= at) {
             age.least = age.least.saturating_add(gap.length.least);
             age.most = age.most.saturating_add(gap.length.most);
             age.guessed |= gap.length.guessed;
@@ -294,8 +306,11 @@ impl Clock {
         } else {
             // A wall clock that had jumped back before the restart may still be behind.
             let own = if self.calendar.attested { own.saturating_sub(self.calendar.jump_ms.min(0)) } else { own };
-            let readings = [own, theirs].into_iter().filter_map(|lead| self.gaps_for(lead, tolerance_ms).max());
-            self.guess_gaps(readings.min().unwrap_or(0));
+            let readings = [own, theirs].map(|lead| self.gaps_for(lead, tolerance_ms).max()).into_iter().flatten();
+            // If both are impossible, the guess stands, unless it is impossible too.
+            let guessed_ms = self.guessed_ms();
+            let standing = Some(guessed_ms).filter(|&ms| ms <= LONGEST_UNATTESTED_GAP_MS);
+            self.guess_gaps(readings.min().or(standing).unwrap_or(0));
         }
     }
 
@@ -321,6 +336,10 @@ impl Clock {
         &mut self.calendar.gaps[from..]
     }
 
+    fn guessed_ms(&self) -> u64 {
+        self.calendar.gaps.iter().rev().take(self.calendar.unconfirmed).map(|gap| gap.length.most).sum()
+    }
+
     fn open_gap(&mut self) {
         let gaps = &mut self.calendar.gaps;
         gaps.push(Gap { at: self.steady_at_start, length: Age { guessed: true, ..Age::default() } });
@@ -332,9 +351,11 @@ impl Clock {
         }
         self.calendar.unconfirmed = (self.calendar.unconfirmed + 1).min(gaps.len());
         let lead_ms = self.wall_lead_ms();
-        self.calendar.muddled |=
-            std::mem::take(&mut self.calendar.strayed) || lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
-        self.guess_gaps(lead_ms.max(0).unsigned_abs());
+        let ran_backward = lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
+        self.calendar.muddled |= std::mem::take(&mut self.calendar.strayed) || ran_backward;
+        // A clock that had jumped back has still kept time since then.
+        let since_jump_ms = lead_ms.saturating_sub(self.calendar.jump_ms).clamp(0, LONGEST_UNATTESTED_GAP_MS as i64);
+        self.guess_gaps(if ran_backward { since_jump_ms } else { lead_ms.max(0) }.unsigned_abs());
     }
 
     /// The last gap takes what earlier guesses leave of `total_ms`, or all of it if they cannot have been right.
@@ -352,8 +373,7 @@ impl Clock {
     /// Shares a confirmed total among the gaps that waited for it.
     fn close_gaps(&mut self, total: Age) {
         let muddled = std::mem::take(&mut self.calendar.muddled);
-        let gaps = self.unconfirmed_gaps();
-        let guessed_total: u64 = gaps.iter().map(|gap| gap.length.most).sum();
+        let (guessed_total, gaps) = (self.guessed_ms(), self.unconfirmed_gaps());
         if !muddled && total.least == total.most && guessed_total.abs_diff(total.most) <= TOLERANCE_MS {
             for gap in gaps.iter_mut() {
                 gap.length = Age { least: gap.length.most, most: gap.length.most, guessed: total.guessed };

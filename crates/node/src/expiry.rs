@@ -17,11 +17,12 @@ impl Core {
         let (mut over, mut maybe_over, mut next_ms) = (Ranges::default(), Ranges::default(), None);
         for held in flow.all() {
             let (age, lifetime_ms) = (self.clock.age(held.stamp), u64::from(held.lifetime_ms));
-            let warns = is_own && age.most < lifetime_ms;
+            let warning_in_ms = if is_own { self.clock.until_overdue_ms(held.stamp, held.lifetime_ms) } else { 0 };
+            let warns = warning_in_ms > 0;
             if age.least >= lifetime_ms {
                 over.insert_one(held.seq);
             } else {
-                let left_ms = lifetime_ms - if warns { age.most } else { age.least };
+                let left_ms = if warns { warning_in_ms } else { lifetime_ms - age.least };
                 next_ms = Some(left_ms.min(next_ms.unwrap_or(u64::MAX)));
                 if is_own && !warns {
                     maybe_over.insert_one(held.seq);

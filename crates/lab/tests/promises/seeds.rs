@@ -36,4 +36,6 @@ seeds! {
     a_mirror_keeps_what_it_asked_for: [2761],
     waits_after_refusals_grow: [8741],
     unanswered_questions_slow_down: [18648],
+    a_clock_that_had_jumped_back_still_measures_a_restart: [36865],
+    overdue_waits_for_the_likelier_reading_of_a_clock_that_jumped: [48048, 68476],
 }

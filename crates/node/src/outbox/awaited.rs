@@ -105,7 +105,7 @@ impl Core {
     /// A cancelled message that has had no answer is `overdue` when its lifetime would have ended.
     fn warn_of_cancelled(&mut self, id: FlowId) {
         let is_due =
-            |one: &&Awaited| one.told == Told::Nothing && self.clock.age(one.stamp).most >= one.lifetime_ms.into();
+            |one: &&Awaited| one.told == Told::Nothing && self.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0;
         let due: Vec<Awaited> = self.outbox.awaited_in(id).filter(is_due).cloned().collect();
         for batch in due.chunks(PER_BATCH / 4) {
             let reports = batch.iter().map(|one| Report { id: one.id, outcome: Outcome::Overdue }).collect();
