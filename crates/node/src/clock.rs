@@ -7,6 +7,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, Malformed, Now, Reader, Wire, wire_struct};
@@ -217,6 +218,16 @@ impl Clock {
 
     pub fn age(&self, stamp: Stamp) -> Age {
         self.age_at(stamp, self.steady_ms())
+    }
+
+    /// The part of an age that this node has measured itself, and so rests on no relay's word.
+    pub fn held_for_ms(&self, stamp: Stamp) -> u64 {
+        self.age(Stamp { least: 0, slack: 0, ..stamp }).least
+    }
+
+    /// The earliest and the latest that the Unix time can be, by this node's calendar and its wall clock.
+    pub fn date_ms(&self) -> RangeInclusive<i64> {
+        self.unix_ms().min(self.now.wall_ms)..=self.unix_ms().max(self.now.wall_ms)
     }
 
     /// How long until it is time to say that a lifetime is over. Clocks that have jumped can be read in two ways.

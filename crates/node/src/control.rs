@@ -28,8 +28,16 @@ pub enum Control {
     Finished { task: MessageId, result: TaskResult },
     /// From a post: when this carrier will be in reach of which post.
     Plan(Vec<Visit>),
+    /// From an issuer, to a device that has lost its disk: the outcomes of these tasks are known, so wait for none.
+    Settled { flow: FlowId, pieces: Ranges },
 }
-wire_enum!(Control { 0 => Close { flow, spans }, 1 => Outcomes(notice), 2 => Finished { task, result }, 3 => Plan(visits) });
+wire_enum!(Control {
+    0 => Close { flow, spans },
+    1 => Outcomes(notice),
+    2 => Finished { task, result },
+    3 => Plan(visits),
+    4 => Settled { flow, pieces },
+});
 
 impl Core {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
@@ -52,7 +60,7 @@ impl Core {
         let (lifetime, mirrors) = match control {
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
-            Control::Close { .. } | Control::Outcomes { .. } => (QUESTION_LIFETIME, 0),
+            Control::Close { .. } | Control::Outcomes { .. } | Control::Settled { .. } => (QUESTION_LIFETIME, 0),
         };
         let body = control.to_bytes();
         let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
@@ -67,6 +75,9 @@ impl Core {
         let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
         match Control::from_bytes(body) {
             Ok(Control::Close { flow, spans }) if between(&flow, sender, self.me) => self.close(flow, &spans, sent),
+            Ok(Control::Settled { flow, pieces }) if between(&flow, sender, self.me) => {
+                self.stop_awaiting(flow, &pieces)
+            }
             Ok(Control::Outcomes(notice)) if between(&notice.0.flow, self.me, sender) => self.hear_outcomes(notice),
             Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
                 self.report(vec![Report { id: task, outcome: Outcome::Finished(result) }])

@@ -1,34 +1,69 @@
 //! The end of a lifetime. A piece is deleted only once the lower bound on its age has passed it.
+//!
+//! That bound has been in relays' hands. It is enough for dropping a copy, but an outcome needs a *proven* age.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Ranges};
 
 use crate::core::{Core, STALL};
+use crate::flow::Held;
+use crate::inbox::SKIP_MARGIN_MS;
 
 /// A sweep reads the whole flow, so sweeps of a large one are spaced out.
 const PIECES_SWEPT_A_SECOND: u64 = 200_000;
+/// A proven age leaves out the time on the way, which on a live path is less than this.
+const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;
 
 impl Core {
+    /// A lower bound on an age that no relay can have raised. A wrong clock can only make it smaller.
+    pub fn proven_age_ms(&mut self, class: Class, held: &Held) -> u64 {
+        let order = (class == Class::Task).then(|| self.order_of(held)).flatten();
+        let dated_ms =
+            order.map_or(0, |order| self.clock.date_ms().start().saturating_sub(i64::from(order.issued_s) * 1000));
+        self.clock.held_for_ms(held.stamp).max(dated_ms.max(0).unsigned_abs()).min(self.clock.age(held.stamp).least)
+    }
+
+    /// Whether a lifetime is over or about to be, on more than a relay's word.
+    pub fn is_surely_ending(&mut self, class: Class, held: &Held) -> bool {
+        self.proven_age_ms(class, held) + PROOF_FOLLOWS_WITHIN_MS >= held.lifetime_ms.into()
+    }
+
     pub fn sweep(&mut self, id: FlowId) {
         let now = self.now();
-        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let Some(flow) = self.flows.get(&id) else { return };
         let is_own = id.source == self.me && id.class != Class::Control;
+        let promised = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.union(&ledger.tally.in_doubt));
         let (mut over, mut maybe_over, mut next_ms) = (Ranges::default(), Ranges::default(), None);
+        let mut said_to_be_over = Vec::new();
+        let mut wake_in = |ms: u64| next_ms = Some(ms.min(next_ms.unwrap_or(u64::MAX)));
         for held in flow.all() {
-            let (age, lifetime_ms) = (self.clock.age(held.stamp), u64::from(held.lifetime_ms));
+            let left_ms = u64::from(held.lifetime_ms).saturating_sub(self.clock.age(held.stamp).least);
             let warning_in_ms = if is_own { self.clock.until_overdue_ms(held.stamp, held.lifetime_ms) } else { 0 };
-            let warns = warning_in_ms > 0;
-            if age.least >= lifetime_ms {
-                over.insert_one(held.seq);
-            } else {
-                let left_ms = if warns { warning_in_ms } else { lifetime_ms - age.least };
-                next_ms = Some(left_ms.min(next_ms.unwrap_or(u64::MAX)));
-                if is_own && !warns {
-                    maybe_over.insert_one(held.seq);
+            match (left_ms, warning_in_ms) {
+                (0, _) if promised.as_ref().is_some_and(|pieces| pieces.contains(held.seq)) => {
+                    said_to_be_over.push(*held);
                 }
+                (0, _) => over.insert_one(held.seq),
+                (_, 0) => {
+                    wake_in(left_ms);
+                    if is_own {
+                        maybe_over.insert_one(held.seq);
+                    }
+                }
+                _ => wake_in(warning_in_ms),
             }
         }
+        for held in said_to_be_over {
+            // Later tasks pass one in doubt as soon as it is dropped.
+            let is_doubted = id.class == Class::Task && self.flows[&id].in_doubt.contains(held.seq);
+            let margin_ms = if is_doubted { SKIP_MARGIN_MS } else { 0 };
+            match (u64::from(held.lifetime_ms) + margin_ms).saturating_sub(self.proven_age_ms(id.class, &held)) {
+                0 => over.insert_one(held.seq),
+                left_ms => wake_in(left_ms),
+            }
+        }
+        let Some(flow) = self.flows.get_mut(&id) else { return };
         let pause_ms = (flow.held.count() * 1000 / PIECES_SWEPT_A_SECOND).max(100);
         flow.sweep_at = next_ms.map(|ms| now + Duration::from_millis(ms.max(pause_ms)));
         // A message that is still being accepted has no lifetime to speak of yet.

@@ -208,11 +208,11 @@ impl<B: Batch> Log<B> {
         self.ready = vault.sync();
     }
 
-    /// Takes the item at `index` out. `slice` cuts a batch down to some of its items.
-    pub fn void(&mut self, index: u64, vault: &mut Vault, slice: impl Fn(&B, Range<u64>) -> B) {
-        let at = self.batches.partition_point(|stored| stored.end() <= index);
+    /// Takes out some items of one batch. `slice` cuts a batch down to some of its items.
+    pub fn void(&mut self, indexes: Range<u64>, vault: &mut Vault, slice: impl Fn(&B, Range<u64>) -> B) {
+        let at = self.batches.partition_point(|stored| stored.end() <= indexes.start);
         let Some(old) = self.batches.remove(at) else { return };
-        for items in [index + 1 - old.index..old.batch.len(), 0..index - old.index] {
+        for items in [indexes.end - old.index..old.batch.len(), 0..indexes.start - old.index] {
             if !items.is_empty() && old.index + items.end > self.marks.acknowledged {
                 let (index, batch) = (old.index + items.start, slice(&old.batch, items));
                 let twins = vault.write(&batch.to_note(index));

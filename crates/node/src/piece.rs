@@ -92,14 +92,16 @@ impl Head {
 }
 
 /// What a device needs to run a task in its turn without asking anyone.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Order {
     /// How long the issuer had been running, which lets a device tell which of two epochs came first.
     pub uptime_s: u32,
+    /// The issuer's Unix time. No relay can make the task look older than this and the device's clock allow.
+    pub issued_s: u32,
     /// Every earlier task to this device whose outcome the issuer did not know.
     pub after: Vec<Span>,
 }
-wire_struct!(Order { uptime_s, after });
+wire_struct!(Order { uptime_s, issued_s, after });
 
 /// Consecutive messages of one size, as another message describes them. Times count from that one's acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

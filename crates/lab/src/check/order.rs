@@ -64,8 +64,12 @@ fn is_task(story: &Story) -> bool {
 /// From when a device may run past a task that never ran.
 fn gap_closed_s(case: &Case, task: &Story) -> f64 {
     let troubles = &case.troubles;
-    if troubles.source_lost_s(task).is_finite() || troubles.destination_lost_s(task).is_finite() {
+    if troubles.source_lost_s(task).is_finite() {
         return f64::NEG_INFINITY;
+    }
+    if troubles.destination_lost_s(task).is_finite() {
+        // The device cannot call it skipped, since it may have run it, but must still let its lifetime end.
+        return task.life.skipped_s.min(task.earliest_end_s());
     }
     let issuer_knew_s = troubles.written_as_early_as(task.sent.from, task.life.expired_s).max(task.earliest_end_s());
     task.life.skipped_s.min(task.life.expired_s).min(issuer_knew_s)

@@ -125,19 +125,88 @@ fn tasks_that_were_in_doubt_run_in_the_order_issued() {
     assert_eq!(mesh.delivered(2), tasks);
 }
 
+/// Device 2 has lost its disk between two tasks, and has been sent both.
+fn with_the_first_in_doubt(lifetime_s: f64, issuer_restarts: bool) -> (Harness, [MessageId; 2]) {
+    let mut mesh = pair();
+    let old = mesh.task(1, 2, lifetime_s);
+    mesh.act(2, WIPE);
+    mesh.act(1, POWER_CUT.into_iter().filter(|_| issuer_restarts));
+    mesh.meet(1, 2, 30.0);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.in_doubt(2), mesh.inbox(2).len(), mesh.status(2).tasks_behind_a_gap), (vec![old], 0, 1));
+    (mesh, [old, new])
+}
+
 #[test]
-fn a_task_in_doubt_that_a_later_one_has_overtaken_is_skipped() {
-    for issuer_restarts in [false, true] {
-        let mut mesh = pair();
-        let old = mesh.task(1, 2, DAY_S);
-        mesh.act(2, WIPE);
-        mesh.act(1, POWER_CUT.into_iter().filter(|_| issuer_restarts));
-        mesh.run_for(10.0);
-        let new = mesh.task(1, 2, DAY_S);
+fn later_tasks_wait_for_one_in_doubt_until_it_is_settled() {
+    for (was_had, issuer_restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut mesh, [old, new]) = with_the_first_in_doubt(DAY_S, issuer_restarts);
+        let (had, lacks) = if was_had { (vec![old], vec![]) } else { (vec![], vec![old]) };
+        mesh.call(2, Request::SettleDoubt { had, lacks: lacks.clone() });
         mesh.meet(1, 2, 30.0);
-        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
-        mesh.meet(1, 2, 30.0);
-        assert!(mesh.delivered(2) == [new] && mesh.was_skipped(old));
-        assert_eq!(mesh.outcomes(old), [InDoubt, Expired]);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(old)), ([lacks, vec![new]].concat(), vec![InDoubt, Delivered]));
     }
+}
+
+#[test]
+fn later_tasks_pass_one_in_doubt_when_its_lifetime_is_over_with_no_word_from_the_issuer() {
+    let (mut mesh, [old, new]) = with_the_first_in_doubt(300.0, false);
+    mesh.run_for(240.0);
+    assert_eq!(mesh.delivered(2), []);
+    mesh.run_for(5.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+    mesh.run_for(1.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![InDoubt, Overdue]));
+}
+
+#[test]
+fn cancelling_a_task_in_doubt_frees_those_behind_it_and_it_never_runs() {
+    let (mut mesh, [old, new]) = with_the_first_in_doubt(DAY_S, true);
+    mesh.call(1, Request::Cancel(old));
+    mesh.meet(1, 2, 30.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+    mesh.run_for(1.0);
+    assert_eq!(mesh.delivered(2), [new]);
+}
+
+#[test]
+fn tasks_in_doubt_run_in_the_order_issued_whichever_is_settled_first() {
+    let mut mesh = pair();
+    let tasks = [mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)];
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    for task in tasks.into_iter().rev() {
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![task] });
+        mesh.run_for(10.0);
+    }
+    assert_eq!(mesh.delivered(2), tasks);
+}
+
+#[test]
+fn a_task_in_doubt_is_skipped_if_the_application_had_a_later_one() {
+    let mut mesh = pair();
+    let [old, new] = [mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)];
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    mesh.call(2, Request::SettleDoubt { had: vec![new], lacks: vec![old] });
+    mesh.meet(1, 2, 30.0);
+    assert!(mesh.delivered(2).is_empty() && mesh.was_skipped(old));
+    assert_eq!(mesh.outcomes(old), [InDoubt, Expired]);
+}
+
+#[test]
+fn a_replaced_device_does_not_wait_for_a_task_whose_receipt_has_since_come() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 30.0);
+    let second = mesh.task(1, 2, DAY_S);
+    mesh.meet(2, 3, 30.0);
+    mesh.meet(1, 3, 30.0);
+    assert_eq!(mesh.outcomes(first), [Delivered]);
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![second] });
+    mesh.run_for(1.0);
+    assert_eq!(mesh.delivered(2), [first, second]);
 }

@@ -38,4 +38,5 @@ seeds! {
     unanswered_questions_slow_down: [18648],
     a_clock_that_had_jumped_back_still_measures_a_restart: [36865],
     overdue_waits_for_the_likelier_reading_of_a_clock_that_jumped: [48048, 68476],
+    no_task_passes_one_that_is_in_doubt: [83788],
 }

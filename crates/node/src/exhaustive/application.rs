@@ -1,4 +1,5 @@
 //! An application that sends one message at a time, keeps both reads waiting, and writes down all that it is told.
+//! From that record it settles whatever is in doubt.
 
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use crate::api::{Entry, Envelope, Position, Read, Reply, Report, Request, Reques
 const SUBMIT: usize = 0;
 const INBOX: usize = 1;
 const REPORTS: usize = 2;
+const SETTLE: usize = 3;
+const CALLS: usize = 4;
 
 pub struct Accepted {
     pub id: MessageId,
@@ -22,10 +25,12 @@ pub struct Application {
     pub accepted: Vec<Accepted>,
     pub entries: Vec<(Entry, Instant)>,
     pub reports: Vec<(Report, Instant)>,
+    /// As its node lists them now.
+    pub in_doubt: Vec<MessageId>,
     to_send: Vec<Submission>,
     first_tried_at: Option<Instant>,
-    positions: [Option<Position>; 3],
-    is_calling: [bool; 3],
+    positions: [Option<Position>; CALLS],
+    is_calling: [bool; CALLS],
     /// Replies that the node has given, and that a crash would still lose.
     unread: Vec<(RequestId, Reply)>,
 }
@@ -44,7 +49,7 @@ impl Application {
     }
 
     pub fn has_turn(&self) -> bool {
-        !self.unread.is_empty() || (0..3).any(|call| self.may_call(call))
+        !self.unread.is_empty() || (0..CALLS).any(|call| self.may_call(call))
     }
 
     pub fn hear(&mut self, replies: impl Iterator<Item = (RequestId, Reply)>) {
@@ -61,12 +66,12 @@ impl Application {
             std::mem::take(&mut self.unread).into_iter().for_each(|(id, reply)| self.read(id.0 as usize, reply, now));
             return Vec::new();
         }
-        let calls: Vec<usize> = (0..3).filter(|&call| self.may_call(call)).collect();
+        let calls: Vec<usize> = (0..CALLS).filter(|&call| self.may_call(call)).collect();
         calls.into_iter().map(|call| (RequestId(call as u64), self.call(call, now))).collect()
     }
 
     fn may_call(&self, call: usize) -> bool {
-        !self.is_calling[call] && (call != SUBMIT || self.is_sending())
+        !self.is_calling[call] && (call != SUBMIT || self.is_sending()) && (call != SETTLE || !self.in_doubt.is_empty())
     }
 
     fn call(&mut self, call: usize, now: Instant) -> Request {
@@ -75,6 +80,13 @@ impl Application {
         match call {
             INBOX => Request::ReadInbox(read),
             REPORTS => Request::ReadReports(read),
+            SETTLE => {
+                let was_had = |id: &MessageId| {
+                    self.entries.iter().any(|(entry, _)| matches!(entry, Entry::Message(one) if one.id == *id))
+                };
+                let (had, lacks) = self.in_doubt.iter().copied().partition(was_had);
+                Request::SettleDoubt { had, lacks }
+            }
             _ => {
                 self.first_tried_at.get_or_insert(now);
                 Request::Submit(vec![self.to_send[self.accepted.len()].clone()])
@@ -99,6 +111,7 @@ impl Application {
                 self.positions[call] = Some(page.next);
                 self.reports.extend(page.items.into_iter().map(|(report, _)| (report, now)));
             }
+            Reply::Done => {}
             other => panic!("{other:?}"),
         }
     }

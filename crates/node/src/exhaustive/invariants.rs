@@ -55,11 +55,9 @@ impl World<'_> {
                         || self.skipped_at(earlier.id).is_some()
                         || self.was_told(earlier.id, &Outcome::Expired)
                         || self.has_unread_expiry(earlier.id)
+                        || (destination_was_wiped && self.now >= earlier.ends_at)
                 };
-                assert!(
-                    self.wiped == Some(0) || destination_was_wiped || accepted[..index].iter().all(is_cleared),
-                    "{id} jumped a gap"
-                );
+                assert!(self.wiped == Some(0) || accepted[..index].iter().all(is_cleared), "{id} jumped a gap");
             }
             if delivered.is_empty() && self.now < message.ends_at && self.wiped != Some(0) {
                 assert!(self.has_custodian(message), "nobody answers for {id}");

@@ -219,6 +219,7 @@ impl<'a> World<'a> {
             said.push(round);
         }
         host.commit = host.commit.take().or_else(|| host.core.vault.poll_commit(now.mono));
+        self.applications[node].in_doubt = host.core.in_doubt().collect();
         self.applications[node].hear(host.core.replies.drain(..));
         said.iter().flatten().for_each(|record| self.check_record(node, record));
     }

@@ -89,7 +89,7 @@ impl Core {
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
         let is_doubtful = self.may_predate_loss(self.clock.stamp(age), 0);
         let predecessors = piece.head.order.iter().flat_map(|order| &order.after);
-        let awaited = predecessors.filter(|span| !self.has_cleared(span.flow(id), span));
+        let awaited = predecessors.filter(|span| !self.has_placed(span.flow(id), span));
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
         if pieces == 1 && largest_awaited == 0 && !is_doubtful {
             return Ok(());
@@ -147,8 +147,8 @@ impl Core {
     /// The first pieces of the whole messages that have no entry yet and are surely within their lifetimes.
     pub(super) fn waiting(&self, id: FlowId, most: usize) -> Vec<Held> {
         let Some(flow) = self.flows.get(&id) else { return Vec::new() };
-        let cleared = self.inbox.ledgers.get(&id).map(|ledger| ledger.cleared()).unwrap_or_default();
-        let waiting = flow.held.without(&cleared);
+        let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
+        let waiting = flow.held.without(&placed);
         flow.whole_messages(&waiting).filter(|held| self.is_in_time(id.class, held)).take(most).copied().collect()
     }
 
@@ -177,7 +177,9 @@ impl Core {
             let fits = self.can_amend(id, 16);
             if fits {
                 self.inbox.log.append(run, &mut self.vault);
-                self.ledger_mut(id).queued.insert(run.pieces(0..run.messages.into()));
+                let (ledger, pieces) = (self.ledger_mut(id), Ranges::from(run.pieces(0..run.messages.into())));
+                ledger.queued.add(&pieces);
+                ledger.withdrawn.subtract(&pieces);
                 self.reconsider(id);
             }
             fits

@@ -1,9 +1,12 @@
 //! Making `expired` true: the destination records that it will never deliver a message.
 
-use embermesh_bundle::{Class, FlowId, Ranges};
+use std::ops::Range;
+
+use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use crate::clock::Stamp;
 use crate::core::{Core, every_epoch_of};
+use crate::flow::Held;
 use crate::piece::Span;
 
 /// More than an honest source can have awaited in one question.
@@ -25,15 +28,20 @@ impl Core {
                 break;
             }
             let pieces = Ranges::from(span.pieces());
-            let missing = pieces.without(&self.ledger_mut(id).cleared());
+            if !self.end_doubt(id, &pieces) {
+                return false;
+            }
+            let ledger = self.ledger_mut(id);
+            let (missing, withdrawn) = (pieces.without(&ledger.placed()), ledger.withdrawn.intersection(&pieces));
             let done = if self.may_predate_loss(asked_at, span.oldest_s) {
-                self.cast_doubt(id, &missing)
+                self.cast_doubt(id, &missing) && self.end_doubt(id, &missing)
             } else if id.class == Class::Task {
-                self.skip(id, span)
+                self.skip(id, span.each_message())
             } else {
                 // A cancelled message is still within its lifetime, so a disk from before this must show as old.
                 let is_early = span.ends_in_s > 0 && !missing.is_empty();
-                let expired = self.expire(id, &missing);
+                let told = span.each_message().filter(|message| withdrawn.contains(message.start));
+                let expired = self.skip(id, told) && self.expire(id, &missing.without(&withdrawn));
                 if expired && is_early {
                     self.inbox.log.revise(&mut self.vault);
                 }
@@ -53,21 +61,31 @@ impl Core {
     /// Those with no entry are only dropped. Their age was in relays' hands, so it is for the source to close them.
     pub fn expire_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let queued = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
-        self.release(id, &pieces.without(&queued));
-        // A message's pieces arrive by different paths, and it is over when any of them is.
-        let lapsed = pieces.intersection(&queued);
-        let flow = self.flows.get(&id);
-        let whole = flow.iter().flat_map(|flow| flow.whole_messages(&queued)).filter(|_| !lapsed.is_empty());
-        let mut messages = Ranges::default();
-        for message in
-            whole.map(|held| held.onward()).filter(|one| !lapsed.intersection(&one.clone().into()).is_empty())
-        {
-            messages.insert(message);
+        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let [messages, doubted] = [&queued, &doubted].map(|set| self.messages_touched(id, set, pieces));
+        if !doubted.is_empty() && !self.end_doubt(id, &doubted) {
+            return false;
         }
+        self.release(id, &pieces.without(&queued));
         // Reading again is what frees an entry that was handed out, and that arms the next sweep.
         let finished = self.expire_entries(id, &messages);
         self.flows.entry(id).or_default().has_lapsed_entries = !finished;
         finished || !self.inbox.log.is_open() || self.inbox.handed_out.contains_key(&id)
+    }
+
+    /// The whole messages in `set` that have one of `pieces`. Pieces come by different paths, and so differ in age.
+    fn messages_touched(&self, id: FlowId, set: &Ranges, pieces: &Ranges) -> Ranges {
+        let (touched, mut all) = (set.intersection(pieces), Ranges::default());
+        let messages = if touched.is_empty() { Vec::new() } else { self.messages_among(id, set) };
+        messages
+            .into_iter()
+            .filter(|one| !touched.intersection(&one.clone().into()).is_empty())
+            .for_each(|one| all.insert(one));
+        all
+    }
+
+    pub(super) fn messages_among(&self, id: FlowId, pieces: &Ranges) -> Vec<Range<Seq>> {
+        self.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(pieces)).map(Held::onward).collect()
     }
 
     /// Turns unacknowledged entries into `skipped`, if the application is known not to have them.

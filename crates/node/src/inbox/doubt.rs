@@ -1,17 +1,16 @@
 //! After a lost disk, a node cannot know what it had delivered. Whatever is old enough is kept, listed and
 //! reported as in doubt, and is handed over only when the application says so.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use crate::api::Refusal;
 use crate::clock::Stamp;
-use crate::core::{Core, every_epoch_of, flows_to};
+use crate::core::{Core, flows_to};
 use crate::flow::Held;
 use crate::notes::{FORMAT_VERSION, Note};
-use crate::piece::Span;
+use crate::wire::MOST_RANGES;
 
 impl Core {
     /// Whether a former self may have seen what was accepted `earlier_s` before the message with this stamp.
@@ -44,9 +43,36 @@ impl Core {
         fits
     }
 
+    /// Lets later tasks past those of `pieces` that this disk knows nothing of, and so cannot call skipped.
+    pub fn stop_awaiting(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        let is_sound =
+            pieces.iter().len() <= MOST_RANGES && pieces.first().is_some_and(|first| self.may_record(id, first));
+        if !is_sound || self.inbox.lost_at.is_none() {
+            return true;
+        }
+        let ledger = self.ledger_mut(id);
+        let unknown = pieces.without(&ledger.tally.arrived()).without(&ledger.queued);
+        self.inbox.log.is_open() && self.cast_doubt(id, &unknown) && self.end_doubt(id, pieces)
+    }
+
+    /// It is too late for `pieces` to be handed over. Those in doubt stay so, unless the application has had its say.
+    pub(super) fn end_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        let lacked = self.ledger_mut(id).lacked.intersection(pieces);
+        if !self.skip(id, self.messages_among(id, &lacked)) {
+            return false;
+        }
+        self.ledger_mut(id).lacked.subtract(pieces);
+        let doubted = self.flow_mut(id).in_doubt.intersection(pieces);
+        self.release(id, &doubted);
+        self.wake_other_epochs(id);
+        true
+    }
+
     pub fn in_doubt(&self) -> impl Iterator<Item = MessageId> {
-        self.flows.range(flows_to(self.me)).flat_map(|(&id, flow)| {
-            flow.whole_messages(&flow.in_doubt).map(move |held| MessageId { flow: id, seq: held.seq })
+        self.flows.range(flows_to(self.me)).flat_map(move |(&id, flow)| {
+            let is_lacked = move |seq| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.lacked.contains(seq));
+            let open = flow.whole_messages(&flow.in_doubt).filter(move |held| !is_lacked(held.seq));
+            open.map(move |held| MessageId { flow: id, seq: held.seq })
         })
     }
 
@@ -61,8 +87,7 @@ impl Core {
                 });
                 by_flow.entry(id.flow).or_default().insert(first.map_or(0..0, |held| held.onward()));
             }
-            by_flow.retain(|_, pieces| !pieces.is_empty());
-            while let Some((id, pieces)) = self.first_issued(&by_flow).and_then(|id| by_flow.remove_entry(&id)) {
+            for (id, pieces) in by_flow.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
                 if !self.settle_flow(id, &pieces, was_delivered) {
                     return Err(self.vault.store().limit().into());
                 }
@@ -71,46 +96,38 @@ impl Core {
         Ok(())
     }
 
+    /// The caller has checked [`Core::can_amend`].
+    pub(super) fn enter_from_doubt(&mut self, id: FlowId, firsts: &[Held]) -> bool {
+        let entered = self.enter(id, firsts.iter().map(Held::onward));
+        let ledger = self.ledger_mut(id);
+        let queued = ledger.tally.in_doubt.intersection(&ledger.queued);
+        ledger.once_in_doubt.add(&queued);
+        self.amend(id, |tally| tally.in_doubt.subtract(&queued));
+        entered
+    }
+
     fn settle_flow(&mut self, id: FlowId, pieces: &Ranges, was_delivered: bool) -> bool {
+        self.dirty.insert(id);
+        self.wake_other_epochs(id);
+        if id.class == Class::Task && !was_delivered {
+            self.ledger_mut(id).lacked.add(pieces);
+            return true;
+        }
         let firsts: Vec<Held> = self.flows[&id].whole_messages(pieces).copied().collect();
-        // Tasks go one by one, since each may overtake others.
-        firsts.chunks(if id.class == Class::Task { 1 } else { 16 }).all(|batch| {
+        firsts.chunks(16).all(|batch| {
             if !self.can_amend(id, 20 * batch.len() + 32) {
                 return false;
             }
+            if !was_delivered {
+                return self.enter_from_doubt(id, batch);
+            }
+            if id.class == Class::Task {
+                self.note_run_before_loss(id, &batch[0]);
+            }
             let mut pieces = Ranges::default();
             batch.iter().for_each(|held| pieces.insert(held.onward()));
-            let is_in_turn = id.class != Class::Task || self.take_turn_late(id, &batch[0]);
-            if was_delivered {
-                self.ledger_mut(id).once_in_doubt.add(&pieces);
-                self.amend(id, |tally| tally.delivered.add(&pieces));
-                return true;
-            }
-            let entered = self.enter(id, batch.iter().map(Held::onward));
-            let ledger = self.ledger_mut(id);
-            let queued = pieces.intersection(&ledger.queued);
-            ledger.once_in_doubt.add(&queued);
-            self.amend(id, |tally| {
-                tally.in_doubt.subtract(&queued);
-                if !is_in_turn {
-                    tally.expired.add(&queued);
-                }
-            });
-            entered
+            self.amend(id, |tally| tally.delivered.add(&pieces));
+            true
         })
-    }
-
-    /// One of the flows, such that no other holds tasks that its issuer issued earlier.
-    fn first_issued(&mut self, flows: &BTreeMap<FlowId, Ranges>) -> Option<FlowId> {
-        let (&any, _) = flows.first_key_value()?;
-        let mut ranked = Vec::new();
-        for (&id, pieces) in flows.range(every_epoch_of(any)) {
-            let first = *self.flows[&id].get(pieces.first()?)?;
-            let order = self.vault.get_piece(first.record).and_then(|stored| stored.piece.head.order);
-            let is_pending = |span: &Span| span.epoch.is_some() && flows.contains_key(&span.flow(id));
-            let waits = order.is_some_and(|order| order.after.iter().any(is_pending));
-            ranked.push((waits, Reverse(self.clock.age(first.stamp).least), id));
-        }
-        ranked.into_iter().min().map(|(.., id)| id)
     }
 }

@@ -30,6 +30,10 @@ pub struct Ledger {
     pub queued: Ranges,
     /// Pieces that were in doubt. No custody chain leads back from them, so their outcome must be posted.
     pub(super) once_in_doubt: Ranges,
+    /// Tasks in doubt that the application says it lacks, and that wait for their turn. A restart lists them again.
+    pub(super) lacked: Ranges,
+    /// Pieces whose entries were taken back. The application is told of those that then expire.
+    pub(super) withdrawn: Ranges,
     touched: Stamp,
     twins: Twins,
     notice: Option<SharedNotice>,
@@ -39,13 +43,13 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(tally: Tally, touched: Stamp, twins: Twins) -> Self {
         let published = tally.clone().truncated(MOST_RANGES);
-        let (queued, once_in_doubt, notice, announced_at) = Default::default();
-        Self { tally, published, queued, once_in_doubt, touched, twins, notice, announced_at }
+        let (queued, once_in_doubt, lacked, withdrawn, notice, announced_at) = Default::default();
+        Self { tally, published, queued, once_in_doubt, lacked, withdrawn, touched, twins, notice, announced_at }
     }
 
-    /// The pieces that no later task needs to wait for.
-    pub(super) fn cleared(&self) -> Ranges {
-        self.tally.arrived().union(&self.queued)
+    /// The pieces that are not to be given an entry: they have had one, or are over, or are in doubt.
+    pub(super) fn placed(&self) -> Ranges {
+        self.tally.arrived().without(&self.lacked).union(&self.queued)
     }
 }
 
@@ -79,10 +83,13 @@ impl Core {
     /// Changes a ledger on disk, and drops the pieces that it closes. The caller has checked [`Core::can_amend`].
     pub(super) fn amend(&mut self, id: FlowId, change: impl FnOnce(&mut Tally)) {
         let touched = self.clock.stamp(Age::default());
+        let awaited = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
         let ledger = self.ledger_mut(id);
         change(&mut ledger.tally);
         let closed = ledger.tally.closed();
-        ledger.tally.in_doubt.subtract(&closed);
+        ledger.once_in_doubt.add(&ledger.tally.in_doubt.extract(&closed).intersection(&awaited));
+        ledger.lacked = ledger.lacked.intersection(&ledger.tally.in_doubt);
+        ledger.withdrawn.subtract(&closed);
         ledger.queued.subtract(&ledger.tally.arrived());
         ledger.touched = touched;
         let (tally, mut twins) = (ledger.tally.clone(), std::mem::take(&mut ledger.twins));

@@ -11,6 +11,7 @@ mod ledger;
 mod order;
 mod quota;
 mod serve;
+mod withdraw;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,7 +24,7 @@ use crate::notes::Note;
 use crate::vault::Twins;
 use admit::{Arriving, TurnedAway};
 pub use ledger::Ledger;
-pub use order::Issuer;
+pub use order::{Issuer, SKIP_MARGIN_MS};
 pub use quota::largest_of;
 
 /// Consecutive inbox entries for consecutive messages of one size.

@@ -1,9 +1,10 @@
 //! Task order. Each task lists the earlier ones whose outcome its issuer did not know, and runs when each of those
-//! has its place in the inbox, as a message or as skipped.
+//! has its place in the inbox, as a message or as skipped. One in doubt is waited for like one that is missing.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Ranges, Seq, wire_struct};
 
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, STALL, every_epoch_of};
@@ -12,7 +13,9 @@ use crate::notes::Note;
 use crate::piece::{Order, Span};
 
 /// By this long after a deadline, the issuer has raised `overdue`.
-const SKIP_MARGIN_MS: u64 = 1500;
+pub const SKIP_MARGIN_MS: u64 = 1500;
+/// The issuer's question says exactly how old a missing task is, which can spare it from doubt.
+const QUESTION_AWAITED_MS: u64 = 120_000;
 const UNCLEAR_RETRY: Duration = Duration::from_secs(10);
 
 /// The epoch from which a device last ran one issuer's tasks.
@@ -39,17 +42,24 @@ impl Core {
             if let Turn::Waits(until) = self.try_task(id, &task) {
                 return until;
             }
-            // The same issuer's tasks from other epochs may have been waiting for this one.
-            self.dirty
-                .extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).filter(|&other| other != id));
+            self.wake_other_epochs(id);
         }
         None
     }
 
-    /// Tells the application that the missing tasks of `span` will never run, and promises their issuer the same.
-    pub(super) fn skip(&mut self, id: FlowId, span: &Span) -> bool {
-        let cleared = self.ledger_mut(id).cleared();
-        let missing: Vec<_> = span.each_message().filter(|message| !cleared.contains(message.start)).collect();
+    /// The same issuer's tasks from other epochs may have been waiting for this flow.
+    pub(super) fn wake_other_epochs(&mut self, id: FlowId) {
+        self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).filter(|&other| other != id));
+    }
+
+    pub fn order_of(&mut self, task: &Held) -> Option<Box<Order>> {
+        self.vault.get_piece(task.record)?.piece.head.order
+    }
+
+    /// Tells the application that those of `messages` that have no entry never will, and promises their source the same.
+    pub(super) fn skip(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
+        let placed = self.ledger_mut(id).placed();
+        let missing: Vec<_> = messages.into_iter().filter(|message| !placed.contains(message.start)).collect();
         missing.chunks(16).all(|batch| {
             let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
             if fits {
@@ -60,60 +70,73 @@ impl Core {
         })
     }
 
-    pub(super) fn has_cleared(&self, id: FlowId, span: &Span) -> bool {
-        self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.cleared().covers(span.pieces()))
+    pub(super) fn has_placed(&self, id: FlowId, span: &Span) -> bool {
+        self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.placed().covers(span.pieces()))
     }
 
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
-        let (age, now) = (self.clock.age(task.stamp), self.now());
+        let now = self.now();
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
-        if self.may_predate_loss(task.stamp, 0) {
+        let is_lacked = self.ledger_mut(id).lacked.contains(task.seq);
+        if !is_lacked && self.may_predate_loss(task.stamp, 0) {
             return taken_if(self.cast_doubt(id, &task.onward().into()));
         }
-        let Some(order) = self.vault.get_piece(task.record).and_then(|stored| stored.piece.head.order) else {
+        let Some(order) = self.order_of(task) else {
             self.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Turn::Taken;
         };
-        if self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
-            // It is from before its issuer lost a disk, and a task from after that has run.
-            let itself =
-                Span { epoch: None, first: task.seq, messages: 1, pieces_each: task.to_end, ends_in_s: 0, oldest_s: 0 };
-            return taken_if(self.skip(id, &itself));
+        let ledger = self.ledger_mut(id);
+        let is_overtaken = is_lacked && ledger.tally.delivered.union(&ledger.queued).last() > Some(task.seq);
+        if is_overtaken || self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
+            // A later task has run, on a disk that this node lost or after its issuer lost one.
+            return taken_if(self.skip(id, [task.onward()]));
         }
         for span in &order.after {
-            let flow = span.flow(id);
-            if self.has_cleared(flow, span) {
-                continue;
-            }
-            // A former self may have run it. Only its issuer's question says exactly how old it is.
-            if self.may_predate_loss(task.stamp, span.oldest_s) {
-                return Turn::Waits(None);
-            }
-            let wait_ms = (u64::from(span.ends_in_s) * 1000 + SKIP_MARGIN_MS).saturating_sub(age.least);
-            if wait_ms > 0 {
-                return Turn::Waits(Some(now + Duration::from_millis(wait_ms)));
-            }
-            if !self.skip(flow, span) {
-                return taken_if(false);
+            if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
+                return Turn::Waits(until);
             }
         }
         if self.epoch_is_newest(id, &order, task.stamp).is_none() {
             return Turn::Waits(Some(now + UNCLEAR_RETRY));
         }
-        if !self.can_amend(id, 32) {
+        if !self.can_amend(id, 64) {
             return taken_if(false);
         }
         self.note_issuer(id, task, &order);
-        taken_if(self.enter(id, [task.onward()]))
+        taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
     }
 
-    /// A task that was in doubt takes its place in the order, unless a later one may have overtaken it.
-    pub(super) fn take_turn_late(&mut self, id: FlowId, task: &Held) -> bool {
-        let ledger = self.ledger_mut(id);
-        let is_overtaken = ledger.tally.delivered.union(&ledger.queued).last() > Some(task.seq);
-        let order = self.vault.get_piece(task.record).and_then(|stored| stored.piece.head.order);
-        let order = order.filter(|order| !is_overtaken && self.epoch_is_newest(id, order, task.stamp) == Some(true));
-        order.inspect(|order| self.note_issuer(id, task, order)).is_some()
+    /// Lets `task` past the tasks of `span`, if each has had its turn or has come to the end of its lifetime.
+    fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
+        let (flow, now, pieces) = (span.flow(id), self.now(), Ranges::from(span.pieces()));
+        if self.flows.get(&flow).is_some_and(|earlier| !earlier.in_doubt.intersection(&pieces).is_empty()) {
+            return Turn::Waits(None);
+        }
+        if self.has_placed(flow, span) {
+            return Turn::Taken;
+        }
+        let may_have_run = self.may_predate_loss(task.stamp, span.oldest_s);
+        let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
+        let wait_ms = (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.proven_age_ms(id.class, task));
+        if wait_ms > 0 {
+            return Turn::Waits(Some(now + Duration::from_millis(wait_ms)));
+        }
+        let passed =
+            if may_have_run { self.stop_awaiting(flow, &pieces) } else { self.skip(flow, span.each_message()) };
+        if passed { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
+    }
+
+    pub(super) fn is_issuers_latest(&self, id: FlowId) -> bool {
+        self.inbox.issuers.get(&id.source).is_none_or(|(issuer, _)| issuer.epoch == id.epoch)
+    }
+
+    /// The application had `task` from a disk that is lost, so no task from an earlier start may run now.
+    pub(super) fn note_run_before_loss(&mut self, id: FlowId, task: &Held) {
+        if let Some(order) =
+            self.order_of(task).filter(|order| self.epoch_is_newest(id, order, task.stamp) == Some(true))
+        {
+            self.note_issuer(id, task, &order);
+        }
     }
 
     fn note_issuer(&mut self, id: FlowId, task: &Held, order: &Order) {

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
-use super::Run;
 use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Read, Refusal, Reply, RequestId};
 use crate::core::{Core, flows_to};
 use crate::piece::pieces_in;
@@ -19,7 +18,7 @@ enum Standing {
     Ready(Entry),
     /// Already acknowledged, by a read that ran out of room half way.
     Passed,
-    /// Its lifetime may be over. The sweep will say.
+    /// Its lifetime may be over.
     Stale,
     Damaged,
 }
@@ -68,12 +67,8 @@ impl Core {
                     items.push((entry, self.inbox.log.position(index + 1)));
                 }
                 Standing::Passed => {}
-                // It gets a new entry when it has been sent again. A task must keep its place, so it is waited for.
-                Standing::Damaged if items.is_empty() && id.class != Class::Task && self.can_amend(id, 32) => {
-                    self.inbox.log.void(index, &mut self.vault, Run::slice);
-                    self.ledger_mut(id).queued.remove(pieces);
-                    return None;
-                }
+                Standing::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
+                Standing::Stale if items.is_empty() && self.withdraw_stale(id) => return None,
                 Standing::Stale | Standing::Damaged => break,
             }
             if bytes >= MOST_PAGE_BYTES {

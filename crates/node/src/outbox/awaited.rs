@@ -41,8 +41,10 @@ pub enum Told {
     Overdue,
     /// It never left. Only its device has still to be told.
     Expired,
+    /// It came back after a lost disk, and only a relay says that its lifetime is over. No question is asked yet.
+    Hearsay,
 }
-wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired });
+wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay });
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Inquiry {
@@ -56,13 +58,17 @@ impl Core {
     /// Swaps a message for a short note of it.
     pub(super) fn await_outcome(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
         let id = MessageId { flow, seq: first.seq };
-        if !self.outbox.awaited.contains_key(&id) {
+        if !self.is_given_up(id) {
             let Held { to_end: pieces, stamp, lifetime_ms, .. } = *first;
             self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, told });
         }
         self.flows.entry(flow).or_default().discard(&first.onward().into(), &mut self.vault);
         self.dirty.insert(flow);
         self.inquire_within(flow, ask_after);
+    }
+
+    pub(super) fn is_given_up(&self, id: MessageId) -> bool {
+        self.outbox.awaited.get(&id).is_some_and(|(one, _)| one.told != Told::Hearsay)
     }
 
     pub fn inquire_within(&mut self, id: FlowId, delay: Duration) {
@@ -90,8 +96,9 @@ impl Core {
             let is_held = |one: &MessageId| self.flows.get(&one.flow).is_some_and(|flow| flow.held.contains(one.seq));
             let is_time = inquiry.repeat_at <= now && !inquiry.question.as_ref().is_some_and(is_held);
             // A question with guessed ages would put in doubt what one with true ages settles.
-            if is_time && !self.clock.is_guessing_alone() {
-                let close = Control::Close { flow: id, spans: self.spans_to_close(id) };
+            let spans = if is_time && !self.clock.is_guessing_alone() { self.spans_to_close(id) } else { Vec::new() };
+            if !spans.is_empty() {
+                let close = Control::Close { flow: id, spans };
                 if let Ok(question) = self.send_control(id.destination, &close) {
                     inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
                     (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
@@ -118,7 +125,9 @@ impl Core {
 
     fn spans_to_close(&self, id: FlowId) -> Vec<Span> {
         let mut spans: Vec<Span> = Vec::new();
-        for awaited in self.outbox.awaited_in(id) {
+        let is_over =
+            |one: &&Awaited| one.told != Told::Hearsay || self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into();
+        for awaited in self.outbox.awaited_in(id).filter(is_over) {
             let span = self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.lifetime_ms);
             let is_close = |last: &&mut Span| last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S;
             if !spans.last_mut().filter(is_close).is_some_and(|last| last.absorb(&span)) {

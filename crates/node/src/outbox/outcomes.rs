@@ -38,7 +38,7 @@ impl Core {
             () => (tally.in_doubt.contains(seq) || is_overdue).then_some(Outcome::InDoubt),
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
-        let mut reports = Vec::new();
+        let (mut reports, mut doubted) = (Vec::new(), Vec::new());
         if let Some(flow) = self.flows.get(&id) {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
             let is_awaited = |seq| self.outbox.awaited.contains_key(&MessageId { flow: id, seq });
@@ -48,6 +48,7 @@ impl Core {
                 let asked = held.origin == Origin::AcceptedWithReceipt || id.class == Class::Task;
                 let outcome = outcome_of(held.seq, asked || was_warned, flow.overdue.contains(held.seq));
                 reports.extend(outcome.map(|outcome| Report { id: MessageId { flow: id, seq: held.seq }, outcome }));
+                doubted.extend((id.class == Class::Task && tally.in_doubt.contains(held.seq)).then_some(*held));
             }
         }
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(|one| arrived.contains(one.id.seq)).cloned().collect();
@@ -69,6 +70,7 @@ impl Core {
         }
         answered.iter().for_each(|awaited| self.retire(awaited.id, false));
         self.remember(id, tally);
+        self.close_settled_predecessors(id, &doubted);
         true
     }
 
@@ -103,7 +105,10 @@ impl Core {
         let finished = self.for_each_batch(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
             && self.for_each_batch(id, &pieces.without(&never_left), |core, batch| {
                 let fits = core.vault.can_note(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
-                batch.iter().filter(|_| fits).for_each(|held| core.await_outcome(id, held, Told::Overdue, ASK_AFTER));
+                for held in batch.iter().filter(|_| fits) {
+                    let is_sure = held.origin != Origin::Received || core.is_surely_ending(id.class, held);
+                    core.await_outcome(id, held, if is_sure { Told::Overdue } else { Told::Hearsay }, ASK_AFTER);
+                }
                 fits
             });
         if finished && let Some(flow) = self.flows.get_mut(&id) {
@@ -113,7 +118,7 @@ impl Core {
     }
 
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
-        if self.outbox.awaited.contains_key(&id) {
+        if self.is_given_up(id) {
             return Ok(());
         }
         let is_own = id.flow.source == self.me && id.flow.class != Class::Control;

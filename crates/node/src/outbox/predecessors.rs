@@ -1,12 +1,18 @@
 //! What a task says about the tasks before it.
 
-use embermesh_bundle::{FlowId, MessageId, Seq};
+use std::collections::BTreeMap;
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
 use super::awaited::Told;
 use crate::api::Refusal;
 use crate::clock::Stamp;
+use crate::control::Control;
 use crate::core::{Core, every_epoch_of};
+use crate::flow::Held;
+use crate::notes::Origin;
 use crate::piece::{Order, Span};
+use crate::wire::MOST_RANGES;
 
 /// The latest predecessors are listed one by one. Older ones are merged, since their own successors know better.
 const LISTED_SINGLY: usize = 4;
@@ -19,7 +25,7 @@ impl Core {
         let epochs = every_epoch_of(flow);
         let mut open: Vec<Span> = Vec::new();
         for (&id, other) in self.flows.range(epochs.clone()) {
-            let firsts = other.all().filter(|held| held.is_first && !other.in_doubt.contains(held.seq));
+            let firsts = other.all().filter(|held| held.is_first);
             open.extend(firsts.map(|held| {
                 let message = MessageId { flow: id, seq: held.seq };
                 self.span_of(flow, message, held.to_end, held.stamp, held.lifetime_ms)
@@ -44,7 +50,29 @@ impl Core {
         if after.len() > MOST_SPANS {
             return Err(Refusal::TooManyUnsettled);
         }
-        Ok(Order { uptime_s: self.clock.uptime().as_secs() as u32, after })
+        let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
+        Ok(Order { uptime_s: self.clock.uptime().as_secs() as u32, issued_s, after })
+    }
+
+    /// A device that has lost its disk waits for all that `doubted` tasks list. Some of that has been settled since,
+    /// and will never be sent again. If there is no room to say so, it waits until their lifetimes are over.
+    pub(super) fn close_settled_predecessors(&mut self, id: FlowId, doubted: &[Held]) {
+        let mut listed: BTreeMap<FlowId, Ranges> = BTreeMap::new();
+        for task in doubted.iter().filter(|task| task.origin != Origin::Received) {
+            for span in self.order_of(task).into_iter().flat_map(|order| order.after) {
+                listed.entry(span.flow(id)).or_default().insert(span.pieces());
+            }
+        }
+        for (flow, mut settled) in listed {
+            self.flows.get(&flow).inspect(|open| settled.subtract(&open.held));
+            self.outbox.awaited_in(flow).for_each(|one| settled.remove(one.id.seq..one.id.seq + u64::from(one.pieces)));
+            if !settled.is_empty() {
+                _ = self.send_control(
+                    id.destination,
+                    &Control::Settled { flow, pieces: settled.split_lowest(MOST_RANGES) },
+                );
+            }
+        }
     }
 
     pub(super) fn span_of(

@@ -1,5 +1,6 @@
 //! Tests that must speak the node's own records. The other promises are tested from outside, in the simulator.
 
+mod ages;
 mod bad_input;
 mod black_holes;
 mod chains;

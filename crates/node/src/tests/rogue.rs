@@ -98,7 +98,7 @@ impl Voice {
 
     /// Makes up message `id`, and seals it as well as the rogue's keys allow.
     pub fn forge(&mut self, to: u32, id: MessageId, purpose: Purpose, body: &[u8]) {
-        let order = id.flow.class.is_urgent().then(|| Box::new(Order { uptime_s: 1, after: Vec::new() }));
+        let order = id.flow.class.is_urgent().then(|| Box::new(Order { uptime_s: 1, ..Order::default() }));
         let (len, seal) = (body.len() as u64, self.keyring.seal_kind(&id.flow));
         // A floor in another's name tries to make the destination forget. Its own flows it leaves full of holes.
         let floor = if id.flow.source == self.keyring.me().node { 0 } else { id.seq };

@@ -1,0 +1,57 @@
+//! Taking back entries that cannot be served, so that they hold up nothing else. Their messages are not over: a
+//! sound copy gets a new entry.
+
+use std::ops::Range;
+
+use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+
+use super::Run;
+use crate::core::Core;
+use crate::flow::Held;
+
+impl Core {
+    /// Withdraws the flow's entries that only a relay's word makes too old. Returns whether there were any.
+    pub(super) fn withdraw_stale(&mut self, id: FlowId) -> bool {
+        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else { return false };
+        // Until a neighbour has confirmed the time, it may be this node's own guess that is wrong.
+        let late = flow
+            .whole_messages(&ledger.queued)
+            .filter(|held| !self.clock.is_guessing() && !self.is_in_time(id.class, held));
+        let mut stale = Ranges::default();
+        for held in late.copied().collect::<Vec<Held>>() {
+            if !self.is_surely_ending(id.class, &held) {
+                stale.insert(held.onward());
+            }
+        }
+        self.withdraw(id, stale)
+    }
+
+    /// Returns whether any entry was withdrawn. The application must have none of them.
+    pub(super) fn withdraw(&mut self, id: FlowId, mut pieces: Ranges) -> bool {
+        if let Some(first) = pieces.first().filter(|_| id.class == Class::Task) {
+            // Once a later start of its issuer has a task in the inbox, a task that lost its place would be skipped.
+            if !self.is_issuers_latest(id) {
+                return false;
+            }
+            pieces.insert(first..Seq::MAX);
+        }
+        let (pieces, mut entries) = (pieces.intersection(&self.ledger_mut(id).queued), Vec::new());
+        for (stored, items) in self.inbox.log.unacknowledged().filter(|(stored, _)| stored.batch.flow == id) {
+            let item_of = |seq| stored.index + (seq - stored.batch.first) / u64::from(stored.batch.pieces_each);
+            let parts = pieces.intersection(&stored.batch.pieces(items).into());
+            entries.extend(parts.iter().map(|part| (item_of(part.start)..item_of(part.end), part)));
+        }
+        // The last goes first, so that no task is left ahead of an earlier one if the room runs out.
+        entries.into_iter().rev().map_while(|(indexes, part)| self.void(id, indexes, part)).count() > 0
+    }
+
+    fn void(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>) -> Option<()> {
+        self.can_amend(id, 32).then_some(())?;
+        self.inbox.log.void(indexes, &mut self.vault, Run::slice);
+        let (now, ledger) = (self.now(), self.ledger_mut(id));
+        ledger.queued.remove(pieces.clone());
+        ledger.withdrawn.insert(pieces);
+        self.flow_mut(id).sweep_by(now);
+        Some(())
+    }
+}

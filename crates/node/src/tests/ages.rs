@@ -1,0 +1,57 @@
+//! A relay can say that a message is older than it is. That must never end the message.
+
+use embermesh_bundle::Class::{Reading, Task};
+use embermesh_bundle::NodeId;
+use embermesh_bundle::Role::{Post, Sensor};
+
+use super::mesh::{Mesh, ROGUE};
+use super::rogue::{Conduct, Voice};
+use crate::api::Outcome::Delivered;
+use crate::clock::Age;
+use crate::piece::Piece;
+use crate::wire::{Purpose, Record};
+
+const DAY_MS: u64 = 86_400_000;
+
+/// Takes everything, and passes the message with this `body` on to node `to` as if it had two seconds to live.
+fn ages(body: &'static [u8], to: u32) -> impl Conduct {
+    move |voice: &mut Voice, from: NodeId, record: &Record, pieces: &[Piece]| {
+        voice.swallow(from, record, pieces);
+        if let (Record::Run(run), Some(piece)) = (record, pieces.iter().find(|piece| piece.body() == body)) {
+            voice.pass(NodeId(to), run.terms.flow, Purpose::Forward, piece.clone(), Age::default().plus(DAY_MS - 2000));
+        }
+    }
+}
+
+#[test]
+fn a_message_that_is_made_to_lapse_in_the_inbox_is_still_delivered() {
+    for class in [Reading, Task] {
+        let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+        mesh.capture(&[1, 2], ages(b"fire", 2));
+        mesh.set_application_stuck(2, true);
+        let id = mesh.send(1, 2, class, b"fire");
+        mesh.run_for(60);
+        assert_eq!(mesh.status(2).inbox_unread, 1, "the rogue was not believed, so this tests nothing");
+        mesh.set_application_stuck(2, false);
+        mesh.run_for(10);
+        mesh.cut(1, ROGUE);
+        mesh.connect(1, 2);
+        mesh.run_for(90);
+        assert_eq!((mesh.bodies(2), mesh.outcomes(id)), (vec!["fire"], vec![Delivered]), "{class}");
+    }
+}
+
+#[test]
+fn a_task_that_is_made_to_look_old_does_not_have_its_predecessor_skipped() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    mesh.capture(&[1, 2], ages(b"land", 2));
+    let first = mesh.send(1, 2, Task, b"photograph");
+    mesh.run_for(3600);
+    mesh.send(1, 2, Task, b"land");
+    mesh.run_for(60);
+    assert!(mesh.status(2).counters.pieces_received > 0, "the rogue passed nothing on, so this tests nothing");
+    mesh.cut(1, ROGUE);
+    mesh.connect(1, 2);
+    mesh.run_for(200);
+    assert_eq!((mesh.bodies(2), mesh.outcomes(first)), (vec!["photograph", "land"], vec![Delivered]));
+}
