@@ -4,7 +4,7 @@
 
 use embermesh_bundle::{NodeId, Wire};
 use embermesh_trust::{Certificate, Credentials};
-use rand::{RngCore, SeedableRng};
+use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use snow::HandshakeState;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -50,7 +50,7 @@ pub struct Answer {
 
 impl Identity {
     pub fn new(credentials: Credentials, mut secrets: ChaCha20Rng) -> Self {
-        let party = Party { node: credentials.certificate().node, incarnation: secrets.next_u32().to_le_bytes() };
+        let party = Party { node: credentials.certificate().node, incarnation: secrets.random() };
         Self { credentials, party, secrets }
     }
 

@@ -9,7 +9,7 @@ use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use embermesh_trust::{Authority, Credentials, Roster};
 
 use super::Link;
-use crate::wire::{CALL, Call, FRAME_BIT, HEADER_BYTES};
+use crate::wire::{CALL, Call, Header};
 use crate::{Event, Lane, MAX_RECORD_BYTES, Outbound, RadioSpec};
 
 const RADIOS: [RadioSpec; 2] = [RadioSpec { rate_bps: 1_000_000, mtu: 1200 }, RadioSpec { rate_bps: 20_000, mtu: 240 }];
@@ -83,12 +83,13 @@ fn reseal(links: &[Link; 2], from: usize, mut datagram: Vec<u8>, dice: &mut Dice
         return Some(forged);
     }
     let session = |end: usize| links[end].peers.get(&NodeId(1 - end as u32))?.session.as_ref();
-    let number = |frame: &[u8]| frame.first_chunk().map(|&[_, low, high]| u16::from_le_bytes([low, high]).into());
-    forged.extend(datagram.first_chunk::<HEADER_BYTES>()?);
-    forged.extend(session(1 - from)?.open(number(&forged)?, &mut datagram)?);
+    let numbered = |frame: &[u8]| Header::parse(frame).map(|header| (header.number.at_least(0), header.bytes()));
+    let (number, header_bytes) = numbered(&datagram)?;
+    forged.extend(&datagram[..header_bytes]);
+    forged.extend(session(1 - from)?.open(number, header_bytes, &mut datagram)?);
     dice.spoil(&mut forged);
-    *forged.first_mut()? |= FRAME_BIT;
-    session(from)?.seal(number(&forged)?, &mut forged);
+    let (number, header_bytes) = numbered(&forged)?;
+    session(from)?.seal(number, header_bytes, &mut forged);
     Some(forged)
 }
 

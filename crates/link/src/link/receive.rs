@@ -7,7 +7,7 @@ use embermesh_bundle::{Instant, NodeId};
 use super::Link;
 use crate::meeting::Arrival;
 use crate::peer::{Route, Step};
-use crate::wire::{CALL, FRAME_BIT, HANDSHAKE_ANSWER, HANDSHAKE_OFFER};
+use crate::wire::{CALL, FIRST_FRAME, HANDSHAKE_ANSWER, HANDSHAKE_OFFER};
 
 /// No UDP datagram is longer.
 const LONGEST_DATAGRAM: usize = u16::MAX as usize;
@@ -30,7 +30,7 @@ impl Link {
             match kind {
                 HANDSHAKE_OFFER => self.handle_offer(id, route, datagram),
                 HANDSHAKE_ANSWER => self.handle_answer(id, route, datagram),
-                FRAME_BIT.. => self.handle_frame(id, route, datagram),
+                FIRST_FRAME.. => self.handle_frame(id, route, datagram),
                 _ => return,
             }
             self.plan(id);

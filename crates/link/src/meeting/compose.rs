@@ -5,12 +5,12 @@ use std::ops::Range;
 use embermesh_bundle::{Instant, NodeId, Wire};
 
 use super::Meeting;
-use super::receipts::milliseconds;
+use super::receipts::{LEISURE, milliseconds};
 use super::recovery::Sent;
 use super::vigil::Pace;
 use crate::radio::{Channel, Radio, order, streak_after};
 use crate::session::Session;
-use crate::wire::{Ack, Flags, HEADER_BYTES, Level, Reply, Segment, TAG_BYTES};
+use crate::wire::{Ack, AckForm, Detail, Flags, Level, Reply, Segment, TAG_BYTES, Truncated};
 use crate::{Lane, Outbound};
 
 /// Where a frame's records come from.
@@ -42,11 +42,12 @@ impl Meeting {
         let repeating = self.sending.iter().any(|lane| lane.has_lost());
         let sendable = if repeating && ack_is_due { [None, None] } else { sendable };
         let has_company = probing || asking || sendable != [None, None] && !repeating;
-        let has_ack = ack_is_due || ack_due.is_some() && has_company;
-        out.resize(HEADER_BYTES, 0);
-        if has_ack {
-            self.acknowledge(now, radio).encode(out);
-        }
+        let has_ack = ack_is_due || has_company && index == self.receive_radio && self.receipts.has_news();
+        out.resize(1, 0);
+        Truncated::after(self.recovery.largest_acked, number).encode(out);
+        let header_bytes = out.len();
+        let ack = has_ack.then(|| self.acknowledge(now, radio));
+        ack.iter().for_each(|ack| ack.encode(out));
         let carried = self.load(session.certificate.node, sendable, supply, out);
         let has_segment = [0, 1].map(|lane| !carried[lane].is_empty());
         let has_data = has_segment != [false, false];
@@ -61,34 +62,37 @@ impl Meeting {
             radio.airtime.sent_data(channel.airtime(bytes), lowest == Some(Lane::Normal));
         }
         let wants = self.ask(now, number, index, &channel);
+        let has_urgent = has_segment[Lane::Urgent as usize];
         let reply = if probing || asking && !has_data {
             Reply::Now
         } else if !has_data {
             Reply::Never
-        } else if credited && wants.is_some() && (wants == Some(Lane::Urgent) || !has_segment[Lane::Urgent as usize]) {
+        } else if credited && wants.is_some() && (wants == Some(Lane::Urgent) || !has_urgent) {
             Reply::AtGrant
+        } else if wants.is_none() && !(has_urgent || repeating || self.is_lossy()) && self.credit.is_ample(now) {
+            Reply::AtLeisure
         } else {
             Reply::Soon
         };
         self.last_number = number;
         self.await_reply(now, reply, probing, radio);
         if reply != Reply::Never {
-            self.recovery.sent(Sent { number, at: now, bytes, carried });
+            self.recovery.sent(Sent { number, at: now, bytes, reply, carried });
         }
-        out[0] = Flags { reply, wants, has_ack, has_segment }.to_byte();
-        out[1..HEADER_BYTES].copy_from_slice(&(number as u16).to_le_bytes());
-        session.seal(number, out);
+        out[0] = Flags { reply, wants, ack: AckForm::of(ack.as_ref()), has_segment }.to_byte();
+        session.seal(number, header_bytes, out);
         true
     }
 
     fn acknowledge(&mut self, now: Instant, radio: &Radio) -> Ack {
-        Ack {
-            credit: u16::try_from(self.grant.outstanding).unwrap_or(u16::MAX),
+        let terms = Detail {
+            credit: u32::try_from(self.grant.outstanding).unwrap_or(u32::MAX),
             wait_ms: milliseconds(radio.grant_wait(now)),
             crowd: Level::at_least(radio.crowd),
             open: self.grant.wanted.is_none() && radio.is_open(now),
-            ..self.receipts.report(now)
-        }
+            ..Detail::default()
+        };
+        self.receipts.report(now, terms)
     }
 
     /// Appends a segment from each lane that has room, and returns what they carry.
@@ -154,6 +158,7 @@ impl Meeting {
             }
             Reply::Now => self.vigil.expect_ack(self.last_number, now + timeout),
             Reply::Soon => self.vigil.expect_ack(self.last_number, now + timeout + channel.ack_delay()),
+            Reply::AtLeisure => self.vigil.expect_ack(self.last_number, now + timeout + LEISURE),
             Reply::AtGrant => self.vigil.relax(),
         }
     }

@@ -10,7 +10,7 @@ use embermesh_bundle::Instant;
 
 use super::recovery::{HEAVY_LOSS, LOSS_MEMORY};
 use crate::radio::{Channel, Radio};
-use crate::wire::{Ack, FRAME_OVERHEAD};
+use crate::wire::{Ack, Detail, FRAME_OVERHEAD, Level};
 use crate::{Lane, MAX_PEERS};
 
 const ALLOWANCE_REFILL: Duration = Duration::from_secs(3);
@@ -73,6 +73,11 @@ impl Credit {
         (allowed && spare >= worthwhile).then_some(spare.min(channel.frame_bytes))
     }
 
+    /// Whether so much of the allowance is left that there is no hurry to have it refilled.
+    pub fn is_ample(&self, now: Instant) -> bool {
+        self.open && 2 * self.spare(now) > self.allowance
+    }
+
     pub fn spend(&mut self, now: Instant, number: u64, bytes: usize) {
         if !self.covers(number) {
             (self.spare, self.spare_at) = (self.spare(now).saturating_sub(bytes), now);
@@ -94,6 +99,8 @@ impl Credit {
     }
 
     pub fn accept(&mut self, now: Instant, largest: u64, ack: &Ack, bytes_in_flight: usize, channel: &Channel) {
+        let usual = Detail { open: true, crowd: Level::at_least(self.crowd), ..Detail::default() };
+        let ack = ack.detail.as_ref().unwrap_or(&usual);
         if largest >= self.given_up_by {
             self.limit = largest + u64::from(ack.credit);
             self.was_granted |= ack.credit > 0 && self.asked.is_some();

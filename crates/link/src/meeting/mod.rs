@@ -20,13 +20,13 @@ use embermesh_bundle::{Instant, Malformed, NodeId};
 pub use self::compose::Supply;
 use self::credit::{Credit, Grant};
 use self::lane::{ReceiveLane, SendLane};
-use self::receipts::Receipts;
+use self::receipts::{LEISURE, Receipts};
 use self::recovery::{HEAVY_LOSS, Recovery};
 pub use self::vigil::PATIENCE;
 use self::vigil::Vigil;
 use crate::radio::{Channel, Radio, Turn};
 use crate::session::Session;
-use crate::wire::{Ack, Flags, Frame, HEADER_BYTES, Reply, expand};
+use crate::wire::{Ack, Frame, Header, Reply};
 use crate::{Event, Lane};
 
 /// The first answer may take the longest round trip that the link supports, and be lost a few times.
@@ -38,6 +38,8 @@ pub struct Meeting {
     pub send_radio: usize,
     receive_radio: usize,
     last_number: u64,
+    /// The peer's frame that carried the latest acknowledgement.
+    acked_by: u64,
     sending: [SendLane; 2],
     receiving: [ReceiveLane; 2],
     urgent_streak: u8,
@@ -51,6 +53,7 @@ pub struct Meeting {
 /// A frame that has been decrypted and parsed.
 pub struct Arrival<'a> {
     number: u64,
+    number_bytes: usize,
     bytes: usize,
     frame: Frame<'a>,
 }
@@ -62,12 +65,12 @@ impl<'a> Arrival<'a> {
 
     /// `meeting` is `None` for one that has yet to start.
     pub fn open(session: &Session, meeting: Option<&Meeting>, datagram: &'a mut [u8]) -> Option<Self> {
-        let &[flags, low, high] = datagram.first_chunk::<HEADER_BYTES>()?;
+        let header = Header::parse(datagram)?;
         let unused = Receipts::default();
         let receipts = meeting.map_or(&unused, |meeting| &meeting.receipts);
-        let (number, bytes) = (receipts.fresh_number(u16::from_le_bytes([low, high]))?, datagram.len());
-        let frame = Frame::parse(Flags::from_byte(flags), session.open(number, datagram)?).ok()?;
-        Some(Self { number, bytes, frame })
+        let (number, bytes) = (receipts.fresh_number(header.number)?, datagram.len());
+        let frame = Frame::parse(header.flags, session.open(number, header.bytes(), datagram)?).ok()?;
+        Some(Self { number, number_bytes: header.number.bytes, bytes, frame })
     }
 }
 
@@ -80,6 +83,7 @@ impl Meeting {
             send_radio: radio,
             receive_radio: radio,
             last_number: 0,
+            acked_by: 0,
             sending: Default::default(),
             receiving: Default::default(),
             urgent_streak: 0,
@@ -109,14 +113,16 @@ impl Meeting {
         &mut self,
         now: Instant,
         radio: usize,
-        Arrival { number, bytes, frame }: Arrival,
+        Arrival { number, number_bytes, bytes, frame }: Arrival,
         session: &Session,
         radios: &mut [Radio],
         events: &mut VecDeque<Event>,
     ) -> Result<(), Malformed> {
         let peer = session.certificate.node;
         let newest = number > self.receipts.largest;
-        if let Some(ack) = &frame.ack {
+        // One that was overtaken says nothing new, and its number could be misread.
+        if let Some(ack) = frame.ack.as_ref().filter(|_| number > self.acked_by) {
+            self.acked_by = number;
             self.acknowledged(now, radio, ack, newest, radios)?;
             self.report_cost(session, &radios[self.send_radio].channel, events);
         }
@@ -132,7 +138,7 @@ impl Meeting {
         if frame.flags.reply == Reply::Now && self.vigil.suspects_cut() {
             self.vigil.stir();
         }
-        self.receipts.record(now, number, frame.flags.reply, &radios[radio]);
+        self.receipts.record(now, number, number_bytes, frame.flags.reply, &radios[radio]);
         frame.segments.iter().try_for_each(|segment| {
             let lane = segment.lane;
             let mut deliver = |bytes| events.push_back(Event::Record { peer, lane, bytes });
@@ -161,7 +167,7 @@ impl Meeting {
         newest: bool,
         radios: &mut [Radio],
     ) -> Result<(), Malformed> {
-        let largest = expand(u16::from_le_bytes(ack.largest), self.last_number);
+        let largest = ack.largest.at_least(self.recovery.largest_acked);
         if largest > self.last_number {
             return Err(Malformed("acknowledges a frame that was never sent"));
         }
@@ -171,7 +177,7 @@ impl Meeting {
         let switching = radio != self.send_radio && progress && (better || self.vigil.suspects_cut());
         if switching {
             self.send_radio = radio;
-            (self.recovery.round_trip, self.recovery.loss) = (None, 0.0);
+            (self.recovery.round_trip, self.recovery.loss, self.recovery.steady_loss) = (None, 0.0, 0.0);
             self.credit.forget();
         }
         let after_cut = switching || self.vigil.probes > 3;
@@ -194,7 +200,7 @@ impl Meeting {
 
     fn report_cost(&mut self, session: &Session, channel: &Channel, events: &mut VecDeque<Event>) {
         let Some(round_trip) = self.recovery.round_trip else { return };
-        let (peer, cost) = (session.certificate.node, channel.cost(self.recovery.loss));
+        let (peer, cost) = (session.certificate.node, channel.cost(self.recovery.steady_loss));
         events.push_back(match self.cost {
             None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip: round_trip.min },
             Some(known) if u64::from(cost.max(known)) * 10 > u64::from(cost.min(known)) * 13 => {
@@ -255,7 +261,11 @@ impl Meeting {
 
     /// How long the peer may hold back its next acknowledgement.
     fn answer_delay(&self, channel: &Channel) -> Duration {
-        if self.credit.asked.is_some() { self.credit.wait } else { channel.ack_delay() }
+        match self.credit.asked {
+            Some(_) => self.credit.wait,
+            None if self.recovery.is_at_leisure() => LEISURE,
+            None => channel.ack_delay(),
+        }
     }
 
     /// The most urgent lane that has something to send.

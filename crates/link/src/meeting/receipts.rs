@@ -5,48 +5,62 @@ use std::time::Duration;
 use embermesh_bundle::Instant;
 
 use crate::radio::Radio;
-use crate::wire::{Ack, Level, Reply, Runs, expand};
+use crate::wire::{Ack, Detail, Level, Reply, Runs, Truncated};
 
+/// How long the acknowledgement of a frame that is in no hurry waits for a ride. Its loss shows that much later.
+pub const LEISURE: Duration = Duration::from_millis(450);
 /// Each frame is named in this many acknowledgements, so that losing a few repeats nothing.
 const REPEATS: usize = 4;
+/// Bare acknowledgements need no answer, but naming one now and then keeps their numbers short.
+const MOST_UNNAMED: u64 = 32;
 
 #[derive(Default)]
 pub struct Receipts {
     /// Frames are numbered from 1.
     pub largest: u64,
     largest_at: Instant,
+    /// How long the largest's number was on air.
+    number_bytes: usize,
     seen: Runs,
     reordering: bool,
     /// The largest number in each of the latest acknowledgements, oldest first.
     reported: [u64; REPEATS],
     reported_at: Option<Instant>,
+    reported_crowd: Level,
     unreported: u64,
+    /// The sender is timing the round trip.
+    is_timed: bool,
     pub ack_due: Option<Instant>,
 }
 
 impl Receipts {
     /// The full number of a frame, unless it has been seen or is too old to tell.
-    pub fn fresh_number(&self, low: u16) -> Option<u64> {
-        let number = expand(low, self.largest);
+    pub fn fresh_number(&self, number: Truncated) -> Option<u64> {
+        let number = number.nearest(self.largest);
         let back = self.largest.checked_sub(number);
         (number > 0 && back.is_none_or(|back| back < Runs::DEPTH && !self.seen.has(back))).then_some(number)
     }
 
-    pub fn record(&mut self, now: Instant, number: u64, reply: Reply, radio: &Radio) {
+    pub fn record(&mut self, now: Instant, number: u64, number_bytes: usize, reply: Reply, radio: &Radio) {
         let channel = &radio.channel;
+        let in_order = number == self.largest + 1;
         if number > self.largest {
             let ahead = u32::try_from(number - self.largest).unwrap_or(u32::MAX);
             self.seen.0 = self.seen.0.unbounded_shl(ahead) | 1;
-            (self.largest, self.largest_at) = (number, now);
+            (self.largest, self.largest_at, self.number_bytes) = (number, now, number_bytes);
         } else {
             self.seen.0 |= 1 << (self.largest - number);
             self.reordering = true;
         }
         self.unreported += u64::from(reply != Reply::Never);
+        self.is_timed |= matches!(reply, Reply::AtGrant | Reply::Now);
         let due = match reply {
             Reply::Never => return,
             Reply::AtGrant if self.unreported < 2 * channel.batch => return,
-            Reply::Soon if self.unreported < channel.batch => now + channel.ack_delay(),
+            Reply::AtLeisure if in_order && self.unreported < Ack::BRIEF_DEPTH => now + LEISURE,
+            Reply::Soon if (in_order || self.reordering) && self.unreported < channel.batch => {
+                now + channel.ack_delay()
+            }
             // Probes that were held up arrive in a bunch, and one answer does for them all.
             Reply::Now => self.reported_at.map_or(now, |at| at + channel.probe_spacing(radio.crowd)),
             _ => now,
@@ -54,19 +68,32 @@ impl Receipts {
         self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
     }
 
-    /// An acknowledgement that offers no terms yet.
-    pub fn report(&mut self, now: Instant) -> Ack {
+    /// Whether an acknowledgement should ride on a frame that is going anyway.
+    pub fn has_news(&self) -> bool {
+        self.ack_due.is_some() || self.unnamed() >= MOST_UNNAMED
+    }
+
+    /// Adds what has arrived to `terms`, or leaves them out if they go without saying.
+    pub fn report(&mut self, now: Instant, terms: Detail) -> Ack {
+        let unbroken = u64::from(self.seen.0.trailing_ones()) >= Ack::BRIEF_DEPTH.min(self.largest);
+        let is_usual = unbroken && terms.open && terms.crowd == self.reported_crowd && !self.reordering;
+        let is_brief = is_usual && !self.is_timed && self.unnamed() <= Ack::BRIEF_DEPTH;
         let depth = if self.reordering { Runs::DEPTH } else { self.largest - self.reported[0] + 1 };
         self.reported.rotate_left(1);
         self.reported[REPEATS - 1] = self.largest;
-        (self.reported_at, self.unreported, self.ack_due) = (Some(now), 0, None);
-        Ack {
-            largest: (self.largest as u16).to_le_bytes(),
+        (self.reported_at, self.reported_crowd) = (Some(now), terms.crowd);
+        (self.unreported, self.is_timed, self.ack_due) = (0, false, None);
+        let detail = (!is_brief).then(|| Detail {
             runs: Runs(self.seen.0 & ((1 << depth.min(Runs::DEPTH)) - 1)),
             delay_ms: milliseconds(now - self.largest_at),
             reordering: self.reordering,
-            ..Ack::default()
-        }
+            ..terms
+        });
+        Ack { largest: Truncated::new(self.largest, self.number_bytes), detail }
+    }
+
+    fn unnamed(&self) -> u64 {
+        self.largest - self.reported[REPEATS - 1]
     }
 }
 

@@ -8,7 +8,7 @@ use embermesh_bundle::Instant;
 
 use super::lane::SendLane;
 use crate::radio::Channel;
-use crate::wire::Ack;
+use crate::wire::{Ack, Reply};
 
 /// More than the longest delay both ways and a full queue on the slowest radio.
 const LONGEST_SAMPLE: Duration = Duration::from_secs(6);
@@ -22,6 +22,7 @@ pub struct Sent {
     pub number: u64,
     pub at: Instant,
     pub bytes: usize,
+    pub reply: Reply,
     /// By lane. Both are empty in a probe.
     pub carried: [Range<u64>; 2],
 }
@@ -42,6 +43,8 @@ pub struct Recovery {
     pub round_trip: Option<RoundTrip>,
     /// The recent share of frames lost, cuts aside.
     pub loss: f32,
+    /// The same, smoothed again, so that chance does not move routes.
+    pub steady_loss: f32,
 }
 
 impl Recovery {
@@ -52,6 +55,11 @@ impl Recovery {
 
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_empty()
+    }
+
+    /// Whether nothing in flight is worth a prompt answer.
+    pub fn is_at_leisure(&self) -> bool {
+        self.in_flight.iter().all(|frame| frame.reply == Reply::AtLeisure && frame.number > self.largest_acked)
     }
 
     pub fn min_round_trip(&self) -> Duration {
@@ -78,15 +86,23 @@ impl Recovery {
     ) -> usize {
         self.largest_acked = self.largest_acked.max(largest);
         let covered = self.in_flight.partition_point(|frame| frame.number <= largest);
-        let arrived = |frame: &Sent| ack.runs.has(largest - frame.number);
+        let arrived = |frame: &Sent| ack.runs().has(largest - frame.number);
         let newest =
             self.in_flight.range(..covered).rfind(|frame| arrived(frame)).map(|frame| (frame.number, frame.at));
         if let Some((_, sent_at)) = newest.filter(|(number, _)| *number == largest) {
-            self.sample(now - sent_at, Duration::from_millis(ack.delay_ms.get().into()));
+            let elapsed = now - sent_at;
+            if let Some(detail) = &ack.detail {
+                self.sample(elapsed, Duration::from_millis(detail.delay_ms.get().into()));
+            } else if self.round_trip.is_some_and(|round_trip| elapsed < round_trip.smoothed) {
+                // A brief one was held for an unknown time, so it can only lower the estimate.
+                self.sample(elapsed, Duration::ZERO);
+            }
         }
         // Radios keep frames in order, so a gap is a loss at once, unless this path has shown otherwise.
         let grace = match self.round_trip {
-            Some(round_trip) if ack.reordering => round_trip.smoothed * 3 / 2 + 4 * round_trip.variation,
+            Some(round_trip) if ack.detail.as_ref().is_some_and(|detail| detail.reordering) => {
+                round_trip.smoothed * 3 / 2 + 4 * round_trip.variation
+            }
             _ => Duration::ZERO,
         };
         let (mut kept, mut arrived_bytes) = (0, 0);
@@ -105,6 +121,7 @@ impl Recovery {
             arrived_bytes += if lost { 0 } else { frame.bytes };
             if !after_cut {
                 self.loss += (f32::from(u8::from(lost)) - self.loss) / LOSS_MEMORY;
+                self.steady_loss += (self.loss - self.steady_loss) / (2.0 * LOSS_MEMORY);
             }
         }
         self.in_flight.drain(kept..covered);

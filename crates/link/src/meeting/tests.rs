@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::wire::{Level, Runs, Segment};
+use crate::wire::{AckForm, Detail, Flags, Level, Runs, Segment, Truncated};
 use crate::{MAX_RECORD_BYTES, Outbound, RadioSpec};
 
 const SPECS: [RadioSpec; 2] = [RadioSpec { rate_bps: 20_000, mtu: 240 }, RadioSpec { rate_bps: 30_000, mtu: 400 }];
@@ -24,24 +24,28 @@ fn any_size(dice: &mut ChaCha8Rng) -> u32 {
     dice.random::<u32>() >> dice.random_range(0..32)
 }
 
-fn any_ack(dice: &mut ChaCha8Rng, last_number: u64) -> Ack {
+fn any_ack(dice: &mut ChaCha8Rng, form: AckForm, meeting: &Meeting) -> Ack {
     let [delay_ms, wait_ms, crowd] = [(); 3].map(|()| Level::at_least(any_size(dice)));
-    Ack {
-        largest: (last_number.saturating_sub(any_size(dice) as u64 % 200) as u16).to_le_bytes(),
+    let largest = meeting.last_number.saturating_sub(any_size(dice) as u64 % 200).max(meeting.recovery.largest_acked);
+    let detail = Detail {
         runs: Runs(dice.random()),
         delay_ms,
-        credit: any_size(dice) as u16,
+        credit: any_size(dice),
         wait_ms,
         crowd,
         open: dice.random(),
         reordering: dice.random(),
+    };
+    Ack {
+        largest: Truncated::new(largest, dice.random_range(1..=3)),
+        detail: (form == AckForm::Detailed).then_some(detail),
     }
 }
 
 #[test]
 fn no_frames_panic_a_meeting_or_grow_it_without_bound() {
     let certificate = Authority::from_seed([1; 32]).certify(NodeId(2), Role::Sensor, false, 0);
-    let session = Session::new(certificate, [0; 4], [1; 32], [2; 32]);
+    let session = Session::new(certificate, [0; 3], [1; 32], [2; 32]);
     let mut fullest = 0;
     for seed in 0..40 {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
@@ -50,15 +54,17 @@ fn no_frames_panic_a_meeting_or_grow_it_without_bound() {
         let (mut meeting, mut events, mut out) = (Meeting::new(0, 0), VecDeque::new(), Vec::new());
         for _ in 0..5000 {
             now += Duration::from_micros((any_size(&mut dice) >> 10).into());
-            let (index, mut flags) = (dice.random_range(0..2), Flags::from_byte(dice.random()));
+            let index = dice.random_range(0..2);
+            let mut flags = std::iter::repeat_with(|| dice.random()).find_map(Flags::from_byte).unwrap();
             flags.has_segment = [false; 2];
             let bytes: Vec<u8> = (0..dice.random_range(0..400)).map(|_| dice.random_range(1..100)).collect();
             let segment = Segment { lane: Lane::ALL[index], offset: any_size(&mut dice).into(), bytes: &bytes };
-            let ack = flags.has_ack.then(|| any_ack(&mut dice, meeting.last_number));
-            let low = (meeting.receipts.largest as u16).wrapping_add(any_size(&mut dice) as u16).wrapping_sub(2);
+            let ack = (flags.ack != AckForm::Absent).then(|| any_ack(&mut dice, flags.ack, &meeting));
+            let claimed = (meeting.receipts.largest + u64::from(any_size(&mut dice))).saturating_sub(2);
+            let low = Truncated::new(claimed, dice.random_range(1..=3));
             if let Some(number) = meeting.receipts.fresh_number(low) {
                 let frame = Frame { flags, ack, segments: [segment].into_iter().collect() };
-                let arrival = Arrival { number, bytes: bytes.len(), frame };
+                let arrival = Arrival { number, number_bytes: low.bytes, bytes: bytes.len(), frame };
                 meeting.receive(now, index, arrival, &session, &mut radios, &mut events).unwrap();
             }
             meeting.wake(Lane::ALL[index]);

@@ -55,7 +55,7 @@ impl Vigil {
 
     /// Expects frame `number` to be acknowledged by `by`.
     pub fn expect_ack(&mut self, number: u64, by: Instant) {
-        if self.awaited.is_none() && self.probes == 0 {
+        if self.probes == 0 && (self.awaited.is_none() || self.probe_at.is_some_and(|at| by < at)) {
             (self.awaited, self.probe_at) = (Some(number), Some(by));
         }
     }

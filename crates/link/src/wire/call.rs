@@ -2,23 +2,23 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{NodeId, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Malformed, NodeId, Reader, Wire, wire_struct};
 use subtle::ConstantTimeEq;
 
-use super::CALL;
+use super::{CALL, TAG_BYTES};
 
 /// The usual length of a beacon.
-pub const CALL_BYTES: usize = 20;
-/// A crowd slows its neighbours' beacons, so no larger one is believed.
-const LARGEST_CROWD: u32 = 1024;
-const SEAL_BYTES: usize = 8;
+pub const CALL_BYTES: usize = 14;
+/// The largest [`Level`] that fits in six bits, 960. A crowd slows its neighbours' beacons, so that bounds a lie too.
+const LARGEST_CROWD: u8 = 0x3f;
+const SEAL_BYTES: usize = 4;
 const MAX_BODY_BYTES: usize = 64;
 
 /// Names one start of a node. Sessions do not outlive it.
-pub type Incarnation = [u8; 4];
+pub type Incarnation = [u8; 3];
 
 /// Shows that the caller holds a session's key.
-pub type Proof = [u8; 16];
+pub type Proof = [u8; TAG_BYTES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call {
@@ -32,7 +32,6 @@ pub struct Call {
     pub crowd: Level,
     pub purpose: Purpose,
 }
-wire_struct!(Call { node, incarnation, counter, interval, crowd, purpose });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -47,7 +46,32 @@ pub enum Purpose {
         proof: Proof,
     },
 }
-wire_enum!(Purpose { 0 => SensorBeacon, 1 => Beacon, 2 => Hello, 3 => Open { meeting, proof } });
+
+impl Wire for Call {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.node, self.incarnation).encode(out);
+        (self.counter, self.interval).encode(out);
+        let crowd = self.crowd.0.min(LARGEST_CROWD) << 2;
+        match self.purpose {
+            Purpose::SensorBeacon => out.push(crowd),
+            Purpose::Beacon => out.push(crowd | 1),
+            Purpose::Hello => out.push(crowd | 2),
+            Purpose::Open { meeting, proof } => (crowd | 3, (meeting, proof)).encode(out),
+        }
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let (node, incarnation, counter, interval) = (input.get()?, input.get()?, input.get()?, input.get()?);
+        let shared: u8 = input.get()?;
+        let purpose = match shared & 3 {
+            0 => Purpose::SensorBeacon,
+            1 => Purpose::Beacon,
+            2 => Purpose::Hello,
+            _ => Purpose::Open { meeting: input.get()?, proof: input.get()? },
+        };
+        Ok(Self { node, incarnation, counter, interval, crowd: Level(shared >> 2), purpose })
+    }
+}
 
 impl Call {
     pub fn interval(&self) -> Duration {
@@ -55,7 +79,7 @@ impl Call {
     }
 
     pub fn crowd(&self) -> u32 {
-        self.crowd.get().min(LARGEST_CROWD)
+        self.crowd.get()
     }
 }
 
@@ -83,7 +107,7 @@ impl Level {
 
 /// Encrypts and authenticates calls in the SIV manner: the tag of the plaintext is also the nonce.
 ///
-/// A cipher with a nonce and a full tag would double the size of a beacon. A forged call can only cause a handshake.
+/// A cipher with a nonce and a full tag would more than double a beacon. A forged call can only cause a greeting.
 pub struct CallSeal {
     tag_key: [u8; 32],
     mask_key: [u8; 32],

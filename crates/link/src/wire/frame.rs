@@ -1,151 +1,91 @@
 //! Frames: the datagrams of a meeting.
 //!
 //! ```text
-//! flags (1) | number (2) | ack? | urgent segment? | normal segment? | tag (16)
-//!                         \_____________ encrypted ________________/
+//! flags (1) | number (1 to 3) | ack? | urgent segment? | normal segment? | tag (8)
+//!                              \_____________ encrypted ________________/
 //! ```
 
 use embermesh_bundle::{Malformed, Reader, Wire};
 use smallvec::SmallVec;
 
-use super::{FRAME_BIT, Level};
+use super::{Ack, FIRST_FRAME, Truncated};
 use crate::Lane;
 
-pub const HEADER_BYTES: usize = 3;
-pub const TAG_BYTES: usize = 16;
-pub const FRAME_OVERHEAD: usize = HEADER_BYTES + TAG_BYTES;
+pub const TAG_BYTES: usize = 8;
+/// The length of a probe.
+pub const FRAME_OVERHEAD: usize = 2 + TAG_BYTES;
 
 /// How soon the sender of a frame wants it acknowledged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
     /// It is a bare acknowledgement itself.
-    #[default]
     Never,
     /// With the next grant of credit.
     AtGrant,
+    /// With whatever goes the other way next, unless that is long in coming.
+    AtLeisure,
     Soon,
     /// It is a probe.
     Now,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AckForm {
+    Absent,
+    Brief,
+    Detailed,
+}
+
+impl AckForm {
+    pub fn of(ack: Option<&Ack>) -> Self {
+        ack.map_or(Self::Absent, |ack| if ack.detail.is_some() { Self::Detailed } else { Self::Brief })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flags {
     pub reply: Reply,
     /// The most urgent lane for which the sender wants credit. With `None` it gives up what credit it has.
     pub wants: Option<Lane>,
-    pub has_ack: bool,
+    pub ack: AckForm,
     /// By lane.
     pub has_segment: [bool; 2],
 }
 
 impl Flags {
+    /// The fields are digits in bases 5, 3, 3, 2 and 2.
     pub fn to_byte(self) -> u8 {
         let wants = self.wants.map_or(0, |lane| lane as u8 + 1);
         let [urgent, normal] = self.has_segment.map(u8::from);
-        FRAME_BIT | (self.reply as u8) << 5 | wants << 3 | u8::from(self.has_ack) << 2 | normal << 1 | urgent
+        FIRST_FRAME + 36 * self.reply as u8 + 12 * wants + 4 * self.ack as u8 + 2 * normal + urgent
     }
 
-    pub fn from_byte(byte: u8) -> Self {
-        Self {
-            reply: [Reply::Never, Reply::AtGrant, Reply::Soon, Reply::Now][usize::from(byte >> 5 & 3)],
-            wants: [None, Some(Lane::Urgent), Some(Lane::Normal), None][usize::from(byte >> 3 & 3)],
-            has_ack: byte & 4 != 0,
-            has_segment: [byte & 1 != 0, byte & 2 != 0],
-        }
-    }
-}
-
-/// The frame number nearest to `near` that has these low bits.
-pub fn expand(low: u16, near: u64) -> u64 {
-    let ahead = low.wrapping_sub(near as u16) as i16;
-    near.checked_add_signed(ahead.into()).unwrap_or(low.into())
-}
-
-/// What has arrived, and on what terms more may be sent.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Ack {
-    /// The low bits of the largest frame number received, little-endian.
-    pub largest: [u8; 2],
-    pub runs: Runs,
-    /// How long ago the largest arrived.
-    pub delay_ms: Level,
-    /// How many frames past the largest are granted.
-    pub credit: u16,
-    /// When to expect the next grant.
-    pub wait_ms: Level,
-    /// How many neighbours share the receiver's radio.
-    pub crowd: Level,
-    /// The receiver has airtime to spare, so frames need no credit.
-    pub open: bool,
-    /// The receiver has seen frames pass each other.
-    pub reordering: bool,
-}
-
-impl Wire for Ack {
-    fn encode(&self, out: &mut Vec<u8>) {
-        let Self { largest, runs, delay_ms, credit, wait_ms, crowd, open, reordering } = self;
-        let terms = u32::from(*credit) << 2 | u32::from(*reordering) << 1 | u32::from(*open);
-        largest.encode(out);
-        runs.encode(out);
-        [delay_ms, wait_ms, crowd].iter().for_each(|level| level.encode(out));
-        terms.encode(out);
-    }
-
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let (largest, runs) = (input.get()?, input.get()?);
-        let (delay_ms, wait_ms, crowd) = (input.get()?, input.get()?, input.get()?);
-        let terms: u32 = input.get()?;
-        let credit = u16::try_from(terms >> 2).map_err(|_| Malformed("too much credit"))?;
-        Ok(Self { largest, runs, delay_ms, credit, wait_ms, crowd, open: terms & 1 != 0, reordering: terms & 2 != 0 })
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        let digits = usize::from(byte.checked_sub(FIRST_FRAME)?);
+        Some(Self {
+            reply: *[Reply::Never, Reply::AtGrant, Reply::AtLeisure, Reply::Soon, Reply::Now].get(digits / 36)?,
+            wants: [None, Some(Lane::Urgent), Some(Lane::Normal)][digits / 12 % 3],
+            ack: [AckForm::Absent, AckForm::Brief, AckForm::Detailed][digits / 4 % 3],
+            has_segment: [digits & 1 != 0, digits & 2 != 0],
+        })
     }
 }
 
-/// Which recent frames arrived: bit `n` stands for the frame `n` before the largest.
-///
-/// On air it is the lengths of its runs, received and missing by turns. A set top bit means that another follows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Runs(pub u128);
-
-impl Runs {
-    /// How far back an acknowledgement can reach.
-    pub const DEPTH: u64 = 127;
-
-    pub fn has(self, frames_back: u64) -> bool {
-        frames_back < Self::DEPTH && self.0 >> frames_back & 1 != 0
-    }
+/// The part of a frame that is authenticated but not encrypted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub flags: Flags,
+    pub number: Truncated,
 }
 
-impl Wire for Runs {
-    fn encode(&self, out: &mut Vec<u8>) {
-        let mut bits = self.0 & u128::MAX >> 1;
-        let mut received = true;
-        loop {
-            let run = if received { bits.trailing_ones() } else { bits.trailing_zeros() };
-            bits >>= run;
-            out.push(run as u8 | u8::from(bits != 0) << 7);
-            if bits == 0 {
-                return;
-            }
-            received = !received;
-        }
+impl Header {
+    pub fn parse(datagram: &[u8]) -> Option<Self> {
+        let mut input = Reader::new(datagram);
+        Some(Self { flags: Flags::from_byte(input.get().ok()?)?, number: input.get().ok()? })
     }
 
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let (mut bits, mut depth, mut received) = (0, 0, true);
-        loop {
-            let byte: u8 = input.get()?;
-            let run = u64::from(byte & 0x7f);
-            if depth + run > Self::DEPTH {
-                return Err(Malformed("acknowledgement reaches too far back"));
-            }
-            if received {
-                bits |= ((1 << run) - 1) << depth;
-            }
-            if byte < 0x80 {
-                return Ok(Self(bits));
-            }
-            (depth, received) = (depth + run, !received);
-        }
+    pub fn bytes(self) -> usize {
+        1 + self.number.bytes
     }
 }
 
@@ -184,7 +124,11 @@ pub struct Frame<'a> {
 impl<'a> Frame<'a> {
     pub fn parse(flags: Flags, body: &'a [u8]) -> Result<Self, Malformed> {
         let mut input = Reader::new(body);
-        let ack = flags.has_ack.then(|| input.get()).transpose()?;
+        let ack = match flags.ack {
+            AckForm::Absent => None,
+            AckForm::Brief => Some(Ack { largest: input.get()?, detail: None }),
+            AckForm::Detailed => Some(Ack { largest: input.get()?, detail: Some(input.get()?) }),
+        };
         let mut segments = SmallVec::new();
         for lane in Lane::ALL.into_iter().filter(|lane| flags.has_segment[*lane as usize]) {
             let offset: u64 = input.get()?;

@@ -1,12 +1,16 @@
 //! The layout of datagrams. The first byte says which kind follows.
 
+mod ack;
 mod call;
 mod frame;
+mod number;
 #[cfg(test)]
 mod tests;
 
+pub use ack::{Ack, Detail, Runs};
 pub use call::{CALL_BYTES, Call, CallSeal, Incarnation, Level, Proof, Purpose};
-pub use frame::{Ack, FRAME_OVERHEAD, Flags, Frame, HEADER_BYTES, Reply, Runs, Segment, TAG_BYTES, expand};
+pub use frame::{AckForm, FRAME_OVERHEAD, Flags, Frame, Header, Reply, Segment, TAG_BYTES};
+pub use number::Truncated;
 
 /// Nodes of different versions ignore each other. Frames carry none, since their keys are bound to it.
 pub const VERSION: u8 = 1;
@@ -14,5 +18,5 @@ pub const VERSION: u8 = 1;
 pub const CALL: u8 = VERSION << 2;
 pub const HANDSHAKE_OFFER: u8 = VERSION << 2 | 1;
 pub const HANDSHAKE_ANSWER: u8 = VERSION << 2 | 2;
-/// Set in every frame of a meeting. The other seven bits are its [`Flags`].
-pub const FRAME_BIT: u8 = 0x80;
+/// From here on, the first byte is the [`Flags`] of a frame.
+pub const FIRST_FRAME: u8 = 0x40;

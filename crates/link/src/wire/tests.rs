@@ -7,9 +7,10 @@ use super::*;
 use crate::Lane;
 
 prop_compose! {
-    fn acks()(largest: [u8; 2], runs: u128, levels: [u32; 3], credit: u16, open: bool, reordering: bool) -> Ack {
-        let [delay_ms, wait_ms, crowd] = levels.map(Level::at_least);
-        Ack { largest, runs: Runs(runs >> 1), delay_ms, credit, wait_ms, crowd, open, reordering }
+    fn acks()(largest: u64, bytes in 1..=3usize, runs: u128, levels: [u32; 3], credit: u32, bits: [bool; 3]) -> Ack {
+        let ([delay_ms, wait_ms, crowd], [open, reordering, detailed]) = (levels.map(Level::at_least), bits);
+        let detail = Detail { runs: Runs(runs >> 1), delay_ms, credit, wait_ms, crowd, open, reordering };
+        Ack { largest: Truncated::new(largest, bytes), detail: detailed.then_some(detail) }
     }
 }
 
@@ -18,15 +19,17 @@ proptest! {
 
     #[test]
     fn any_bytes_parse_or_are_refused(flags: u8, body in vec(any::<u8>(), 0..80)) {
-        if let Ok(frame) = Frame::parse(Flags::from_byte(flags), &body) {
+        if let Some(Ok(frame)) = Flags::from_byte(flags).map(|flags| Frame::parse(flags, &body)) {
             prop_assert!(frame.segments.iter().map(|segment| segment.bytes.len()).sum::<usize>() <= body.len());
         }
     }
 
     #[test]
     fn a_frame_parses_as_it_was_written(ack in acks(), offset in 0..1u64 << 62, urgent: Vec<u8>, normal: Vec<u8>) {
-        let flags = Flags { reply: Reply::Soon, wants: Some(Lane::Normal), has_ack: true, has_segment: [true; 2] };
-        let mut body = ack.to_bytes();
+        let form = AckForm::of(Some(&ack));
+        let flags = Flags { reply: Reply::Soon, wants: Some(Lane::Normal), ack: form, has_segment: [true; 2] };
+        let mut body = Vec::new();
+        ack.encode(&mut body);
         Segment::encode_head(offset, Some(urgent.len()), &mut body);
         body.extend(&urgent);
         Segment::encode_head(offset / 3, None, &mut body);
@@ -34,14 +37,18 @@ proptest! {
 
         let segments = [(Lane::Urgent, offset, &urgent), (Lane::Normal, offset / 3, &normal)];
         let segments = segments.map(|(lane, offset, bytes)| Segment { lane, offset, bytes }).into();
-        prop_assert_eq!(Frame::parse(Flags::from_byte(flags.to_byte()), &body), Ok(Frame { flags, ack: Some(ack), segments }));
+        prop_assert_eq!(Frame::parse(Flags::from_byte(flags.to_byte()).unwrap(), &body), Ok(Frame { flags, ack: Some(ack), segments }));
         prop_assert_eq!(Segment::offset_bytes(offset), offset.to_bytes().len());
     }
 
     #[test]
-    fn frame_numbers_expand_from_their_low_bits(near in 0..1u64 << 40, ahead in -32_000..32_000i64) {
-        let number = near.saturating_add_signed(ahead);
-        prop_assert_eq!(expand(number as u16, near), number);
+    fn frame_numbers_expand_from_their_low_bits(known in 0..1u64 << 40, ahead in 0..1u64 << 20, shift in 0..20, seen: u64) {
+        let number = known + (ahead >> shift);
+        let sent = Truncated::from_bytes(&Truncated::after(known, number).to_bytes()).unwrap();
+        // The reader has seen any number from the known one on, and perhaps a few that overtook this one.
+        let seen = known + seen % (number - known + 64);
+        prop_assert_eq!(sent.nearest(seen), number);
+        prop_assert_eq!(sent.at_least(seen.min(number)), number);
     }
 
     #[test]
@@ -53,8 +60,8 @@ proptest! {
     #[test]
     fn a_call_opens_only_intact_and_with_its_key(node: u32, counter: u32, meeting: u32, flipped: prop::sample::Index) {
         let (interval, crowd) = (Level::at_least(50), Level::at_least(3));
-        let purpose = Purpose::Open { meeting, proof: [7; 16] };
-        let call = Call { node: NodeId(node), incarnation: [1; 4], counter, interval, crowd, purpose };
+        let purpose = Purpose::Open { meeting, proof: [7; 8] };
+        let call = Call { node: NodeId(node), incarnation: [1; 3], counter, interval, crowd, purpose };
         let (seal, mut datagram) = (CallSeal::new(&[1; 32]), Vec::new());
         seal.seal(&call, &mut datagram);
         let sealed = &mut datagram[1..];

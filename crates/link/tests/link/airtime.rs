@@ -187,6 +187,6 @@ fn a_lone_record_costs_one_frame_and_one_acknowledgement() {
         mesh.send(0, 1, lane, 100, 1);
         mesh.run_until(20.0);
         let unicast = mesh.tape.unwrap().into_iter().filter(|datagram| datagram.to.is_some());
-        assert_eq!(unicast.map(|datagram| datagram.bytes.len()).collect::<Vec<_>>(), [121, 26]);
+        assert_eq!(unicast.map(|datagram| datagram.bytes.len()).collect::<Vec<_>>(), [112, 11]);
     }
 }
