@@ -57,7 +57,7 @@ fn main() -> Result<()> {
     let mut store: Box<dyn Store> = match args.engine {
         Engine::Log => Box::new(LogStore::open(FolderDisk::open(&args.folder)?, args.cap_bytes)?),
         #[cfg(feature = "redb")]
-        Engine::Redb => Box::new(embermesh_store::RedbStore::open(args.folder.join("redb"), args.cap_bytes)?),
+        Engine::Redb => Box::new(embermesh_store::RedbStore::open(FolderDisk::open(&args.folder)?, args.cap_bytes)?),
     };
     let mut run =
         Run { store: &mut *store, args: &args, commit_micros: Vec::new(), peak_bytes: 0, observing: Duration::ZERO };

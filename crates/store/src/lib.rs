@@ -33,3 +33,9 @@ pub use disk::{Disk, DiskStats, FolderDisk, Loss, SimDisk};
 pub use log::{FORMAT_VERSION, LogStore, MIN_CAP_BYTES};
 #[cfg(feature = "redb")]
 pub use redb_store::RedbStore;
+
+/// The store in a real node's data folder.
+#[cfg(not(feature = "redb"))]
+pub type NodeStore = LogStore;
+#[cfg(feature = "redb")]
+pub type NodeStore = RedbStore;

@@ -1,20 +1,20 @@
-//! The same interface on redb, for comparison. Nodes do not run on it.
+//! The same interface on redb, for comparison. Nodes run on it only in a build with the feature `redb`.
 //!
 //! It counts records against the cap, but cannot bound the file, notice a full disk or confine damage.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
-use std::{io, mem};
+use std::{fmt, io, mem};
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
-use crate::{Commit, Committed, Damaged, Failed, Full, OpenError, RECORD_OVERHEAD, RecordId, Store};
+use crate::{Commit, Committed, Damaged, Disk, Failed, Full, OpenError, RECORD_OVERHEAD, RecordId, Store};
 
 const RECORDS: TableDefinition<u32, &[u8]> = TableDefinition::new("records");
 /// The default of 1 GiB does not suit a sensor.
 const CACHE_BYTES: usize = 4 << 20;
 const LARGE_BUFFER_RECORDS: usize = 4096;
+const FILE: u64 = 0;
 
 /// A new record for each key, or its removal.
 type Changes = BTreeMap<u32, Option<Vec<u8>>>;
@@ -33,8 +33,13 @@ pub struct RedbStore {
 }
 
 impl RedbStore {
-    pub fn open(file: impl AsRef<Path>, cap_bytes: u64) -> Result<Self, OpenError> {
-        let database = Database::builder().set_cache_size(CACHE_BYTES).create(file).map_err(io::Error::other)?;
+    pub fn open(disk: impl Disk, cap_bytes: u64) -> Result<Self, OpenError> {
+        if disk.list()?.is_empty() {
+            disk.create(FILE)?;
+            disk.sync_folder()?;
+        }
+        let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(OneFile(Box::new(disk)));
+        let database = database.map_err(io::Error::other)?;
         apply(&database, &Changes::new()).map_err(io::Error::other)?;
         let mut lengths = BTreeMap::new();
         visit(&database, &mut |key, record| _ = lengths.insert(key, record.len() as u32)).map_err(io::Error::other)?;
@@ -126,6 +131,37 @@ impl Store for RedbStore {
     }
 }
 
+/// redb's file is on a [`Disk`], so that it meets the same power cuts as the log.
+struct OneFile(Box<dyn Disk>);
+
+impl StorageBackend for OneFile {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.length(FILE)?)
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.read(FILE, offset, out)?)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        Ok(self.0.resize(FILE, length)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.0.sync(FILE)?)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
+        Ok(self.0.write(FILE, offset, bytes)?)
+    }
+}
+
+impl fmt::Debug for OneFile {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("OneFile")
+    }
+}
+
 fn apply(database: &Database, changes: &Changes) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     let mut table = transaction.open_table(RECORDS)?;
@@ -153,8 +189,8 @@ mod tests {
 
     #[test]
     fn only_committed_changes_outlive_the_store() {
-        let folder = tempfile::tempdir().unwrap();
-        let open = || RedbStore::open(folder.path().join("redb"), 1 << 20).unwrap();
+        let disk = crate::SimDisk::new();
+        let open = || RedbStore::open(disk.clone(), 1 << 20).unwrap();
         let mut store = open();
         let [_, removed] = [b"kept", b"gone"].map(|record| store.put(record).unwrap());
         for id in [None, Some(removed)] {
