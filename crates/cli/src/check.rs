@@ -4,12 +4,12 @@ use std::process::ExitCode;
 
 use embermesh_daemon::Daemon;
 
+use crate::node::AllSettings;
 pub use crate::node::Args;
-use crate::node::Plan;
-use crate::status::list;
+use crate::words::list;
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let Plan { settings, post } = Plan::read(&args.settings)?;
+    let AllSettings { settings, post } = AllSettings::read(&args.settings)?;
     let credentials = Daemon::check(&settings)?;
     post.iter().try_for_each(|post| post.check(&settings))?;
     let me = credentials.certificate();

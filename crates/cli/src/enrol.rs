@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_daemon::fleet::{Changes, Fleet, Member, Position, read_members};
 
-use crate::node::Plan;
-use crate::status::list;
+use crate::node::AllSettings;
+use crate::words::list;
 
 const MOST_NODES_NAMED: usize = 20;
 
@@ -46,7 +46,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut fleet = Fleet::open(&args.fleet)?;
     if let Some(path) = &args.settings {
-        Plan::read(path)?;
+        AllSettings::read(path)?;
         fleet.give_new_nodes_these_settings(fs::read_to_string(path)?);
     }
     let changes = if let Some(node) = args.replace.map(NodeId) {

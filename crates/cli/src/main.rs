@@ -20,9 +20,8 @@ mod plan;
 mod publish;
 mod reader;
 mod recv;
+mod rekey;
 mod reports;
-mod revoke;
-mod rotate;
 mod run;
 mod send;
 mod sim;
@@ -30,6 +29,7 @@ mod status;
 mod target;
 mod trace;
 mod tuning;
+mod words;
 
 use std::process::ExitCode;
 
@@ -59,9 +59,9 @@ enum Command {
     /// Make credentials and a data folder for one node, or for a list
     Enrol(enrol::Args),
     /// Give a node new keys
-    Rotate(rotate::Args),
+    Rotate(rekey::Args),
     /// Sign the decree that shuts a lost or captured node out
-    Revoke(revoke::Args),
+    Revoke(rekey::Args),
     /// Hand decrees to a running node, which spreads them through the mesh
     Publish(publish::Args),
     /// Check a node's settings, credentials and data folder
@@ -108,8 +108,8 @@ fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Init(args) => init::run(args),
         Command::Enrol(args) => enrol::run(args),
-        Command::Rotate(args) => rotate::run(args),
-        Command::Revoke(args) => revoke::run(args),
+        Command::Rotate(args) => rekey::rotate(args),
+        Command::Revoke(args) => rekey::revoke(args),
         Command::Publish(args) => publish::run(args),
         Command::Check(args) => check::run(args),
         Command::Node(args) => node::run(args),

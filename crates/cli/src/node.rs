@@ -19,12 +19,12 @@ pub struct Args {
 }
 
 /// All that a settings file holds: the node's own settings, and a table for each service that runs beside it.
-pub struct Plan {
+pub struct AllSettings {
     pub settings: Settings,
     pub post: Option<embermesh_post::Settings>,
 }
 
-impl Plan {
+impl AllSettings {
     pub fn read(path: &Path) -> Result<Self> {
         let mut file = SettingsFile::read(path)?;
         let post = embermesh_post::Settings::take_from(&mut file)?;
@@ -42,9 +42,9 @@ impl Plan {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     start_logging()?;
-    let plan = Plan::read(&args.settings)?;
+    let settings = AllSettings::read(&args.settings)?;
     Daemon::runtime()?.block_on(async {
-        let daemon = plan.start().await?;
+        let daemon = settings.start().await?;
         sd_notify::notify(false, &[sd_notify::NotifyState::Ready])?;
         daemon.run().await
     })?;

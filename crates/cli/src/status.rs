@@ -1,13 +1,12 @@
 //! `embermesh status`
 
-use std::fmt::Display;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use embermesh_node::status::{NeighbourStatus, Status};
 
 use crate::target::Target;
+use crate::words::{list, span};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -70,14 +69,4 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
     ];
     let counted = counted.into_iter().filter(|&(count, _)| count > 0).map(|(count, what)| format!("{what}: {count}"));
     counted.chain(flagged.into_iter().filter(|&(raised, _)| raised).map(|(_, what)| what.to_owned()))
-}
-
-/// Whole seconds, such as `2h 5m 3s`.
-pub fn span(seconds: f64) -> String {
-    humantime::format_duration(Duration::from_secs(seconds as u64)).to_string()
-}
-
-pub fn list(items: impl IntoIterator<Item: Display>) -> String {
-    let items: Vec<String> = items.into_iter().map(|item| item.to_string()).collect();
-    if items.is_empty() { "none".into() } else { items.join(", ") }
 }

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use embermesh_bundle::MessageId;
 use embermesh_node::status::{State, Trace};
 
-use crate::status::{list, span};
 use crate::target::Target;
+use crate::words::{list, span};
 
 #[derive(clap::Args)]
 pub struct Args {
