@@ -48,10 +48,6 @@ impl Authority {
         Decree { signature: self.keys.sign(&ruling.digest()), ruling }
     }
 
-    pub fn issued(&self, certificate: &Certificate) -> bool {
-        certificate.is_signed_by(&self.keys.public())
-    }
-
     fn node_secret(&self, node: NodeId, generation: u16) -> Secret {
         Secret(derive("embermesh 1 node key", &(self.seed.0, (node, generation)).to_bytes()))
     }

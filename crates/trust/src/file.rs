@@ -1,6 +1,6 @@
-//! The files that hold an authority, a roster, credentials or a decree.
+//! The files that hold an authority, credentials or a decree.
 //!
-//! Each is text, so that it survives pasting: a line such as `embermesh roster 1`, which gives its kind and the
+//! Each is text, so that it survives pasting: a line such as `embermesh decree 1`, which gives its kind and the
 //! version of its format, and then its content and a checksum in base64.
 
 use std::fs::{self, File, Permissions};
@@ -9,11 +9,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use embermesh_bundle::{NodeId, Wire};
+use embermesh_bundle::Wire;
 use tempfile::NamedTempFile;
 
 use crate::keys::{Secret, derive};
-use crate::{Authority, Credentials, Decree, Roster};
+use crate::{Authority, Credentials, Decree};
 
 const VERSION: &str = "1";
 const CHECKSUM_BYTES: usize = 8;
@@ -37,8 +37,6 @@ pub enum FileProblem {
     UnknownVersion(u32),
     #[error("the content is damaged or cut short; copy the file again")]
     Damaged,
-    #[error("the certificate of node {0} is from another authority")]
-    Foreign(NodeId),
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +48,6 @@ struct Kind {
 
 const AUTHORITY: Kind = Kind { name: "authority", mode: 0o600, replaceable: false };
 const CREDENTIALS: Kind = Kind { name: "credentials", mode: 0o600, replaceable: true };
-const ROSTER: Kind = Kind { name: "roster", mode: 0o644, replaceable: true };
 const DECREE: Kind = Kind { name: "decree", mode: 0o644, replaceable: true };
 
 impl Authority {
@@ -71,21 +68,6 @@ impl Credentials {
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
         CREDENTIALS.load(path).map(Self::new)
-    }
-}
-
-impl Roster {
-    pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        ROSTER.save(path, self)
-    }
-
-    /// Checks every certificate, because [`Authority::enrol`] passes them on as trusted.
-    pub fn load(path: &Path, authority: &Authority) -> Result<Self, FileError> {
-        let roster: Self = ROSTER.load(path)?;
-        if let Some(foreign) = roster.iter().find(|certificate| !authority.issued(certificate)) {
-            return Err(FileError { path: path.to_owned(), problem: FileProblem::Foreign(foreign.node) });
-        }
-        Ok(roster)
     }
 }
 

@@ -90,21 +90,20 @@ fn only_our_authority_can_decree() {
 
 #[test]
 fn saved_secrets_are_private_and_load_as_they_were() {
-    let Fleet { authority, roster, post, .. } = fleet(1);
+    let Fleet { authority, post, .. } = fleet(1);
     let folder = tempfile::tempdir().unwrap();
-    let [authority_file, roster_file, post_file] = ["a", "r", "p"].map(|name| folder.path().join(name));
+    let [authority_file, post_file] = ["a", "p"].map(|name| folder.path().join(name));
     authority.save(&authority_file).unwrap();
-    roster.save(&roster_file).unwrap();
     post.save(&post_file).unwrap();
     for secret in [&authority_file, &post_file] {
         assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o777, 0o600);
     }
     assert!(fleet(2).authority.save(&authority_file).is_err(), "an authority is never replaced");
-    assert_eq!(Roster::load(&roster_file, &Authority::load(&authority_file).unwrap()).unwrap(), roster);
-    let foreign = Roster::load(&roster_file, &fleet(2).authority).unwrap_err();
-    assert!(matches!(foreign.problem, FileProblem::Foreign(POST)));
+    let certify = |authority: &Authority| authority.certify(POST, Role::Post, true, 0);
+    assert_eq!(certify(&Authority::load(&authority_file).unwrap()), certify(&authority));
     let loaded = Credentials::load(&post_file).unwrap();
     assert_eq!((loaded.sign(&[1; 32]), loaded.fleet_key()), (post.sign(&[1; 32]), post.fleet_key()));
+    assert_eq!(loaded.roster(), post.roster());
 }
 
 #[test]
