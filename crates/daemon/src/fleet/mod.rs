@@ -19,6 +19,8 @@ use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::{Authority, Certificate, Roster, Ruling};
 pub use member::{Member, Position, read_members};
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
 
 use crate::enrol::{create_data_folder, mark_data_folder};
 use crate::settings::Settings;
@@ -26,6 +28,8 @@ use crate::settings::Settings;
 const AUTHORITY: &str = "authority";
 const MEMBERS: &str = "members.csv";
 const SETTINGS: &str = "node.toml";
+/// A node's folder takes several syncs, and a disk does many at once about as fast as one.
+const WRITERS: usize = 16;
 
 pub struct Fleet {
     folder: PathBuf,
@@ -134,22 +138,17 @@ impl Fleet {
             |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
         // Every node holds the posts' certificates, and posts hold everyone's.
         let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
-        for member in members.values().filter(|it| posts_changed || it.role == Role::Post || has_new_keys(it)) {
-            self.write_identity(member, &roster, &list)?;
+        let concerned: Vec<&Member> =
+            members.values().filter(|it| posts_changed || it.role == Role::Post || has_new_keys(it)).collect();
+        let writers = ThreadPoolBuilder::new().num_threads(WRITERS).build()?;
+        writers.install(|| concerned.par_iter().try_for_each(|member| self.write_folder(member, &roster, &list)))?;
+        for member in concerned {
             if has_new_keys(member) && !self.members.is_empty() {
                 let certificate = self.certify(member, member.generation);
                 changes.announcements.push(self.write_decree(Ruling::Announce(certificate))?);
             }
-            if self.members.contains_key(&member.node) {
-                changes.updated.push(member.node);
-                continue;
-            }
-            self.write_settings(member.node)?;
-            let data = self.folder_of(member.node).join(Settings::default().data);
-            if !data.exists() {
-                mark_data_folder(&data)?;
-            }
-            changes.enrolled.push(member.node);
+            let was_enrolled = self.members.contains_key(&member.node);
+            if was_enrolled { &mut changes.updated } else { &mut changes.enrolled }.push(member.node);
         }
         replace_file(&self.folder.join(MEMBERS), &list)?;
         self.members = members;
@@ -173,6 +172,16 @@ impl Fleet {
         });
         self.authority.decree(ruling).save(&path)?;
         Ok(path)
+    }
+
+    fn write_folder(&self, member: &Member, roster: &Roster, list: &[u8]) -> Result<()> {
+        self.write_identity(member, roster, list)?;
+        if self.members.contains_key(&member.node) {
+            return Ok(());
+        }
+        self.write_settings(member.node)?;
+        let data = self.folder_of(member.node).join(Settings::default().data);
+        if data.exists() { Ok(()) } else { mark_data_folder(&data) }
     }
 
     fn write_identity(&self, member: &Member, roster: &Roster, list: &[u8]) -> Result<()> {
