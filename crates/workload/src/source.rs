@@ -9,7 +9,11 @@ use serde::de::DeserializeOwned;
 
 use crate::{Error, limits};
 
-pub(crate) struct Source {
+/// What comes with text that is pasted from a web page or a word processor.
+const LOOKALIKES: [(char, &str); 3] =
+    [('\u{a0}', "a no-break space"), ('\u{201c}', "curly quotes"), ('\u{2212}', "a typographic minus")];
+
+pub struct Source {
     pub path: PathBuf,
     pub text: String,
 }
@@ -44,10 +48,23 @@ impl Source {
     }
 
     pub fn parse_toml<T: DeserializeOwned>(&self) -> Result<T, Error> {
-        toml::from_str(&self.text).map_err(|bad| match bad.span() {
-            Some(span) => self.error_at(span.start, bad.message()),
-            None => Error::in_file(&self.path, bad.message()),
-        })
+        toml::from_str(&self.text).map_err(|bad| self.explain(&bad))
+    }
+
+    /// Says where a mistake in TOML is, and what, to someone who does not know Rust.
+    pub fn explain(&self, bad: &toml::de::Error) -> Error {
+        let cause = match bad.message().rsplit_once(", expected ") {
+            Some((found, "f32" | "f64")) => format!("{found}, expected a number"),
+            Some((found, "u8" | "u16" | "u32" | "u64" | "usize")) => format!("{found}, expected a whole number"),
+            _ => bad.message().to_owned(),
+        };
+        let Some(span) = bad.span() else { return Error::in_file(&self.path, cause) };
+        let line = line_of(self.text.as_bytes(), span.start);
+        let text = self.text.lines().nth(line - 1).unwrap_or_default();
+        match LOOKALIKES.iter().find(|(lookalike, _)| text.contains(*lookalike)) {
+            Some((_, name)) => Error::at_line(&self.path, line, format!("{cause}; the line has {name}")),
+            None => Error::at_line(&self.path, line, cause),
+        }
     }
 }
 

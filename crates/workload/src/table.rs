@@ -5,6 +5,7 @@
 //! `# comments`, repeated headers and other columns are passed over.
 
 use std::fmt::Display;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -112,7 +113,13 @@ impl Row<'_> {
         if MARKS.into_iter().any(|mark| Some(mark) != self.table.decimal_mark && may_group_thousands(text, mark)) {
             return Err(self.ambiguous(column, text));
         }
-        let number = text.parse::<f64>().or_else(|_| text.replacen(',', ".", 1).parse()).ok();
+        self.small_number(column)
+    }
+
+    /// A finite number that is known to be under a thousand, so that a comma can only be its decimal mark.
+    pub fn small_number(&self, column: &str) -> Result<f64, Error> {
+        let text = self.text(column)?;
+        let number = text.parse::<f64>().or_else(|_| plain(text).parse()).ok();
         number.filter(|n| n.is_finite()).ok_or_else(|| self.error(format!("`{column}`: {text:?} is not a number")))
     }
 
@@ -191,9 +198,25 @@ fn error_in_row(source: &Source, offset: usize, cause: impl Display) -> Error {
     source.error_at(offset + line_ends, cause)
 }
 
+/// A number as Rust reads it, from one with a decimal comma, a typographic minus, or thousands that leave no doubt.
+fn plain(text: &str) -> String {
+    let text = text.replacen('\u{2212}', "-", 1);
+    let groups_by = |separator: char| {
+        let mut groups = text.split(separator).skip(1);
+        groups.clone().count() > usize::from(MARKS.contains(&separator)) && groups.all(|group| is_digits(group, 3..=3))
+    };
+    match [',', '.', ' ', '\u{a0}', '\u{202f}'].into_iter().find(|&separator| groups_by(separator)) {
+        Some(separator) => text.replace(separator, ""),
+        None => text.replacen(',', ".", 1),
+    }
+}
+
 /// Whether the text is like `1,234`, which is one thing in Berlin and another in Boston.
 fn may_group_thousands(text: &str, mark: char) -> bool {
-    let Some((head, tail)) = text.trim_start_matches(['-', '+']).split_once(mark) else { return false };
-    let digits = |part: &str| part.bytes().all(|byte| byte.is_ascii_digit());
-    (1..=3).contains(&head.len()) && !head.starts_with('0') && tail.len() == 3 && digits(head) && digits(tail)
+    let Some((head, tail)) = text.trim_start_matches(['-', '\u{2212}', '+']).split_once(mark) else { return false };
+    is_digits(head, 1..=3) && !head.starts_with('0') && is_digits(tail, 3..=3)
+}
+
+fn is_digits(text: &str, count: RangeInclusive<usize>) -> bool {
+    count.contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit())
 }

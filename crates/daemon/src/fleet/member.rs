@@ -72,13 +72,8 @@ pub fn read_members(path: &Path) -> Result<Vec<Member>, Error> {
 }
 
 fn position(row: &Row) -> Result<Option<Position>, Error> {
-    // Degrees never reach a thousand, so a comma can only be the decimal mark.
     let degrees = |names: &[&str]| {
-        let Some((name, text)) = names.iter().find_map(|name| Some((name, row.optional(name)?))) else {
-            return Ok(None);
-        };
-        let number = text.replacen(',', ".", 1).parse();
-        number.map(Some).map_err(|_| row.error(format!("`{name}`: {text:?} is not in decimal degrees")))
+        names.iter().find(|name| row.optional(name).is_some()).map(|name| row.small_number(name)).transpose()
     };
     match (degrees(&["latitude", "lat"])?, degrees(&["longitude", "lon", "long", "lng"])?) {
         (None, None) => Ok(None),

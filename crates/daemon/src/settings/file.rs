@@ -1,9 +1,9 @@
 //! Reads the settings file, and says on which line a mistake is.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 pub use embermesh_workload::Error as SettingsError;
+use embermesh_workload::Source;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::Spanned;
@@ -13,26 +13,26 @@ use super::Settings;
 
 /// Each service that runs beside the node takes its own table with `section`. What is left must be [`Settings`].
 pub struct SettingsFile {
-    path: PathBuf,
-    text: String,
+    source: Source,
     taken: Vec<&'static str>,
 }
 
 impl SettingsFile {
     pub fn read(path: &Path) -> Result<Self, SettingsError> {
-        let text = fs::read_to_string(path).map_err(|cause| SettingsError::in_file(path, cause))?;
-        Ok(Self { path: path.to_owned(), text, taken: Vec::new() })
+        Ok(Self { source: Source::read(path)?, taken: Vec::new() })
     }
 
     /// Relative paths in the file start here.
     pub fn folder(&self) -> &Path {
-        self.path.parent().unwrap_or(Path::new(""))
+        self.source.path.parent().unwrap_or(Path::new(""))
     }
 
     pub fn section<T: DeserializeOwned>(&mut self, name: &'static str) -> Result<Option<T>, SettingsError> {
         self.taken.push(name);
         let value = self.parse()?.into_inner().remove(name);
-        value.map(|value| T::deserialize(ValueDeserializer::from(value)).map_err(|bad| self.locate(&bad))).transpose()
+        value
+            .map(|value| T::deserialize(ValueDeserializer::from(value)).map_err(|bad| self.source.explain(&bad)))
+            .transpose()
     }
 
     pub fn settings(&self) -> Result<Settings, SettingsError> {
@@ -40,18 +40,12 @@ impl SettingsFile {
         for name in &self.taken {
             table.get_mut().remove(*name);
         }
-        let mut settings = Settings::deserialize(Deserializer::from(table)).map_err(|bad| self.locate(&bad))?;
+        let mut settings = Settings::deserialize(Deserializer::from(table)).map_err(|bad| self.source.explain(&bad))?;
         settings.resolve_paths(self.folder());
         Ok(settings)
     }
 
     fn parse(&self) -> Result<Spanned<DeTable<'_>>, SettingsError> {
-        DeTable::parse(&self.text).map_err(|bad| self.locate(&bad))
-    }
-
-    fn locate(&self, bad: &toml::de::Error) -> SettingsError {
-        let line_at = |offset| 1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        let line = bad.span().map(|span| line_at(span.start));
-        SettingsError { line, ..SettingsError::in_file(&self.path, bad.message()) }
+        DeTable::parse(&self.source.text).map_err(|bad| self.source.explain(&bad))
     }
 }

@@ -62,6 +62,17 @@ fn columns_may_come_in_any_order_and_numbers_as_spreadsheets_show_them() {
 }
 
 #[test]
+fn thousands_may_be_grouped_where_that_leaves_no_doubt() {
+    for bytes in ["4,000,000,000", "4.000.000.000", "4\u{a0}000\u{a0}000\u{a0}000"] {
+        let nodes = format!("node;role;radios;storage_bytes\n1;post;field;{bytes}\n4294967295;sensor;field;128 000\n");
+        assert_eq!(load_with("nodes.csv", nodes), Ok(clean()), "{bytes}");
+    }
+    let fault = |value| load_with("faults.csv", format!("node;fault;at_s;for_s;value\n1;clock;1;1;{value}"));
+    assert_eq!(fault("\u{2212}3 600").unwrap().faults[0].value, -3600.0);
+    assert!(["1.2.3", "12 34", "\u{2212}3,600", "1,000,00"].iter().all(|value| fault(value).is_err()));
+}
+
+#[test]
 fn a_mistake_names_its_file_line_and_cause() {
     let mistakes = [
         ("nodes.csv", "128000", "128.000", 3, "ambiguous"),
@@ -80,6 +91,8 @@ fn a_mistake_names_its_file_line_and_cause() {
         ("traffic.csv", ",3,", ",99999999999,", 2, "limit of 500000000 messages"),
         ("faults.csv", "power_loss,5", "kill,", 2, "`for_s` is empty"),
         ("workload.toml", "seed", "sead", 2, "unknown field `sead`"),
+        ("workload.toml", "1200", "\"1200\"", 7, "expected a whole number"),
+        ("workload.toml", "seed =", "seed\u{a0}=", 2, "a no-break space"),
         ("workload.toml", "1200", "9000", 4, "`mtu` is 9000"),
     ];
     for (file, right, wrong, line, cause) in mistakes {
