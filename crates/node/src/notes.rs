@@ -47,6 +47,8 @@ pub enum Note {
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
     Census(u32),
     FlightPlan(FlightPlan),
+    /// Stands for a piece in the [lobby](crate::lobby).
+    Placeholder,
 }
 wire_enum!(Note {
     1 => Mark { version, lost_at },
@@ -64,6 +66,7 @@ wire_enum!(Note {
     13 => Decree(decree),
     14 => Census(sum),
     15 => FlightPlan(plan),
+    16 => Placeholder,
 });
 
 impl Note {

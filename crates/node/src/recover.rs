@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Now, Ranges, Wire};
 use embermesh_routing::Router;
-use embermesh_store::{Failed, Full, Store};
+use embermesh_store::{Failed, Full, RecordId, Store};
 
 use crate::clock::{Calendar, Clock};
 use crate::config::Config;
@@ -62,6 +62,8 @@ struct Contents {
     pieces: BTreeMap<FlowId, Vec<Held>>,
     /// By their bytes, which is how the two copies of each find one another.
     notes: BTreeMap<Vec<u8>, Twins>,
+    /// Third and later copies.
+    surplus: Vec<RecordId>,
     unreadable: Option<Malformed>,
 }
 
@@ -70,7 +72,7 @@ impl Contents {
         let mut contents = Self::default();
         store.scan(&mut |record, bytes| {
             if !StoredPiece::is_one(bytes) {
-                return contents.notes.entry(bytes.to_vec()).or_default().adopt(record);
+                return contents.surplus.extend(contents.notes.entry(bytes.to_vec()).or_default().adopt(record));
             }
             match StoredPiece::decode(bytes) {
                 Ok(stored) => {
@@ -92,7 +94,7 @@ fn decode_note((bytes, mut twins): (Vec<u8>, Twins)) -> (Result<Note, Malformed>
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let Contents { pieces, notes, unreadable } = Contents::read(&mut *store);
+        let Contents { pieces, notes, surplus, unreadable } = Contents::read(&mut *store);
         let notes: Vec<_> = notes.into_iter().map(decode_note).collect();
         for (note, _) in &notes {
             if let Ok(Note::Mark { version, .. }) = note
@@ -118,6 +120,7 @@ impl Core {
         let notes_are_whole =
             if recorded.peek().is_some() { recorded.any(|sum| sum == census) } else { store.damaged_records() == 0 };
         let mut core = Self::new(config, Vault::new(store, census), Clock::start(calendar, latest_stamp, now), seed);
+        surplus.into_iter().for_each(|record| core.vault.remove(record));
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);
         }
@@ -223,6 +226,7 @@ impl Core {
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
             Note::FlightPlan(plan) => self.follow_plan(&plan, twins),
+            Note::Placeholder => self.vault.erase(twins),
             Note::Decree(decree) => self.obey(*decree, true),
         }
         Ok(())

@@ -29,6 +29,7 @@ const FILLS_A_GAP: u64 = 94;
 const PASSING_SHARE: u64 = 3;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
+const RECENT_MS: u64 = 30_000;
 
 /// What a message is to its destination. One in doubt may stay for weeks, so it stops below the node's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,9 +62,7 @@ impl Core {
         };
         self.fits(level, bytes).or_else(|_| {
             self.evict_spares(bytes);
-            // Its own stay until their receipts come, so all of them count.
-            let is_passing = self.is_passing(id, |flow| flow.bytes);
-            self.fits(if is_passing { level.max(PASSING) } else { level }, bytes)
+            self.fits(level.max(self.level_for_own_trickle(id, bytes)), bytes)
         })
     }
 
@@ -72,6 +71,9 @@ impl Core {
         let flow = self.flows.get(&id);
         let flow_bytes = flow.map_or(0, |flow| flow.bytes);
         let ends_here = id.destination == self.me;
+        if ends_here && self.vault.lobby.pieces_of(id).contains(first) {
+            return self.fits_beside(0, FILLS_A_GAP, 0);
+        }
         if ends_here && self.is_arriving(id, first) {
             return self.fits_beside(0, FILLS_A_GAP, bytes);
         }
@@ -148,6 +150,31 @@ impl Core {
     /// Checks that an acknowledgement fits. It asks for less than any other step leaves, since it is what frees room.
     pub fn room_to_acknowledge(&self, bytes: usize) -> Result<(), Refusal> {
         if self.vault.has_room_for(bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
+    }
+
+    /// How full the store may be for a few bytes of this node's own, if they will soon be gone again.
+    fn level_for_own_trickle(&self, id: FlowId, bytes: u64) -> u64 {
+        let mut flows = self.flows.range(flows_to(id.destination)).map(|(_, flow)| flow);
+        let has_doubt = flows.clone().any(|flow| !flow.in_doubt.is_empty());
+        if !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) {
+            0
+        } else if has_doubt && bytes < self.share(PASSING_SHARE) && flows.all(|flow| self.own_bytes_waiting(flow) == 0)
+        {
+            // The keys of all that passes stay for an hour, and in a small store they outgrow the lower level.
+            URGENT
+        } else {
+            PASSING
+        }
+    }
+
+    /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,
+    /// the older ones wait for its operator, and say nothing of the path.
+    fn own_bytes_waiting(&self, flow: &Flow) -> u64 {
+        if flow.in_doubt.is_empty() {
+            return flow.bytes;
+        }
+        let recent = flow.all().rev().take_while(|held| self.clock.age(held.stamp).least < RECENT_MS);
+        recent.map(|held| u64::from(held.bytes)).sum()
     }
 
     /// The destination can be reached, and little is waiting here for it.

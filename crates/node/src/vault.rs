@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Store};
 
+use crate::lobby::Lobby;
 use crate::notes::{Note, StoredPiece};
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
@@ -25,8 +26,10 @@ pub struct Twins {
 }
 
 impl Twins {
-    pub fn adopt(&mut self, record: RecordId) {
-        self.records = [Some(record), self.records[0]];
+    /// Returns the record that it displaces, if there were two already.
+    pub fn adopt(&mut self, record: RecordId) -> Option<RecordId> {
+        self.records.rotate_right(1);
+        self.records[0].replace(record)
     }
 
     pub fn is_written(&self) -> bool {
@@ -36,6 +39,7 @@ impl Twins {
 
 pub struct Vault {
     store: Box<dyn Store>,
+    pub lobby: Lobby,
     begun: Ticket,
     synced: Ticket,
     /// The latest commit that something waits for.
@@ -53,6 +57,7 @@ impl Vault {
         let none = Ticket::default();
         Self {
             store,
+            lobby: Lobby::default(),
             begun: none,
             synced: none,
             demanded: none,
@@ -115,16 +120,25 @@ impl Vault {
         self.buffer.clear();
         stored.encode(&mut self.buffer);
         self.untidy = true;
-        Ok((self.store.put(&self.buffer)?, self.buffer.len()))
+        if !self.lobby.pieces_of(stored.flow).contains(stored.piece.seq) {
+            return Ok((self.store.put(&self.buffer)?, self.buffer.len()));
+        }
+        let record = self.store.put(&Note::Placeholder.to_bytes())?;
+        self.lobby.records.insert(record, self.buffer.clone());
+        Ok((record, self.buffer.len()))
     }
 
     /// `None` if the record is damaged.
     pub fn get_piece(&mut self, record: RecordId) -> Option<StoredPiece<'_>> {
-        self.store.get(record, &mut self.buffer).ok()?;
+        match self.lobby.records.get(&record) {
+            Some(bytes) => self.buffer.clone_from(bytes),
+            None => self.store.get(record, &mut self.buffer).ok()?,
+        }
         StoredPiece::decode(&self.buffer).ok()
     }
 
     pub fn remove(&mut self, record: RecordId) {
+        self.lobby.records.remove(&record);
         self.store.remove(record);
         self.untidy = true;
     }

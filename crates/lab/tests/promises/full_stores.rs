@@ -58,6 +58,35 @@ fn two_full_nodes_take_each_others_messages() {
 }
 
 #[test]
+fn two_small_nodes_that_each_owe_the_other_a_large_message_take_both() {
+    for class in [Class::Task, Class::Bulk] {
+        let mut mesh = with_small_stores(&[Post, Post], &[1, 2]);
+        let ids = [(1, 2), (2, 1)].map(|(from, to)| mesh.send(from, to, class, &[3; 65_536], DAY_S).unwrap());
+        mesh.meet(1, 2, 60.0);
+        assert_eq!([mesh.delivered(2), mesh.delivered(1)], ids.map(|id| vec![id]));
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_moment_loses_nothing_that_is_passing_through_memory() {
+    for (class, step) in [Class::Task, Class::Bulk].into_iter().flat_map(|class| (0..40).map(move |step| (class, step)))
+    {
+        let mut mesh = with_small_stores(&[Post, Post, Post], &[2]);
+        mesh.fill(2, 3);
+        mesh.connect(1, 2);
+        mesh.run_for(20.0);
+        let ids = [0, 1].map(|_| mesh.send(1, 2, class, &[3; 30_000], DAY_S).unwrap());
+        mesh.run_for(0.02 * f64::from(step));
+        mesh.act(2, [StopApplication]);
+        mesh.run_for(0.05);
+        mesh.act(2, POWER_CUT);
+        mesh.act(2, [StartApplication]);
+        mesh.run_for(60.0);
+        assert_eq!(if class == Class::Task { mesh.delivered(2) } else { mesh.received(2) }, ids, "{class} {step}");
+    }
+}
+
+#[test]
 fn a_file_passes_through_a_relay_that_is_far_smaller() {
     let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[2]);
     let id = mesh.send(3, 1, Class::Bulk, &vec![1; 1_000_000], DAY_S).unwrap();

@@ -29,8 +29,22 @@ pub struct Arriving {
 #[derive(Debug)]
 pub struct TurnedAway {
     pieces: Range<Seq>,
+    need: Need,
+}
+
+/// What a message needs in order to be taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Need {
     arrival: Arrival,
     bytes: u64,
+    /// It will have an entry as soon as it is whole.
+    is_in_turn: bool,
+}
+
+/// Where there is room for a message.
+enum Place {
+    Store,
+    Lobby,
 }
 
 impl Core {
@@ -53,7 +67,7 @@ impl Core {
         if !self.may_record(id, piece.seq) {
             return Err(Reason::StoreFull);
         }
-        if !self.is_arriving(id, piece.seq) {
+        if !self.is_arriving(id, piece.seq) && !self.vault.lobby.pieces_of(id).contains(piece.seq) {
             self.begin_arrival(id, piece, age)?;
         }
         Ok(())
@@ -72,8 +86,7 @@ impl Core {
 
     /// The pieces that would be refused again if they were sent.
     pub fn turned_away(&self, id: FlowId) -> impl Iterator<Item = (Full, Ranges)> {
-        let refused =
-            |one: &TurnedAway| Some((self.admit_whole(one.arrival, one.bytes).err()?, one.pieces.clone().into()));
+        let refused = |one: &TurnedAway| Some((self.place_for(one.need).err()?, one.pieces.clone().into()));
         self.inbox.turned_away.get(&id).into_iter().flatten().filter_map(refused)
     }
 
@@ -88,8 +101,8 @@ impl Core {
         let message = piece.head.message(piece.seq);
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
         let is_doubtful = self.may_predate_loss(self.clock.stamp(age), 0);
-        let predecessors = piece.head.order.iter().flat_map(|order| &order.after);
-        let awaited = predecessors.filter(|span| !self.has_placed(span.flow(id), span));
+        let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
+        let awaited = predecessors.clone().filter(|span| !self.has_placed(span.flow(id), span));
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
         if pieces == 1 && largest_awaited == 0 && !is_doubtful {
             return Ok(());
@@ -103,29 +116,38 @@ impl Core {
             () if id.class.is_urgent() => Arrival::Urgent,
             () => Arrival::Ordinary,
         };
-        let admitted = self.admit_whole(arrival, bytes);
+        let is_in_turn = !is_doubtful && predecessors.all(|span| self.is_past(span.flow(id), span));
+        let need = Need { arrival, bytes, is_in_turn };
         if let Some(refused) = self.inbox.turned_away.get_mut(&id) {
             refused.retain(|one| !one.pieces.contains(&message.start));
         }
-        if admitted.is_err() {
-            let refused = self.inbox.turned_away.entry(id).or_default();
-            let is_alike =
-                |one: &&mut TurnedAway| (one.pieces.end, one.arrival, one.bytes) == (message.start, arrival, bytes);
-            if let Some(alike) = refused.iter_mut().find(is_alike) {
-                alike.pieces.end = message.end;
-            } else if refused.len() < MOST_TURNED_AWAY {
-                refused.push(TurnedAway { pieces: message, arrival, bytes });
-            }
-            return admitted;
-        }
-        if pieces > 1 {
-            self.inbox.arriving.insert(key, Arriving { pieces, bytes_each });
+        match self.place_for(need).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
+            Place::Store if pieces > 1 => _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each }),
+            Place::Store => {}
+            Place::Lobby => self.vault.lobby.let_in(id, message, bytes),
         }
         Ok(())
     }
 
-    /// Moves a flow that ends here as far on as it can go, and returns when to try again.
-    pub fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
+    fn place_for(&self, need: Need) -> Result<Place, Full> {
+        self.admit_whole(need.arrival, need.bytes).map(|()| Place::Store).or_else(|full| {
+            let passes =
+                need.is_in_turn && self.inbox.log.waiter.is_some() && self.vault.lobby.has_room_for(need.bytes);
+            passes.then_some(Place::Lobby).ok_or(full)
+        })
+    }
+
+    fn turn_away(&mut self, id: FlowId, message: Range<Seq>, need: Need) {
+        let refused = self.inbox.turned_away.entry(id).or_default();
+        if let Some(alike) = refused.iter_mut().find(|one| (one.pieces.end, one.need) == (message.start, need)) {
+            alike.pieces.end = message.end;
+        } else if refused.len() < MOST_TURNED_AWAY {
+            refused.push(TurnedAway { pieces: message, need });
+        }
+    }
+
+    /// Frees the room that was kept for messages which are whole, gone, or in the lobby with nobody sending the rest.
+    fn end_arrivals(&mut self, id: FlowId) {
         let arriving =
             self.inbox.arriving.range(MessageId { flow: id, seq: 0 }..=MessageId { flow: id, seq: Seq::MAX });
         let is_over =
@@ -133,6 +155,21 @@ impl Core {
         for id in arriving.filter(is_over).map(|(id, _)| *id).collect::<Vec<_>>() {
             self.inbox.arriving.remove(&id);
         }
+        for message in self.vault.lobby.messages_of(id).collect::<Vec<_>>() {
+            let (first, pieces) = (MessageId { flow: id, seq: message.start }, Ranges::from(message));
+            let mut dealings = self.flows.get(&id).into_iter().flat_map(|flow| &flow.dealings);
+            let is_attended = dealings.any(|dealing| !dealing.has.intersection(&pieces).is_empty());
+            let has_entry = self.ledger_mut(id).queued.contains(first.seq);
+            if self.pieces_here(first, pieces.count()) == 0 || !(is_attended || has_entry) {
+                self.flows.entry(id).or_default().discard(&pieces, &mut self.vault);
+                self.vault.lobby.see_out(first);
+            }
+        }
+    }
+
+    /// Moves a flow that ends here as far on as it can go, and returns when to try again.
+    pub fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
+        self.end_arrivals(id);
         let retry_at = match id.class {
             // A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.
             _ if self.inbox.lost_at.is_some() && self.clock.is_guessing_alone() => None,

@@ -74,6 +74,14 @@ impl Core {
         self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.placed().covers(span.pieces()))
     }
 
+    pub(super) fn is_past(&self, id: FlowId, span: &Span) -> bool {
+        self.has_placed(id, span) && !self.holds_in_doubt(id, span)
+    }
+
+    fn holds_in_doubt(&self, id: FlowId, span: &Span) -> bool {
+        self.flows.get(&id).is_some_and(|flow| !flow.in_doubt.intersection(&span.pieces().into()).is_empty())
+    }
+
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
         let now = self.now();
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
@@ -109,7 +117,7 @@ impl Core {
     /// Lets `task` past the tasks of `span`, if each has had its turn or has come to the end of its lifetime.
     fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
         let (flow, now, pieces) = (span.flow(id), self.now(), Ranges::from(span.pieces()));
-        if self.flows.get(&flow).is_some_and(|earlier| !earlier.in_doubt.intersection(&pieces).is_empty()) {
+        if self.holds_in_doubt(flow, span) {
             return Turn::Waits(None);
         }
         if self.has_placed(flow, span) {
