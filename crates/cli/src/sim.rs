@@ -89,15 +89,15 @@ fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
     log_in_virtual_time(args.log_nodes.clone())?;
 
     let (began, duration_s) = (Instant::now(), script.workload.duration_s);
-    let (mut progress, mut footprint) = (Progress::default(), args.footprint.then(Footprint::default));
+    let mut progress = Progress::default();
+    let mut footprint = args.footprint.then(|| Footprint::create(out)).transpose()?;
     let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning: args.tuning.into(), ..Options::default() })?;
     for stride in 1..=(duration_s / STRIDE_S).ceil() as u64 {
         mesh.run_until(duration_s.min(stride as f64 * STRIDE_S))?;
-        footprint.iter_mut().for_each(|footprint| mesh.measure(footprint));
+        footprint.iter_mut().try_for_each(|footprint| mesh.measure(footprint))?;
         progress.show_run(mesh.now_s(), duration_s, mesh.log().accepted_count(), mesh.log().delivered_count());
     }
     drop(progress);
-    footprint.map_or(Ok(()), |footprint| footprint.save(out))?;
     eprintln!("Simulated {} events in {:.1} s.", mesh.events(), began.elapsed().as_secs_f64());
 
     let (record, inside) = mesh.finish()?;

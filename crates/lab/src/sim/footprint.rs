@@ -1,13 +1,11 @@
 //! What the nodes of each role take of memory, disk and air, as a run goes on.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, LineWriter, Write};
 use std::path::Path;
 
 use embermesh_bundle::Role;
-use embermesh_workload::Error;
-
-use crate::record::write_file;
 
 const COLUMNS: &str = "t_s,role,nodes,memory_mean,memory_max,disk_mean,disk_max,sent_mean,control_mean";
 
@@ -23,16 +21,17 @@ pub(super) struct Use {
     pub control: u64,
 }
 
-/// The rows of `footprint.csv`.
-#[derive(Debug, Default)]
-pub struct Footprint(Vec<String>);
+/// `footprint.csv`, which can be read while a long run goes on.
+pub struct Footprint(LineWriter<File>);
 
 impl Footprint {
-    pub fn save(&self, folder: &Path) -> Result<(), Error> {
-        write_file(folder, "footprint.csv", |out| writeln!(out, "{COLUMNS}\n{}", self.0.join("\n")))
+    pub fn create(folder: &Path) -> io::Result<Self> {
+        let mut file = LineWriter::new(File::create(folder.join("footprint.csv"))?);
+        writeln!(file, "{COLUMNS}")?;
+        Ok(Self(file))
     }
 
-    pub(super) fn add(&mut self, t_s: f64, nodes: impl Iterator<Item = Use>) {
+    pub(super) fn add(&mut self, t_s: f64, nodes: impl Iterator<Item = Use>) -> io::Result<()> {
         let mut by_role = BTreeMap::<Role, Vec<Use>>::new();
         nodes.for_each(|node| by_role.entry(node.role).or_default().push(node));
         for (role, nodes) in by_role {
@@ -41,7 +40,8 @@ impl Footprint {
             let spread = |bytes| format!("{},{}", mean(bytes), nodes.iter().map(bytes).max().unwrap_or(0));
             let (memory, disk) = (spread(|node| node.memory), spread(|node| node.disk));
             let (sent, control) = (mean(|node| node.sent), mean(|node| node.control));
-            self.0.push(format!("{t_s:.0},{role},{count},{memory},{disk},{sent},{control}"));
+            writeln!(self.0, "{t_s:.0},{role},{count},{memory},{disk},{sent},{control}")?;
         }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! A workload being played: its hosts, its faults, and the looks inside.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 
 use embermesh_bundle::{Instant, MessageId, NodeId};
@@ -137,8 +138,8 @@ impl Mesh {
     }
 
     /// Adds what the running nodes use now. The process's heap must be metered.
-    pub fn measure(&self, footprint: &mut Footprint) {
-        footprint.add(self.now_s(), self.whole.hosts.iter().filter_map(Host::usage));
+    pub fn measure(&self, footprint: &mut Footprint) -> io::Result<()> {
+        footprint.add(self.now_s(), self.whole.hosts.iter().filter_map(Host::usage))
     }
 
     /// Stops every node, and reads their disks.
