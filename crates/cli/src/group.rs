@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use embermesh_bundle::NodeId;
 use embermesh_client::Client;
 use embermesh_client::json::{Done, Seconds};
@@ -76,28 +76,28 @@ enum Action {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.action {
-        Action::List(target) => target.run(async |client| {
+        Action::List(target) => at_post(&target, async |client| {
             let list: GroupList = client.json("GET", "/v1/post/groups", NO_BODY).await?;
             let lines = list.groups.iter().map(|(name, size)| format!("{size:6}  {name}"));
             target.print(&list, || lines.collect::<Vec<_>>().join("\n"))
         }),
-        Action::Set { name, members, target } => {
-            target.run(async |client| set(&client, &target, &name, members.into_iter().map(NodeId).collect()).await)
-        }
+        Action::Set { name, members, target } => at_post(&target, async |client| {
+            set(&client, &target, &name, members.into_iter().map(NodeId).collect()).await
+        }),
         Action::Import { file, target } => {
             let groups = read_groups(&file)?;
-            target.run(async |client| {
+            at_post(&target, async |client| {
                 for (name, members) in groups {
                     set(&client, &target, &name, members).await.with_context(|| format!("group {name:?}"))?;
                 }
                 Ok(())
             })
         }
-        Action::Remove { name, target } => target.run(async |client| {
+        Action::Remove { name, target } => at_post(&target, async |client| {
             let done: Done = client.json("DELETE", &path("groups", &name), NO_BODY).await?;
             target.print(&done, || format!("removed {name}"))
         }),
-        Action::Send { name, text, key, lifetime, target } => target.run(async |client| {
+        Action::Send { name, text, key, lifetime, target } => at_post(&target, async |client| {
             let new = NewOrder { group: name, key, lifetime_s: Seconds(*lifetime), text: Some(text), base64: None };
             let order = client.json("POST", "/v1/post/orders", Some(&new)).await?;
             show(&target, &order)?;
@@ -105,18 +105,30 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Err(embermesh_client::Error::from(problem)).context("some members were refused")
         }),
         Action::State { key, target } => {
-            target.run(async |client| show(&target, &client.json("GET", &path("orders", &key), NO_BODY).await?))
+            at_post(&target, async |client| show(&target, &client.json("GET", &path("orders", &key), NO_BODY).await?))
         }
-        Action::Cancel { key, target } => target.run(async |client| {
+        Action::Cancel { key, target } => at_post(&target, async |client| {
             show(&target, &client.json("POST", &(path("orders", &key) + "/cancel"), NO_BODY).await?)
         }),
     }
+}
+
+fn at_post(target: &Target, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<ExitCode> {
+    target.run(async |client| {
+        command(client).await.map_err(|failure| match failure.downcast_ref::<embermesh_client::Error>() {
+            Some(error) if error.problem().cause == "no_such_call" => {
+                failure.context("groups need a `[post]` table in the node's settings")
+            }
+            _ => failure,
+        })
+    })
 }
 
 fn read_groups(file: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>> {
     let mut groups: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
     Table::open(file, &["group", "node"])?
         .rows(|row| Ok(groups.entry(row.text("group")?.to_owned()).or_default().insert(row.node("node")?)))?;
+    ensure!(!groups.is_empty(), "{} has no groups", file.display());
     Ok(groups)
 }
 

@@ -17,6 +17,7 @@ use crate::source::Source;
 
 const SEPARATORS: [u8; 3] = [b',', b';', b'\t'];
 const MARKS: [char; 2] = ['.', ','];
+const NO_BREAK_SPACES: [char; 2] = ['\u{a0}', '\u{202f}'];
 const MOST_ROWS_ABOVE_HEADER: usize = 20;
 
 /// A CSV file whose header has been found.
@@ -39,7 +40,9 @@ pub struct Row<'a> {
 impl Table {
     /// Column names are given in lower case, with underscores.
     pub fn open(path: &Path, required: &[&str]) -> Result<Self, Error> {
-        let source = Source::read(path)?;
+        let mut source = Source::read(path)?;
+        // Otherwise two names that look the same could differ.
+        source.text = source.text.replace(NO_BREAK_SPACES, " ");
         let mut nearest = (required.to_vec(), 0);
         for separator in SEPARATORS {
             let mut rows = reader(&source.text, separator);
@@ -205,7 +208,7 @@ fn plain(text: &str) -> String {
         let mut groups = text.split(separator).skip(1);
         groups.clone().count() > usize::from(MARKS.contains(&separator)) && groups.all(|group| is_digits(group, 3..=3))
     };
-    match [',', '.', ' ', '\u{a0}', '\u{202f}'].into_iter().find(|&separator| groups_by(separator)) {
+    match [',', '.', ' '].into_iter().find(|&separator| groups_by(separator)) {
         Some(separator) => text.replace(separator, ""),
         None => text.replacen(',', ".", 1),
     }

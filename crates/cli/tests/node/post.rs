@@ -205,3 +205,17 @@ async fn a_tak_server_that_hangs_up_is_given_the_whole_picture_again() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_group_commands_say_what_is_missing_and_take_names_as_they_look() {
+    let rig = Rig::new(&[Post, Drone, Drone]);
+    let (bare, here) = (start_device(&rig, 1).await, rig.path(1, ""));
+    fails(&here, "group list", "a `[post]` table");
+    drop(bare);
+
+    let _post = start_post(&rig, "").await;
+    fs::write(here.join("groups.csv"), "group,node\n").unwrap();
+    fails(&here, "group import groups.csv", "has no groups");
+    fs::write(here.join("groups.csv"), "group,node\nsector 7,2\nsector\u{a0}7,3\n").unwrap();
+    assert_eq!(shell::json(&here, "group import groups.csv"), json!({ "group": "sector 7", "members": 2 }));
+}

@@ -144,7 +144,9 @@ struct Door {
 
 impl Door {
     fn new(routes: Router) -> Self {
-        let no_such = |status| async move || Failure::new(status, "no_such_call", "/v1/openapi.json lists the calls");
+        let no_such = |status| {
+            async move || Failure::new(status, "no_such_call", "there is no such call; /v1/openapi.json lists them")
+        };
         let routes = routes
             .fallback(no_such(StatusCode::NOT_FOUND))
             .method_not_allowed_fallback(no_such(StatusCode::METHOD_NOT_ALLOWED));
