@@ -8,7 +8,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
 use crate::core::{Core, Effect};
-use crate::outbox::Draft;
+use crate::outbox::{Draft, Marked};
 use crate::piece::Span;
 use crate::wire::SharedNotice;
 
@@ -21,7 +21,7 @@ const MOST_RANGES_TOLD: usize = 64;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Control {
     /// From a source: these messages are over. Deliver none that has not been, and say how they ended.
-    Close { flow: FlowId, spans: Vec<Span> },
+    Close { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
     /// From a destination: how some messages ended. The source passes it on to its mirrors.
     Outcomes(SharedNotice),
     /// From a device: its application has finished a task.
@@ -32,7 +32,7 @@ pub enum Control {
     Settled { flow: FlowId, pieces: Ranges },
 }
 wire_enum!(Control {
-    0 => Close { flow, spans },
+    0 => Close { flow, spans, marked },
     1 => Outcomes(notice),
     2 => Finished { task, result },
     3 => Plan(visits),
@@ -74,7 +74,9 @@ impl Core {
     pub fn obey_control(&mut self, sender: NodeId, body: &[u8], sent: Stamp) -> bool {
         let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
         match Control::from_bytes(body) {
-            Ok(Control::Close { flow, spans }) if between(&flow, sender, self.me) => self.close(flow, &spans, sent),
+            Ok(Control::Close { flow, spans, marked }) if between(&flow, sender, self.me) => {
+                self.close(flow, &spans, &marked, sent)
+            }
             Ok(Control::Settled { flow, pieces }) if between(&flow, sender, self.me) => {
                 self.stop_awaiting(flow, &pieces)
             }

@@ -216,7 +216,7 @@ impl Mesh {
         let flow = self.any_flow(from, dice);
         let body = match flow.class {
             Class::Control if dice.below(2) == 0 => {
-                Control::Close { flow: self.any_flow(from, dice), spans: spans(dice) }.to_bytes()
+                Control::Close { flow: self.any_flow(from, dice), spans: spans(dice), marked: Vec::new() }.to_bytes()
             }
             Class::Control => Control::Outcomes(self.any_notice(from, dice)).to_bytes(),
             _ => vec![7; 1 << dice.below(12)],
@@ -228,7 +228,15 @@ impl Mesh {
             Box::new(Order { uptime_s: dice.number() as u32, issued_s: dice.number() as u32, after: spans(dice) })
         });
         let (lifetime_ms, floor) = (dice.number() as u32 ^ 0xffff, dice.number().min(seq));
-        let head = Head { lifetime_ms, floor, len, first, order, seal: keyring.seal_kind(&flow) };
+        let head = Head {
+            lifetime_ms,
+            floor,
+            len,
+            first,
+            order,
+            mark: (dice.below(2) == 0).then(|| [dice.below(3) as u8; 8]),
+            seal: keyring.seal_kind(&flow),
+        };
         let mut sealed = Vec::new();
         keyring.seal(&flow, seq, &head, &body, &mut sealed);
 

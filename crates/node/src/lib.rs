@@ -23,6 +23,7 @@ pub mod fuzzing;
 mod inbox;
 mod inspect;
 mod keyring;
+mod keys;
 mod lobby;
 mod log;
 mod neighbour;

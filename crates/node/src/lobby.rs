@@ -9,6 +9,8 @@ use std::ops::Range;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use embermesh_store::RecordId;
 
+use crate::piece::messages_of;
+
 /// Three of the largest tasks.
 const MOST_BYTES: u64 = 256 << 10;
 
@@ -34,9 +36,7 @@ impl Lobby {
     }
 
     pub fn messages_of(&self, flow: FlowId) -> impl Iterator<Item = Range<Seq>> {
-        self.guests
-            .range(MessageId { flow, seq: 0 }..=MessageId { flow, seq: Seq::MAX })
-            .map(|(id, &(end, _))| id.seq..end)
+        self.guests.range(messages_of(flow)).map(|(id, &(end, _))| id.seq..end)
     }
 
     pub fn pieces_of(&self, flow: FlowId) -> Ranges {

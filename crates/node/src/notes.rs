@@ -1,14 +1,15 @@
 //! What the node keeps on disk: pieces, and notes of everything else.
 
-use embermesh_bundle::{FlowId, Malformed, NodeId, Reader, Wire, wire_enum};
+use embermesh_bundle::{FlowId, Malformed, MessageId, NodeId, Reader, Wire, wire_enum};
 use embermesh_trust::Decree;
 
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp};
 use crate::flight_plan::FlightPlan;
-use crate::inbox::{Issuer, Run};
+use crate::inbox::{Fate, Issuer, Run};
+use crate::keys::KeyBatch;
 use crate::log::Marks;
-use crate::outbox::{Awaited, KeyBatch};
+use crate::outbox::Awaited;
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
 
@@ -25,7 +26,8 @@ pub enum Note {
     Calendar(Calendar),
     /// This node is a mirror of what it holds of this flow.
     Keeping(FlowId),
-    Keys(KeyBatch),
+    Keys(KeyBatch<MessageId>),
+    Fates(KeyBatch<Fate>),
     Awaited(Awaited),
     Ledger {
         flow: FlowId,
@@ -67,6 +69,7 @@ wire_enum!(Note {
     14 => Census(sum),
     15 => FlightPlan(plan),
     16 => Placeholder,
+    17 => Fates(batch),
 });
 
 impl Note {
@@ -85,6 +88,7 @@ impl Note {
         match self {
             Self::Mark { lost_at, .. } => lost_at.map(|stamp| stamp.at),
             Self::Keys(batch) => Some(batch.steady_ms),
+            Self::Fates(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
             Self::Ledger { touched, .. } => Some(touched.at),
             Self::Issuer(issuer) => Some(issuer.task.at),

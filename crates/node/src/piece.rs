@@ -1,8 +1,8 @@
 //! The unit that is stored, sent and counted: a whole small message, or 2 KiB of a larger one.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, Reader, Seq, Wire, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, Reader, Seq, Wire, wire_struct};
 use embermesh_trust::Certificate;
 
 use crate::api::MAX_MESSAGE_BYTES;
@@ -14,6 +14,14 @@ pub const SIGNATURE_BYTES: usize = 64;
 pub const MAX_SEQ: Seq = 1 << 60;
 /// The depth of a piece that is not one of the routing copies, and so can never be split.
 pub const NO_SHARE: u8 = u8::MAX;
+
+/// The same for a message and for any retry of it.
+pub type Mark = [u8; 8];
+
+/// The ids that the messages of `flow` can have.
+pub fn messages_of(flow: FlowId) -> RangeInclusive<MessageId> {
+    MessageId { flow, seq: 0 }..=MessageId { flow, seq: Seq::MAX }
+}
 
 pub fn pieces_in(len: u64) -> u64 {
     len.div_ceil(PIECE_BYTES as u64).max(1)
@@ -29,6 +37,8 @@ pub struct Head {
     /// The message's first piece, if it has several.
     pub first: Option<Seq>,
     pub order: Option<Box<Order>>,
+    /// Only on a first piece.
+    pub mark: Option<Mark>,
     pub seal: SealKind,
 }
 
@@ -46,12 +56,13 @@ impl Wire for Head {
             SealKind::Tag => (false, None),
             SealKind::Signature(certificate) => (true, certificate.as_ref()),
         };
-        let flags = [self.first.is_some(), self.order.is_some(), signed, certificate.is_some()];
+        let flags = [self.first.is_some(), self.order.is_some(), signed, certificate.is_some(), self.mark.is_some()];
         out.push(flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag)));
         (self.lifetime_ms, (self.floor, self.len)).encode(out);
         self.first.iter().for_each(|first| first.encode(out));
         self.order.iter().for_each(|order| order.encode(out));
         certificate.iter().for_each(|certificate| certificate.encode(out));
+        self.mark.iter().for_each(|mark| mark.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -61,11 +72,12 @@ impl Wire for Head {
         let first = flag(0).then(|| input.get()).transpose()?;
         let order = flag(1).then(|| input.get()).transpose()?;
         let certificate = flag(3).then(|| input.get()).transpose()?;
+        let mark = flag(4).then(|| input.get()).transpose()?;
         let seal = if flag(2) { SealKind::Signature(certificate) } else { SealKind::Tag };
         if len > MAX_MESSAGE_BYTES || first.is_some() != (pieces_in(len) > 1) {
             return Err(Malformed("a message's length is out of range"));
         }
-        Ok(Self { lifetime_ms, floor, len, first, order, seal })
+        Ok(Self { lifetime_ms, floor, len, first, order, mark, seal })
     }
 }
 

@@ -17,6 +17,12 @@ const STEP_BYTES: usize = 1536;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
 
+impl Ticket {
+    pub fn low_byte(self) -> u8 {
+        self.0 as u8
+    }
+}
+
 /// Where a note is. It is written twice, because a damaged piece can be fetched again and a note cannot.
 #[derive(Debug, Default)]
 pub struct Twins {

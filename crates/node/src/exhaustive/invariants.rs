@@ -63,8 +63,7 @@ impl World<'_> {
                 assert!(self.has_custodian(message), "nobody answers for {id}");
             }
         }
-        let is_known = |id| accepted.iter().any(|message| message.id == id);
-        let unknown = self.inbox().filter(|(entry, _)| matches!(entry, Entry::Message(one) if !is_known(one.id)));
+        let unknown = self.inbox().filter(|(entry, _)| number_of(entry).is_some_and(|number| number >= accepted.len()));
         // The one whose acceptance the source's application has yet to read.
         assert!(unknown.count() <= usize::from(self.applications[0].is_sending()), "a retry made a second message");
     }
@@ -106,9 +105,10 @@ impl World<'_> {
         self.applications[self.hosts.len() - 1].entries.iter()
     }
 
-    /// Its places in the destination's inbox.
+    /// Its places in the destination's inbox, under any id: a retry after a wipe has a new one.
     fn deliveries(&self, id: MessageId) -> Vec<usize> {
-        let is_it = |entry: &Entry| matches!(entry, Entry::Message(delivery) if delivery.id == id);
+        let number = self.applications[0].accepted.iter().position(|message| message.id == id);
+        let is_it = |entry: &Entry| number_of(entry) == number;
         self.inbox().enumerate().filter(|(_, (entry, _))| is_it(entry)).map(|(turn, _)| turn).collect()
     }
 
@@ -119,4 +119,10 @@ impl World<'_> {
     fn was_told(&self, id: MessageId, outcome: &Outcome) -> bool {
         self.applications[0].reports.iter().any(|(report, _)| report.id == id && report.outcome == *outcome)
     }
+}
+
+/// Each body is filled with its message's place in the scenario.
+fn number_of(entry: &Entry) -> Option<usize> {
+    let Entry::Message(delivery) = entry else { return None };
+    Some(delivery.body.as_ref()?[0].into())
 }

@@ -109,8 +109,7 @@ impl<'a> World<'a> {
         for (node, host) in self.hosts.iter().enumerate() {
             upsets.push(Upset::Crash { node, commit_lands: false });
             upsets.extend(host.commit.as_ref().map(|_| Upset::Crash { node, commit_lands: true }));
-            // An application whose keys have gone with the disk cannot retry safely, and knows it.
-            upsets.extend((self.wiped.is_none() && !self.applications[node].is_sending()).then_some(Upset::Wipe(node)));
+            upsets.extend(self.wiped.is_none().then_some(Upset::Wipe(node)));
         }
         upsets
     }

@@ -9,7 +9,7 @@ use super::{Run, largest_of};
 use crate::clock::Age;
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
-use crate::piece::Piece;
+use crate::piece::{Piece, messages_of};
 use crate::room::Arrival;
 use crate::status::PIECE_BYTES;
 use crate::wire::Reason;
@@ -70,6 +70,7 @@ impl Core {
         if !self.is_arriving(id, piece.seq) && !self.vault.lobby.pieces_of(id).contains(piece.seq) {
             self.begin_arrival(id, piece, age)?;
         }
+        self.inbox.marks.extend(piece.head.mark.map(|mark| (MessageId { flow: id, seq: piece.seq }, mark)));
         Ok(())
     }
 
@@ -148,8 +149,7 @@ impl Core {
 
     /// Frees the room that was kept for messages which are whole, gone, or in the lobby with nobody sending the rest.
     fn end_arrivals(&mut self, id: FlowId) {
-        let arriving =
-            self.inbox.arriving.range(MessageId { flow: id, seq: 0 }..=MessageId { flow: id, seq: Seq::MAX });
+        let arriving = self.inbox.arriving.range(messages_of(id));
         let is_over =
             |(id, one): &(&MessageId, &Arriving)| [0, one.pieces].contains(&self.pieces_here(**id, one.pieces));
         for id in arriving.filter(is_over).map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -228,13 +228,18 @@ impl Core {
     }
 
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
-        let waiting = self.waiting(id, usize::MAX).into_iter();
+        let (mut waiting, mut done) = (self.waiting(id, usize::MAX), true);
+        waiting.retain(|held| {
+            let double = self.double_of(id, held.seq, held.stamp);
+            double.inspect(|&double| done &= self.share_fate(id, held.onward(), double)).is_none()
+        });
+        let waiting = waiting.into_iter();
         let (old, new): (Vec<Held>, Vec<Held>) = waiting.partition(|held| self.may_predate_loss(held.stamp, 0));
         let old = old.iter().fold(Ranges::default(), |mut all, held| {
             all.insert(held.onward());
             all
         });
-        let done = self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward));
+        done &= self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward));
         self.unless_done(done)
     }
 

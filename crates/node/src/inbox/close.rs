@@ -7,6 +7,7 @@ use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 use crate::clock::Stamp;
 use crate::core::{Core, every_epoch_of};
 use crate::flow::Held;
+use crate::outbox::Marked;
 use crate::piece::Span;
 
 /// More than an honest source can have awaited in one question.
@@ -14,11 +15,11 @@ const MOST_MESSAGES_CLOSED: u64 = 1 << 22;
 
 impl Core {
     /// Answers a source's question. Returns false if it has to wait for the application or for room.
-    pub fn close(&mut self, id: FlowId, spans: &[Span], asked_at: Stamp) -> bool {
+    pub fn close(&mut self, id: FlowId, spans: &[Span], marked: &[Marked], asked_at: Stamp) -> bool {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return true;
         }
-        if !self.inbox.log.is_open() {
+        if !self.inbox.log.is_open() || !marked.iter().all(|marked| self.close_marked(id, marked, asked_at)) {
             return false;
         }
         let mut asked = Ranges::default();

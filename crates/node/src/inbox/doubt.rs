@@ -115,7 +115,7 @@ impl Core {
         }
         let firsts: Vec<Held> = self.flows[&id].whole_messages(pieces).copied().collect();
         firsts.chunks(16).all(|batch| {
-            if !self.can_amend(id, 20 * batch.len() + 32) {
+            if !self.can_amend(id, 24 * batch.len() + 32) {
                 return false;
             }
             if !was_delivered {
@@ -126,6 +126,7 @@ impl Core {
             }
             let mut pieces = Ranges::default();
             batch.iter().for_each(|held| pieces.insert(held.onward()));
+            self.note_marks_delivered(id, &pieces);
             self.amend(id, |tally| tally.delivered.add(&pieces));
             true
         })

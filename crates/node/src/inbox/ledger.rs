@@ -19,7 +19,7 @@ const NOTICES_APART: Duration = Duration::from_secs(3);
 /// Unless this many pieces wait for one, and are taking up their source's store.
 const NOTICE_AT_PIECES: u64 = 96;
 /// By now no copy of anything in the flow can be alive.
-const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+pub(super) const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
 
 #[derive(Debug)]
 pub struct Ledger {
@@ -101,6 +101,7 @@ impl Core {
         flow.in_doubt = tally.in_doubt.intersection(&flow.held);
         flow.written = self.vault.ticket();
         self.dirty.insert(id);
+        self.drop_marks(id, &closed);
         self.after_sync(Effect::Publish(id, tally));
         if !resolved.is_empty() {
             // If this finds no room, the source's own question at the end of the lifetime settles it.
@@ -146,6 +147,7 @@ impl Core {
         {
             self.vault.erase(ledger.twins);
         }
+        self.forget_old_marks();
         self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.contains_key(id));
     }
 }

@@ -10,6 +10,7 @@ mod doubt;
 mod ledger;
 mod order;
 mod quota;
+mod retries;
 mod serve;
 mod withdraw;
 
@@ -19,13 +20,16 @@ use std::ops::Range;
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Seq, wire_struct};
 
 use crate::clock::Stamp;
+use crate::keys::Keys;
 use crate::log::{Batch, Log, Marks};
 use crate::notes::Note;
+use crate::piece::Mark;
 use crate::vault::Twins;
 use admit::{Arriving, TurnedAway};
 pub use ledger::Ledger;
 pub use order::{Issuer, SKIP_MARGIN_MS};
 pub use quota::largest_of;
+pub use retries::Fate;
 
 /// Consecutive inbox entries for consecutive messages of one size.
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +74,9 @@ pub struct Inbox {
     /// When this node last found that its disk was empty or old.
     pub lost_at: Option<Stamp>,
     pub mark_twins: Twins,
+    /// Of the marked messages that are here.
+    pub marks: BTreeMap<MessageId, Mark>,
+    pub fates: Keys<Fate>,
     /// What the last page held. The application may or may not have it, until it reads again.
     handed_out: BTreeMap<FlowId, Ranges>,
     arriving: BTreeMap<MessageId, Arriving>,
@@ -78,7 +85,19 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(epoch: Epoch) -> Self {
-        let (ledgers, issuers, lost_at, mark_twins, handed_out, arriving, turned_away) = Default::default();
-        Self { log: Log::new(epoch), ledgers, issuers, lost_at, mark_twins, handed_out, arriving, turned_away }
+        let (ledgers, issuers, lost_at, mark_twins, marks, fates, handed_out, arriving, turned_away) =
+            Default::default();
+        Self {
+            log: Log::new(epoch),
+            ledgers,
+            issuers,
+            lost_at,
+            mark_twins,
+            marks,
+            fates,
+            handed_out,
+            arriving,
+            turned_away,
+        }
     }
 }

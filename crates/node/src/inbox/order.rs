@@ -85,6 +85,9 @@ impl Core {
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
         let now = self.now();
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
+        if let Some(double) = self.double_of(id, task.seq, task.stamp) {
+            return taken_if(self.share_fate(id, task.onward(), double));
+        }
         let is_lacked = self.ledger_mut(id).lacked.contains(task.seq);
         if !is_lacked && self.may_predate_loss(task.stamp, 0) {
             return taken_if(self.cast_doubt(id, &task.onward().into()));

@@ -156,8 +156,9 @@ impl Core {
         if pieces.is_empty() {
             return true;
         }
-        let fits = self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len()));
+        let fits = self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len()) + self.fates_bytes(id, pieces));
         if fits {
+            self.note_marks_delivered(id, pieces);
             self.counters.delivered += self.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count() as u64);
             self.amend(id, |tally| {
                 tally.delivered.add(pieces);

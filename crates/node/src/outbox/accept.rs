@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
-use super::keys::digest;
+use super::retries::mark_of;
 use crate::api::{Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
 use crate::flow::Held;
 use crate::inbox::largest_of;
+use crate::keys::{BATCH_BYTES, Digest, digest};
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{Head, Piece, Travel, pieces_in};
 use crate::relay::{may_split, mirrors_for};
@@ -31,6 +32,8 @@ pub struct Draft {
     pub mirrors: u8,
     pub(super) head: Head,
     pub(super) next_seq: Seq,
+    /// The key to mark its first piece with.
+    pub(super) marked_key: Option<Digest>,
     origin: Origin,
     stamp: Stamp,
 }
@@ -55,6 +58,7 @@ impl Core {
             let behind = refused.iter().find(|(to, class, _)| (*to, *class) == (envelope.to, envelope.class));
             let outcome = behind.map_or(Ok(()), |(.., refusal)| Err(refusal.clone())).and_then(|()| {
                 let mut draft = self.vet(&envelope, body.len() as u64)?;
+                self.consider_marking(&mut draft, key, results.len() as u64);
                 self.write_whole(&mut draft, &body).map(|()| draft)
             });
             match &outcome {
@@ -80,7 +84,7 @@ impl Core {
         self.confirm(request, results, accepted)
     }
 
-    pub(super) fn note_accepted(&mut self, draft: &Draft, key: Option<super::keys::Digest>) {
+    pub(super) fn note_accepted(&mut self, draft: &Draft, key: Option<Digest>) {
         self.counters.accepted += 1;
         if draft.id.flow.class.is_urgent() {
             self.router.renew_search(draft.id.flow.destination);
@@ -135,7 +139,7 @@ impl Core {
         let order = (class == Class::Task).then(|| self.order_for(flow)).transpose()?.map(Box::new);
         let extra = order.as_ref().map_or(0, |order| 12 * order.after.len() as u64);
         self.admit_own(flow, len + pieces_in(len) * (PIECE_OVERHEAD + extra))?;
-        self.room_to_note(super::keys::BATCH_BYTES.min(self.outbox.keys.unwritten_bytes() + 64))?;
+        self.room_to_note(BATCH_BYTES.min(self.outbox.keys.unwritten_bytes() + 64))?;
         let floor = self.outbox.floor(flow, self.flows.get(&flow).map(|flow| &flow.held));
         let outflow = self.outbox.outflows.entry(flow).or_default();
         let seq = outflow.next_seq;
@@ -144,8 +148,9 @@ impl Core {
         Ok(Draft {
             id: MessageId { flow, seq },
             mirrors: mirrors_for(class),
-            head: Head { lifetime_ms, floor, len, first, order, seal: self.keyring.seal_kind(&flow) },
+            head: Head { lifetime_ms, floor, len, first, order, mark: None, seal: self.keyring.seal_kind(&flow) },
             next_seq: seq,
+            marked_key: None,
             origin: Origin::Accepted,
             stamp: self.clock.stamp(Age::default()),
         })
@@ -160,9 +165,11 @@ impl Core {
     pub(super) fn write_piece(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {
         let (id, seq, now) = (draft.id.flow, draft.next_seq, self.now());
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
-        self.keyring.seal(&id, seq, &draft.head, body, &mut sealed);
+        let head =
+            Head { mark: draft.marked_key.take().map(|key| mark_of(&key, draft.head.len, body)), ..draft.head.clone() };
+        self.keyring.seal(&id, seq, &head, body, &mut sealed);
         let travel = Travel { hops: 0, depth: 0, mirrors: draft.mirrors };
-        let piece = Piece { seq, head: draft.head.clone(), travel, sealed: &sealed };
+        let piece = Piece { seq, head, travel, sealed: &sealed };
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
         let (record, bytes) =
             self.vault.put_piece(&stored).inspect_err(|_| self.release(id, &draft.pieces().into()))?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, MessageId, wire_enum, wire_struct};
 
+use super::Marked;
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Stamp;
@@ -11,7 +12,7 @@ use crate::control::Control;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::Note;
-use crate::piece::Span;
+use crate::piece::{Mark, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// A question that arrived and brought no answer is repeated ever more slowly, since each leaves an answer queued.
@@ -29,9 +30,10 @@ pub struct Awaited {
     pub pieces: u32,
     pub stamp: Stamp,
     lifetime_ms: u32,
+    mark: Option<Mark>,
     pub told: Told,
 }
-wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, told });
+wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, mark, told });
 
 /// What the application has been told of an awaited message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +62,9 @@ impl Core {
         let id = MessageId { flow, seq: first.seq };
         if !self.is_given_up(id) {
             let Held { to_end: pieces, stamp, lifetime_ms, .. } = *first;
-            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, told });
+            let still_held = self.flows.get(&flow).and_then(|flow| flow.get(first.seq));
+            let mark = still_held.and_then(|held| self.vault.get_piece(held.record)?.piece.head.mark);
+            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, mark, told });
         }
         self.flows.entry(flow).or_default().discard(&first.onward().into(), &mut self.vault);
         self.dirty.insert(flow);
@@ -96,13 +100,10 @@ impl Core {
             let is_held = |one: &MessageId| self.flows.get(&one.flow).is_some_and(|flow| flow.held.contains(one.seq));
             let is_time = inquiry.repeat_at <= now && !inquiry.question.as_ref().is_some_and(is_held);
             // A question with guessed ages would put in doubt what one with true ages settles.
-            let spans = if is_time && !self.clock.is_guessing_alone() { self.spans_to_close(id) } else { Vec::new() };
-            if !spans.is_empty() {
-                let close = Control::Close { flow: id, spans };
-                if let Ok(question) = self.send_control(id.destination, &close) {
-                    inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
-                    (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
-                }
+            let close = (is_time && !self.clock.is_guessing_alone()).then(|| self.question_about(id));
+            if let Some(Ok(question)) = close.flatten().map(|close| self.send_control(id.destination, &close)) {
+                inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
+                (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
             }
             self.outbox.inquiries.insert(id, Inquiry { due: now + REVIEW_EVERY, ..inquiry });
         }
@@ -123,8 +124,8 @@ impl Core {
         }
     }
 
-    fn spans_to_close(&self, id: FlowId) -> Vec<Span> {
-        let mut spans: Vec<Span> = Vec::new();
+    fn question_about(&self, id: FlowId) -> Option<Control> {
+        let (mut spans, mut marked): (Vec<Span>, Vec<Marked>) = Default::default();
         let is_over =
             |one: &&Awaited| one.told != Told::Hearsay || self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into();
         for awaited in self.outbox.awaited_in(id).filter(is_over) {
@@ -136,8 +137,13 @@ impl Core {
                 }
                 spans.push(span);
             }
+            let (first, pieces, age_ms) = (awaited.id.seq, awaited.pieces, self.clock.age(awaited.stamp).least);
+            marked.extend(awaited.mark.map(|mark| Marked { first, pieces, mark, age_ms }));
+            if marked.len() == SPANS_PER_QUESTION {
+                break;
+            }
         }
-        spans
+        (!spans.is_empty()).then_some(Control::Close { flow: id, spans, marked })
     }
 
     fn save_awaited(&mut self, awaited: Awaited) {

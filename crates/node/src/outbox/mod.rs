@@ -2,10 +2,10 @@
 
 mod accept;
 mod awaited;
-mod keys;
 mod outcomes;
 mod predecessors;
 mod reports;
+mod retries;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -13,13 +13,15 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq};
 
 use crate::api::Report;
+use crate::keys::Keys;
 use crate::log::Log;
+use crate::piece::messages_of;
 use crate::tally::Tally;
 use crate::vault::Twins;
 pub use accept::Draft;
 pub use awaited::Awaited;
 use awaited::Inquiry;
-pub use keys::{KeyBatch, Keys};
+pub use retries::Marked;
 use upload::{Gathering, Upload};
 
 /// A flow that this start of the node is numbering.
@@ -28,11 +30,15 @@ struct Outflow {
     next_seq: Seq,
     /// When the present allowance of fresh bytes began, and how much of it is used.
     fresh: (Instant, u64),
+    /// The first pieces of the messages that may be retries of what a lost disk had accepted.
+    suspects: Ranges,
 }
 
 pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
-    pub keys: Keys,
+    pub keys: Keys<MessageId>,
+    /// There was a start before this one, of which the disk may have lost all or part.
+    pub has_a_past: bool,
     uploads: BTreeMap<MessageId, Upload>,
     gatherings: BTreeMap<MessageId, Gathering>,
     gatherings_begun: u64,
@@ -52,6 +58,7 @@ impl Outbox {
         Self {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
+            has_a_past: false,
             uploads: BTreeMap::new(),
             gatherings: BTreeMap::new(),
             gatherings_begun: 0,
@@ -69,7 +76,7 @@ impl Outbox {
     }
 
     pub fn awaited_in(&self, flow: FlowId) -> impl Iterator<Item = &Awaited> {
-        self.awaited.range(MessageId { flow, seq: 0 }..=MessageId { flow, seq: Seq::MAX }).map(|(_, (one, _))| one)
+        self.awaited.range(messages_of(flow)).map(|(_, (one, _))| one)
     }
 
     /// The lowest piece of a flow whose outcome is still open, given the pieces that are `held`.

@@ -48,7 +48,7 @@ impl Core {
                 let asked = held.origin == Origin::AcceptedWithReceipt || id.class == Class::Task;
                 let outcome = outcome_of(held.seq, asked || was_warned, flow.overdue.contains(held.seq));
                 reports.extend(outcome.map(|outcome| Report { id: MessageId { flow: id, seq: held.seq }, outcome }));
-                doubted.extend((id.class == Class::Task && tally.in_doubt.contains(held.seq)).then_some(*held));
+                doubted.extend((id.class == Class::Task && !closed.contains(held.seq)).then_some(*held));
             }
         }
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(|one| arrived.contains(one.id.seq)).cloned().collect();
@@ -141,8 +141,11 @@ impl Core {
     /// old disk would not know.
     fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
         let Some(flow) = self.flows.get(&id).filter(|_| id.epoch == self.epoch) else { return Ranges::default() };
-        let mut whole = Ranges::default();
-        flow.whole_messages(&pieces.intersection(&flow.unshared)).for_each(|held| whole.insert(held.onward()));
+        let (mut whole, unshared, suspects) =
+            (Ranges::default(), pieces.intersection(&flow.unshared), self.suspects(id));
+        flow.whole_messages(&unshared)
+            .filter(|held| !suspects.contains(held.seq))
+            .for_each(|held| whole.insert(held.onward()));
         whole
     }
 

@@ -5,9 +5,9 @@ use std::cmp::Ordering;
 use embermesh_bundle::{Class, FlowId, MessageId};
 
 use super::Draft;
-use super::keys::{Digest, digest};
 use crate::api::{Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
 use crate::core::Core;
+use crate::keys::{Digest, digest};
 use crate::piece::MAX_SEQ;
 use crate::status::PIECE_BYTES;
 
@@ -47,8 +47,9 @@ impl Core {
             return self.gather(request, id, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);
         }
         match self.vet(&envelope, len) {
-            Ok(draft) => {
+            Ok(mut draft) => {
                 let id = draft.id;
+                self.consider_marking(&mut draft, key, 0);
                 self.outbox.uploads.insert(id, Upload { draft, key, received: 0, partial: Vec::new() });
                 self.continue_upload(request, id, &[])
             }

@@ -1,0 +1,147 @@
+//! Two messages from different starts of a source that bear the same mark are one message and its retry. Whichever
+//! comes second shares the fate of the first.
+
+use std::ops::Range;
+
+use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges, Seq, wire_struct};
+
+use super::ledger::RETIRE_AFTER;
+use crate::clock::{Age, Stamp};
+use crate::core::{Core, every_epoch_of};
+use crate::keys::{Digest, KEY_BYTES, KeyBatch, Keyed};
+use crate::notes::Note;
+use crate::outbox::Marked;
+use crate::piece::{Mark, messages_of};
+
+/// A key is free for another message after an hour. The margin is for the error in two ages.
+const RETRIED_WITHIN_MS: u64 = 3_300_000;
+
+/// How a marked message ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Fate {
+    epoch: Epoch,
+    accepted: Stamp,
+    was_delivered: bool,
+}
+wire_struct!(Fate { epoch, accepted, was_delivered });
+
+impl Keyed for Fate {
+    const KEPT_FOR_MS: u64 = RETIRE_AFTER.as_millis() as u64;
+    const STORE_BYTES_PER_KEY: u64 = 2048;
+
+    fn to_note(batch: KeyBatch<Self>) -> Note {
+        Note::Fates(batch)
+    }
+}
+
+/// What is known here of the message that another repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Double {
+    Delivered,
+    Expired,
+    Queued,
+    InDoubt,
+}
+
+impl Core {
+    /// The double of the message that is here from piece `first` on, if it has one.
+    pub(super) fn double_of(&self, id: FlowId, first: Seq, stamp: Stamp) -> Option<Double> {
+        self.find_double(id, *self.inbox.marks.get(&MessageId { flow: id, seq: first })?, stamp)
+    }
+
+    /// Ends a message as its double ended. Returns false if that has still to end, or there is no room.
+    pub(super) fn share_fate(&mut self, id: FlowId, message: Range<Seq>, double: Double) -> bool {
+        match double {
+            Double::Delivered if self.can_amend(id, 1) => self.amend(id, |tally| tally.delivered.insert(message)),
+            Double::Expired if self.can_amend(id, 1) => self.amend(id, |tally| tally.expired.insert(message)),
+            _ => return false,
+        }
+        self.wake_other_epochs(id);
+        true
+    }
+
+    /// Prepares to answer a question about a marked message. It must not be called expired if its double was
+    /// delivered, and otherwise no double may be delivered later. Returns false if that has to wait.
+    pub(super) fn close_marked(&mut self, id: FlowId, marked: &Marked, asked_at: Stamp) -> bool {
+        let message = marked.first..marked.first.saturating_add(marked.pieces.into());
+        if !self.may_record(id, marked.first) || self.ledger_mut(id).tally.arrived().contains(marked.first) {
+            return true;
+        }
+        let accepted = self.clock.stamp(Age::default().plus(self.clock.age(asked_at).least).plus(marked.age_ms));
+        match self.find_double(id, marked.mark, accepted) {
+            Some(Double::InDoubt) => self.cast_doubt(id, &message.into()),
+            Some(double) => self.share_fate(id, message, double),
+            // If the application turns out to have it, that takes the place of this.
+            None if self.can_amend(id, 8) => {
+                self.note_fates(id, [(marked.mark, accepted)], false);
+                true
+            }
+            None => false,
+        }
+    }
+
+    /// Room for [`Core::note_marks_delivered`].
+    pub(super) fn fates_bytes(&self, id: FlowId, pieces: &Ranges) -> usize {
+        self.marks_among(id, pieces).count() * (KEY_BYTES + 1) + KEY_BYTES
+    }
+
+    /// The application has `pieces`, which are still here.
+    pub(super) fn note_marks_delivered(&mut self, id: FlowId, pieces: &Ranges) {
+        let with_stamp = |(seq, mark)| Some((mark, self.flows.get(&id)?.get(seq)?.stamp));
+        let marks: Vec<_> = self.marks_among(id, pieces).filter_map(with_stamp).collect();
+        if !marks.is_empty() {
+            self.note_fates(id, marks, true);
+        }
+    }
+
+    /// Forgets the marks of `pieces`, whose doubles may have been waiting for them.
+    pub(super) fn drop_marks(&mut self, id: FlowId, pieces: &Ranges) {
+        if self.inbox.marks.extract_if(messages_of(id), |one, _| pieces.contains(one.seq)).count() > 0 {
+            self.wake_other_epochs(id);
+        }
+    }
+
+    pub(super) fn forget_old_marks(&mut self) {
+        self.inbox.marks.retain(|id, _| self.flows.get(&id.flow).is_some_and(|flow| flow.held.contains(id.seq)));
+        self.inbox.fates.forget_old(&self.clock, &mut self.vault);
+    }
+
+    fn find_double(&self, id: FlowId, mark: Mark, accepted: Stamp) -> Option<Double> {
+        let is_retry = |epoch: Epoch, stamp: Stamp| {
+            let (one, other) = self.clock.ages_together(stamp, accepted);
+            epoch != id.epoch && one.least.abs_diff(other.least) < RETRIED_WITHIN_MS
+        };
+        let others = self.inbox.ledgers.range(every_epoch_of(id)).filter(|(other, _)| **other != id);
+        let mut here = others.flat_map(|(&other, ledger)| {
+            self.inbox.marks.range(messages_of(other)).filter(|(_, one)| **one == mark).filter_map(move |(first, _)| {
+                let flow = self.flows.get(&other)?;
+                flow.get(first.seq).filter(|held| is_retry(other.epoch, held.stamp))?;
+                let queued = ledger.queued.contains(first.seq).then_some(Double::Queued);
+                queued.or(flow.in_doubt.contains(first.seq).then_some(Double::InDoubt))
+            })
+        });
+        let fate = self.inbox.fates.get(&key_of(id, mark)).filter(|fate| is_retry(fate.epoch, fate.accepted));
+        fate.map(|fate| if fate.was_delivered { Double::Delivered } else { Double::Expired }).or_else(|| here.next())
+    }
+
+    fn marks_among(&self, id: FlowId, pieces: &Ranges) -> impl Iterator<Item = (Seq, Mark)> {
+        let within =
+            move |range: Range<Seq>| MessageId { flow: id, seq: range.start }..MessageId { flow: id, seq: range.end };
+        pieces.iter().flat_map(move |range| self.inbox.marks.range(within(range))).map(|(id, &mark)| (id.seq, mark))
+    }
+
+    fn note_fates(&mut self, id: FlowId, marks: impl IntoIterator<Item = (Mark, Stamp)>, was_delivered: bool) {
+        for (mark, accepted) in marks {
+            let fate = Fate { epoch: id.epoch, accepted, was_delivered };
+            self.inbox.fates.insert(key_of(id, mark), fate, &self.clock, &mut self.vault);
+        }
+        self.inbox.fates.flush(&self.clock, &mut self.vault);
+    }
+}
+
+fn key_of(id: FlowId, mark: Mark) -> Digest {
+    let mut key = Digest::default();
+    key[..4].copy_from_slice(&id.source.0.to_le_bytes());
+    key[4..].copy_from_slice(&mark);
+    key
+}

@@ -1,0 +1,126 @@
+//! A bounded, durable memory by idempotency key. A source has one, so that a retry after a lost reply or a crash
+//! yields the same message. A destination has one for the retries that its sources could not recognise.
+
+use std::collections::{HashMap, VecDeque};
+
+use embermesh_bundle::{Malformed, MessageId, Reader, Wire};
+
+use crate::clock::Clock;
+use crate::notes::Note;
+use crate::vault::{Twins, Vault};
+
+const FEWEST_KEPT: u64 = 64;
+const MOST_KEPT: u64 = 262_144;
+const PER_BATCH: usize = 64;
+/// The most that one key and its value take in a note.
+pub const KEY_BYTES: usize = 40;
+pub const BATCH_BYTES: usize = PER_BATCH * KEY_BYTES;
+
+pub type Digest = [u8; 12];
+
+pub fn digest(key: &str) -> Digest {
+    let mut digest = Digest::default();
+    blake3::Hasher::new().update(key.as_bytes()).finalize_xof().fill(&mut digest);
+    digest
+}
+
+/// What is remembered under a key.
+pub trait Keyed: Wire + Copy {
+    /// Counted while the node runs, so a long outage does not use it up.
+    const KEPT_FOR_MS: u64;
+    const STORE_BYTES_PER_KEY: u64;
+
+    fn to_note(batch: KeyBatch<Self>) -> Note;
+}
+
+impl Keyed for MessageId {
+    const KEPT_FOR_MS: u64 = 3_600_000;
+    const STORE_BYTES_PER_KEY: u64 = 1024;
+
+    fn to_note(batch: KeyBatch<Self>) -> Note {
+        Note::Keys(batch)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct KeyBatch<V> {
+    pub steady_ms: u64,
+    /// Enough of the number of its commit to tell that from the one before.
+    pub commit: u8,
+    pub keys: Vec<(Digest, V)>,
+}
+
+impl<V: Wire> Wire for KeyBatch<V> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.steady_ms, self.commit).encode(out);
+        self.keys.encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { steady_ms: input.get()?, commit: input.get()?, keys: input.get()? })
+    }
+}
+
+#[derive(Debug)]
+pub struct Keys<V> {
+    values: HashMap<Digest, V>,
+    oldest_first: VecDeque<(u64, Vec<Digest>, Twins)>,
+    unwritten: Vec<(Digest, V)>,
+}
+
+impl<V> Default for Keys<V> {
+    fn default() -> Self {
+        Self { values: HashMap::new(), oldest_first: VecDeque::new(), unwritten: Vec::new() }
+    }
+}
+
+impl<V: Keyed> Keys<V> {
+    pub fn get(&self, key: &Digest) -> Option<V> {
+        self.values.get(key).copied()
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        self.unwritten.len() * KEY_BYTES
+    }
+
+    pub fn insert(&mut self, key: Digest, value: V, clock: &Clock, vault: &mut Vault) {
+        self.values.insert(key, value);
+        self.unwritten.push((key, value));
+        if self.unwritten.len() == PER_BATCH {
+            self.write(clock, vault);
+        }
+    }
+
+    /// Ends a request. Older keys make way first, so all of the latest request's are kept, however many.
+    pub fn flush(&mut self, clock: &Clock, vault: &mut Vault) {
+        self.write(clock, vault);
+        self.forget_old(clock, vault);
+    }
+
+    pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
+        let most = (vault.store().capacity_bytes() / V::STORE_BYTES_PER_KEY).clamp(FEWEST_KEPT, MOST_KEPT) as usize;
+        let latest_ms = self.oldest_first.back().map_or(0, |(at, ..)| *at);
+        while let Some((_, keys, twins)) = self.oldest_first.pop_front_if(|(at, keys, _)| {
+            let crowded_out = self.values.len().saturating_sub(keys.len()) >= most && *at < latest_ms;
+            crowded_out || clock.steady_ms().saturating_sub(*at) > V::KEPT_FOR_MS
+        }) {
+            keys.iter().for_each(|key| _ = self.values.remove(key));
+            vault.erase(twins);
+        }
+    }
+
+    pub fn recover(&mut self, batch: KeyBatch<V>, twins: Twins) {
+        let at = self.oldest_first.partition_point(|(at, ..)| *at <= batch.steady_ms);
+        self.oldest_first.insert(at, (batch.steady_ms, batch.keys.iter().map(|(key, _)| *key).collect(), twins));
+        self.values.extend(batch.keys);
+    }
+
+    fn write(&mut self, clock: &Clock, vault: &mut Vault) {
+        if !self.unwritten.is_empty() {
+            let (steady_ms, commit) = (clock.steady_ms(), vault.ticket().low_byte());
+            let batch = KeyBatch { steady_ms, commit, keys: std::mem::take(&mut self.unwritten) };
+            let digests = batch.keys.iter().map(|(key, _)| *key).collect();
+            self.oldest_first.push_back((steady_ms, digests, vault.write(&V::to_note(batch))));
+        }
+    }
+}
