@@ -58,3 +58,11 @@ pub trait Disk: Send + Sync + 'static {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+/// Without the zeros at its end.
+pub(crate) fn trim_zeros(mut bytes: &[u8]) -> &[u8] {
+    while let Some((rest, _)) = bytes.split_last_chunk().filter(|(_, last)| **last == [0; 16]) {
+        bytes = rest;
+    }
+    &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
+}

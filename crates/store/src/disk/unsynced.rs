@@ -6,6 +6,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use super::trim_zeros;
+
 const SECTOR_BYTES: u64 = 512;
 
 /// Files as their process sees them, with no notion of syncing. The methods mean what those of `Disk` do.
@@ -101,7 +103,7 @@ impl Change {
 fn contents(disk: &impl Files, file: u64, start: u64, end: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; end.saturating_sub(start) as usize];
     disk.read(file, start, &mut bytes)?;
-    bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+    bytes.truncate(trim_zeros(&bytes).len());
     Ok(bytes)
 }
 

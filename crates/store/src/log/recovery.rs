@@ -7,6 +7,7 @@ use super::entry::{self, Address, HEADER_BYTES, Kind, Mark, Tombstone};
 use super::index::{Place, Slot};
 use super::segments::{Segments, merge_tombstones};
 use crate::Disk;
+use crate::disk::trim_zeros;
 
 #[derive(Debug)]
 pub struct Recovered {
@@ -60,6 +61,8 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
 
 impl Survey {
     fn read_segment(&mut self, start: Address, bytes: &mut [u8]) {
+        // No entry starts among the zeros that lie ahead of the log's end.
+        let written_bytes = trim_zeros(bytes).len();
         let mut offset = 0;
         loop {
             let address = start.plus(offset as u64);
@@ -69,7 +72,7 @@ impl Survey {
             let Some(found) = found else {
                 self.gaps.push(address);
                 let is_entry = |&at: &usize| entry::read(start.plus(at as u64), &bytes[at..]).is_some();
-                let Some(next) = (offset + 1..bytes.len()).find(is_entry) else { return };
+                let Some(next) = (offset + 1..written_bytes).find(is_entry) else { return };
                 offset = next;
                 continue;
             };
