@@ -276,6 +276,8 @@ impl Core {
     }
 
     fn send_answer(&mut self, peer: NodeId, mut answer: Answer) {
+        // What is only in memory stays in the giver's custody until its notice.
+        answer.taken.subtract(&self.vault.lobby.pieces_of(answer.terms.flow));
         let refused_for_room = matches!(answer.refused, Some((Reason::StoreFull | Reason::DiskFull, _)));
         self.counters.custody_refused += u64::from(refused_for_room);
         if refused_for_room {
