@@ -136,8 +136,10 @@ impl<'a> Outlook<'a> {
                 return None;
             }
             // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
-            let hurries =
-                tier == Tier::Urgent && purpose == Purpose::Forward && self.flow.bytes_of(&pieces) < HURRIED_BYTES;
+            let hurries = tier == Tier::Urgent
+                && purpose == Purpose::Forward
+                && self.flow.bytes_of(&pieces) < HURRIED_BYTES
+                && pieces.intersection(&self.flow.attested.0).is_empty();
             let unshared = pieces.intersection(if hurries { &self.flow.custody } else { &self.flow.unshared });
             let skips_offer =
                 !unshared.is_empty() && matches!(purpose, Purpose::Forward | Purpose::Lift | Purpose::Mirror);
