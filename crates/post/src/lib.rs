@@ -4,17 +4,17 @@
 //! reads the inbox or the reports itself. The console, GeoJSON and Cursor-on-Target are views of that picture. The
 //! MQTT bridge is different: it is an application, and takes that place.
 
-mod clock;
+pub mod clock;
 mod cot;
 pub mod http;
 mod mqtt;
-mod orders;
-mod picture;
+pub mod orders;
+pub mod picture;
 mod post;
 mod settings;
-mod shelf;
+pub mod shelf;
 mod watch;
 
 pub use post::Post;
 pub use settings::Settings;
-pub use watch::Watcher;
+pub use watch::{Calls, Watcher, trace};

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use axum::http::StatusCode;
 use embermesh_bundle::{Class, NodeId};
 use embermesh_client::json::{Base64, Message, Seconds};
+use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::{Envelope, Refusal, Reply, Request, Submission};
 use futures_util::future::try_join_all;
@@ -30,6 +31,28 @@ pub struct NewOrder {
     pub lifetime_s: Seconds,
     pub text: Option<String>,
     pub base64: Option<Base64>,
+}
+
+/// All that sending and cancelling need of a post, so that the fault search can run them in virtual time.
+pub trait Desk {
+    fn with<T>(&self, work: impl FnOnce(&mut Picture, Moment) -> T) -> T;
+    fn call(&self, request: Request) -> impl Future<Output = Result<Reply, Unavailable>>;
+    /// Returns once every change so far is synced.
+    fn save(&self) -> impl Future<Output = Result<(), Failure>>;
+}
+
+impl Desk for Post {
+    fn with<T>(&self, work: impl FnOnce(&mut Picture, Moment) -> T) -> T {
+        Post::with(self, work)
+    }
+
+    async fn call(&self, request: Request) -> Result<Reply, Unavailable> {
+        self.node.call(request).await
+    }
+
+    async fn save(&self) -> Result<(), Failure> {
+        Post::save(self).await
+    }
 }
 
 impl Post {
@@ -60,7 +83,7 @@ impl Post {
     pub(crate) async fn send_order(&self, order: NewOrder) -> Result<(), Failure> {
         let post = self.clone();
         let sent = tokio::spawn(async move { post.send_in_turn(order).await }).await;
-        sent.unwrap_or(Err(embermesh_daemon::Unavailable.into()))
+        sent.unwrap_or(Err(Unavailable.into()))
     }
 
     async fn send_in_turn(&self, NewOrder { group, key, lifetime_s, text, base64 }: NewOrder) -> Result<(), Failure> {
@@ -68,60 +91,68 @@ impl Post {
         let message = Message { to: self.me, class: Class::Task, lifetime_s, key: None, receipt: true, text, base64 };
         let pattern = Submission::try_from(message).map_err(Failure::bad_request)?;
         let _turn = self.sending.lock().await;
-        let (is_new, unsent) = self.with(|picture, now| begin(picture, now, &key, group, &pattern))?;
-        // The members are on disk before any is tasked, so a retry after a crash means the same ones.
-        self.save().await?;
-        // The node may remember a key for longer than the post remembers its order.
-        let key_prefix = format!("\0order {key} {}", digest(&pattern));
-        for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
-            let task_for = |&to: &NodeId| Submission {
-                envelope: Envelope { to, key: Some(format!("{key_prefix} {to}")), ..pattern.envelope },
-                body: pattern.body.clone(),
-            };
-            let answers = match self.node.call(Request::Submit(members.iter().map(task_for).collect())).await? {
-                Reply::Submitted(answers) => answers,
-                other => return Err(other.into()),
-            };
-            // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
-            let is_hopeless = |answer: &Result<_, Refusal>| answer.as_ref().is_err_and(|it| !it.is_temporary());
-            if let Some(Err(refusal)) =
-                answers.first().filter(|_| is_new && index == 0 && answers.iter().all(is_hopeless))
-            {
-                self.with(|picture, _| picture.groups.orders.remove(&key));
-                return Err(refusal.clone().into());
-            }
-            self.with(|picture, _| {
-                let order = picture.groups.orders.edit(&key)?;
-                answers.iter().flatten().for_each(|&id| picture.tasks.join_order(id, order.number));
-                order.members.extend(members.iter().copied().zip(answers.into_iter().map(Some)));
-                Some(())
-            });
-        }
-        // The tasks are accepted whatever this says, and the node's own keys still cover a retry.
-        let _ = self.save().await;
-        Ok(())
+        send(self, key, group, pattern).await
     }
 
-    /// Ends the lifetime of each of the order's tasks that has no outcome yet.
     pub(crate) async fn cancel_order(&self, key: &String) -> Result<(), Failure> {
         let _turn = self.sending.lock().await;
-        let open: Vec<_> = self.with(|picture, _| {
-            let order = picture.groups.orders.edit(key).ok_or_else(|| unknown("order", key))?;
-            order.cancelled = true;
-            let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
-            Ok::<_, Failure>(order.ids().filter(is_open).collect())
-        })?;
-        for tasks in open.chunks(TASKS_PER_BATCH) {
-            for reply in try_join_all(tasks.iter().map(|&id| self.node.call(Request::Cancel(id)))).await? {
-                match reply {
-                    // One that the node no longer holds has just had its outcome.
-                    Reply::Done | Reply::Refused(Refusal::UnknownMessage) => {}
-                    other => return Err(other.into()),
-                }
+        cancel(self, key).await
+    }
+}
+
+/// Sends `pattern` to each member of the group that has not been sent it under this key. One call runs at a time.
+pub async fn send(desk: &impl Desk, key: String, group: String, pattern: Submission) -> Result<(), Failure> {
+    let (is_new, unsent) = desk.with(|picture, now| begin(picture, now, &key, group, &pattern))?;
+    // The members are on disk before any is tasked, so a retry after a crash means the same ones.
+    desk.save().await?;
+    // The node may remember a key for longer than the post remembers its order.
+    let key_prefix = format!("\0order {key} {}", digest(&pattern));
+    for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
+        let task_for = |&to: &NodeId| Submission {
+            envelope: Envelope { to, key: Some(format!("{key_prefix} {to}")), ..pattern.envelope },
+            body: pattern.body.clone(),
+        };
+        let answers = match desk.call(Request::Submit(members.iter().map(task_for).collect())).await? {
+            Reply::Submitted(answers) => answers,
+            other => return Err(other.into()),
+        };
+        // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
+        let is_hopeless = |answer: &Result<_, Refusal>| answer.as_ref().is_err_and(|it| !it.is_temporary());
+        if let Some(Err(refusal)) = answers.first().filter(|_| is_new && index == 0 && answers.iter().all(is_hopeless))
+        {
+            desk.with(|picture, _| picture.groups.orders.remove(&key));
+            return Err(refusal.clone().into());
+        }
+        desk.with(|picture, _| {
+            let order = picture.groups.orders.edit(&key)?;
+            answers.iter().flatten().for_each(|&id| picture.tasks.join_order(id, order.number));
+            order.members.extend(members.iter().copied().zip(answers.into_iter().map(Some)));
+            Some(())
+        });
+    }
+    // The tasks are accepted whatever this says, and the node's own keys still cover a retry.
+    let _ = desk.save().await;
+    Ok(())
+}
+
+/// Ends the lifetime of each of the order's tasks that has no outcome yet.
+pub async fn cancel(desk: &impl Desk, key: &String) -> Result<(), Failure> {
+    let open: Vec<_> = desk.with(|picture, _| {
+        let order = picture.groups.orders.edit(key).ok_or_else(|| unknown("order", key))?;
+        order.cancelled = true;
+        let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
+        Ok::<_, Failure>(order.ids().filter(is_open).collect())
+    })?;
+    for tasks in open.chunks(TASKS_PER_BATCH) {
+        for reply in try_join_all(tasks.iter().map(|&id| desk.call(Request::Cancel(id)))).await? {
+            match reply {
+                // One that the node no longer holds has just had its outcome.
+                Reply::Done | Reply::Refused(Refusal::UnknownMessage) => {}
+                other => return Err(other.into()),
             }
         }
-        self.save().await
     }
+    desk.save().await
 }
 
 /// Returns whether the order is new, and the members that still need their task.

@@ -14,9 +14,10 @@ use serde::de::DeserializeOwned;
 const CAP_BYTES: u64 = 512 << 20;
 
 /// A row's table and key, with its value unless it was removed. Keys and values are JSON, which has no raw newline.
+#[derive(Clone)]
 pub struct Row {
-    name: String,
-    value: Option<String>,
+    pub name: String,
+    pub value: Option<String>,
 }
 
 /// A map that notes which rows have changed.

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use crate::Post;
 use crate::clock::Moment;
+use crate::orders::Desk;
 use crate::picture::history::SAMPLE_EVERY;
 use crate::picture::{Excerpt, Picture};
 
@@ -22,8 +23,12 @@ const SAMPLES_PER_TRACE: usize = 5;
 /// Sees every request and reply, and changes none.
 pub struct Watcher {
     post: Post,
-    awaited: HashMap<RequestId, Awaited>,
+    calls: Calls,
 }
+
+/// The requests that have had no reply yet.
+#[derive(Default)]
+pub struct Calls(HashMap<RequestId, Awaited>);
 
 /// What a reply will not repeat from its request.
 enum Awaited {
@@ -34,12 +39,22 @@ enum Awaited {
 
 impl Watcher {
     pub fn new(post: Post) -> Self {
-        Self { post, awaited: HashMap::new() }
+        Self { post, calls: Calls::default() }
     }
 }
 
 impl Observer for Watcher {
     fn request(&mut self, id: RequestId, request: &Request) {
+        self.calls.begin(id, request);
+    }
+
+    fn reply(&mut self, id: RequestId, reply: &Reply) {
+        self.post.with(|picture, now| self.calls.end(id, reply, picture, now));
+    }
+}
+
+impl Calls {
+    pub fn begin(&mut self, id: RequestId, request: &Request) {
         let awaited = match request {
             Request::Submit(batch) => {
                 let tasks = batch.iter().enumerate().filter(|(_, one)| one.envelope.class == Class::Task);
@@ -48,14 +63,13 @@ impl Observer for Watcher {
             }
             &Request::Cancel(message) => Awaited::Cancel(message),
             // A node that is reopened numbers its requests afresh.
-            _ => return drop(self.awaited.remove(&id)),
+            _ => return drop(self.0.remove(&id)),
         };
-        self.awaited.insert(id, awaited);
+        self.0.insert(id, awaited);
     }
 
-    fn reply(&mut self, id: RequestId, reply: &Reply) {
-        let awaited = self.awaited.remove(&id);
-        self.post.with(|picture, now| learn(picture, now, awaited, reply));
+    pub fn end(&mut self, id: RequestId, reply: &Reply, picture: &mut Picture, now: Moment) {
+        learn(picture, now, self.0.remove(&id), reply);
     }
 }
 
@@ -98,10 +112,10 @@ fn learn(picture: &mut Picture, now: Moment, mut awaited: Option<Awaited>, reply
 }
 
 /// Asks the node about these tasks. The [`Watcher`] sees the answers. Returns why each waits, if it does.
-pub async fn trace(post: &Post, tasks: &[MessageId]) -> Result<HashMap<MessageId, String>, Unavailable> {
+pub async fn trace(post: &impl Desk, tasks: &[MessageId]) -> Result<HashMap<MessageId, String>, Unavailable> {
     let mut reasons = HashMap::new();
     for some in tasks.chunks(TRACES_AT_ONCE) {
-        for reply in try_join_all(some.iter().map(|&id| post.node.call(Request::Trace(id)))).await? {
+        for reply in try_join_all(some.iter().map(|&id| post.call(Request::Trace(id)))).await? {
             if let Reply::Trace(trace) = reply {
                 reasons.extend(trace.waiting_for.map(|reason| (trace.id, reason)));
             }

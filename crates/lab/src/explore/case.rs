@@ -9,6 +9,7 @@ use embermesh_node::api::{Reply, Request};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, FaultKind, Workload};
 
+use super::drill::{self, Order};
 use crate::check::{Findings, Promise};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
 use crate::{EventKind, Msg, Record, Script, Summary};
@@ -32,6 +33,8 @@ pub struct Case {
     pub(super) twists: Vec<(f64, Twist)>,
     /// Whether the links and disks are fast enough for the 30 s promise to be possible.
     pub(super) timely: bool,
+    /// If there are any, they take the place of the workload's traffic.
+    pub(super) orders: Vec<Order>,
 }
 
 /// What a workload cannot express.
@@ -83,9 +86,14 @@ impl Case {
     }
 
     pub fn play(&self) -> Result<Trial, Stuck> {
-        let mut mesh = Mesh::new(Arc::new(Script::new(self.workload.clone())), self.options)?;
-        self.storm(&mut mesh)?;
-        let mut findings = self.settle(&mut mesh)?;
+        let (mesh, mut findings) = if self.orders.is_empty() {
+            let mut mesh = Mesh::new(Arc::new(Script::new(self.workload.clone())), self.options)?;
+            self.storm(&mut mesh)?;
+            let findings = self.settle(&mut mesh)?;
+            (mesh, findings)
+        } else {
+            drill::play(self, &self.orders)
+        };
         // A failed commit is a crash like any other, but only the run can say when it struck.
         let crash = |&Spotlight { node, t_s }| Fault { at_s: t_s, node, kind: FaultKind::Kill, for_s: 0.0, value: 0.0 };
         let mut as_played = self.workload.clone();
@@ -103,12 +111,16 @@ impl Case {
     /// Roughly how much there is to read when it fails.
     pub(super) fn size(&self) -> usize {
         let Workload { nodes, faults, traffic, .. } = &self.workload;
-        2 * (nodes.len() + faults.len() + self.twists.len()) + traffic.len()
+        2 * (nodes.len() + faults.len() + self.twists.len()) + traffic.len() + self.orders.len()
+    }
+
+    pub(super) fn spoil_air(&self, mesh: &mut Mesh) {
+        mesh.airspace().set_mischief(self.mischief);
+        self.one_way.iter().for_each(|contact| mesh.airspace().add_contact(contact, true));
     }
 
     fn storm(&self, mesh: &mut Mesh) -> Result<(), Stuck> {
-        mesh.airspace().set_mischief(self.mischief);
-        self.one_way.iter().for_each(|contact| mesh.airspace().add_contact(contact, true));
+        self.spoil_air(mesh);
         let mut agenda = Vec::new();
         for &(at_s, twist) in &self.twists {
             agenda.push((at_s, twist, true));
@@ -136,7 +148,7 @@ impl Case {
     }
 
     /// What goes to or comes from a node that lost its disk may stay for good: in doubt, or with nobody to take it.
-    fn kept_its_disk(&self, node: NodeId) -> bool {
+    pub(super) fn kept_its_disk(&self, node: NodeId) -> bool {
         let loses = |kind| matches!(kind, FaultKind::Destroy | FaultKind::Wipe | FaultKind::Rollback);
         !self.workload.faults.iter().any(|fault| fault.node == node && loses(fault.kind))
     }
@@ -237,6 +249,7 @@ impl fmt::Display for Case {
             Twist::Cancel { row } => (at_s, format!("cancel the first message sent at {}", workload.traffic[row].at_s)),
             _ => (at_s, format!("{twist:?}")),
         }));
+        lines.extend(self.orders.iter().map(|order| (order.at_s, format!("{order:?}"))));
         lines.sort_by(|one, other| one.0.total_cmp(&other.0));
         lines.iter().try_for_each(|(at_s, line)| writeln!(f, "{at_s:9.3} {line}"))
     }

@@ -10,7 +10,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::FIRST_DRILL;
 use super::case::{Case, QUIET_S, Twist};
+use super::drill::Order;
 use crate::sim::Options;
 
 const DAY_S: f64 = 86_400.0;
@@ -27,11 +29,14 @@ impl Case {
         let heal_s = *[20.0, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty");
         let mut draw = Draw { dice, heal_s, workload: Workload { seed, ..Workload::default() } };
         draw.mesh();
-        draw.traffic();
+        let orders = if seed >= FIRST_DRILL { draw.orders() } else { Vec::new() };
+        if orders.is_empty() {
+            draw.traffic();
+        }
         draw.faults();
         draw.workload.contacts = draw.contacts(2 * draw.workload.nodes.len());
         let one_way = if draw.chance(0.3) { draw.contacts(3) } else { Vec::new() };
-        let twists = draw.twists();
+        let mut twists = draw.twists();
         let mischief = Mischief {
             duplicate: draw.pick(&[0.0, 0.0, 0.05, 0.3]),
             reorder: draw.pick(&[0.0, 0.0, 0.05, 0.3]),
@@ -43,7 +48,11 @@ impl Case {
         let timely =
             draw.heal() && commit_time.max(call_time).as_millis() < 100 && mischief.most_lateness.as_secs() < 5;
         let options = Options { tuning, commit_time, call_time };
-        Self { workload: draw.workload, options, heal_s, mischief, one_way, twists, timely }
+        if !orders.is_empty() {
+            twists.retain(|(_, twist)| matches!(twist, Twist::FailWrite(_) | Twist::FailSync(_)));
+            draw.workload.traffic.iter_mut().for_each(|row| row.count = 0);
+        }
+        Self { workload: draw.workload, options, heal_s, mischief, one_way, twists, timely, orders }
     }
 }
 
@@ -104,6 +113,24 @@ impl Draw {
                 self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s });
             }
         }
+    }
+
+    /// Each also gets a row of traffic, by which the faults are aimed and the case is given its length.
+    fn orders(&mut self) -> Vec<Order> {
+        let nodes: Vec<NodeId> = self.workload.nodes.iter().map(|node| node.id).collect();
+        let mut orders = Vec::new();
+        for _ in 0..self.dice.random_range(1..=6) {
+            let size = self.dice.random_range(1..nodes.len());
+            let members: Vec<NodeId> = nodes[1..].choose_multiple(&mut self.dice, size).copied().collect();
+            let (at_s, bytes) = (self.moment(), self.pick(&[4, 300, 300, 5000]));
+            let lifetime_s = self.pick(&[5.0, 20.0, 60.0, DAY_S, 30.0 * DAY_S]);
+            let cancel_s = self.chance(0.2).then(|| self.heal_s.min(at_s + self.pick(&[0.01, 1.0, 10.0])));
+            let (from, to, kind, count) = (nodes[0], members[0], Class::Task, size as u64);
+            self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s: 0.0 });
+            orders.push(Order { at_s, members, bytes: bytes as usize, lifetime_s, cancel_s });
+        }
+        orders.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
+        orders
     }
 
     fn faults(&mut self) {

@@ -1,6 +1,7 @@
 //! The fault search: small random meshes go through a storm of faults, are healed, and must then settle.
 
 mod case;
+mod drill;
 mod generate;
 mod shrink;
 
@@ -14,6 +15,10 @@ use rayon::prelude::*;
 
 pub use self::case::{Case, Symptom, Trial};
 
+/// The seeds from here on give drills: cases of orders to groups, and their results.
+pub const FIRST_DRILL: u64 = 1_000_000_000;
+/// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
+const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;
 /// Thousands of times what a case takes.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -22,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[derive(Debug, Default)]
 pub struct Search {
     pub tried: u64,
+    /// Those that were added to the seeds asked for.
+    pub drills: u64,
     pub failed: u64,
     /// By the symptom's name.
     pub failures: BTreeMap<String, Failures>,
@@ -43,8 +50,10 @@ pub struct Failures {
 /// A node in an endless loop cannot be stopped. Its seed is reported as failed, and its thread is left running.
 pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search)) -> Search {
     let (report, reports) = mpsc::channel();
+    let asked = seeds.clone();
+    let drill = |seed: u64| (seed < FIRST_DRILL && seed.is_multiple_of(SEEDS_A_DRILL)).then(|| FIRST_DRILL + seed);
     rayon::spawn(move || {
-        seeds.par_bridge().for_each(|seed| {
+        seeds.flat_map(move |seed| [Some(seed), drill(seed)]).flatten().par_bridge().for_each(|seed| {
             // Nobody listens once the search has given up.
             _ = report.send(Report::Began(seed));
             let case = Case::from_seed(seed, tuning);
@@ -57,6 +66,7 @@ pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search))
             Report::Began(seed) => _ = running.insert(seed),
             Report::Ended { seed, size, symptoms } => {
                 running.remove(&seed);
+                *(if asked.contains(&seed) { &mut search.tried } else { &mut search.drills }) += 1;
                 search.note(seed, size, symptoms);
                 watch(&search);
             }
@@ -64,6 +74,7 @@ pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search))
     }
     for seed in running {
         let detail = "a node is in an endless loop; the last line logged by a replay shows where".to_owned();
+        search.tried += u64::from(asked.contains(&seed));
         search.note(seed, 0, vec![Symptom { name: "never ends".to_owned(), detail }]);
     }
     search
@@ -76,7 +87,6 @@ enum Report {
 
 impl Search {
     fn note(&mut self, seed: u64, size: usize, symptoms: Vec<Symptom>) {
-        self.tried += 1;
         self.failed += u64::from(!symptoms.is_empty());
         for Symptom { name, detail } in symptoms {
             let none_yet =

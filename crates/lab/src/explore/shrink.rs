@@ -9,7 +9,9 @@ use crate::sim::Options;
 /// Simplifies the item at an index, or returns `None` if there is no such item.
 type Cut = fn(&mut Case, usize) -> Option<()>;
 
-const CUTS: [Cut; 9] = [
+const CUTS: [Cut; 11] = [
+    |case, index| remove(&mut case.orders, index),
+    |case, index| case.orders.get_mut(index).map(|order| order.cancel_s = None),
     |case, index| remove(&mut case.twists, index),
     |case, index| remove(&mut case.workload.faults, index),
     |case, index| remove(&mut case.one_way, index),

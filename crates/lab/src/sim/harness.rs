@@ -86,6 +86,10 @@ impl Harness {
         &mut self.mesh
     }
 
+    pub fn into_mesh(self) -> Mesh {
+        self.mesh
+    }
+
     /// On the first radio, without loss, until it is cut.
     pub fn connect(&mut self, a: u32, b: u32) {
         self.connect_with_loss(a, b, 0.0);
@@ -178,9 +182,13 @@ impl Harness {
         self.inbox(node).iter().filter_map(id).collect()
     }
 
+    pub fn reports(&self, node: u32) -> &[Report] {
+        &self.readers[&node].reports
+    }
+
     /// What the source has been told about a message, in order.
     pub fn outcomes(&self, id: MessageId) -> Vec<Outcome> {
-        let reports = self.readers[&id.flow.source.0].reports.iter();
+        let reports = self.reports(id.flow.source.0).iter();
         reports.filter(|report| report.id == id).map(|report| report.outcome.clone()).collect()
     }
 

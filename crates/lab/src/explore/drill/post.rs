@@ -1,0 +1,152 @@
+//! The post of a drill, and its operator, who does one thing at a time and repeats it until it has worked.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_node::api::{Envelope, Submission};
+use embermesh_post::orders::{self, Desk};
+
+use super::Order;
+use super::desk::{Shelf, SimulatedDesk};
+use crate::faults::Action;
+use crate::sim::Harness;
+
+const RETRY_AFTER_S: f64 = 1.0;
+const SAVE_TAKES_S: f64 = 0.05;
+const SAVE_EVERY_S: f64 = 1.0;
+const TRACE_EVERY_S: f64 = 10.0;
+
+/// Says whether it worked.
+type Job = Pin<Box<dyn Future<Output = bool>>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Errand {
+    Send,
+    Cancel,
+}
+
+pub struct Post {
+    pub node: NodeId,
+    /// `None` while it is down.
+    pub desk: Option<SimulatedDesk>,
+    /// Each with the number of its order.
+    pub errands: VecDeque<(Errand, usize)>,
+    /// When each errand was first tried.
+    pub tried_s: BTreeMap<(Errand, usize), f64>,
+    /// The tasks of which a report was read, and then lost in a crash before it was saved.
+    pub forgotten: BTreeSet<MessageId>,
+    job: Option<Job>,
+    tracing: Option<Job>,
+    shelf: Shelf,
+    snapshots: BTreeMap<usize, Shelf>,
+    /// Whether the shelf is on the same disk as the node's store.
+    shares_disk: bool,
+    reports_seen: usize,
+    unsaved: Vec<MessageId>,
+    retry_s: f64,
+    save_s: f64,
+    trace_s: f64,
+}
+
+impl Post {
+    pub fn new(node: NodeId, shares_disk: bool) -> Self {
+        let (errands, tried_s, forgotten, job, tracing, shelf, snapshots, unsaved) = Default::default();
+        let (desk, (reports_seen, retry_s, save_s, trace_s)) = (Some(SimulatedDesk::open(&shelf)), Default::default());
+        Self {
+            node,
+            desk,
+            errands,
+            tried_s,
+            forgotten,
+            job,
+            tracing,
+            shelf,
+            snapshots,
+            shares_disk,
+            reports_seen,
+            unsaved,
+            retry_s,
+            save_s,
+            trace_s,
+        }
+    }
+
+    pub fn suffer(&mut self, action: Action) {
+        match action {
+            Action::Kill => {
+                (self.desk, self.job, self.tracing) = Default::default();
+                self.forgotten.extend(self.unsaved.drain(..));
+            }
+            Action::Start => self.desk = Some(SimulatedDesk::open(&self.shelf)),
+            Action::Erase if self.shares_disk => self.shelf.clear(),
+            Action::Snapshot(number) => _ = self.snapshots.insert(number, self.shelf.clone()),
+            Action::Restore(number) if self.shares_disk => self.shelf.clone_from(&self.snapshots[&number]),
+            _ => {}
+        }
+    }
+
+    pub fn work(&mut self, harness: &mut Harness, orders: &[Order]) {
+        let Some(desk) = self.desk.clone() else { return };
+        let now_s = harness.mesh().now_s();
+        for report in &harness.reports(self.node.0)[self.reports_seen..] {
+            desk.with(|picture, _| picture.tasks.report(report));
+            self.unsaved.push(report.id);
+            self.reports_seen += 1;
+        }
+        if now_s >= self.save_s {
+            desk.save_to(&mut self.shelf);
+            self.unsaved.clear();
+            self.save_s = now_s + SAVE_EVERY_S;
+        }
+        if self.tracing.is_none() && now_s >= self.trace_s {
+            self.tracing = Some(Box::pin(trace(desk.clone())));
+            self.trace_s = now_s + TRACE_EVERY_S;
+        }
+        if let Some(&(errand, number)) = self.errands.front().filter(|_| self.job.is_none() && now_s >= self.retry_s) {
+            self.tried_s.entry((errand, number)).or_insert(now_s);
+            self.job = Some(Box::pin(run(desk.clone(), errand, number, orders[number].clone())));
+        }
+        loop {
+            poll(&mut self.tracing);
+            match poll(&mut self.job) {
+                Some(true) => _ = self.errands.pop_front(),
+                Some(false) => self.retry_s = now_s + RETRY_AFTER_S,
+                None => {}
+            }
+            if !desk.exchange(harness.mesh(), self.node) {
+                break;
+            }
+        }
+        if desk.wants_save() {
+            self.save_s = self.save_s.min(now_s + SAVE_TAKES_S);
+        }
+    }
+}
+
+fn poll(job: &mut Option<Job>) -> Option<bool> {
+    let Poll::Ready(worked) = job.as_mut()?.as_mut().poll(&mut Context::from_waker(Waker::noop())) else { return None };
+    *job = None;
+    Some(worked)
+}
+
+async fn trace(desk: SimulatedDesk) -> bool {
+    let open: Vec<_> = desk.with(|picture, _| picture.tasks.open().collect());
+    embermesh_post::trace(&desk, &open).await.is_ok()
+}
+
+async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order) -> bool {
+    let key = number.to_string();
+    if errand == Errand::Cancel {
+        let is_forgotten = desk.with(|picture, _| !picture.groups.orders.contains_key(&key));
+        return is_forgotten || orders::cancel(&desk, &key).await.is_ok();
+    }
+    desk.with(|picture, _| picture.groups.members.insert(key.clone(), order.members.iter().copied().collect()));
+    let lifetime = Duration::from_secs_f64(order.lifetime_s);
+    let envelope = Envelope { to: NodeId(0), class: Class::Task, lifetime, key: None, receipt: true };
+    let pattern = Submission { envelope, body: vec![number as u8; order.bytes] };
+    orders::send(&desk, key.clone(), key.clone(), pattern).await.is_ok()
+        && desk.with(|picture, _| picture.groups.orders[&key].ids().count() == order.members.len())
+}
