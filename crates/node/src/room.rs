@@ -31,7 +31,7 @@ const PASSING_SHARE: u64 = 3;
 const ONE_FLOW_SHARE: u64 = 40;
 const RECENT_MS: u64 = 30_000;
 
-/// What a message is to its destination. One in doubt may stay for weeks, so it stops below the node's own.
+/// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
     InDoubt,
@@ -111,6 +111,7 @@ impl Core {
     /// Whether a whole message for this node fits beside the others that have begun to arrive.
     pub fn admit_whole(&self, arrival: Arrival, bytes: u64) -> Result<(), Full> {
         let level = match arrival {
+            Arrival::InDoubt if self.bytes_in_doubt() + bytes < self.share(PASSING_SHARE) => URGENT,
             Arrival::InDoubt => MIRRORS,
             Arrival::Ordinary => PASSING,
             Arrival::Urgent => URGENT,
@@ -152,14 +153,16 @@ impl Core {
         if self.vault.has_room_for(bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
     }
 
+    fn bytes_in_doubt(&self) -> u64 {
+        self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(&flow.in_doubt)).sum()
+    }
+
     /// How full the store may be for a few bytes of this node's own, if they will soon be gone again.
     fn level_for_own_trickle(&self, id: FlowId, bytes: u64) -> u64 {
-        let mut flows = self.flows.range(flows_to(id.destination)).map(|(_, flow)| flow);
-        let has_doubt = flows.clone().any(|flow| !flow.in_doubt.is_empty());
+        let has_doubt = self.flows.range(flows_to(id.destination)).any(|(_, flow)| !flow.in_doubt.is_empty());
         if !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) {
             0
-        } else if has_doubt && bytes < self.share(PASSING_SHARE) && flows.all(|flow| self.own_bytes_waiting(flow) == 0)
-        {
+        } else if has_doubt && bytes < self.share(PASSING_SHARE) {
             // The keys of all that passes stay for an hour, and in a small store they outgrow the lower level.
             URGENT
         } else {
