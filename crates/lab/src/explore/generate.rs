@@ -15,6 +15,7 @@ use super::case::{Case, QUIET_S, Twist};
 use super::drill::Order;
 use crate::sim::Options;
 
+const HOUR_S: f64 = 3600.0;
 const DAY_S: f64 = 86_400.0;
 /// For routes to form, silent holders to be noticed, and short lifetimes to end and be reported.
 const SETTLE_S: f64 = 300.0;
@@ -109,7 +110,7 @@ impl Draw {
             for _ in 0..if kind == Class::Task { self.pick(&[1, 2, 3]) } else { 1 } {
                 let at_s = if self.chance(0.1) { -100.0 } else { self.moment() };
                 let every_s = milliseconds((self.heal_s - at_s.max(0.0)) / count as f64 * self.pick(&[0.0, 0.1, 1.0]));
-                let lifetime_s = self.pick(&[5.0, 20.0, 60.0, 3600.0, 30.0 * DAY_S]);
+                let lifetime_s = self.pick(&[5.0, 20.0, 60.0, HOUR_S, 30.0 * DAY_S]);
                 self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s });
             }
         }
@@ -204,7 +205,10 @@ impl Draw {
         let round_trips_s =
             self.workload.radios.iter().map(|radio| radio.delay_ms).fold(0.0, f64::max) * bytes as f64 / 4e6;
         let settle_s = if nodes.len() < self.workload.nodes.len() { SETTLE_S + SPREADING_S } else { SETTLE_S };
-        let end_s = ((self.heal_s + settle_s + 8.0 * (one_hop_s + round_trips_s) + QUIET_S) / 10.0).ceil() * 10.0;
+        let quiet_s = self.heal_s + settle_s + 8.0 * (one_hop_s + round_trips_s);
+        // Lifetimes of an hour end, and questions are renewed, on the hour. What that sends must settle too.
+        let hour_s = ((quiet_s + QUIET_S) / HOUR_S).floor() * HOUR_S;
+        let end_s = ((quiet_s.max(hour_s + self.heal_s + settle_s) + QUIET_S) / 10.0).ceil() * 10.0;
         self.workload.duration_s = end_s;
 
         for index in 1..nodes.len() {
