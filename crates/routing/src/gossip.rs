@@ -1,6 +1,6 @@
 //! What routers tell their neighbours.
 
-use embermesh_bundle::{NodeId, Role, wire_enum, wire_struct};
+use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_enum, wire_struct};
 
 /// The most entries in one list, which keeps a record short enough not to delay a task.
 pub(crate) const MAX_ENTRIES: usize = 128;
@@ -25,6 +25,11 @@ pub enum Gossip {
     },
     /// The sender has no trail to these.
     TrailsLost(Vec<NodeId>),
+    /// Somebody has long been looking for each of these.
+    RollCall {
+        wanted: Nodes,
+        hops_left: u8,
+    },
 }
 wire_enum!(Gossip {
     0 => Adverts(adverts),
@@ -33,6 +38,7 @@ wire_enum!(Gossip {
     3 => Seek(seek),
     4 => Trail { destination, cost, answers },
     5 => TrailsLost(destinations),
+    6 => RollCall { wanted, hops_left },
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +79,7 @@ impl Serial {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SeekId {
     pub seeker: NodeId,
     pub number: u16,
@@ -85,6 +91,27 @@ pub struct Seek {
     pub id: SeekId,
     /// A search that skips the sensors costs a few percent of one that does not.
     pub hubs_only: bool,
+    /// For how much longer it is passed to new neighbours too.
+    pub young_ms: u16,
     pub wanted: Vec<NodeId>,
 }
-wire_struct!(Seek { id, hubs_only, wanted });
+wire_struct!(Seek { id, hubs_only, young_ms, wanted });
+
+/// Each is written as its step from the last, so in rising order most take one byte.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Nodes(pub Vec<NodeId>);
+
+impl Wire for Nodes {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let steps = self.0.iter().scan(0, |last, node| Some(node.0.wrapping_sub(std::mem::replace(last, node.0))));
+        steps.collect::<Vec<u32>>().encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let nodes = input.get::<Vec<u32>>()?.into_iter().scan(0_u32, |last, step| {
+            *last = last.wrapping_add(step);
+            Some(NodeId(*last))
+        });
+        Ok(Self(nodes.collect()))
+    }
+}

@@ -8,6 +8,8 @@ use smallvec::SmallVec;
 use crate::gossip::{Distance, Serial};
 
 const REFRESH_RETRY: Duration = Duration::from_secs(2);
+/// A lost route that a refresh may restore is not retracted for this long, which spares all that lie behind it.
+const MENDED_WITHIN: Duration = Duration::from_millis(300);
 
 /// What one neighbour advertises.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +40,8 @@ pub(crate) struct Gradient {
     /// The best that this node has advertised. A neighbour that beats it cannot be routing through here.
     best_advertised: Option<Distance>,
     last_refresh: Option<(Serial, Instant)>,
+    /// The cost of the route that has just been lost, and when to admit the loss.
+    mending: Option<(u32, Instant)>,
 }
 
 impl Gradient {
@@ -52,6 +56,7 @@ impl Gradient {
             downhill: SmallVec::new(),
             best_advertised: None,
             last_refresh: None,
+            mending: None,
         }
     }
 
@@ -66,13 +71,26 @@ impl Gradient {
     }
 
     /// Picks the cheapest feasible candidate, but stays with the present one unless it is clearly worse.
-    pub fn select(&mut self) {
+    pub fn select(&mut self, now: Instant) {
+        let lost = self.selected.map(|selected| (selected.distance().cost, now + MENDED_WITHIN));
         let present = self.selected.map(|selected| selected.via);
         let handicapped = |one: &&Candidate| {
             let cost = u64::from(one.distance().cost);
             (if Some(one.via) == present { cost * 9 } else { cost * 10 }, one.via)
         };
         self.selected = self.feasible().min_by_key(handicapped).copied();
+        let may_mend = self.selected.is_none() && self.starved().is_some();
+        self.mending = lost.or(self.mending).filter(|&(_, until)| may_mend && until > now);
+        self.changed_at = now;
+    }
+
+    pub fn is_mending(&self) -> bool {
+        self.mending.is_some()
+    }
+
+    /// What the neighbours take the route to cost.
+    pub fn cost(&self) -> Option<u32> {
+        self.selected.map(|selected| selected.distance().cost).or(self.mending.map(|(cost, _)| cost))
     }
 
     /// The selected candidate, then the others that are nearer than this node and not much dearer.
@@ -112,7 +130,9 @@ impl Gradient {
         !covered
     }
 
-    pub fn retry_at(&self) -> Option<Instant> {
-        self.last_refresh.map(|(_, at)| at + REFRESH_RETRY)
+    /// When to select again even if nothing is heard.
+    pub fn review_at(&self) -> Option<Instant> {
+        let retry_at = self.starved().and(self.last_refresh).map(|(_, at)| at + REFRESH_RETRY);
+        self.mending.map(|(_, until)| until).into_iter().chain(retry_at).min()
     }
 }

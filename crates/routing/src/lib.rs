@@ -3,14 +3,16 @@
 //! While a path exists, [`Router`] finds it and one copy follows it. Across gaps, a [`Scheme`] decides which
 //! neighbours are worth a copy.
 
+mod floods;
 mod gossip;
 mod gradient;
 pub mod policy;
+mod quests;
 mod router;
-mod search;
+mod table;
 mod trails;
 
 pub use gossip::Gossip;
 pub use policy::{Appetite, Encounter, Policy, Profile, Scheme, Visit};
+pub use quests::Zeal;
 pub use router::{Hop, Router};
-pub use search::Zeal;

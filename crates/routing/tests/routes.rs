@@ -15,12 +15,14 @@ struct Mesh {
     roles: Vec<Role>,
     in_flight: BTreeMap<(u32, u32), VecDeque<Gossip>>,
     now: Instant,
+    /// Records delivered so far.
+    heard: usize,
 }
 
 impl Mesh {
     fn new(roles: Vec<Role>) -> Self {
         let routers = (0..).zip(&roles).map(|(node, &role)| Router::new(NodeId(node), role, 0)).collect();
-        Self { routers, roles, in_flight: BTreeMap::new(), now: Instant::ZERO }
+        Self { routers, roles, in_flight: BTreeMap::new(), now: Instant::ZERO, heard: 0 }
     }
 
     fn toggle(&mut self, a: u32, b: u32, airtime_us: u32) {
@@ -44,6 +46,7 @@ impl Mesh {
         for (&(from, to), queue) in &mut self.in_flight {
             queue.extend(self.routers[from as usize].next_gossip(NodeId(to)));
             if let Some(gossip) = queue.pop_front_if(|_| delivers()) {
+                self.heard += 1;
                 self.routers[to as usize].hear(NodeId(from), gossip, self.now);
                 self.routers[to as usize].settle(self.now);
             }
@@ -126,4 +129,76 @@ fn a_search_reaches_the_far_end_of_an_island_too_large_to_know() {
     mesh.toggle(60, 61, 8000);
     mesh.run_for(5);
     assert_eq!(mesh.routers[0].route(NodeId(80)), None, "the trail is withdrawn all the way back");
+}
+
+/// Trucks in a line, each with a sensor of its own, which is numbered `trucks` higher.
+fn convoy(trucks: u32) -> Mesh {
+    let mut mesh = Mesh::new([vec![Role::Truck; trucks as usize], vec![Role::Sensor; trucks as usize + 1]].concat());
+    (1..trucks).for_each(|truck| mesh.toggle(truck - 1, truck, 400));
+    (0..trucks).for_each(|truck| mesh.toggle(truck, trucks + truck, 8000));
+    mesh.run_for(1);
+    mesh
+}
+
+#[test]
+fn a_roll_call_finds_every_connected_node_for_every_caller() {
+    for seed in 0..40 {
+        let mut mesh = churned(seed);
+        mesh.run_for(10);
+        for (caller, node) in (0..20).step_by(3).flat_map(|caller| (1..20).map(move |node| (caller, node))) {
+            if !mesh.leads(caller, node) {
+                mesh.routers[caller as usize].seek(NodeId(node), false, Zeal::Patient, mesh.now);
+            }
+        }
+        mesh.run_for(50);
+        for caller in (0..20).step_by(3) {
+            let found: BTreeSet<u32> = (0..20).filter(|&node| mesh.leads(caller, node)).collect();
+            assert_eq!(found, mesh.connected_to(caller), "seed {seed}, caller {caller}");
+        }
+    }
+}
+
+#[test]
+fn a_roll_call_costs_no_more_for_being_made_by_many() {
+    let mut mesh = convoy(100);
+    let (absent, before) = (NodeId(200), mesh.heard);
+    mesh.routers[..100].iter_mut().for_each(|router| router.seek(absent, false, Zeal::Patient, mesh.now));
+    mesh.run_for(100);
+    assert_eq!(mesh.heard - before, 2 * 99, "one record each way on each link between trucks");
+}
+
+#[test]
+fn the_answer_to_a_roll_call_stops_it_near_its_caller() {
+    let mut mesh = convoy(100);
+    let before = mesh.heard;
+    mesh.routers[50].seek(NodeId(153), false, Zeal::Patient, mesh.now);
+    mesh.run_for(100);
+    assert!(mesh.leads(50, 153));
+    assert!(mesh.heard - before < 20, "{} records", mesh.heard - before);
+}
+
+#[test]
+fn a_search_crosses_a_link_that_comes_just_after_it() {
+    let mut mesh = convoy(6);
+    mesh.toggle(2, 3, 400);
+    mesh.routers[0].seek(NodeId(11), false, Zeal::Eager, mesh.now);
+    mesh.run_for(5);
+    mesh.toggle(8, 9, 8000);
+    mesh.run_for(1);
+    assert!(mesh.leads(0, 11));
+}
+
+#[test]
+fn a_roll_call_enters_an_island_by_another_sensor_if_the_first_has_silently_gone() {
+    let mut mesh = Mesh::new([vec![Role::Truck; 2], vec![Role::Sensor; 3]].concat());
+    [(0, 2), (0, 3), (2, 3), (3, 1), (2, 1), (1, 4)].into_iter().for_each(|(a, b)| mesh.toggle(a, b, 8000));
+    mesh.run_for(59);
+    mesh.routers[0].seek(NodeId(4), false, Zeal::Patient, mesh.now);
+    for _ in 0..400 {
+        mesh.tick(|| false);
+    }
+    assert!(mesh.in_flight[&(0, 2)].len() == 1 && mesh.in_flight[&(0, 3)].is_empty(), "it should try sensor 2 only");
+    mesh.toggle(0, 2, 8000);
+    mesh.run_for(1);
+    assert!(mesh.leads(0, 4));
 }

@@ -1,0 +1,146 @@
+//! The searches and roll calls that are passing through this node.
+//!
+//! Each *stands* for some seconds, in which it is passed to any neighbour that turns out to need it. A flood that was
+//! given to a neighbour that had silently gone, or that came just before a link did, is therefore not lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use smallvec::SmallVec;
+
+use crate::gossip::{MAX_ENTRIES, Seek, SeekId};
+
+/// Longer than it takes to meet a new neighbour, or to miss one that does not answer.
+pub(crate) const STANDS_FOR: Duration = Duration::from_secs(8);
+const SEARCHES_REMEMBERED_FOR: Duration = Duration::from_secs(30);
+/// Short, because a node whose clock is wrong calls out of step, and is not heard while an earlier call is remembered.
+const CALLS_REMEMBERED_FOR: Duration = Duration::from_secs(12);
+const MOST_SEARCHES: usize = 2048;
+const MOST_CALLS: usize = 4096;
+/// Above an honest seeker's rate, so that a captured node cannot flood the mesh through its neighbours.
+const MOST_PER_SEEKER_IN_A_SECOND: usize = 40;
+
+/// The neighbours that a flood came from or went to.
+pub(crate) type Reached = SmallVec<[NodeId; 4]>;
+
+/// One node's search.
+#[derive(Debug)]
+pub(crate) struct Search {
+    pub from: NodeId,
+    pub heard_at: Instant,
+    /// When it stops going to new neighbours, which is the same moment at every node.
+    pub young_until: Instant,
+    pub hubs_only: bool,
+    /// What has not been answered through this node.
+    pub wanted: Vec<NodeId>,
+    pub reached: Reached,
+}
+
+/// The roll call of one destination, whoever made it.
+#[derive(Debug)]
+pub(crate) struct Call {
+    pub heard_at: Instant,
+    pub hops_left: u8,
+    pub reached: Reached,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Floods {
+    pub searches: BTreeMap<SeekId, Search>,
+    pub calls: BTreeMap<NodeId, Call>,
+    forget_at: Option<Instant>,
+    last_heard: Option<Instant>,
+}
+
+impl Floods {
+    /// Returns whether the search is new, and within its seeker's rate.
+    pub fn admit_search(&mut self, mut seek: Seek, from: NodeId, now: Instant) -> bool {
+        if let Some(known) = self.searches.get_mut(&seek.id) {
+            note(&mut known.reached, from);
+            return false;
+        }
+        let earlier = self.searches.range(SeekId { number: 0, ..seek.id }..=SeekId { number: u16::MAX, ..seek.id });
+        let recent = earlier.filter(|(_, search)| now - search.heard_at < Duration::from_secs(1)).count();
+        // Forgetting a search that is still echoing would flood it again, so an excess waits for the roll call.
+        if recent >= MOST_PER_SEEKER_IN_A_SECOND || self.searches.len() >= MOST_SEARCHES {
+            return false;
+        }
+        seek.wanted.truncate(MAX_ENTRIES);
+        let young_until = now + STANDS_FOR.min(Duration::from_millis(seek.young_ms.into()));
+        let (Seek { id, hubs_only, wanted, .. }, reached) = (seek, Reached::from_slice(&[from]));
+        self.searches.insert(id, Search { from, heard_at: now, young_until, hubs_only, wanted, reached });
+        self.note_heard(now);
+        true
+    }
+
+    /// Returns whether the call is new.
+    pub fn admit_call(&mut self, destination: NodeId, hops_left: u8, from: NodeId, now: Instant) -> bool {
+        if let Some(known) = self.calls.get_mut(&destination) {
+            note(&mut known.reached, from);
+            return false;
+        }
+        if self.calls.len() >= MOST_CALLS {
+            return false;
+        }
+        self.calls.insert(destination, Call { heard_at: now, hops_left, reached: Reached::from_slice(&[from]) });
+        self.note_heard(now);
+        true
+    }
+
+    pub fn any_stand(&self, now: Instant) -> bool {
+        self.last_heard.is_some_and(|at| now - at < STANDS_FOR)
+    }
+
+    /// What went to `peer` may not have arrived.
+    pub fn part_with(&mut self, peer: NodeId) {
+        let searches = self.searches.values_mut().map(|search| &mut search.reached);
+        for reached in searches.chain(self.calls.values_mut().map(|call| &mut call.reached)) {
+            reached.retain(|one| *one != peer);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.forget_at
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        if self.forget_at.is_some_and(|at| at <= now) {
+            self.searches.retain(|_, search| now - search.heard_at < SEARCHES_REMEMBERED_FOR);
+            self.calls.retain(|_, call| now - call.heard_at < CALLS_REMEMBERED_FOR);
+            let searches = self.searches.values().map(|search| search.heard_at + SEARCHES_REMEMBERED_FOR);
+            let calls = self.calls.values().map(|call| call.heard_at + CALLS_REMEMBERED_FOR);
+            self.forget_at = searches.chain(calls).min().map(|at| at + Duration::from_secs(2));
+        }
+    }
+
+    fn note_heard(&mut self, now: Instant) {
+        self.last_heard = Some(now);
+        let soonest = now + CALLS_REMEMBERED_FOR + Duration::from_secs(2);
+        self.forget_at = Some(self.forget_at.map_or(soonest, |at| at.min(soonest)));
+    }
+}
+
+fn note(reached: &mut Reached, peer: NodeId) {
+    if !reached.contains(&peer) {
+        reached.push(peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_is_not_passed_on_twice_however_many_others_come_between() {
+        let id = |seeker| SeekId { seeker: NodeId(seeker), number: 1 };
+        let seek = |seeker| Seek { id: id(seeker), hubs_only: false, young_ms: 0, wanted: vec![] };
+        let mut floods = Floods::default();
+        let admitted = (0..5000).filter(|&seeker| floods.admit_search(seek(seeker), NodeId(1), Instant::ZERO)).count();
+        assert_eq!(admitted, MOST_SEARCHES);
+        assert!(!floods.admit_search(seek(0), NodeId(2), Instant::ZERO));
+        let later = Instant::ZERO + 2 * SEARCHES_REMEMBERED_FOR;
+        floods.forget_old(later);
+        assert!(floods.admit_search(seek(4999), NodeId(1), later));
+    }
+}

@@ -1,0 +1,191 @@
+//! Keeping the gradients: hearing adverts, selecting routes, and telling the neighbours what has changed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role};
+use smallvec::SmallVec;
+
+use super::Router;
+use crate::gossip::{Advert, Distance, Gossip, MAX_ENTRIES, Serial};
+use crate::gradient::{Candidate, Gradient};
+use crate::table::Kind;
+
+const REFRESH_HOPS: u8 = 200;
+/// Long enough for every advert that relied on a lost route to have been retracted.
+const FORGET_AFTER: Duration = Duration::from_secs(120);
+
+impl Router {
+    pub(super) fn hear_adverts(&mut self, from: NodeId, link_cost: u32, adverts: Vec<Advert>, now: Instant) {
+        for Advert { destination, role, distance } in adverts.into_iter().filter(|one| one.destination != self.me) {
+            if let Some(gradient) = self.gradients.entry(destination, role, now) {
+                gradient.forget(from);
+                gradient.candidates.push(Candidate { via: from, advertised: distance, link_cost });
+                self.unsettled.insert(destination);
+            }
+        }
+    }
+
+    pub(super) fn hear_retractions(&mut self, from: NodeId, destinations: Vec<NodeId>) {
+        for destination in destinations {
+            if self.gradients.get_mut(destination).is_some_and(|gradient| gradient.forget(from)) {
+                self.unsettled.insert(destination);
+            }
+        }
+    }
+
+    pub(super) fn hear_refresh(&mut self, from: NodeId, destination: NodeId, serial: Serial, hops_left: u8) {
+        if destination == self.me {
+            if serial.is_after(self.serial) {
+                self.serial = serial;
+            }
+        } else if let Some(gradient) = self.gradients.get_mut(destination) {
+            if !gradient.refresh_owed.contains(&from) {
+                gradient.refresh_owed.push(from);
+            }
+            let behind = |selected: &Candidate| serial.is_after(selected.advertised.serial) && selected.via != from;
+            if let (Some(selected), Some(hops_left)) = (gradient.selected.filter(behind), hops_left.checked_sub(1))
+                && gradient.should_request(serial, self.now)
+            {
+                self.say(selected.via, Gossip::Refresh { destination, serial, hops_left });
+            }
+        }
+        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+            neighbour.stale.insert(destination);
+            self.talkative.insert(from);
+        }
+    }
+
+    /// Selects routes anew where something has changed.
+    pub fn settle(&mut self, now: Instant) {
+        self.now = now;
+        while let Some((_, destination)) = self.reviews.first().copied().filter(|(at, _)| *at <= now) {
+            self.reviews.pop_first();
+            self.unsettled.insert(destination);
+        }
+        if self.unsettled.is_empty() {
+            return;
+        }
+        let unsettled = std::mem::take(&mut self.unsettled);
+        let mut kinds = [false; Kind::ALL.len()];
+        for &destination in &unsettled {
+            self.select(destination, now).inspect(|&kind| kinds[kind as usize] = true);
+        }
+        for kind in Kind::ALL {
+            // Hubs pass on only posts, so that their movement does not churn the tables of the islands they touch.
+            if kinds[kind as usize] && (self.role == Role::Sensor || kind == Kind::Post) {
+                self.choose_exports(kind, &unsettled);
+            }
+        }
+        for destination in unsettled {
+            let Some(gradient) = self.gradients.get_mut(destination) else { continue };
+            let downhill: SmallVec<_> = gradient.ways().map(|one| one.via).collect();
+            if gradient.downhill != downhill {
+                gradient.downhill = downhill;
+                self.changed.insert(destination);
+            }
+        }
+        if now - self.tidied_at > FORGET_AFTER / 4 {
+            self.tidied_at = now;
+            self.gradients.retain(|one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);
+        }
+        self.review_floods(now);
+    }
+
+    fn select(&mut self, destination: NodeId, now: Instant) -> Option<Kind> {
+        let gradient = self.gradients.get_mut(destination)?;
+        let had_route = gradient.selected.is_some();
+        gradient.select(now);
+        let (has_route, kind) = (gradient.selected.is_some(), Kind::of(gradient.role));
+        let request = gradient.starved().filter(|&(_, serial)| gradient.should_request(serial, now));
+        self.reviews.extend(gradient.review_at().map(|at| (at, destination)));
+        if let Some((via, serial)) = request {
+            self.say(via, Gossip::Refresh { destination, serial, hops_left: REFRESH_HOPS });
+        }
+        if has_route {
+            self.quests.end(destination);
+            if !had_route && self.role == Role::Post && kind == Kind::Post {
+                // Posts seldom meet, so a partition has probably healed.
+                self.quests.restart(now);
+            }
+        } else if had_route {
+            // A search may have been answered from this gradient.
+            self.drop_trail(destination);
+        }
+        Some(kind)
+    }
+
+    fn choose_exports(&mut self, kind: Kind, unsettled: &BTreeSet<NodeId>) {
+        let nearest = self.gradients.nearest(kind);
+        if kind == Kind::Carrier {
+            self.nearest_carriers = std::array::from_fn(|rank| nearest.get(rank).copied());
+        }
+        for (destination, gradient) in self.gradients.of_mut(kind) {
+            let exported = nearest.contains(&destination);
+            if exported != gradient.exported || (exported && unsettled.contains(&destination)) {
+                gradient.exported = exported;
+                for (&peer, neighbour) in &mut self.neighbours {
+                    if is_news(neighbour.told.get(&destination), peer, destination, gradient) {
+                        neighbour.stale.insert(destination);
+                        self.talkative.insert(peer);
+                    }
+                }
+            }
+            if let Some(selected) = gradient.selected.filter(|_| exported) {
+                gradient.note_advertised(selected.distance());
+            }
+        }
+    }
+
+    pub fn next_gossip(&mut self, peer: NodeId) -> Option<Gossip> {
+        let neighbour = self.neighbours.get_mut(&peer)?;
+        let (mut adverts, mut retractions) = (Vec::new(), Vec::new());
+        while adverts.len() + retractions.len() < MAX_ENTRIES
+            && let Some(destination) = neighbour.stale.pop_first()
+        {
+            let told = neighbour.told.get(&destination);
+            let advert = match self.gradients.get_mut(destination) {
+                _ if destination == self.me => {
+                    Some(Advert { destination, role: self.role, distance: Distance { serial: self.serial, cost: 0 } })
+                }
+                Some(gradient) if !is_news(told, peer, destination, gradient) => continue,
+                Some(gradient) => {
+                    let distance = distance_for(peer, destination, gradient);
+                    gradient.refresh_owed.retain(|owed| *owed != peer || distance.is_none());
+                    distance.map(|distance| Advert { destination, role: gradient.role, distance })
+                }
+                None => None,
+            };
+            match advert {
+                Some(advert) if told == Some(&advert.distance) => {}
+                Some(advert) => {
+                    neighbour.told.insert(destination, advert.distance);
+                    adverts.push(advert);
+                }
+                None => retractions.extend(neighbour.told.remove(&destination).map(|_| destination)),
+            }
+        }
+        if !retractions.is_empty() {
+            neighbour.queue.push_front(Gossip::Retractions(retractions));
+        }
+        if adverts.is_empty() { neighbour.queue.pop_front() } else { Some(Gossip::Adverts(adverts)) }
+    }
+}
+
+/// Whether a neighbour that was last `told` this is worth telling again.
+fn is_news(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient: &Gradient) -> bool {
+    match (told, distance_for(peer, destination, gradient)) {
+        (Some(told), Some(distance)) => {
+            let is_owed = told.serial != distance.serial && gradient.refresh_owed.contains(&peer);
+            is_owed || told.cost.abs_diff(distance.cost) > told.cost / 8
+        }
+        (Some(_), None) => !(gradient.exported && gradient.is_mending()),
+        (None, distance) => distance.is_some(),
+    }
+}
+
+/// Nothing is advertised to the neighbour that it was learnt from, or to the destination itself.
+fn distance_for(peer: NodeId, destination: NodeId, gradient: &Gradient) -> Option<Distance> {
+    let selected = gradient.selected.filter(|one| gradient.exported && one.via != peer && destination != peer)?;
+    Some(selected.distance())
+}

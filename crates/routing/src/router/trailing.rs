@@ -1,0 +1,95 @@
+//! Routes to nodes that no gradient covers: the trails that traffic leaves, and that answer a flood.
+
+use embermesh_bundle::{Instant, NodeId};
+
+use super::{Hop, Router};
+use crate::gossip::{Gossip, MAX_ENTRIES, SeekId};
+
+impl Router {
+    /// Something from `source` is going to `next`, which can then learn the way back.
+    pub fn leave_trail(&mut self, source: NodeId, next: NodeId) {
+        let cost = if source == self.me {
+            self.told_of_me.insert(next).then_some(0)
+        } else {
+            self.trails.tell(source, next).then(|| self.trails.get(source).map_or(0, |trail| trail.cost))
+        };
+        if let Some(cost) = cost {
+            self.say(next, Gossip::Trail { destination: source, cost, answers: None });
+        }
+    }
+
+    /// `from` sent something this way for `destination`. If that was a wrong turn, it is told so.
+    pub fn check_turn(&mut self, from: NodeId, destination: NodeId) {
+        if self.trails.get(destination).is_some_and(|trail| trail.via == from) {
+            self.drop_trail(destination);
+        }
+        if destination != self.me && self.route(destination).is_none() {
+            self.say(from, Gossip::TrailsLost(vec![destination]));
+        }
+    }
+
+    /// Tells `asker` the way to `destination`. Returns whether this node knows one that does not lead back there.
+    pub(super) fn answer(&mut self, asker: NodeId, destination: NodeId, answers: Option<SeekId>, now: Instant) -> bool {
+        let cost = match self.route(destination) {
+            _ if destination == self.me => 0,
+            Some(hop) if hop.via != asker => {
+                // A gradient is not withdrawn from the asker when it ends, but a trail is.
+                self.learn_trail(destination, hop, now);
+                self.trails.tell(destination, asker);
+                hop.cost
+            }
+            _ => return false,
+        };
+        self.say(asker, Gossip::Trail { destination, cost, answers });
+        true
+    }
+
+    pub(super) fn hear_trail(&mut self, hop: Hop, destination: NodeId, answers: Option<SeekId>, now: Instant) {
+        let was_asked_for = answers.is_some() || self.floods.calls.contains_key(&destination);
+        if destination == self.me || (!was_asked_for && self.trails.is_full()) {
+            return;
+        }
+        let search = answers.and_then(|id| self.floods.searches.get_mut(&id));
+        let back = search.map(|search| {
+            search.wanted.retain(|&wanted| wanted != destination);
+            search.from
+        });
+        if back.is_some() && self.trails.get(destination).map(|trail| trail.via) == back {
+            // The search came from there, so that way leads nowhere.
+            self.drop_trail(destination);
+        }
+        self.learn_trail(destination, hop, now);
+        if let Some(back) = back {
+            self.answer(back, destination, answers, now);
+        }
+        // Nobody knows who made a roll call, so its answer goes wherever it went, and overtakes it.
+        for peer in self.floods.calls.remove(&destination).into_iter().flat_map(|call| call.reached) {
+            if peer != hop.via && Some(peer) != back {
+                self.answer(peer, destination, None, now);
+            }
+        }
+    }
+
+    fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) {
+        if self.trails.is_full()
+            && self.trails.get(destination).is_none()
+            && let Some(oldest) = self.trails.oldest()
+        {
+            self.drop_trail(oldest);
+        }
+        if self.trails.learn(destination, hop.via, hop.cost, now) {
+            self.quests.end(destination);
+            self.changed.insert(destination);
+        }
+    }
+
+    pub(super) fn drop_trail(&mut self, destination: NodeId) {
+        for peer in self.trails.remove(destination).into_iter().flat_map(|trail| trail.told) {
+            match self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.queue.back_mut()) {
+                Some(Gossip::TrailsLost(others)) if others.len() < MAX_ENTRIES => others.push(destination),
+                _ => self.say(peer, Gossip::TrailsLost(vec![destination])),
+            }
+        }
+        self.changed.insert(destination);
+    }
+}
