@@ -73,6 +73,12 @@ impl Core {
         let settled = self.answer_with_notice(from, id, &probe.pieces);
         probe.pieces.subtract(&settled);
         if let Some(flow) = self.flows.get(&id).filter(|_| id.destination != self.me) {
+            if self.router.route(id.destination).is_none() {
+                // The head has a route. Either it wrongly leads here, or a search will now find it.
+                self.router.check_turn(from, id.destination);
+                self.router.renew_search(id.destination);
+                self.dirty.insert(id);
+            }
             let dealing = flow.dealing(from);
             let coming = dealing.filter(|one| one.expected.1 > now).map(|one| one.expected.0.clone());
             probe.pieces.subtract(&coming.unwrap_or_default().union(&flow.active()).union(&flow.in_doubt));
