@@ -138,7 +138,9 @@ fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Du
 
 /// A reading that outlived its source's disk is somewhere, but a record does not show where.
 fn orphan_duty(case: &Case, story: &Story) -> Option<Duty> {
-    let survived = story.sent.kind == Class::Reading && (story.delivered() || story.life.held);
+    // A record shows a message as held if its first piece is. The check on custody judges the loss of another.
+    let is_whole = || case.inside.without_custodian.iter().all(|&(_, msg)| msg != story.msg);
+    let survived = story.sent.kind == Class::Reading && (story.delivered() || (story.life.held && is_whole()));
     let &(last_loss_s, _) = case.troubles.disk_losses.last()?;
     (survived && case.troubles.source_lost_s(story).is_finite()).then(|| Duty {
         from: None,

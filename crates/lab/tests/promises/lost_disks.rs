@@ -219,6 +219,7 @@ fn later_tasks_pass_one_in_doubt_when_its_lifetime_is_over_with_no_word_from_the
     mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
     mesh.run_for(1.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![InDoubt, Overdue]));
+    assert_eq!(mesh.inbox(2)[0], Entry::Skipped(old));
 }
 
 #[test]

@@ -38,7 +38,7 @@ seeds! {
     unanswered_questions_slow_down: [18648],
     a_clock_that_had_jumped_back_still_measures_a_restart: [36865],
     overdue_waits_for_the_likelier_reading_of_a_clock_that_jumped: [48048, 68476],
-    no_task_passes_one_that_is_in_doubt: [83788],
+    no_task_passes_one_that_is_in_doubt: [83788, 30272],
     a_full_node_can_still_list_a_task_as_in_doubt: [72147],
     a_retry_whose_key_was_lost_with_the_disk_is_not_delivered_again: [26759, 47324, 69819, 76045, 80901],
     a_large_message_passes_through_a_store_that_cannot_hold_it: [3265, 9395, 19011, 25458, 52610, 69705, 81560],

@@ -36,7 +36,11 @@ impl World<'_> {
             let id = message.id;
             let (delivered, skipped) = (self.deliveries(id), self.skipped_at(id));
             assert!(delivered.len() <= 1, "{id} was delivered twice");
-            assert!(delivered.is_empty() || skipped.is_none(), "{id} was both delivered and skipped");
+            // A wiped device passes a task that it may have run. The report must still not be `expired`.
+            assert!(
+                delivered.is_empty() || skipped.is_none() || destination_was_wiped,
+                "{id} was both delivered and skipped"
+            );
             for (report, at) in self.applications[0].reports.iter().filter(|(report, _)| report.id == id) {
                 let is_true = match report.outcome {
                     Outcome::Delivered => !delivered.is_empty(),
@@ -55,7 +59,6 @@ impl World<'_> {
                         || self.skipped_at(earlier.id).is_some()
                         || self.was_told(earlier.id, &Outcome::Expired)
                         || self.has_unread_expiry(earlier.id)
-                        || (destination_was_wiped && self.now >= earlier.ends_at)
                 };
                 assert!(self.wiped == Some(0) || accepted[..index].iter().all(is_cleared), "{id} jumped a gap");
             }

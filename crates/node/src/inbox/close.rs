@@ -35,7 +35,7 @@ impl Core {
             let ledger = self.ledger_mut(id);
             let (missing, withdrawn) = (pieces.without(&ledger.placed()), ledger.withdrawn.intersection(&pieces));
             let done = if self.may_predate_loss(asked_at, span.oldest_s) {
-                self.cast_doubt(id, &missing) && self.end_doubt(id, &missing)
+                self.pass_in_doubt(id, span)
             } else if id.class == Class::Task {
                 self.skip(id, span.each_message())
             } else {

@@ -2,14 +2,16 @@
 //! reported as in doubt, and is handed over only when the application says so.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use crate::api::Refusal;
 use crate::clock::Stamp;
 use crate::core::{Core, flows_to};
 use crate::flow::Held;
 use crate::notes::{FORMAT_VERSION, Note};
+use crate::piece::Span;
 use crate::wire::MOST_RANGES;
 
 impl Core {
@@ -43,29 +45,55 @@ impl Core {
         fits
     }
 
-    /// Lets later tasks past those of `pieces` that this disk knows nothing of, and so cannot call skipped.
+    /// Lets later tasks past those of `pieces` that this disk knows nothing of. Their issuer knows how they ended.
     pub fn stop_awaiting(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let is_sound =
             pieces.iter().len() <= MOST_RANGES && pieces.first().is_some_and(|first| self.may_record(id, first));
         if !is_sound || self.inbox.lost_at.is_none() {
             return true;
         }
-        let ledger = self.ledger_mut(id);
-        let unknown = pieces.without(&ledger.tally.arrived()).without(&ledger.queued);
+        let unknown = pieces.without(&self.ledger_mut(id).placed());
         self.inbox.log.is_open() && self.cast_doubt(id, &unknown) && self.end_doubt(id, pieces)
+    }
+
+    /// The messages of `span` are over, and a former self may have delivered those that this disk knows nothing of.
+    pub(super) fn pass_in_doubt(&mut self, id: FlowId, span: &Span) -> bool {
+        let missing = Ranges::from(span.pieces()).without(&self.ledger_mut(id).placed());
+        let tasks = span.each_message().filter(|message| id.class == Class::Task && missing.contains(message.start));
+        let done = self.skip_in_doubt(id, tasks.collect()) && self.cast_doubt(id, &missing);
+        if done {
+            self.release(id, &missing);
+        }
+        done
     }
 
     /// It is too late for `pieces` to be handed over. Those in doubt stay so, unless the application has had its say.
     pub(super) fn end_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let lacked = self.ledger_mut(id).lacked.intersection(pieces);
-        if !self.skip(id, self.messages_among(id, &lacked)) {
-            return false;
-        }
-        self.ledger_mut(id).lacked.subtract(pieces);
         let doubted = self.flow_mut(id).in_doubt.intersection(pieces);
-        self.release(id, &doubted);
-        self.wake_other_epochs(id);
-        true
+        if doubted.is_empty() {
+            return true;
+        }
+        let lacked = self.ledger_mut(id).lacked.intersection(pieces);
+        let tasks = self.messages_among(id, &doubted.without(&lacked)).into_iter().filter(|_| id.class == Class::Task);
+        let done = self.skip_in_doubt(id, tasks.collect()) && self.skip(id, self.messages_among(id, &lacked));
+        if done {
+            self.release(id, &doubted);
+            self.wake_other_epochs(id);
+        }
+        done
+    }
+
+    /// Tells the application that later tasks will pass these. Their issuer still hears only that they are in doubt.
+    fn skip_in_doubt(&mut self, id: FlowId, tasks: Vec<Range<Seq>>) -> bool {
+        tasks.chunks(16).all(|batch| {
+            let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
+            if fits {
+                let pieces: Ranges = batch.iter().cloned().flatten().collect();
+                self.release(id, &pieces);
+                self.amend(id, |tally| tally.in_doubt.add(&pieces));
+            }
+            fits
+        })
     }
 
     pub fn in_doubt(&self) -> impl Iterator<Item = MessageId> {

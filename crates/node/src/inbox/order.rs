@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Seq, wire_struct};
 
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, STALL, every_epoch_of};
@@ -119,7 +119,7 @@ impl Core {
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or has come to the end of its lifetime.
     fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
-        let (flow, now, pieces) = (span.flow(id), self.now(), Ranges::from(span.pieces()));
+        let (flow, now) = (span.flow(id), self.now());
         if self.holds_in_doubt(flow, span) {
             return Turn::Waits(None);
         }
@@ -132,8 +132,7 @@ impl Core {
         if wait_ms > 0 {
             return Turn::Waits(Some(now + Duration::from_millis(wait_ms)));
         }
-        let passed =
-            if may_have_run { self.stop_awaiting(flow, &pieces) } else { self.skip(flow, span.each_message()) };
+        let passed = if may_have_run { self.pass_in_doubt(flow, span) } else { self.skip(flow, span.each_message()) };
         if passed { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
     }
 

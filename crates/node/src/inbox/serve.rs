@@ -112,7 +112,11 @@ impl Core {
 
     fn standing(&mut self, id: FlowId, pieces: Range<Seq>) -> Standing {
         let message = MessageId { flow: id, seq: pieces.start };
+        let is_held = self.flows.get(&id).is_some_and(|flow| flow.held.contains(message.seq));
         match self.inbox.ledgers.get(&id).map(|ledger| &ledger.tally) {
+            Some(tally) if tally.in_doubt.contains(message.seq) && !is_held => {
+                return Standing::Ready(Entry::Skipped(message));
+            }
             Some(tally) if tally.delivered.contains(message.seq) || tally.in_doubt.contains(message.seq) => {
                 return Standing::Passed;
             }
