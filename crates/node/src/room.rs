@@ -93,14 +93,14 @@ impl Core {
             // What fills the store may be waiting for exactly this: later tasks, or another full node's messages.
             let unblocks = match flow {
                 Some(flow) if ends_here => flow.held.last().is_none_or(|last| first < last),
-                Some(flow) => is_on_its_way && flow.active().first().is_some_and(|lowest| first < lowest),
+                Some(flow) => is_on_its_way && unsent(flow).first().is_some_and(|lowest| first < lowest),
                 None => ends_here,
             };
             match () {
                 () if unblocks || (id.class == Class::Control && (ends_here || is_on_its_way)) => {
                     self.fits(FILLS_A_GAP, bytes)
                 }
-                () if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&flow.active())) => {
+                () if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&unsent(flow))) => {
                     self.fits(level.max(PASSING), bytes)
                 }
                 () => Err(full),
@@ -207,4 +207,10 @@ impl Core {
             Ok(())
         }
     }
+}
+
+/// What waits here to be passed on. An offer to a neighbour that has been refusing does not mean that it is going.
+fn unsent(flow: &Flow) -> Ranges {
+    let refusing = flow.dealings.iter().filter(|dealing| dealing.refusals > 0);
+    refusing.fold(flow.active(), |all, dealing| all.union(&dealing.open(Purpose::moves_custody)))
 }

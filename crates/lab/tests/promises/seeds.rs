@@ -40,6 +40,8 @@ seeds! {
     overdue_waits_for_the_likelier_reading_of_a_clock_that_jumped: [48048, 68476],
     no_task_passes_one_that_is_in_doubt: [83788, 30272],
     a_full_node_can_still_list_a_task_as_in_doubt: [72147],
+    a_full_relay_does_not_ask_for_what_it_will_refuse: [71124],
+    half_a_reading_is_not_demanded: [72186],
     a_retry_whose_key_was_lost_with_the_disk_is_not_delivered_again: [26759, 47324, 69819, 76045, 80901],
     a_large_message_passes_through_a_store_that_cannot_hold_it: [3265, 9395, 19011, 25458, 52610, 69705, 81560],
     a_source_full_of_doubt_still_sends: [6404, 7800, 13467, 31928, 53908, 80938],
