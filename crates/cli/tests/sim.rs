@@ -1,0 +1,40 @@
+//! `embermesh sim` as a user meets it, with the allocators that only the binary has.
+
+use std::fs;
+use std::process::Command;
+
+/// Enough nodes to be run as islands.
+const SCENARIO: &str = r#"duration_s = 60
+radios.field = { rate_bps = 1000000, delay_ms = 5, mtu = 1200, range_m = 300, loss = 0.02 }
+areas.ground = { from = [0, 0], to = [3000, 3000] }
+nodes = [{ role = "post", count = 4, grid = "ground" }, { role = "sensor", count = 120, scatter = "ground" }]
+traffic = [{ kind = "reading", from = "sensor", to = "post", bytes = 1000, lifetime_s = 600, every_s = 5 }]
+"#;
+
+#[test]
+fn a_footprint_shows_a_backlog_growing_and_changes_no_result() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("plan.toml"), SCENARIO).unwrap();
+    for options in ["--out plain --jobs 1", "--out metered --jobs 2 --footprint"] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_embermesh"));
+        let output = command.args(["sim", "plan.toml"]).args(options.split(' ')).current_dir(&folder).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    let read = |path: &str| fs::read_to_string(folder.path().join(path)).unwrap();
+    for file in ["events.csv", "air.csv"] {
+        assert!(read(&format!("plain/{file}")) == read(&format!("metered/{file}")), "{file} differs");
+    }
+
+    let footprint = read("metered/footprint.csv");
+    let figure = |t_s: u32, column: &str| -> u64 {
+        let index = footprint.lines().next().unwrap().split(',').position(|name| name == column).unwrap();
+        let row = footprint.lines().find(|row| row.starts_with(&format!("{t_s},sensor,120,"))).unwrap();
+        row.split(',').nth(index).unwrap().parse().unwrap()
+    };
+    // Some sensor has no path, and so still holds all of its twelve readings.
+    assert!(figure(60, "disk_max") >= 12_000);
+    for column in ["memory_mean", "disk_mean", "control_mean"] {
+        assert!(0 < figure(10, column) && figure(10, column) < figure(60, column), "{column} in {footprint}");
+    }
+    assert!(figure(60, "control_mean") < figure(60, "sent_mean"));
+}
