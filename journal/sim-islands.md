@@ -45,8 +45,7 @@ its log is merged in that order, so the record is the same bytes on one thread a
 ## What is left
 
 The whole of `fleet-day` (seed 1, 149 million events) took 17 minutes on eight threads, 33 minutes of processor time
-and 3.2 GB. That misses the target of 15 minutes on one core. The first 30 s of `fleet-x10` took 1.8 GB; neither all of
-it nor a 24-hour day has been run.
+and 3.2 GB. [sim-cost-of-an-event.md](sim-cost-of-an-event.md) goes on from there.
 
 Eight threads give 2.9 times, not eight. We think the largest island bounds it, since it has the posts and the
 trunk; that was not measured. A connected mesh, such as a heal storm, is one island and gains nothing.
