@@ -60,6 +60,7 @@ impl Node {
         if self.link.poll_deadline().is_some_and(|at| at <= now.mono) {
             self.link.handle_timeout(now.mono);
         }
+        self.core.router.set_wall_clock(now.mono, now.wall_ms);
         self.core.handle_timeout();
         self.settle();
     }
