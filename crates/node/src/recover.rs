@@ -14,7 +14,7 @@ use crate::flow::{Flow, Held};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, unanswered};
 use crate::piece::{Mark, NO_SHARE};
 use crate::relay::Relay;
 use crate::status::{Counters, Holding};
@@ -128,9 +128,8 @@ impl Core {
             core.recover_flow(id, pieces);
         }
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
-        let keys =
-            notes.iter().filter_map(|(note, _)| if let Note::Keys(batch) = note { Some(batch.clone()) } else { None });
-        let keys = keys.collect();
+        let keys = notes.iter().filter_map(|(note, _)| if let Note::Keys(batch) = note { Some(batch) } else { None });
+        let unanswered = unanswered(keys.collect());
         marks.retain(|id, _| id.flow.destination == core.me);
         core.inbox.marks = marks;
         notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
@@ -148,7 +147,7 @@ impl Core {
         }
         core.save_calendar();
         core.outbox.has_a_past = is_owned || has_lost;
-        core.mark_unanswered(keys);
+        core.mark_all(&unanswered);
         core.vault.sync();
         Ok(core)
     }

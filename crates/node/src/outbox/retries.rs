@@ -32,6 +32,17 @@ pub fn mark_of(key: &Digest, len: u64, first_piece: &[u8]) -> Mark {
     mark
 }
 
+/// What the last commit before this start had accepted. No other reply can have died with the node, and if one of
+/// these did, no copy had left.
+pub fn unanswered(mut batches: Vec<&KeyBatch<MessageId>>) -> Vec<(Digest, MessageId)> {
+    batches.sort_by_key(|batch| batch.steady_ms);
+    let last_ms = batches.last().map(|batch| batch.steady_ms);
+    // The next commit can begin within the same millisecond.
+    let commits: Vec<u8> = batches.iter().filter(|one| Some(one.steady_ms) == last_ms).map(|one| one.commit).collect();
+    let latest = batches.iter().rev().take_while(|batch| commits.contains(&batch.commit));
+    latest.flat_map(|batch| batch.keys.iter().copied()).collect()
+}
+
 impl Core {
     /// `place` is the number of messages before this one in its request.
     pub(super) fn consider_marking(&mut self, draft: &mut Draft, key: Option<Digest>, place: u64) {
@@ -50,17 +61,9 @@ impl Core {
         self.outbox.outflows.get(&id).map(|outflow| outflow.suspects.clone()).unwrap_or_default()
     }
 
-    /// Marks what the last commit before this start had accepted. No other reply can have died with the node, and
-    /// if one did, no copy had left.
-    pub fn mark_unanswered(&mut self, mut batches: Vec<KeyBatch<MessageId>>) {
-        batches.sort_by_key(|batch| batch.steady_ms);
-        let last_ms = batches.last().map(|batch| batch.steady_ms);
-        // The next commit can begin within the same millisecond.
-        let commits: Vec<u8> =
-            batches.iter().filter(|one| Some(one.steady_ms) == last_ms).map(|one| one.commit).collect();
-        for batch in batches.iter().rev().take_while(|batch| commits.contains(&batch.commit)) {
-            batch.keys.iter().for_each(|(key, id)| _ = self.mark_stored(*id, key));
-        }
+    /// Marks messages that were accepted before this start, and so may not have been sealed with a mark.
+    pub fn mark_all(&mut self, keys: &[(Digest, MessageId)]) {
+        keys.iter().for_each(|(key, id)| _ = self.mark_stored(*id, key));
     }
 
     fn mark_stored(&mut self, id: MessageId, key: &Digest) -> Option<()> {
