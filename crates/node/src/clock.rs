@@ -307,10 +307,13 @@ impl Clock {
         }
         self.news.ages = true;
         let lead = if walls_agree { own } else { theirs };
-        let shortest = [own, lead].into_iter().flat_map(|lead| self.gaps_for(lead, tolerance_ms)).min();
+        // A jump since this start may have put right a clock that had been wrong all along.
+        let before_jump = (self.calendar.strayed && !self.calendar.attested).then(|| self.guessed_ms().cast_signed());
+        let leads = [own, lead].into_iter().chain(before_jump);
+        let shortest = leads.flat_map(|lead| self.gaps_for(lead, tolerance_ms)).min();
         if walls_agree || attested {
             let longest = self.gaps_for(lead, tolerance_ms).max();
-            let least = shortest.unwrap_or(0);
+            let least = shortest.unwrap_or(0).min(longest.unwrap_or(u64::MAX));
             self.close_gaps(Age { least, most: longest.unwrap_or(least), guessed: longest.is_none() });
             self.attest(lead);
             self.news.testimony = true;

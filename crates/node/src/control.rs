@@ -8,8 +8,8 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
 use crate::core::{Core, Effect};
-use crate::outbox::{Draft, Marked};
-use crate::piece::Span;
+use crate::outbox::Draft;
+use crate::piece::{Marked, Span};
 use crate::wire::SharedNotice;
 
 /// A question that has had no answer by now is asked again.

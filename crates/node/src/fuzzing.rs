@@ -225,7 +225,12 @@ impl Mesh {
         let len = if dice.below(4) == 0 { dice.number() } else { body.len() as u64 };
         let first = (pieces_in(len) > 1).then(|| seq.saturating_sub(dice.number()));
         let order = (dice.below(2) == 0).then(|| {
-            Box::new(Order { uptime_s: dice.number() as u32, issued_s: dice.number() as u32, after: spans(dice) })
+            Box::new(Order {
+                uptime_s: dice.number() as u32,
+                issued_s: dice.number() as u32,
+                after: spans(dice),
+                suspects: Vec::new(),
+            })
         });
         let (lifetime_ms, floor) = (dice.number() as u32 ^ 0xffff, dice.number().min(seq));
         let head = Head {

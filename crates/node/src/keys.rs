@@ -4,6 +4,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use embermesh_bundle::{Malformed, MessageId, Reader, Wire};
+use embermesh_store::RECORD_OVERHEAD;
 
 use crate::clock::Clock;
 use crate::notes::Note;
@@ -77,6 +78,11 @@ impl<V> Default for Keys<V> {
 impl<V: Keyed> Keys<V> {
     pub fn get(&self, key: &Digest) -> Option<V> {
         self.values.get(key).copied()
+    }
+
+    /// A bound on the room that their notes take.
+    pub fn most_bytes(&self) -> u64 {
+        2 * (self.values.len() * KEY_BYTES) as u64 + 2 * self.oldest_first.len() as u64 * RECORD_OVERHEAD
     }
 
     pub fn unwritten_bytes(&self) -> usize {

@@ -112,8 +112,20 @@ pub struct Order {
     pub issued_s: u32,
     /// Every earlier task to this device whose outcome the issuer did not know.
     pub after: Vec<Span>,
+    /// Those that may be retries, each with the epoch of its span.
+    pub suspects: Vec<(Option<Epoch>, Marked)>,
 }
-wire_struct!(Order { uptime_s, issued_s, after });
+wire_struct!(Order { uptime_s, issued_s, after, suspects });
+
+/// A marked message, as another message describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Marked {
+    pub first: Seq,
+    pub pieces: u32,
+    pub mark: Mark,
+    pub age_ms: u64,
+}
+wire_struct!(Marked { first, pieces, mark, age_ms });
 
 /// Consecutive messages of one size, as another message describes them. Times count from that one's acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

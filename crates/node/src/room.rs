@@ -17,6 +17,7 @@ const COPIES: u64 = 42;
 const SPARES_EVICTED_TO: u64 = 45;
 const SPARES_EVICTED_FROM: u64 = 50;
 const IN_TRANSIT: u64 = 55;
+const HALF_OF_THE_CAP: u64 = 63;
 const MIRRORS: u64 = 68;
 const FILE_MIRRORS: u64 = 73;
 /// So that a neighbour's files cannot deny another's few readings their second disk.
@@ -60,9 +61,10 @@ impl Core {
             Class::Task | Class::Alert => URGENT,
             Class::Reading | Class::Bulk => OWN,
         };
-        self.fits(level, bytes).or_else(|_| {
+        // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
+        self.fits(level, bytes).or_else(|_| self.fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
             self.evict_spares(bytes);
-            self.fits(level.max(self.level_for_own_trickle(id, bytes)), bytes)
+            self.fits(level.max(self.level_for_own_trickle(id)), bytes)
         })
     }
 
@@ -72,10 +74,10 @@ impl Core {
         let flow_bytes = flow.map_or(0, |flow| flow.bytes);
         let ends_here = id.destination == self.me;
         if ends_here && self.vault.lobby.pieces_of(id).contains(first) {
-            return self.fits_beside(0, FILLS_A_GAP, 0);
+            return if self.vault.can_note(0) { Ok(()) } else { Err(self.vault.store().limit()) };
         }
         if ends_here && self.is_arriving(id, first) {
-            return self.fits_beside(0, FILLS_A_GAP, bytes);
+            return self.admit_rest(bytes);
         }
         let level = match purpose {
             Purpose::Copy if !ends_here => COPIES,
@@ -119,6 +121,11 @@ impl Core {
         self.fits(level, bytes)
     }
 
+    /// Whether more of a message that has begun to arrive fits.
+    pub fn admit_rest(&self, bytes: u64) -> Result<(), Full> {
+        self.fits_beside(0, FILLS_A_GAP, bytes)
+    }
+
     /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
     pub fn evict_spares(&mut self, needed: u64) {
         let used = |core: &Self| core.vault.store().used_bytes() + needed;
@@ -158,16 +165,10 @@ impl Core {
     }
 
     /// How full the store may be for a few bytes of this node's own, if they will soon be gone again.
-    fn level_for_own_trickle(&self, id: FlowId, bytes: u64) -> u64 {
-        let has_doubt = self.flows.range(flows_to(id.destination)).any(|(_, flow)| !flow.in_doubt.is_empty());
-        if !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) {
-            0
-        } else if has_doubt && bytes < self.share(PASSING_SHARE) {
-            // The keys of all that passes stay for an hour, and in a small store they outgrow the lower level.
-            URGENT
-        } else {
-            PASSING
-        }
+    fn level_for_own_trickle(&self, id: FlowId) -> u64 {
+        // The keys of all that passes stay for an hour, and in a small store they would fill the margin.
+        let keys_percent = self.outbox.keys.most_bytes() / self.share(1).max(1);
+        if self.is_passing(id, |flow| self.own_bytes_waiting(flow)) { URGENT.min(PASSING + keys_percent) } else { 0 }
     }
 
     /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,

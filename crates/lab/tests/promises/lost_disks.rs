@@ -120,6 +120,20 @@ fn a_retry_that_never_leaves_is_not_reported_expired_if_the_first_try_was_delive
 }
 
 #[test]
+fn a_retry_that_never_arrives_is_not_skipped_if_the_first_try_has_run() {
+    let mut mesh = with_a_reply_lost(Class::Task);
+    mesh.meet(2, 3, 40.0);
+    mesh.act(1, WIPE);
+    let brief = Envelope { lifetime: Duration::from_secs(5), ..envelope(2, Class::Task, Some("k")) };
+    let retry = accepted(mesh.call(1, submit(brief)));
+    mesh.run_for(6.0);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 40.0);
+    assert_eq!((mesh.inbox(2).len(), mesh.delivered(2)[1]), (2, next));
+    assert_eq!(mesh.outcomes(retry), [Overdue, Delivered]);
+}
+
+#[test]
 fn cancelling_a_retry_cancels_the_first_try_too() {
     let mut mesh = with_a_reply_lost(Class::Reading);
     mesh.act(1, WIPE);

@@ -23,6 +23,7 @@ const MOST_TURNED_AWAY: usize = 16;
 pub struct Arriving {
     pieces: u64,
     bytes_each: u64,
+    arrival: Arrival,
 }
 
 /// Pieces that were refused for what only their contents showed. Later offers of them need not be tried out.
@@ -123,19 +124,17 @@ impl Core {
             refused.retain(|one| !one.pieces.contains(&message.start));
         }
         match self.place_for(need).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
-            Place::Store if pieces > 1 => _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each }),
+            Place::Store if pieces > 1 => _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival }),
             Place::Store => {}
-            Place::Lobby => self.vault.lobby.let_in(id, message, bytes),
+            Place::Lobby => self.let_into_lobby(key, pieces, bytes),
         }
         Ok(())
     }
 
     fn place_for(&self, need: Need) -> Result<Place, Full> {
-        self.admit_whole(need.arrival, need.bytes).map(|()| Place::Store).or_else(|full| {
-            let passes =
-                need.is_in_turn && self.inbox.log.waiter.is_some() && self.vault.lobby.has_room_for(need.bytes);
-            passes.then_some(Place::Lobby).ok_or(full)
-        })
+        self.admit_whole(need.arrival, need.bytes)
+            .map(|()| Place::Store)
+            .or_else(|full| (need.is_in_turn && self.lobby_can_take(need.bytes)).then_some(Place::Lobby).ok_or(full))
     }
 
     fn turn_away(&mut self, id: FlowId, message: Range<Seq>, need: Need) {
@@ -147,21 +146,39 @@ impl Core {
         }
     }
 
-    /// Frees the room that was kept for messages which are whole, gone, or in the lobby with nobody sending the rest.
-    fn end_arrivals(&mut self, id: FlowId) {
-        let arriving = self.inbox.arriving.range(messages_of(id));
-        let is_over =
-            |(id, one): &(&MessageId, &Arriving)| [0, one.pieces].contains(&self.pieces_here(**id, one.pieces));
-        for id in arriving.filter(is_over).map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.inbox.arriving.remove(&id);
+    fn let_into_lobby(&mut self, id: MessageId, pieces: u64, bytes: u64) {
+        let stored = self.flows.get(&id.flow).map(|flow| flow.held.clone()).unwrap_or_default();
+        self.vault.lobby.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
+    }
+
+    /// Frees the room that was kept for messages which are whole or gone, and finds other room if that has been taken.
+    fn review_arrivals(&mut self, id: FlowId) {
+        let arriving: Vec<_> = self.inbox.arriving.range(messages_of(id)).map(|(&first, &one)| (first, one)).collect();
+        for (first, Arriving { pieces, bytes_each, arrival }) in arriving {
+            let here = self.pieces_here(first, pieces);
+            let bytes = (pieces - here) * bytes_each;
+            if [0, pieces].contains(&here) {
+                self.inbox.arriving.remove(&first);
+            } else if arrival != Arrival::InDoubt && self.admit_rest(bytes).is_err() && self.lobby_can_take(bytes) {
+                self.inbox.arriving.remove(&first);
+                self.let_into_lobby(first, pieces, bytes);
+            }
         }
-        for message in self.vault.lobby.messages_of(id).collect::<Vec<_>>() {
-            let (first, pieces) = (MessageId { flow: id, seq: message.start }, Ranges::from(message));
-            let mut dealings = self.flows.get(&id).into_iter().flat_map(|flow| &flow.dealings);
-            let is_attended = dealings.any(|dealing| !dealing.has.intersection(&pieces).is_empty());
+    }
+
+    fn lobby_can_take(&self, bytes: u64) -> bool {
+        self.inbox.log.waiter.is_some() && self.vault.lobby.has_room_for(bytes)
+    }
+
+    /// Sees out what has been delivered, and what nobody is sending any more.
+    fn review_lobby(&mut self, id: FlowId) {
+        for (first, pieces) in self.vault.lobby.guests_of(id).collect::<Vec<_>>() {
             let has_entry = self.ledger_mut(id).queued.contains(first.seq);
-            if self.pieces_here(first, pieces.count()) == 0 || !(is_attended || has_entry) {
-                self.flows.entry(id).or_default().discard(&pieces, &mut self.vault);
+            let flow = self.flows.entry(id).or_default();
+            let is_begun = flow.held.contains(first.seq) || !flow.held.intersection(&pieces).is_empty();
+            let is_attended = flow.dealings.iter().any(|dealing| !dealing.has.is_empty());
+            if !(is_begun && (is_attended || has_entry)) {
+                flow.discard(&pieces, &mut self.vault);
                 self.vault.lobby.see_out(first);
             }
         }
@@ -169,7 +186,8 @@ impl Core {
 
     /// Moves a flow that ends here as far on as it can go, and returns when to try again.
     pub fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
-        self.end_arrivals(id);
+        self.review_arrivals(id);
+        self.review_lobby(id);
         let retry_at = match id.class {
             // A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.
             _ if self.inbox.lost_at.is_some() && self.clock.is_guessing_alone() => None,

@@ -7,8 +7,7 @@ use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 use crate::clock::Stamp;
 use crate::core::{Core, every_epoch_of};
 use crate::flow::Held;
-use crate::outbox::Marked;
-use crate::piece::Span;
+use crate::piece::{Marked, Span};
 
 /// More than an honest source can have awaited in one question.
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;

@@ -103,7 +103,7 @@ impl Core {
             return taken_if(self.skip(id, [task.onward()]));
         }
         for span in &order.after {
-            if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
+            if let Turn::Waits(until) = self.pass_predecessors(id, task, &order, span) {
                 return Turn::Waits(until);
             }
         }
@@ -118,7 +118,7 @@ impl Core {
     }
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or has come to the end of its lifetime.
-    fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
+    fn pass_predecessors(&mut self, id: FlowId, task: &Held, order: &Order, span: &Span) -> Turn {
         let (flow, now) = (span.flow(id), self.now());
         if self.holds_in_doubt(flow, span) {
             return Turn::Waits(None);
@@ -132,7 +132,10 @@ impl Core {
         if wait_ms > 0 {
             return Turn::Waits(Some(now + Duration::from_millis(wait_ms)));
         }
-        let passed = if may_have_run { self.pass_in_doubt(flow, span) } else { self.skip(flow, span.each_message()) };
+        let mut suspects =
+            order.suspects.iter().filter(|(epoch, one)| *epoch == span.epoch && span.pieces().contains(&one.first));
+        let passed = suspects.all(|(_, suspect)| self.close_marked(flow, suspect, task.stamp))
+            && if may_have_run { self.pass_in_doubt(flow, span) } else { self.skip(flow, span.each_message()) };
         if passed { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
     }
 

@@ -10,8 +10,7 @@ use crate::clock::{Age, Stamp};
 use crate::core::{Core, every_epoch_of};
 use crate::keys::{Digest, KEY_BYTES, KeyBatch, Keyed};
 use crate::notes::Note;
-use crate::outbox::Marked;
-use crate::piece::{Mark, messages_of};
+use crate::piece::{Mark, Marked, messages_of};
 
 /// A key is free for another message after an hour. The margin is for the error in two ages.
 const RETRIED_WITHIN_MS: u64 = 3_300_000;
@@ -60,7 +59,7 @@ impl Core {
         true
     }
 
-    /// Prepares to answer a question about a marked message. It must not be called expired if its double was
+    /// Prepares to give up on a marked message. It must not be called expired if its double was
     /// delivered, and otherwise no double may be delivered later. Returns false if that has to wait.
     pub(super) fn close_marked(&mut self, id: FlowId, marked: &Marked, asked_at: Stamp) -> bool {
         let message = marked.first..marked.first.saturating_add(marked.pieces.into());
@@ -121,7 +120,7 @@ impl Core {
             })
         });
         let fate = self.inbox.fates.get(&key_of(id, mark)).filter(|fate| is_retry(fate.epoch, fate.accepted));
-        fate.map(|fate| if fate.was_delivered { Double::Delivered } else { Double::Expired }).or_else(|| here.next())
+        here.next().or(fate.map(|fate| if fate.was_delivered { Double::Delivered } else { Double::Expired }))
     }
 
     fn marks_among(&self, id: FlowId, pieces: &Ranges) -> impl Iterator<Item = (Seq, Mark)> {

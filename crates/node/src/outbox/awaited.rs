@@ -4,15 +4,14 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, MessageId, wire_enum, wire_struct};
 
-use super::Marked;
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
-use crate::clock::Stamp;
+use crate::clock::{Clock, Stamp};
 use crate::control::Control;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::Note;
-use crate::piece::{Mark, Span};
+use crate::piece::{Mark, Marked, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// A question that arrived and brought no answer is repeated ever more slowly, since each leaves an answer queued.
@@ -34,6 +33,12 @@ pub struct Awaited {
     pub told: Told,
 }
 wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, mark, told });
+
+impl Awaited {
+    pub(super) fn marked(&self, clock: &Clock) -> Option<Marked> {
+        Some(Marked { first: self.id.seq, pieces: self.pieces, mark: self.mark?, age_ms: clock.age(self.stamp).least })
+    }
+}
 
 /// What the application has been told of an awaited message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,8 +142,7 @@ impl Core {
                 }
                 spans.push(span);
             }
-            let (first, pieces, age_ms) = (awaited.id.seq, awaited.pieces, self.clock.age(awaited.stamp).least);
-            marked.extend(awaited.mark.map(|mark| Marked { first, pieces, mark, age_ms }));
+            marked.extend(awaited.marked(&self.clock));
             if marked.len() == SPANS_PER_QUESTION {
                 break;
             }

@@ -21,7 +21,7 @@ use crate::vault::Twins;
 pub use accept::Draft;
 pub use awaited::Awaited;
 use awaited::Inquiry;
-pub use retries::{Marked, unanswered};
+pub use retries::unanswered;
 use upload::{Gathering, Upload};
 
 /// A flow that this start of the node is numbering.

@@ -21,7 +21,7 @@ const MOST_UNSETTLED: usize = 10_000;
 
 impl Core {
     /// Lists every task to the same device whose outcome is open, in any epoch.
-    pub(super) fn order_for(&self, flow: FlowId) -> Result<Order, Refusal> {
+    pub(super) fn order_for(&mut self, flow: FlowId) -> Result<Order, Refusal> {
         let epochs = every_epoch_of(flow);
         let mut open: Vec<Span> = Vec::new();
         for (&id, other) in self.flows.range(epochs.clone()) {
@@ -38,6 +38,7 @@ impl Core {
             return Err(Refusal::TooManyUnsettled);
         }
         open.sort_unstable_by_key(|span| (span.epoch.is_none(), span.epoch, span.first));
+        let suspects = self.suspects_among(flow, &open);
         let merged_until = open.len().saturating_sub(LISTED_SINGLY);
         let mut after: Vec<Span> = Vec::new();
         for (index, span) in open.into_iter().enumerate() {
@@ -51,7 +52,7 @@ impl Core {
             return Err(Refusal::TooManyUnsettled);
         }
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
-        Ok(Order { uptime_s: self.clock.uptime().as_secs() as u32, issued_s, after })
+        Ok(Order { uptime_s: self.clock.uptime().as_secs() as u32, issued_s, after, suspects })
     }
 
     /// A device that has lost its disk waits for all that `doubted` tasks list. Some of that has been settled since,

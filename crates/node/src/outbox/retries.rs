@@ -3,27 +3,17 @@
 //!
 //! A mark costs 8 bytes and a note at the destination, so a small reading has one only at either side of a restart.
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges};
 
 use super::Draft;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::keys::{Digest, KeyBatch, Keyed};
 use crate::notes::StoredPiece;
-use crate::piece::{Mark, Piece};
+use crate::piece::{Mark, Marked, Piece, Span};
 
 /// An application retries before it sends much else. A request that begins within this many counts whole.
 const SUSPECTS_IN_A_FLOW: u64 = 64;
-
-/// A marked message, as a question about its outcome describes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Marked {
-    pub first: Seq,
-    pub pieces: u32,
-    pub mark: Mark,
-    pub age_ms: u64,
-}
-wire_struct!(Marked { first, pieces, mark, age_ms });
 
 /// The content is part of it, since an application that was lost with the disk may number its keys afresh.
 pub fn mark_of(key: &Digest, len: u64, first_piece: &[u8]) -> Mark {
@@ -59,6 +49,23 @@ impl Core {
     /// The first pieces of those that may have been delivered under another id, whether or not they have left.
     pub(super) fn suspects(&self, id: FlowId) -> Ranges {
         self.outbox.outflows.get(&id).map(|outflow| outflow.suspects.clone()).unwrap_or_default()
+    }
+
+    /// Describes those of the `open` tasks that may be retries, so that a device does not skip one that it has run.
+    pub(super) fn suspects_among(&mut self, flow: FlowId, open: &[Span]) -> Vec<(Option<Epoch>, Marked)> {
+        let suspects = self.suspects(flow);
+        let mut marked = |id: MessageId| {
+            if let Some((awaited, _)) = self.outbox.awaited.get(&id) {
+                return awaited.marked(&self.clock);
+            }
+            let held = self.flows.get(&id.flow)?.get(id.seq)?;
+            let mark = self.vault.get_piece(held.record)?.piece.head.mark?;
+            Some(Marked { first: id.seq, pieces: held.to_end, mark, age_ms: self.clock.age(held.stamp).least })
+        };
+        // An earlier start's suspects are no longer known, but they come first in its flow.
+        let tasks = open.iter().filter(|task| task.epoch.is_some() || suspects.contains(task.first));
+        let describe = |task: &Span| Some((task.epoch, marked(MessageId { flow: task.flow(flow), seq: task.first })?));
+        tasks.take(SUSPECTS_IN_A_FLOW as usize).filter_map(describe).collect()
     }
 
     /// Marks messages that were accepted before this start, and so may not have been sealed with a mark.
