@@ -32,3 +32,33 @@ fn a_relay_answers_for_a_file_again_when_the_better_carrier_that_took_it_has_gon
     mesh.connect(truck, post);
     assert!(delay_s(&mut mesh, file, 5.0).is_some());
 }
+
+/// Seconds until the last of 2,000 readings from sensor 2 reaches post 1, while sensors 3 and 4 send it files.
+fn drain_beside_files_s(mesh: &mut Harness, links: &[(u32, u32)]) -> f64 {
+    let backlog: Vec<_> = (0..2000).map(|_| mesh.send(2, 1, Class::Reading, &[7; 300], DAY_S).unwrap()).collect();
+    let files = [3, 4].map(|sensor| mesh.send(sensor, 1, Class::Bulk, &[7; 1_000_000], DAY_S).unwrap());
+    mesh.run_for(30.0);
+    links.iter().for_each(|&(a, b)| mesh.connect(a, b));
+    let began_s = mesh.mesh().now_s();
+    assert!(mesh.run_until(90.0, |mesh| mesh.inbox(1).len() >= backlog.len()));
+    let drain_s = mesh.mesh().now_s() - began_s;
+    mesh.run_for(90.0);
+    assert!(files.iter().all(|file| mesh.delivered(1).contains(file)));
+    drain_s
+}
+
+/// The readings alone fill the post's radio for 6 s, and an even share would give them a third of it.
+#[test]
+fn files_from_other_neighbours_yield_a_posts_radio_to_a_backlog() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
+    let drain_s = drain_beside_files_s(&mut mesh, &[(1, 2), (1, 3), (1, 4)]);
+    assert!(drain_s < 11.0, "{drain_s} s");
+}
+
+/// The readings alone fill the relay's radio for 12 s.
+#[test]
+fn files_from_other_neighbours_yield_a_relays_radio_to_a_backlog() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
+    let drain_s = drain_beside_files_s(&mut mesh, &[(1, 5), (5, 2), (5, 3), (5, 4)]);
+    assert!(drain_s < 20.0, "{drain_s} s");
+}

@@ -1,11 +1,12 @@
 //! A relay whose way out is slower than its ways in asks its neighbours to hold their backlog.
 //!
 //! The backlog then stays near its sources, where it can still take another path, and the relay's radio spends
-//! its time sending.
+//! its time sending. A radio shares its time evenly among senders, so a node that is taking in a backlog of readings
+//! also has files held, down to the share that they would get on a single link.
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, NodeId};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 use embermesh_link::Lane;
 
 use crate::core::{Core, flows_to};
@@ -14,46 +15,102 @@ use crate::wire::Record;
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const REVIEW_AFTER_BYTES: u64 = 8 << 10;
 const LEAST_QUEUE_BYTES: u64 = 16 << 10;
+/// Bytes of backlog for each byte of a file, and also how thinly a backlog may arrive and still count as a drain.
+const BACKLOG_TO_FILES: u64 = 8;
+/// A drain outlasts the pauses that holding it causes.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Links whose costs differ by more are taken to be on different radios.
+const SAME_RADIO_WITHIN: u32 = 3;
 
 /// How much to queue, as airtime on the next link. A file's queue must outlast the cuts of a flapping link.
 fn queue_airtime(class: Class) -> Duration {
     if class == Class::Bulk { Duration::from_secs(12) } else { Duration::from_millis(600) }
 }
 
+/// What has lately come in that can be held.
+#[derive(Default)]
+pub struct Intake {
+    bytes_since_review: u64,
+    drains: Vec<Drain>,
+}
+
+/// A backlog that is arriving on one radio.
+struct Drain {
+    link_cost: u32,
+    until: Instant,
+    /// The bytes of backlog that must arrive before files have their next turn.
+    owed_bytes: u64,
+}
+
+impl Drain {
+    fn shares_radio(&self, link_cost: u32) -> bool {
+        self.link_cost.max(link_cost) / SAME_RADIO_WITHIN <= self.link_cost.min(link_cost)
+    }
+}
+
+impl Intake {
+    fn note(&mut self, class: Class, bytes: u64, link_cost: u32, now: Instant) {
+        self.bytes_since_review += bytes;
+        self.drains.retain(|drain| drain.until > now);
+        if class == Class::Reading && !self.drains.iter().any(|drain| drain.shares_radio(link_cost)) {
+            self.drains.push(Drain { link_cost, until: now, owed_bytes: 0 });
+        }
+        let Some(drain) = self.drains.iter_mut().find(|drain| drain.shares_radio(link_cost)) else { return };
+        if class == Class::Reading {
+            let airtime = Duration::from_micros(bytes * u64::from(link_cost) / 1000);
+            drain.until = (drain.until + airtime * BACKLOG_TO_FILES as u32).min(now + LONGEST_PAUSE);
+            drain.owed_bytes = drain.owed_bytes.saturating_sub(bytes);
+        } else {
+            drain.owed_bytes += bytes * BACKLOG_TO_FILES;
+        }
+    }
+
+    fn files_must_yield(&self, link_cost: u32, now: Instant) -> bool {
+        self.drains.iter().any(|drain| drain.shares_radio(link_cost) && drain.until > now && drain.owed_bytes > 0)
+    }
+}
+
 impl Core {
     pub(super) fn consider_holding(&mut self, from: NodeId, id: FlowId, bytes: u64) {
-        let key = (id.destination, id.class);
-        if id.class.is_urgent() || id.destination == self.me {
-            return;
-        }
-        self.relay.bytes_since_review += bytes;
-        let is_holding = self.relay.holding.contains_key(&key);
-        let review = self.relay.bytes_since_review >= REVIEW_AFTER_BYTES;
+        let (key, now) = ((id.destination, id.class), self.now());
+        let Some(neighbour) = self.neighbours.get(&from).filter(|_| !id.class.is_urgent()) else { return };
+        self.relay.intake.note(id.class, bytes, neighbour.cost, now);
+        let review = self.relay.intake.bytes_since_review >= REVIEW_AFTER_BYTES;
         if review {
-            self.relay.bytes_since_review = 0;
+            self.relay.intake.bytes_since_review = 0;
         }
-        if (is_holding || (review && self.queue_percent(key) > 100))
-            && self.relay.holding.entry(key).or_default().insert(from)
-        {
+        let must_hold = self.relay.holding.contains_key(&key)
+            || self.must_yield(from, id.class)
+            || (review && self.queue_percent(key) > 100);
+        if must_hold && self.relay.holding.entry(key).or_default().insert(from) {
             self.tell(from, Lane::Urgent, Record::Hold { destination: id.destination, class: id.class, held: true });
-            self.relay.review_holds_at.get_or_insert(self.clock.now() + REVIEW_EVERY);
+            self.relay.review_holds_at.get_or_insert(now + REVIEW_EVERY);
         }
     }
 
     pub(super) fn review_holds(&mut self) {
-        let drained: Vec<_> = self.relay.holding.keys().copied().filter(|&key| self.queue_percent(key) < 60).collect();
-        for (destination, class) in drained {
-            for peer in self.relay.holding.remove(&(destination, class)).into_iter().flatten() {
-                self.tell(peer, Lane::Urgent, Record::Hold { destination, class, held: false });
+        let mut holding = std::mem::take(&mut self.relay.holding);
+        holding.retain(|&(destination, class), peers| {
+            if self.queue_percent((destination, class)) < 60 {
+                for peer in peers.extract_if(.., |&peer| !self.must_yield(peer, class)).collect::<Vec<_>>() {
+                    self.tell(peer, Lane::Urgent, Record::Hold { destination, class, held: false });
+                }
             }
-        }
-        self.relay.review_holds_at = (!self.relay.holding.is_empty()).then(|| self.now() + REVIEW_EVERY);
+            !peers.is_empty()
+        });
+        self.relay.review_holds_at = (!holding.is_empty()).then(|| self.now() + REVIEW_EVERY);
+        self.relay.holding = holding;
+    }
+
+    fn must_yield(&self, peer: NodeId, class: Class) -> bool {
+        let neighbour = self.neighbours.get(&peer).filter(|_| class == Class::Bulk);
+        neighbour.is_some_and(|neighbour| self.relay.intake.files_must_yield(neighbour.cost, self.now()))
     }
 
     /// How full the queue toward a destination is. With no way onward there is no queue, only storage.
     fn queue_percent(&self, (destination, class): (NodeId, Class)) -> u64 {
         let route = self.router.route(destination);
-        let onward = route.map(|hop| hop.via).or(self.relay.uplinks[0]);
+        let onward = route.map(|hop| hop.via).or(self.relay.uplinks[0]).filter(|_| destination != self.me);
         let Some(next) = onward.and_then(|via| self.neighbours.get(&via)) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
         let movable = |flow: &crate::flow::Flow| {

@@ -51,7 +51,7 @@ pub struct Relay {
     /// The neighbours that have been asked to hold back, by destination and class.
     holding: BTreeMap<(NodeId, Class), BTreeSet<NodeId>>,
     review_holds_at: Option<Instant>,
-    bytes_since_review: u64,
+    intake: backpressure::Intake,
     rounds: u32,
     /// As they were when the flows were last planned.
     uplinks: [Option<NodeId>; 2],
