@@ -183,7 +183,12 @@ impl Core {
 
     /// The destination can be reached, and little is waiting here for it.
     fn is_passing(&self, id: FlowId, waiting_bytes: impl Fn(&Flow) -> u64) -> bool {
-        let owed = self.flows.range(flows_to(id.destination)).map(|(_, flow)| waiting_bytes(flow));
+        // A queue of files is long by design, and must not shut out what would overtake it.
+        let rivals = self
+            .flows
+            .range(flows_to(id.destination))
+            .filter(|(one, _)| id.class == Class::Bulk || one.class != Class::Bulk);
+        let owed = rivals.map(|(_, flow)| waiting_bytes(flow));
         self.router.route(id.destination).is_some() && owed.sum::<u64>() < self.share(PASSING_SHARE)
     }
 
