@@ -47,7 +47,8 @@ pub enum Request {
     /// Replies `InDoubt`.
     ListInDoubt { max_entries: usize },
     /// Settles messages in doubt from the application's own record: those that it `had` count as delivered, and
-    /// those that it `lacks` join the inbox, a task in its turn. Replies `Done`.
+    /// those that it `lacks` join the inbox, a task in its turn. One that it was served as skipped belongs in
+    /// neither list. Replies `Done`.
     SettleDoubt { had: Vec<MessageId>, lacks: Vec<MessageId> },
     /// Obeys a decree of the fleet's authority, and spreads it through the mesh. Replies `Done` once it is synced.
     Publish(Box<Decree>),

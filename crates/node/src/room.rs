@@ -4,12 +4,14 @@
 //! the rest has been refused. Above the highest level there is room only for bookkeeping, which is what lets a
 //! full node record releases and recover.
 
+use std::time::Duration;
+
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_store::Full;
 
 use crate::api::Refusal;
 use crate::core::{Core, flows_to};
-use crate::flow::Flow;
+use crate::flow::{Dealing, Flow};
 use crate::wire::Purpose;
 
 /// Levels, in percent of the store.
@@ -31,6 +33,7 @@ const PASSING_SHARE: u64 = 3;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
 const RECENT_MS: u64 = 30_000;
+const ANSWERED_WITHIN: Duration = Duration::from_secs(5);
 
 /// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,14 +98,17 @@ impl Core {
             // What fills the store may be waiting for exactly this: later tasks, or another full node's messages.
             let unblocks = match flow {
                 Some(flow) if ends_here => flow.held.last().is_none_or(|last| first < last),
-                Some(flow) => is_on_its_way && unsent(flow).first().is_some_and(|lowest| first < lowest),
+                Some(flow) => {
+                    is_on_its_way
+                        && self.unsent(flow).first().map_or(is_mid_message(flow, first), |lowest| first < lowest)
+                }
                 None => ends_here,
             };
             match () {
                 () if unblocks || (id.class == Class::Control && (ends_here || is_on_its_way)) => {
                     self.fits(FILLS_A_GAP, bytes)
                 }
-                () if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&unsent(flow))) => {
+                () if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&self.unsent(flow))) => {
                     self.fits(level.max(PASSING), bytes)
                 }
                 () => Err(full),
@@ -160,6 +166,16 @@ impl Core {
         if self.vault.has_room_for(bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
     }
 
+    /// What waits here to be passed on. An offer to a neighbour that keeps refusing does not mean that it is going.
+    fn unsent(&self, flow: &Flow) -> Ranges {
+        let is_refusing =
+            |one: &&Dealing| one.refusals > 0 && self.now() < one.retry_at[Purpose::Forward as usize] + ANSWERED_WITHIN;
+        flow.dealings
+            .iter()
+            .filter(is_refusing)
+            .fold(flow.active(), |all, one| all.union(&one.open(Purpose::moves_custody)))
+    }
+
     fn bytes_in_doubt(&self) -> u64 {
         self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(&flow.in_doubt)).sum()
     }
@@ -215,8 +231,7 @@ impl Core {
     }
 }
 
-/// What waits here to be passed on. An offer to a neighbour that has been refusing does not mean that it is going.
-fn unsent(flow: &Flow) -> Ranges {
-    let refusing = flow.dealings.iter().filter(|dealing| dealing.refusals > 0);
-    refusing.fold(flow.active(), |all, dealing| all.union(&dealing.open(Purpose::moves_custody)))
+/// Whether `first` belongs to a message of which part is here, and stays until the whole has been delivered.
+fn is_mid_message(flow: &Flow, first: u64) -> bool {
+    flow.among(&(0..first).into()).next_back().is_some_and(|held| held.onward().contains(&first))
 }

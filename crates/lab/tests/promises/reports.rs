@@ -95,7 +95,7 @@ fn a_cancelled_message_is_not_delivered_by_a_late_copy() {
     assert!(matches!(mesh.call(2, Request::Cancel(id)), Reply::Done));
     mesh.meet(1, 2, 30.0);
     mesh.meet(1, 3, 30.0);
-    assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![Expired], vec![]));
+    assert_eq!((mesh.outcomes(id), mesh.inbox(1)), (vec![Expired], &[Entry::Skipped(id)][..]));
 }
 
 #[test]

@@ -94,7 +94,10 @@ impl Core {
 
     /// Something has moved in this flow, so what was turned away may now be in turn.
     pub(super) fn reconsider(&mut self, id: FlowId) {
-        self.inbox.turned_away.extract_if(every_epoch_of(id), |_, _| true).for_each(drop);
+        self.inbox
+            .turned_away
+            .extract_if(every_epoch_of(id), |_, refused| id.class == Class::Task || refused.len() == MOST_TURNED_AWAY)
+            .for_each(drop);
     }
 
     /// A message gets room whole or not at all, and a task leaves room for those that it waits for. Otherwise the

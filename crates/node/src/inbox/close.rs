@@ -38,14 +38,11 @@ impl Core {
             } else if id.class == Class::Task {
                 self.skip(id, span.each_message())
             } else {
-                // A cancelled message is still within its lifetime, so a disk from before this must show as old.
-                let is_early = span.ends_in_s > 0 && !missing.is_empty();
-                let told = span.each_message().filter(|message| withdrawn.contains(message.start));
-                let expired = self.skip(id, told) && self.expire(id, &missing.without(&withdrawn));
-                if expired && is_early {
-                    self.inbox.log.revise(&mut self.vault);
-                }
-                expired
+                // A cancelled message is still within its lifetime. Its entry makes a disk from before this show as
+                // old, and tells the application never to ask for it.
+                let told = if span.ends_in_s > 0 { missing.clone() } else { withdrawn };
+                self.skip(id, span.each_message().filter(|message| told.contains(message.start)))
+                    && self.expire(id, &missing.without(&told))
             };
             if !(done && self.expire_entries(id, &pieces)) {
                 return false;

@@ -74,12 +74,11 @@ impl Core {
         self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.placed().covers(span.pieces()))
     }
 
+    /// Whether none of `span` can still take its turn.
     pub(super) fn is_past(&self, id: FlowId, span: &Span) -> bool {
-        self.has_placed(id, span) && !self.holds_in_doubt(id, span)
-    }
-
-    fn holds_in_doubt(&self, id: FlowId, span: &Span) -> bool {
-        self.flows.get(&id).is_some_and(|flow| !flow.in_doubt.intersection(&span.pieces().into()).is_empty())
+        let is_doubted =
+            self.flows.get(&id).is_some_and(|flow| !flow.in_doubt.intersection(&span.pieces().into()).is_empty());
+        self.has_placed(id, span) && !is_doubted
     }
 
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
@@ -120,10 +119,7 @@ impl Core {
     /// Lets `task` past the tasks of `span`, if each has had its turn or has come to the end of its lifetime.
     fn pass_predecessors(&mut self, id: FlowId, task: &Held, order: &Order, span: &Span) -> Turn {
         let (flow, now) = (span.flow(id), self.now());
-        if self.holds_in_doubt(flow, span) {
-            return Turn::Waits(None);
-        }
-        if self.has_placed(flow, span) {
+        if self.is_past(flow, span) {
             return Turn::Taken;
         }
         let may_have_run = self.may_predate_loss(task.stamp, span.oldest_s);
@@ -135,6 +131,7 @@ impl Core {
         let mut suspects =
             order.suspects.iter().filter(|(epoch, one)| *epoch == span.epoch && span.pieces().contains(&one.first));
         let passed = suspects.all(|(_, suspect)| self.close_marked(flow, suspect, task.stamp))
+            && self.end_doubt(flow, &span.pieces().into())
             && if may_have_run { self.pass_in_doubt(flow, span) } else { self.skip(flow, span.each_message()) };
         if passed { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
     }
