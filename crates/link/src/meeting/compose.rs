@@ -62,6 +62,9 @@ impl Meeting {
             radio.airtime.sent_data(channel.airtime(bytes), lowest == Some(Lane::Normal));
         }
         let wants = self.ask(now, number, index, &channel);
+        if has_data && credited && wants.is_some() {
+            radio.airtime.sent_backlog(now);
+        }
         let has_urgent = has_segment[Lane::Urgent as usize];
         let reply = if probing || asking && !has_data {
             Reply::Now

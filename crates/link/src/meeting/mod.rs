@@ -183,7 +183,7 @@ impl Meeting {
         let after_cut = switching || self.vigil.probes > 3;
         let arrived_bytes = self.recovery.settle(now, largest, ack, after_cut, &mut self.sending);
         if arrived_bytes > 0 {
-            radios[radio].airtime.passed_on(channel.airtime_of_frames(arrived_bytes));
+            radios[radio].airtime.tide.passed_on(channel.airtime_of_frames(arrived_bytes));
         }
         if radio == self.send_radio && newest {
             self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, &channel);

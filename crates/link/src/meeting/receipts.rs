@@ -55,7 +55,8 @@ impl Receipts {
         self.unreported += u64::from(reply != Reply::Never);
         self.is_timed |= matches!(reply, Reply::AtGrant | Reply::Now);
         let due = match reply {
-            Reply::Never => return,
+            // A gap is reported at once, whatever shows it.
+            Reply::Never if in_order || self.reordering => return,
             Reply::AtGrant if self.unreported < 2 * channel.batch => return,
             Reply::AtLeisure if in_order && self.unreported < Ack::BRIEF_DEPTH => now + LEISURE,
             Reply::Soon if (in_order || self.reordering) && self.unreported < channel.batch => {

@@ -9,7 +9,9 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 /// However slow the radio, the peer gets this many chances, or twice as many where much is lost.
 const FEWEST_PROBES: u32 = 6;
 /// A backlog resumes this soon after a cut.
-const EAGER_INTERVAL: Duration = Duration::from_millis(45);
+const EAGER_INTERVAL: Duration = Duration::from_millis(30);
+/// Where much is lost, and as the unit of backing off.
+const BRISK_INTERVAL: Duration = Duration::from_millis(45);
 const LAZIEST_INTERVAL: Duration = Duration::from_millis(450);
 
 /// What sets the pace of probing.
@@ -91,8 +93,14 @@ impl Vigil {
     }
 
     pub fn probed(&mut self, now: Instant, pace: Pace) {
-        let backed_off = EAGER_INTERVAL * (2 * self.probes.min(8) + 1);
-        let usual = if pace.backlog || pace.lossy { EAGER_INTERVAL } else { backed_off.min(LAZIEST_INTERVAL) };
+        let backed_off = BRISK_INTERVAL * (2 * self.probes.min(8) + 1);
+        let usual = if pace.backlog {
+            EAGER_INTERVAL
+        } else if pace.lossy {
+            BRISK_INTERVAL
+        } else {
+            backed_off.min(LAZIEST_INTERVAL)
+        };
         let spacing = pace.spacing.max(pace.timeout / 8);
         // The first probe usually follows plain loss, so it gets the time for an answer and no more.
         let interval = if self.probes == 0 { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };

@@ -14,14 +14,13 @@ use embermesh_bundle::Instant;
 use super::channel::{Channel, MILLISECOND, Nanos};
 use super::ledger::Ledger;
 use super::recent::RecentMax;
+use super::tide::Tide;
 use crate::Lane;
 
 /// No radio may be busy for more than 90% of any such span.
 const WINDOW: Duration = Duration::from_secs(10);
 /// The part of the time for which a radio may be busy, before the margins for large frames and long delays.
-const SHARE: f64 = 0.875;
-/// How far any one window may exceed the share.
-const WINDOW_SLACK: Nanos = 50 * MILLISECOND;
+const SHARE: f64 = 0.885;
 /// How much unused airtime can be made up later. The larger sum is for radios that can be stopped quickly.
 const SAVINGS: Nanos = 120 * MILLISECOND;
 const DEEP_SAVINGS: Nanos = 800 * MILLISECOND;
@@ -33,12 +32,8 @@ const CONTROL_OVERDRAFT: Nanos = 60 * MILLISECOND;
 /// A socket can hand over at once what took long to arrive, as after a pause. That is no reason to fall silent.
 const MOST_DEBT: Nanos = 1000 * MILLISECOND;
 
-/// A relay fills up to this much airtime of records, to have something to send while its supply is cut.
-const STOCK: Nanos = 2000 * MILLISECOND;
-/// Not all that comes in is for passing on, so the count of it stops here.
-const MOST_INTAKE: Nanos = 4 * STOCK;
-/// Above its stock, a relay sends this many batches for each that it grants.
-const GLUT_TURNS: u64 = 24;
+/// While sending comes first, a relay sends this many batches for each that it grants.
+const EBB_TURNS: u64 = 36;
 /// Over a longer round trip `used` learns too late to steer by, and grants would come in waves.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(160);
 
@@ -53,8 +48,9 @@ pub struct Airtime {
     stretch: u64,
     booking_stretch: u64,
     longest_round_trip: RecentMax<Duration>,
-    /// Data received less data passed on. A relay favours receiving below its stock, and sending above it.
-    intake: Nanos,
+    pub tide: Tide,
+    /// When this node's backlog will have stalled, unless another frame of it follows.
+    stalls_at: Nanos,
     sent_since_grant: Nanos,
     /// Urgent airtime that has gone ahead of its turn since anything else had one.
     rushed: Nanos,
@@ -72,7 +68,8 @@ impl Airtime {
             stretch: 0,
             booking_stretch: 0,
             longest_round_trip: RecentMax::default(),
-            intake: 0,
+            tide: Tide::default(),
+            stalls_at: 0,
             sent_since_grant: 0,
             rushed: 0,
         };
@@ -110,7 +107,7 @@ impl Airtime {
     pub fn spend(&mut self, now: Instant, airtime: Nanos) {
         if self.ledger.advance(nanos(now)) {
             // Savings that would overfill a window are given up, and a burst that has done so is paid back.
-            let limit = WINDOW.as_nanos() as Nanos * 1024 / self.stretch + WINDOW_SLACK;
+            let limit = WINDOW.as_nanos() as Nanos * 1024 / self.stretch;
             self.used = self.used.max((nanos(now) + self.ledger.committed()).saturating_sub(limit));
         }
         self.ledger.add(airtime);
@@ -118,7 +115,7 @@ impl Airtime {
     }
 
     pub fn book(&mut self, now: Instant, airtime: Nanos) {
-        let savings = 2 * self.channel.frame + QUEUE_AHEAD;
+        let savings = self.channel.frame + QUEUE_AHEAD;
         self.booked = charge(self.booked, now, savings, airtime * self.booking_stretch / 1024);
     }
 
@@ -132,21 +129,18 @@ impl Airtime {
         self.rushed = 0;
     }
 
-    pub fn took_in(&mut self, airtime: Nanos) {
-        self.intake = (self.intake + airtime).min(MOST_INTAKE);
-    }
-
-    pub fn passed_on(&mut self, airtime: Nanos) {
-        self.intake = self.intake.saturating_sub(airtime);
+    /// More of it waits. If its next grant is a moment late, that is no reason to start receiving.
+    pub fn sent_backlog(&mut self, now: Instant) {
+        self.stalls_at = nanos(now) + self.channel.frame * 3 / 2;
     }
 
     /// Whether this node's own data goes before another grant for `lane`.
     pub fn owes_sending(&self, lane: Lane) -> bool {
         let batch = self.channel.batch_airtime();
         let owed = match lane {
-            _ if self.intake <= STOCK => self.channel.frame,
+            _ if !self.tide.is_ebbing() => self.channel.frame,
             Lane::Urgent => batch,
-            Lane::Normal => GLUT_TURNS * batch,
+            Lane::Normal => EBB_TURNS * batch,
         };
         self.sent_since_grant < owed
     }
@@ -167,12 +161,13 @@ impl Airtime {
     }
 
     pub fn normal_gate(&self) -> Instant {
-        let booked = if self.intake > STOCK { 0 } else { self.booked };
+        let booked = if self.tide.is_ebbing() { 0 } else { self.booked };
         instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.used).max(booked))
     }
 
-    pub fn grant_gate(&self) -> Instant {
-        instant(self.used.max(self.booked))
+    pub fn grant_gate(&self, lane: Lane) -> Instant {
+        let awaits_credit = lane == Lane::Normal && self.tide.is_ebbing() && self.owes_sending(lane);
+        instant(self.used.max(self.booked).max(if awaits_credit { self.stalls_at } else { 0 }))
     }
 
     /// When a grant can be expected with `turns` others ahead of it.
@@ -180,7 +175,7 @@ impl Airtime {
         let turn = self.stretched(self.channel.batch_airtime());
         let turns = turns as u64;
         let sending = if also_sending { (turns + 1) * turn } else { 0 };
-        (self.grant_gate() - now) + Duration::from_nanos(turns * turn + sending)
+        (self.grant_gate(Lane::Normal) - now) + Duration::from_nanos(turns * turn + sending)
     }
 
     fn stretched(&self, airtime: Nanos) -> Nanos {

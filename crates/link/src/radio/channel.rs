@@ -38,7 +38,7 @@ impl Channel {
         let mut channel = Self { picos_per_byte, frame_bytes, frame: 0, batch: 0 };
         channel.frame = channel.airtime(frame_bytes).max(1);
         // A whole batch must fit in the radio's queue, which holds 200 ms or four datagrams.
-        channel.batch = (160 * MILLISECOND / channel.frame).clamp(3, 6).max((10 * MILLISECOND / channel.frame).min(16));
+        channel.batch = (160 * MILLISECOND / channel.frame).clamp(3, 4).max((10 * MILLISECOND / channel.frame).min(16));
         channel
     }
 
@@ -65,11 +65,12 @@ impl Channel {
     }
 
     /// The frames that a sender needs in hand to keep sending until the next grant reaches it, queues included.
+    /// With a batch in hand, it brings on the next grant even if one is lost.
     pub fn lead(&self, min_round_trip: Duration) -> u64 {
         let frame = self.frame.max(SHORTEST_FRAME);
         let timer_slack = (2 * MILLISECOND / frame).min(32);
-        (min_round_trip.as_nanos() as Nanos / frame + timer_slack + if self.is_slow() { 2 } else { 4 })
-            .min(LONGEST_LEAD)
+        (min_round_trip.as_nanos() as Nanos / frame + timer_slack + if self.is_slow() { 2 } else { 3 })
+            .clamp(self.batch, LONGEST_LEAD)
     }
 
     /// The bytes that each of `crowd` neighbours may send without credit. On a slow radio a reading must still fit.

@@ -2,36 +2,41 @@
 
 use super::channel::{MILLISECOND, Nanos};
 
-const SLOTS: usize = 40;
-const SLOT: Nanos = 250 * MILLISECOND;
+const SLOTS: usize = 80;
+const SLOT: Nanos = 125 * MILLISECOND;
 /// After a burst the radio slows to no less than this in each slot, so that it never has to fall silent.
-const SLOWEST: Nanos = SLOT * 65 / 100;
+const SLOWEST: Nanos = SLOT * 50 / 100;
+/// With less than this in the ledger, no window can be bound to hold more than three quarters.
+const HARMLESS: Nanos = SLOT * SLOTS as u64 / 4;
 
 pub struct Ledger {
     /// Microseconds in each slot, as a ring.
     slots: [u32; SLOTS],
+    total_us: u32,
     current: u64,
 }
 
 impl Ledger {
     pub fn new() -> Self {
-        Self { slots: [0; SLOTS], current: 0 }
+        Self { slots: [0; SLOTS], total_us: 0, current: 0 }
     }
 
-    /// Returns whether a new slot has begun.
+    /// Returns whether a new slot has begun on a busy radio.
     pub fn advance(&mut self, now: Nanos) -> bool {
         let (former, current) = (self.current, now / SLOT);
         for slot in (former + 1..=current).take(SLOTS) {
-            self.slots[slot as usize % SLOTS] = 0;
+            self.total_us -= std::mem::take(&mut self.slots[slot as usize % SLOTS]);
         }
         self.current = current;
-        current > former
+        current > former && Nanos::from(self.total_us) * 1000 > HARMLESS
     }
 
     pub fn add(&mut self, airtime: Nanos) {
         let slot = &mut self.slots[self.current as usize % SLOTS];
-        // A slot can hold its own length and a long frame that straddles it. More than that is a socket's backlog.
-        *slot = (Nanos::from(*slot) + airtime / 1000).min(2 * SLOT / 1000) as u32;
+        // A slot can hold its own length and long frames that straddle it. More than that is a socket's backlog.
+        let added = (airtime / 1000).min(4 * SLOT / 1000 - Nanos::from(*slot)) as u32;
+        *slot += added;
+        self.total_us += added;
     }
 
     /// The most airtime that any window which includes the present slot is already bound to hold.

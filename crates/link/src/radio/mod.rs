@@ -5,6 +5,7 @@ mod beacons;
 mod channel;
 mod ledger;
 mod recent;
+mod tide;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -139,7 +140,7 @@ impl Radio {
     pub fn is_open(&self, now: Instant) -> bool {
         self.waiting(Turn::Grant) == 0
             && self.airtime.control_gate() <= now
-            && self.airtime.grant_gate() <= now + Duration::from_nanos(self.channel.frame)
+            && self.airtime.grant_gate(Lane::Urgent) <= now + Duration::from_nanos(self.channel.frame)
     }
 
     /// When a peer that asks for credit now can expect it.
@@ -151,7 +152,7 @@ impl Radio {
         if self.airtime.owes_sending(lane) && self.waiting(Turn::Send) > 0 {
             Instant::from_micros(u64::MAX)
         } else {
-            self.airtime.grant_gate()
+            self.airtime.grant_gate(lane)
         }
     }
 
