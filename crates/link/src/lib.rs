@@ -7,12 +7,14 @@
 //! | --- | --- |
 //! | `wire` | the layout of datagrams |
 //! | `handshake`, `session` | Noise, and the keys that it leaves |
+//! | `greeting` | an attempt to reach a meeting |
 //! | `meeting` | lanes, acknowledgements and credit between two nodes |
 //! | `peer` | what is known of one neighbour, in a meeting or not |
 //! | `radio` | one radio's airtime, beacons and queues |
 //! | `link` | the tables and timers that join them |
 
 mod api;
+mod greeting;
 mod handshake;
 mod link;
 mod meeting;

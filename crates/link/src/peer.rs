@@ -6,19 +6,18 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, Role};
 use smallvec::SmallVec;
 
-use crate::handshake::{Answer, HANDSHAKE_BYTES, Offer};
-use crate::meeting::{Meeting, PATIENCE};
-use crate::radio::{Channel, Radio, Turn};
+use crate::greeting::Greeting;
+use crate::meeting::{HEAVY_LOSS, Meeting, PATIENCE};
+use crate::radio::{Radio, Turn};
 use crate::session::Session;
 use crate::wire::{Call, Incarnation};
 
-/// A greeting is repeated this often unprompted. After that it waits to hear the peer again.
-const GREETING_TRIES: u32 = 5;
-const GREETING_LIFE: Duration = Duration::from_secs(12);
 /// The longest cut of a flapping link, and a little more.
 const CUT: Duration = Duration::from_millis(2100);
 /// A watched sensor is probed as soon as one beacon is missed.
 const WATCHED_SILENCE: Duration = Duration::from_millis(5400);
+/// About how many beacons an estimate of their loss spans.
+const BEACON_MEMORY: f32 = 24.0;
 /// How long a call's counter shuts out lower ones. Any holder of the fleet key can forge one, so not for ever.
 const COUNTER_LIFE: Duration = Duration::from_secs(60);
 
@@ -35,6 +34,9 @@ pub struct Path {
     beacon_interval: Duration,
     /// How many neighbours the peer has on this radio.
     pub crowd: u32,
+    /// When the last beacon came, and the recent share of them that were lost.
+    beaconed: Instant,
+    beacon_loss: f32,
     last_call: Option<(Incarnation, u32)>,
     /// Whether it counts toward the radio's crowd.
     pub present: bool,
@@ -52,6 +54,8 @@ impl Path {
             heard: now,
             beacon_interval,
             crowd: 0,
+            beaconed: now,
+            beacon_loss: 0.0,
             last_call: None,
             present: false,
             trial_after: now,
@@ -65,10 +69,24 @@ impl Path {
     }
 
     pub fn called(&mut self, now: Instant, call: &Call) {
+        if call.is_beacon() {
+            let intervals = (now - self.beaconed).div_duration_f32(self.beacon_interval).round() as u32;
+            // More than a few in a row were no chance loss.
+            if intervals <= 4 {
+                for missed in (0..intervals).rev() {
+                    self.beacon_loss += (f32::from(missed > 0) - self.beacon_loss) / BEACON_MEMORY;
+                }
+            }
+            self.beaconed = now;
+        }
         self.heard = now;
         self.beacon_interval = call.interval();
         self.crowd = call.crowd();
         self.last_call = Some((call.incarnation, call.counter));
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.beacon_loss > HEAVY_LOSS
     }
 
     /// Marks the peer as queued, and returns whether it was not.
@@ -85,80 +103,6 @@ impl Path {
     /// When the path's silence becomes suspect.
     fn overdue(&self, beacons: u32) -> Instant {
         self.heard + beacons * self.beacon_interval * 21 / 20 + CUT
-    }
-}
-
-pub enum Step {
-    /// Saying `Open` if there is a session with this incarnation, and `Hello` if not.
-    Calling,
-    Offering(Box<Offer>),
-    Answering(Box<Answer>),
-}
-
-/// An attempt to reach a meeting with one incarnation of a peer.
-pub struct Greeting {
-    pub route: Route,
-    pub incarnation: Incarnation,
-    pub step: Step,
-    pub send_due: bool,
-    /// What the peer last said of itself. Its path learns this only once the incarnation is proven.
-    pub last_call: Option<Call>,
-    began: Instant,
-    tries: u32,
-    /// No repeat goes out before this.
-    quiet_until: Instant,
-    expires: Instant,
-}
-
-impl Greeting {
-    pub fn new(now: Instant, route: Route, incarnation: Incarnation, step: Step) -> Self {
-        Self {
-            route,
-            incarnation,
-            step,
-            send_due: true,
-            last_call: None,
-            began: now,
-            tries: 0,
-            quiet_until: now,
-            expires: now + GREETING_LIFE,
-        }
-    }
-
-    /// The peer was heard again, and is still a stranger.
-    pub fn prompt(&mut self, now: Instant) {
-        self.send_due |= self.quiet_until <= now;
-        self.expires = self.expires.max(now + GREETING_LIFE);
-    }
-
-    /// Whether it has gone unanswered for longer than any round trip, so that another way is worth a try.
-    pub fn is_failing(&self, now: Instant) -> bool {
-        self.tries > 0 && now - self.began > PATIENCE
-    }
-
-    pub fn sent(&mut self, now: Instant, channel: &Channel) {
-        // The peer may have its whole crowd to greet first.
-        let crowd = self.last_call.map_or(0, |call| call.crowd()).clamp(4, 1000);
-        let first = Duration::from_millis(150) + Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)) * 3 * crowd;
-        self.quiet_until = now + first * (self.tries + 1).min(20);
-        self.expires = self.expires.max(self.quiet_until + GREETING_LIFE / 2);
-        self.tries = self.tries.saturating_add(1);
-        self.send_due = false;
-    }
-
-    /// Returns whether the greeting is over.
-    pub fn tick(&mut self, now: Instant) -> bool {
-        self.send_due |= self.repeat_at().is_some_and(|at| at <= now);
-        !self.send_due && self.expires <= now
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        (!self.send_due).then(|| self.repeat_at().unwrap_or(self.expires))
-    }
-
-    /// An answer is repeated only when the offer is.
-    fn repeat_at(&self) -> Option<Instant> {
-        (self.tries < GREETING_TRIES && !matches!(self.step, Step::Answering(_))).then_some(self.quiet_until)
     }
 }
 
@@ -216,6 +160,9 @@ impl Peer {
     pub fn consider(&mut self, now: Instant, radio: usize, radios: &[Radio]) {
         let Some(meeting) = &mut self.meeting else { return };
         let Some(path) = self.paths.iter_mut().find(|path| path.route.radio == radio) else { return };
+        if radio == meeting.send_radio {
+            meeting.loses_beacons = path.is_lossy();
+        }
         let cost = |radio: usize| radios[radio].channel.cost(0.0);
         if meeting.vigil.probes > 0 {
             meeting.vigil.stir();

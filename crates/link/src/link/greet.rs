@@ -11,9 +11,10 @@ use embermesh_bundle::NodeId;
 
 use super::Link;
 use crate::MAX_PEERS;
+use crate::greeting::{Greeting, Step};
 use crate::handshake::Party;
 use crate::meeting::PATIENCE;
-use crate::peer::{Greeting, Path, Route, Step};
+use crate::peer::{Path, Route};
 use crate::session::Session;
 use crate::wire::{Call, Incarnation, Purpose};
 
@@ -34,22 +35,29 @@ impl Link {
             _ => None,
         };
         if !restarted {
-            self.radios[route.radio].beacons.heard(now, &call);
+            let radio = &mut self.radios[route.radio];
+            radio.beacons.heard(now, &call, &radio.channel, radio.crowd);
             if let Some(path) = self.locate(id, route) {
                 path.called(now, &call);
             }
         }
-        let is_beacon = matches!(call.purpose, Purpose::Beacon | Purpose::SensorBeacon);
+        // Before the greeting is prompted, so that it heeds the latest crowd, and again in case it is new.
+        self.note_call(call);
+        let is_beacon = call.is_beacon();
         match proven {
             Some(meeting) => self.handle_open(id, route, call.incarnation, meeting),
             None if in_meeting && !restarted => self.handle_call_in_meeting(id, route, is_beacon),
             None if is_beacon => self.greet(id, route, call.incarnation),
             None => self.handle_hello(id, route, call.incarnation),
         }
-        if let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut()) {
+        self.note_call(call);
+        self.plan(id);
+    }
+
+    fn note_call(&mut self, call: Call) {
+        if let Some(greeting) = self.peers.get_mut(&call.node).and_then(|peer| peer.greeting.as_mut()) {
             greeting.last_call = Some(call);
         }
-        self.plan(id);
     }
 
     /// Whether there is room for this caller, and its address is not that of another meeting.
@@ -109,7 +117,7 @@ impl Link {
         let greeting = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut());
         match greeting.filter(|greeting| greeting.incarnation == incarnation) {
             Some(greeting) if matches!(greeting.step, Step::Offering(_)) && greeting.route == route => {
-                greeting.prompt(self.now)
+                greeting.request(self.now)
             }
             Some(greeting) if !matches!(greeting.step, Step::Calling) && !greeting.is_failing(self.now) => {}
             _ => {
@@ -125,7 +133,7 @@ impl Link {
         match &greeting.step {
             Step::Answering(answer) if answer.offer == blake3::hash(offer) => greeting.send_due = true,
             // Of two offers that cross, the lower node's stands.
-            Step::Offering(_) if self.identity.party.node < id => greeting.prompt(self.now),
+            Step::Offering(_) if self.identity.party.node < id => greeting.request(self.now),
             _ => {
                 let answer = self.identity.answer(Party { node: id, incarnation }, offer);
                 if let Some(answer) = answer.filter(|answer| !self.is_banned(&answer.session)) {
@@ -167,7 +175,8 @@ impl Link {
     fn set_greeting(&mut self, id: NodeId, route: Route, incarnation: Incarnation, step: Step) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let former = peer.greeting.take();
-        let mut greeting = Box::new(Greeting::new(self.now, route, incarnation, step));
+        let mut greeting =
+            Box::new(Greeting::new(self.now, route, &self.radios[route.radio].channel, incarnation, step));
         greeting.last_call = former.as_ref().and_then(|former| former.last_call);
         peer.greeting = Some(greeting);
         // A place in the radio's queue is kept on the path.

@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use embermesh_bundle::{Instant, NodeId};
 
 use super::Link;
+use crate::greeting::Step;
 use crate::meeting::Arrival;
-use crate::peer::{Route, Step};
+use crate::peer::Route;
 use crate::wire::{CALL, FIRST_FRAME, HANDSHAKE_ANSWER, HANDSHAKE_OFFER};
 
 /// No UDP datagram is longer.

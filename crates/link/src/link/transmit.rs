@@ -6,9 +6,9 @@ use embermesh_bundle::{Instant, NodeId};
 use rand::Rng;
 
 use super::Link;
+use crate::greeting::Step;
 use crate::handshake::HANDSHAKE_BYTES;
 use crate::meeting::Supply;
-use crate::peer::Step;
 use crate::radio::Turn;
 use crate::wire::{Call, Level, Purpose};
 use crate::{Outbound, Transmit};
@@ -24,7 +24,7 @@ impl Link {
     }
 
     fn write_beacon(&mut self, out: &mut Vec<u8>) -> Option<Transmit> {
-        let (index, radio) = self.radios.iter_mut().enumerate().find(|(_, radio)| radio.beacon_gate() <= self.now)?;
+        let (index, radio) = self.radios.iter_mut().enumerate().find(|(_, radio)| radio.beacons.due <= self.now)?;
         radio.beacons.schedule(self.now, &radio.channel, radio.crowd, self.dice.random());
         let purpose = radio.beacons.purpose();
         self.call(index, purpose, out);
@@ -73,7 +73,7 @@ impl Link {
         let peer = self.peers.get_mut(&id)?;
         let greeting = peer.greeting.as_mut().filter(|greeting| greeting.send_due && greeting.route.radio == index)?;
         let radio = &mut self.radios[index];
-        greeting.sent(self.now, &radio.channel);
+        greeting.sent(self.now);
         let (address, incarnation) = (greeting.route.address, greeting.incarnation);
         // The reply is booked too, or a crowd's replies would all be on their way before the first was counted.
         radio.airtime.book(self.now, radio.channel.airtime(HANDSHAKE_BYTES));

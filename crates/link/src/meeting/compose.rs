@@ -139,7 +139,7 @@ impl Meeting {
         if radio != self.send_radio {
             return self.credit.asked;
         }
-        let waiting = self.waiting(channel);
+        let waiting = self.waiting();
         let blocked =
             waiting.is_some_and(|lane| self.sendable(now, number + 1, lane, channel)[lane as usize].is_none());
         self.credit.ask(number, waiting, blocked)
@@ -157,7 +157,7 @@ impl Meeting {
             Reply::Now if probing => {
                 let (backlog, lossy) = (self.has_backlog(channel), self.is_lossy());
                 let spacing = channel.probe_spacing(self.credit.crowd.max(radio.crowd));
-                self.vigil.probed(now, Pace { timeout, spacing, backlog, lossy });
+                self.vigil.probed(now, Pace { timeout, spacing, backlog, lossy, first: !self.is_up() });
             }
             Reply::Now => self.vigil.expect_ack(self.last_number, now + timeout),
             Reply::Soon => self.vigil.expect_ack(self.last_number, now + timeout + channel.ack_delay()),

@@ -21,7 +21,8 @@ pub use self::compose::Supply;
 use self::credit::{Credit, Grant};
 use self::lane::{ReceiveLane, SendLane};
 use self::receipts::{LEISURE, Receipts};
-use self::recovery::{HEAVY_LOSS, Recovery};
+pub use self::recovery::HEAVY_LOSS;
+use self::recovery::Recovery;
 pub use self::vigil::PATIENCE;
 use self::vigil::Vigil;
 use crate::radio::{Channel, Radio, Turn};
@@ -42,12 +43,16 @@ pub struct Meeting {
     acked_by: u64,
     sending: [SendLane; 2],
     receiving: [ReceiveLane; 2],
+    /// See [`Channel::lane_window`]. It is for the fastest radio, and holds for both directions.
+    window: u64,
     urgent_streak: u8,
     receipts: Receipts,
     recovery: Recovery,
     credit: Credit,
     grant: Grant,
     pub vigil: Vigil,
+    /// An idle meeting has only beacons to judge loss by.
+    pub loses_beacons: bool,
 }
 
 /// A frame that has been decrypted and parsed.
@@ -86,12 +91,14 @@ impl Meeting {
             acked_by: 0,
             sending: Default::default(),
             receiving: Default::default(),
+            window: 0,
             urgent_streak: 0,
             receipts: Receipts::default(),
             recovery: Recovery::default(),
             credit: Credit::new(peer_crowd),
             grant: Grant::default(),
             vigil,
+            loses_beacons: false,
         }
     }
 
@@ -100,7 +107,7 @@ impl Meeting {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.recovery.loss > HEAVY_LOSS
+        self.recovery.loss > HEAVY_LOSS || self.loses_beacons
     }
 
     /// Returns whether the lane was asleep.
@@ -127,8 +134,7 @@ impl Meeting {
             self.report_cost(session, &radios[self.send_radio].channel, events);
         }
         // Data that cannot be taken is left unacknowledged, and comes again.
-        let window = radios.iter().map(|radio| radio.channel.lane_window()).max().unwrap_or_default();
-        let has_room = |lane: Lane, offset| self.is_up() && self.receiving[lane as usize].has_room(offset, window);
+        let has_room = |lane: Lane, offset| self.is_up() && self.receiving[lane as usize].has_room(offset, self.window);
         if !frame.segments.iter().all(|segment| has_room(segment.lane, segment.offset)) {
             return Ok(());
         }
@@ -182,6 +188,10 @@ impl Meeting {
         }
         let after_cut = switching || self.vigil.probes > 3;
         let arrived_bytes = self.recovery.settle(now, largest, ack, after_cut, &mut self.sending);
+        if ack.detail.is_some() {
+            let windows = radios.iter().map(|radio| radio.channel.lane_window(self.recovery.min_round_trip()));
+            self.window = windows.max().unwrap_or_default();
+        }
         if arrived_bytes > 0 {
             radios[radio].airtime.tide.passed_on(channel.airtime_of_frames(arrived_bytes));
         }
@@ -222,7 +232,7 @@ impl Meeting {
     /// Asks for the turns that the meeting needs now, and returns when to look again.
     pub fn plan(&mut self, now: Instant, radios: &[Radio], mut need: impl FnMut(usize, Turn)) -> Option<Instant> {
         let channel = &radios[self.send_radio].channel;
-        let waiting = self.waiting(channel);
+        let waiting = self.waiting();
         let sendable = self.sendable(now, self.last_number + 1, Lane::Normal, channel);
         if let Some(lane) = sendable.into_iter().flatten().next().map(|(lane, _)| lane) {
             need(self.send_radio, Turn::Send(lane));
@@ -269,14 +279,14 @@ impl Meeting {
     }
 
     /// The most urgent lane that has something to send.
-    fn waiting(&self, channel: &Channel) -> Option<Lane> {
-        Lane::ALL.into_iter().find(|lane| self.sending[*lane as usize].has_work(channel.lane_window()))
+    fn waiting(&self) -> Option<Lane> {
+        Lane::ALL.into_iter().find(|lane| self.sending[*lane as usize].has_work(self.window))
     }
 
     /// The lanes down to `lowest` that frame `number` could carry, and how long it could then be.
     fn sendable(&self, now: Instant, number: u64, lowest: Lane, channel: &Channel) -> [Option<(Lane, usize)>; 2] {
         Lane::ALL.map(|lane| {
-            let ready = lane <= lowest && self.sending[lane as usize].has_work(channel.lane_window());
+            let ready = lane <= lowest && self.sending[lane as usize].has_work(self.window);
             if !ready || self.vigil.suspects_cut() {
                 return None;
             }
@@ -286,7 +296,7 @@ impl Meeting {
 
     /// Whether the most urgent lane is stuck, and the peer does not know.
     fn must_ask(&self, now: Instant, channel: &Channel) -> bool {
-        self.waiting(channel).is_some_and(|lane| {
+        self.waiting().is_some_and(|lane| {
             self.credit.asked.is_none_or(|asked| lane < asked)
                 && self.vigil.probes == 0
                 && self.sendable(now, self.last_number + 1, lane, channel)[lane as usize].is_none()

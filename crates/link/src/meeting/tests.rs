@@ -78,7 +78,7 @@ fn no_frames_panic_a_meeting_or_grow_it_without_bound() {
             fullest = meeting.receiving.iter().map(|lane| lane.early_bytes).fold(fullest, u64::max);
         }
     }
-    let limit = 2 * Channel::new(SPECS[1]).lane_window();
+    let limit = 2 * Channel::new(SPECS[1]).lane_window(Duration::ZERO);
     assert!((limit..limit + 500).contains(&fullest));
 }
 

@@ -6,7 +6,7 @@ use embermesh_bundle::Instant;
 
 /// Longer than the cuts of a flapping link.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// However slow the radio, the peer gets this many chances, or twice as many where much is lost.
+/// However slow the radio, the peer gets this many chances, or twice as many where much may be lost.
 const FEWEST_PROBES: u32 = 6;
 /// A backlog resumes this soon after a cut.
 const EAGER_INTERVAL: Duration = Duration::from_millis(30);
@@ -23,6 +23,8 @@ pub struct Pace {
     pub spacing: Duration,
     pub backlog: bool,
     pub lossy: bool,
+    /// Nothing is known of the loss yet.
+    pub first: bool,
 }
 
 #[derive(Default)]
@@ -106,7 +108,7 @@ impl Vigil {
         let interval = if self.probes == 0 { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
         if self.give_up_at.is_none() {
             let patience = self.patience.unwrap_or(PATIENCE);
-            let probes = FEWEST_PROBES << u8::from(pace.lossy);
+            let probes = FEWEST_PROBES << u8::from(pace.lossy || pace.first);
             self.give_up_at = Some(now + patience.max(pace.timeout + probes * spacing));
         }
         self.probe_at = Some(now + interval.max(spacing));

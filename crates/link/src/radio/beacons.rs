@@ -13,12 +13,15 @@ const QUICK_INTERVAL: Duration = Duration::from_secs(1);
 const SENSOR_INTERVAL: Duration = Duration::from_secs(5);
 /// All the beacons that any radio hears take a twentieth of its time at most.
 const CROWD_STRETCH: u32 = 20;
+/// Beacons that are sent early, to slow those of a crowd, take a fortieth at most.
+const CORRECTION_STRETCH: u32 = 40;
 /// Sensors among themselves keep to 0.06% of a radio, or to this much on a slow one.
 const SENSOR_STRETCH: u32 = 1667;
 const SENSOR_BYTES_PER_S: u32 = 42;
 
 pub struct Beacons {
     pub due: Instant,
+    sent_at: Instant,
     /// What the last beacon promised.
     pub interval: Level,
     is_sensor: bool,
@@ -34,6 +37,7 @@ impl Beacons {
         let is_sensor = role == Role::Sensor;
         Self {
             due: now,
+            sent_at: now,
             interval: tenths(if is_sensor { SENSOR_INTERVAL } else { QUICK_INTERVAL }),
             is_sensor,
             // Nothing is known of the crowd yet, and all of it may be starting too.
@@ -47,7 +51,12 @@ impl Beacons {
         if self.is_sensor { Purpose::SensorBeacon } else { Purpose::Beacon }
     }
 
-    pub fn heard(&mut self, now: Instant, call: &Call) {
+    pub fn heard(&mut self, now: Instant, call: &Call, channel: &Channel, crowd: u32) {
+        if 2 * call.interval() < bearable_interval(channel, crowd) {
+            // The caller has yet to learn of the crowd here.
+            self.due =
+                self.due.min(self.sent_at + Duration::from_nanos(channel.airtime(CALL_BYTES)) * CORRECTION_STRETCH);
+        }
         let until = now + (3 * call.interval()).min(Duration::from_secs(1800));
         self.any_crowd.raise(now, call.crowd(), until);
         if call.purpose == Purpose::SensorBeacon {
@@ -70,12 +79,12 @@ impl Beacons {
         let settled = shortest.max(if self.is_sensor { self.thrifty(now, channel, crowd) } else { QUICK_INTERVAL });
         let hurried = self.hurried.map(|hurried| hurried.max(shortest)).filter(|hurried| *hurried < settled);
         self.hurried = hurried.map(|hurried| 2 * hurried);
-        self.interval = tenths(settled);
+        (self.sent_at, self.interval) = (now, tenths(settled));
         self.due = now + hurried.unwrap_or(settled).mul_f32(0.95 + 0.1 * jitter);
     }
 
     fn shortest(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
-        Duration::from_nanos(channel.airtime(CALL_BYTES)) * CROWD_STRETCH * (crowd.max(self.any_crowd.get(now)) + 1)
+        bearable_interval(channel, crowd.max(self.any_crowd.get(now)))
     }
 
     fn thrifty(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
@@ -83,6 +92,10 @@ impl Beacons {
         let by_bytes = Duration::from_secs(CALL_BYTES as u64) / SENSOR_BYTES_PER_S;
         SENSOR_INTERVAL.max(by_share.min(by_bytes) * (crowd.max(self.sensor_crowd.get(now)) + 1))
     }
+}
+
+fn bearable_interval(channel: &Channel, crowd: u32) -> Duration {
+    Duration::from_nanos(channel.airtime(CALL_BYTES)) * CROWD_STRETCH * (crowd + 1)
 }
 
 fn tenths(interval: Duration) -> Level {

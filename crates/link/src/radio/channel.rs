@@ -16,8 +16,8 @@ const LONGEST_FRAME: Nanos = 150 * MILLISECOND;
 const LARGEST_FRAME_BYTES: u64 = 8192;
 /// Past this the hosts are the limit, not the radio, and a larger window only overflows socket buffers.
 const SHORTEST_FRAME: Nanos = 10_000;
-/// Keeps the frames in flight well within what 16 bits can number.
-const LONGEST_LEAD: u64 = 8192;
+/// Keeps the frames in flight well within what 21 bits can number.
+const LONGEST_LEAD: u64 = 1 << 18;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Channel {
@@ -80,8 +80,9 @@ impl Channel {
     }
 
     /// How far a lane may run ahead of its oldest missing byte. It bounds the memory at both ends.
-    pub fn lane_window(&self) -> u64 {
-        self.bytes_in(16 * SECOND).clamp(64 << 10, 16 << 20)
+    pub fn lane_window(&self, min_round_trip: Duration) -> u64 {
+        let most = self.bytes_in(8 * min_round_trip.as_nanos() as Nanos).clamp(16 << 20, 80 << 20);
+        self.bytes_in(16 * SECOND).clamp(64 << 10, most)
     }
 
     /// How long an acknowledgement waits for a frame to ride on, unless a batch is complete or a probe asks.

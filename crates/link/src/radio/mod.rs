@@ -112,12 +112,8 @@ impl Radio {
         }
     }
 
-    pub fn beacon_gate(&self) -> Instant {
-        self.beacons.due.max(self.airtime.control_gate())
-    }
-
     pub fn deadline(&self, now: Instant) -> Instant {
-        let mut deadline = self.beacon_gate();
+        let mut deadline = self.beacons.due;
         if self.is_idle() {
             return deadline;
         }

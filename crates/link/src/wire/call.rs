@@ -78,6 +78,10 @@ impl Call {
         Duration::from_millis(100) * self.interval.get()
     }
 
+    pub fn is_beacon(&self) -> bool {
+        matches!(self.purpose, Purpose::Beacon | Purpose::SensorBeacon)
+    }
+
     pub fn crowd(&self) -> u32 {
         self.crowd.get()
     }

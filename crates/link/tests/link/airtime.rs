@@ -72,6 +72,17 @@ fn a_fast_radio_is_filled_too() {
 }
 
 #[test]
+fn a_fast_radio_is_filled_across_a_second_of_delay() {
+    let mut mesh = Mesh::pair(profile(100_000_000, 1000, 1400), 0.02);
+    mesh.run_until(10.0);
+    mesh.send(0, 1, Lane::Normal, 16_000, usize::MAX);
+    mesh.run_until(40.0);
+    let usage = mesh.usage();
+    within("busiest", busiest(&usage), ..0.9);
+    within("mean", mean_busy_of_hub(&usage, 20), 0.8..);
+}
+
+#[test]
 fn many_senders_of_lone_records_do_not_saturate_their_receiver() {
     for lane in Lane::ALL {
         let mut mesh = Mesh::star(FIELD, HUB, 100, 0.02);
@@ -91,6 +102,24 @@ fn a_crowd_that_meets_at_once_does_not_saturate_a_slow_radio() {
     mesh.run_until(90.0);
     assert_eq!(mesh.nodes[0].met.len(), 50);
     within("busiest", busiest(&mesh.usage()), ..0.9);
+}
+
+#[test]
+fn strangers_that_appear_together_all_meet_without_saturating_a_slow_lossy_radio() {
+    let cases = [(20_000, 1000, 50), (20_000, 20, 50), (20_000, 1000, 100), (50_000, 20, 200)];
+    for (seed, (rate_bps, delay_ms, strangers)) in (0..).zip(cases) {
+        let (mut mesh, profile) = (Mesh::new(seed), profile(rate_bps, delay_ms, 240));
+        let hub = mesh.add(Role::Truck, &[profile]);
+        for _ in 0..strangers {
+            let stranger = mesh.add(Role::Sensor, &[profile]);
+            mesh.connect(hub, stranger, 100.0..FOREVER, 0.3);
+        }
+        mesh.run_until(400.0);
+        let case = format!("{strangers} at {rate_bps} bit/s and {delay_ms} ms");
+        let last = mesh.nodes[1..].iter().map(|node| node.ups[0].0 - 100.0).fold(0.0, f64::max);
+        within(&format!("{case}, seconds for each"), last / f64::from(strangers), ..1.2);
+        within(&format!("{case}, busiest"), busiest(&mesh.usage()), ..0.9);
+    }
 }
 
 #[test]

@@ -38,6 +38,20 @@ fn strangers_meet_across_a_second_of_delay() {
 }
 
 #[test]
+fn strangers_meet_well_within_a_minute_on_the_worst_radio() {
+    for roles in [[Role::Post, Role::Sensor], [Role::Sensor; 2]] {
+        within("worst", quantile(&meeting_times(profile(20_000, 50, 240), roles, 0.3), 1.0), ..35.0);
+    }
+}
+
+#[test]
+fn heavy_loss_seldom_ends_an_idle_meeting() {
+    let mut mesh = Mesh::star(FIELD, [Role::Post, Role::Sensor], 20, 0.3);
+    mesh.run_until(3600.0);
+    within("ends an hour", mesh.nodes[0].downs.len() as f64 / 20.0, ..0.3);
+}
+
+#[test]
 fn a_one_way_link_is_never_up_and_costs_little() {
     let mut mesh = Mesh::new(1);
     let [a, b] = [Role::Drone, Role::Sensor].map(|role| mesh.add(role, &[FIELD]));

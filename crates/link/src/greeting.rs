@@ -1,0 +1,110 @@
+//! An attempt to reach a meeting, and when it is repeated.
+//!
+//! What a peer asks for is sent at once, since the peer paces what it asks. What nobody asked for is repeated slowly
+//! enough for the peer's radio to bear the same from its whole crowd.
+
+use std::time::Duration;
+
+use embermesh_bundle::Instant;
+
+use crate::handshake::{Answer, HANDSHAKE_BYTES, Offer};
+use crate::meeting::PATIENCE;
+use crate::peer::Route;
+use crate::radio::Channel;
+use crate::wire::{Call, Incarnation};
+
+/// A greeting is repeated this often unprompted, which is plenty at 30% loss. Then it waits to hear the peer again.
+const TRIES: u32 = 12;
+/// Fewer, since the offer may have been a replay.
+const ANSWER_TRIES: u32 = 5;
+const LIFE: Duration = Duration::from_secs(12);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(150);
+/// Pauses grow to this, unless a crowd calls for longer ones.
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+pub enum Step {
+    /// Saying `Open` if there is a session with this incarnation, and `Hello` if not.
+    Calling,
+    Offering(Box<Offer>),
+    Answering(Box<Answer>),
+}
+
+/// An attempt to reach a meeting with one incarnation of a peer.
+pub struct Greeting {
+    pub route: Route,
+    pub incarnation: Incarnation,
+    pub step: Step,
+    pub send_due: bool,
+    /// What the peer last said of itself. Its path learns this only once the incarnation is proven.
+    pub last_call: Option<Call>,
+    began: Instant,
+    tries: u32,
+    sent_at: Instant,
+    prompted_at: Instant,
+    handshake_airtime: Duration,
+}
+
+impl Greeting {
+    pub fn new(now: Instant, route: Route, channel: &Channel, incarnation: Incarnation, step: Step) -> Self {
+        Self {
+            route,
+            incarnation,
+            step,
+            send_due: true,
+            last_call: None,
+            began: now,
+            tries: 0,
+            sent_at: now,
+            prompted_at: now,
+            handshake_airtime: Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)),
+        }
+    }
+
+    /// The peer was heard again, and is still a stranger.
+    pub fn prompt(&mut self, now: Instant) {
+        self.send_due |= self.quiet_until() <= now;
+        self.prompted_at = now;
+    }
+
+    /// The peer has asked for it. Requests that were held up arrive in a bunch, and one reply does for them all.
+    pub fn request(&mut self, now: Instant) {
+        self.send_due |= self.sent_at + SHORTEST_PAUSE + 2 * self.handshake_airtime <= now;
+        self.prompted_at = now;
+    }
+
+    /// Whether it has gone unanswered for longer than any round trip, so that another way is worth a try.
+    pub fn is_failing(&self, now: Instant) -> bool {
+        self.tries > 0 && now - self.began > PATIENCE
+    }
+
+    pub fn sent(&mut self, now: Instant) {
+        (self.sent_at, self.tries, self.send_due) = (now, self.tries.saturating_add(1), false);
+    }
+
+    /// Returns whether the greeting is over.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        self.send_due |= self.repeat_at().is_some_and(|at| at <= now);
+        !self.send_due && self.expires() <= now
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.send_due).then(|| self.repeat_at().unwrap_or(self.expires()))
+    }
+
+    fn repeat_at(&self) -> Option<Instant> {
+        let most = if matches!(self.step, Step::Answering(_)) { ANSWER_TRIES } else { TRIES };
+        (self.tries < most).then(|| self.quiet_until())
+    }
+
+    fn quiet_until(&self) -> Instant {
+        // The call that led to a first greeting was made before the peer could know of its crowd.
+        let fewest = if matches!(self.step, Step::Calling) { 9 } else { 2 };
+        let crowd = self.last_call.map_or(0, |call| call.crowd()).max(fewest);
+        let first = SHORTEST_PAUSE + 3 * crowd * self.handshake_airtime;
+        self.sent_at + (first * (self.tries.min(100) + 1) / 2).min(LONGEST_PAUSE).max(first)
+    }
+
+    fn expires(&self) -> Instant {
+        (self.prompted_at + LIFE).max(self.quiet_until() + LIFE / 2)
+    }
+}
