@@ -68,24 +68,41 @@ Notes are written twice, side by side, so one bad sector can take both copies of
 delivered again. Treating all damage as a lost disk is safe, but one spoilt piece would put a whole post in doubt. Each
 commit that changes the inbox's notes now carries a sum of their hashes, and only a wrong sum counts as a loss.
 
+## The last 43
+
+| seeds | symptom | cure |
+| --- | --- | --- |
+| 20 | a large message never arrives | [through memory](full-destinations.md) |
+| 6 | a source full of doubt refuses | the same page |
+| 4 | delivered twice | [marks](lost-keys.md) |
+| 1 | a task passes its predecessor | [it waits](tasks-in-doubt.md) |
+| 1 | a false `expired` | below |
+| 2 | an early `overdue` | below |
+| 5 | a piece on air in the last minute | The search was wrong: a lifetime of an hour ended in that minute. Such cases now run longer. |
+| 4 | other noise and leftovers | One was a task that a full node could not list as in doubt. The rest went with changes to routing, untraced. |
+
+I had blamed the false `expired` (36865) on the old disk, and planned to hold messages back after a rollback. The cause was
+simpler. The clock had jumped back years, the calendar knew by how much, and the restart still guessed no time off.
+
+A jump of 30 s before a restart can be read in two ways, and `overdue` took the older. It now takes the likelier, but waits
+at most 40 s past the other, since it is due within 60.
+
+## Drills
+
+Orders and results were outside the search. The order code now runs against a small trait, so the search drives the real
+thing. Ten thousand drills found nothing, so I planted bugs and ran 3,000:
+
+| planted bug | drills failed |
+| --- | --- |
+| a receipt undoes a result | 546 |
+| `overdue` is shown as `expired` | 75 |
+| a member's task has no key | 70 |
+| the members' answers are not saved | 41 |
+| a task passes one in doubt | 28 |
+| a result is acknowledged before its sync | 1 |
+
+The next 24,000 found a cancelled task that ran after a rollback, and a link that carried only one way after a pause.
+
 ## What is left
 
-The search does not excuse these, so that their rate stays in view. By symptom, of which a seed can have several: 24 still
-owed, 22 neither delivered nor expired, 11 still on air, 6 never accepted, 4 delivered twice, 3 with a spare left, 2 expired
-early, 2 past a predecessor, and one each of a false `expired`, a late delivery, a missing second copy and air that is never
-quiet. I read shrunk cases of most symptoms, not every seed.
-
-- **Large messages in small stores.** A source keeps its copy, so two nodes that each owe the other a third of their cap
-  cannot take each other's (52610). A cure would have one give up its copy.
-- **A source full of doubt** refuses new messages (7800). Giving those up would leave them on one disk. Two requirements
-  conflict here, and I kept the one that loses nothing.
-- **A key lost with its disk**, between a lost reply and its retry, makes two messages (26759). Holding the message until
-  its key is retried would strand it if the application never came back.
-- **Wide bounds on an age** put a message in doubt that was accepted 14 s after the loss, at 60% loss (83788), or raise
-  `overdue` early after an old disk that was saved under a wrong clock (48048).
-- **A false `expired`** (36865). The source expired a message that had never left, and came back on a disk from a second
-  earlier with its clock years behind, so the message looked alive. Its reports' position shows the old disk and could be
-  used to hold such messages back. That is not done.
-- **A slow second copy** (67762), in a 37 s contact that delays 30% of datagrams by up to 20 s. The checker allows for loss
-  but not for that.
-- **A piece still on air** half an hour after its destination burnt (5739). Not diagnosed.
+A few seeds in 100,000 fail by lateness or by noise on air, and which ones changes with every change to routing.

@@ -46,6 +46,5 @@ ledger for 31 days. A cap in proportion to the store was preferred to evicting l
 
 ## Not solved
 
-Ages are in relays' hands. A message whose age was inflated can lapse in the inbox of a stopped application, and is then
-truly, but early, `expired`. A sealed time of acceptance would need clocks that can be trusted. A liar that keeps ending
+An inflated age [no longer ends a message](ages-and-liars.md), but an understated one can prolong it. A liar that keeps ending
 its meetings sheds its suspicion each time.
