@@ -1,6 +1,6 @@
 //! `embermesh doubt`
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -55,6 +55,12 @@ struct Verdicts {
     record: Option<PathBuf>,
 }
 
+#[derive(Debug, PartialEq)]
+enum Served {
+    Whole,
+    Skipped,
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.action {
         Action::List { target } => target.run(async |client| {
@@ -81,15 +87,17 @@ async fn settle(client: &Client, had: Vec<MessageId>, lacks: Vec<MessageId>) -> 
     Ok(counts)
 }
 
-async fn settle_all(client: &Client, record: &HashSet<MessageId>) -> Result<(usize, usize)> {
+async fn settle_all(client: &Client, record: &HashMap<MessageId, Served>) -> Result<(usize, usize)> {
     let mut totals = (0, 0);
     loop {
         let ids = client.in_doubt(MAX_PAGE_ENTRIES).await?;
         let last_page = ids.len() < MAX_PAGE_ENTRIES;
-        let (had, lacks) = ids.into_iter().partition(|id| record.contains(id));
+        // One that was skipped may have been reported expired, so it is neither had nor to be asked for.
+        let unskipped = ids.into_iter().filter(|id| record.get(id) != Some(&Served::Skipped));
+        let (had, lacks) = unskipped.partition(|id| record.contains_key(id));
         let counts = settle(client, had, lacks).await?;
         totals = (totals.0 + counts.0, totals.1 + counts.1);
-        if last_page {
+        if last_page || counts == (0, 0) {
             return Ok(totals);
         }
     }
@@ -97,9 +105,32 @@ async fn settle_all(client: &Client, record: &HashSet<MessageId>) -> Result<(usi
 
 /// Takes each line's first word, so the saved output of `embermesh recv` will do. A line that is not understood
 /// stops everything, because passing over it would deliver its message twice.
-fn read_record(path: &Path) -> Result<HashSet<MessageId>> {
+fn read_record(path: &Path) -> Result<HashMap<MessageId, Served>> {
     let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
-    let lines = text.trim_start_matches('\u{feff}').lines().zip(1..);
-    let ids = lines.filter_map(|(line, number)| Some((line.split_whitespace().next()?, number)));
-    ids.map(|(id, number)| id.parse().with_context(|| format!("{}:{number}", path.display()))).collect()
+    let mut record = HashMap::new();
+    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
+        let mut words = line.split_whitespace();
+        let Some(id) = words.next() else { continue };
+        let id = id.parse().with_context(|| format!("{}:{number}", path.display()))?;
+        if words.next() == Some("skipped") {
+            record.entry(id).or_insert(Served::Skipped);
+        } else {
+            record.insert(id, Served::Whole);
+        }
+    }
+    Ok(record)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_skipped_task_is_not_one_that_the_application_has() {
+        let ids = ["1-3-task-b9a175d84ce1-0", "1-3-task-b9a175d84ce1-1"];
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("{} skipped\n\n{} \"skipped\"\n", ids[0], ids[1])).unwrap();
+        let record = read_record(file.path()).unwrap();
+        assert_eq!(ids.map(|id| &record[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
+    }
 }
