@@ -12,37 +12,74 @@ use smallvec::SmallVec;
 use crate::gossip::{MAX_ENTRIES, Seek, SeekId};
 
 /// Longer than it takes to meet a new neighbour, or to miss one that does not answer.
-pub(crate) const STANDS_FOR: Duration = Duration::from_secs(8);
+const STANDS_FOR: Duration = Duration::from_secs(8);
+/// Less than a search is remembered, so that its echo is never taken for a new one.
+const OLDEST: Duration = Duration::from_secs(25);
 const SEARCHES_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 /// Short, because a node whose clock is wrong calls out of step, and is not heard while an earlier call is remembered.
 const CALLS_REMEMBERED_FOR: Duration = Duration::from_secs(12);
+/// A call that is younger by this than one that was answered is no echo of it: the answer has been lost since.
+const NEW_CALL_AFTER: Duration = Duration::from_secs(5);
 const MOST_SEARCHES: usize = 2048;
 const MOST_CALLS: usize = 4096;
 /// Above an honest seeker's rate, so that a captured node cannot flood the mesh through its neighbours.
 const MOST_PER_SEEKER_IN_A_SECOND: usize = 40;
 
-/// The neighbours that a flood came from or went to.
-pub(crate) type Reached = SmallVec<[NodeId; 4]>;
+/// How far one flood has got here.
+#[derive(Debug)]
+pub(crate) struct Wave {
+    pub heard_at: Instant,
+    age_when_heard: Duration,
+    /// The neighbours that it came from or went to.
+    pub reached: SmallVec<[NodeId; 4]>,
+}
+
+impl Wave {
+    pub fn new(from: NodeId, age_ms: u16, now: Instant) -> Self {
+        Self {
+            heard_at: now,
+            age_when_heard: Duration::from_millis(age_ms.into()),
+            reached: SmallVec::from_slice(&[from]),
+        }
+    }
+
+    pub fn age(&self, now: Instant) -> Duration {
+        self.age_when_heard + (now - self.heard_at)
+    }
+
+    pub fn stands(&self, now: Instant) -> bool {
+        now - self.heard_at < STANDS_FOR && self.age(now) < OLDEST
+    }
+
+    /// Only this long may it go to new neighbours, or a moving hub would carry it from island to island.
+    pub fn is_young(&self, now: Instant) -> bool {
+        self.age(now) < STANDS_FOR
+    }
+
+    fn note(&mut self, peer: NodeId) {
+        if !self.reached.contains(&peer) {
+            self.reached.push(peer);
+        }
+    }
+}
 
 /// One node's search.
 #[derive(Debug)]
 pub(crate) struct Search {
+    pub wave: Wave,
     pub from: NodeId,
-    pub heard_at: Instant,
-    /// When it stops going to new neighbours, which is the same moment at every node.
-    pub young_until: Instant,
     pub hubs_only: bool,
     /// What has not been answered through this node.
     pub wanted: Vec<NodeId>,
-    pub reached: Reached,
 }
 
 /// The roll call of one destination, whoever made it.
 #[derive(Debug)]
 pub(crate) struct Call {
-    pub heard_at: Instant,
-    pub hops_left: u8,
-    pub reached: Reached,
+    pub wave: Wave,
+    /// This node made it with nobody in earshot, as after a start, so it goes to new neighbours too.
+    pub is_unheard: bool,
+    pub is_answered: bool,
 }
 
 #[derive(Debug, Default)]
@@ -57,34 +94,36 @@ impl Floods {
     /// Returns whether the search is new, and within its seeker's rate.
     pub fn admit_search(&mut self, mut seek: Seek, from: NodeId, now: Instant) -> bool {
         if let Some(known) = self.searches.get_mut(&seek.id) {
-            note(&mut known.reached, from);
+            known.wave.note(from);
             return false;
         }
         let earlier = self.searches.range(SeekId { number: 0, ..seek.id }..=SeekId { number: u16::MAX, ..seek.id });
-        let recent = earlier.filter(|(_, search)| now - search.heard_at < Duration::from_secs(1)).count();
+        let recent = earlier.filter(|(_, search)| now - search.wave.heard_at < Duration::from_secs(1)).count();
         // Forgetting a search that is still echoing would flood it again, so an excess waits for the roll call.
         if recent >= MOST_PER_SEEKER_IN_A_SECOND || self.searches.len() >= MOST_SEARCHES {
             return false;
         }
         seek.wanted.truncate(MAX_ENTRIES);
-        let young_until = now + STANDS_FOR.min(Duration::from_millis(seek.young_ms.into()));
-        let (Seek { id, hubs_only, wanted, .. }, reached) = (seek, Reached::from_slice(&[from]));
-        self.searches.insert(id, Search { from, heard_at: now, young_until, hubs_only, wanted, reached });
+        let Seek { id, hubs_only, age_ms, wanted } = seek;
+        self.searches.insert(id, Search { wave: Wave::new(from, age_ms, now), from, hubs_only, wanted });
         self.note_heard(now);
         true
     }
 
     /// Returns whether the call is new.
-    pub fn admit_call(&mut self, destination: NodeId, hops_left: u8, from: NodeId, now: Instant) -> bool {
-        if let Some(known) = self.calls.get_mut(&destination) {
-            note(&mut known.reached, from);
+    pub fn admit_call(&mut self, destination: NodeId, call: Call) -> bool {
+        let now = call.wave.heard_at;
+        let is_same =
+            |known: &&mut Call| !known.is_answered || known.wave.age(now) < call.wave.age(now) + NEW_CALL_AFTER;
+        if let Some(known) = self.calls.get_mut(&destination).filter(is_same) {
+            known.wave.note(call.wave.reached[0]);
             return false;
         }
         if self.calls.len() >= MOST_CALLS {
             return false;
         }
-        self.calls.insert(destination, Call { heard_at: now, hops_left, reached: Reached::from_slice(&[from]) });
         self.note_heard(now);
+        self.calls.insert(destination, call);
         true
     }
 
@@ -94,8 +133,8 @@ impl Floods {
 
     /// What went to `peer` may not have arrived.
     pub fn part_with(&mut self, peer: NodeId) {
-        let searches = self.searches.values_mut().map(|search| &mut search.reached);
-        for reached in searches.chain(self.calls.values_mut().map(|call| &mut call.reached)) {
+        let searches = self.searches.values_mut().map(|search| &mut search.wave.reached);
+        for reached in searches.chain(self.calls.values_mut().map(|call| &mut call.wave.reached)) {
             reached.retain(|one| *one != peer);
         }
     }
@@ -106,10 +145,10 @@ impl Floods {
 
     pub fn forget_old(&mut self, now: Instant) {
         if self.forget_at.is_some_and(|at| at <= now) {
-            self.searches.retain(|_, search| now - search.heard_at < SEARCHES_REMEMBERED_FOR);
-            self.calls.retain(|_, call| now - call.heard_at < CALLS_REMEMBERED_FOR);
-            let searches = self.searches.values().map(|search| search.heard_at + SEARCHES_REMEMBERED_FOR);
-            let calls = self.calls.values().map(|call| call.heard_at + CALLS_REMEMBERED_FOR);
+            self.searches.retain(|_, search| now - search.wave.heard_at < SEARCHES_REMEMBERED_FOR);
+            self.calls.retain(|_, call| now - call.wave.heard_at < CALLS_REMEMBERED_FOR);
+            let searches = self.searches.values().map(|search| search.wave.heard_at + SEARCHES_REMEMBERED_FOR);
+            let calls = self.calls.values().map(|call| call.wave.heard_at + CALLS_REMEMBERED_FOR);
             self.forget_at = searches.chain(calls).min().map(|at| at + Duration::from_secs(2));
         }
     }
@@ -121,12 +160,6 @@ impl Floods {
     }
 }
 
-fn note(reached: &mut Reached, peer: NodeId) {
-    if !reached.contains(&peer) {
-        reached.push(peer);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -134,7 +167,7 @@ mod tests {
     #[test]
     fn a_search_is_not_passed_on_twice_however_many_others_come_between() {
         let id = |seeker| SeekId { seeker: NodeId(seeker), number: 1 };
-        let seek = |seeker| Seek { id: id(seeker), hubs_only: false, young_ms: 0, wanted: vec![] };
+        let seek = |seeker| Seek { id: id(seeker), hubs_only: false, age_ms: 0, wanted: vec![] };
         let mut floods = Floods::default();
         let admitted = (0..5000).filter(|&seeker| floods.admit_search(seek(seeker), NodeId(1), Instant::ZERO)).count();
         assert_eq!(admitted, MOST_SEARCHES);

@@ -25,10 +25,10 @@ pub enum Gossip {
     },
     /// The sender has no trail to these.
     TrailsLost(Vec<NodeId>),
-    /// Somebody has long been looking for each of these.
+    /// Somebody is looking for each of these.
     RollCall {
         wanted: Nodes,
-        hops_left: u8,
+        age_ms: u16,
     },
 }
 wire_enum!(Gossip {
@@ -38,7 +38,7 @@ wire_enum!(Gossip {
     3 => Seek(seek),
     4 => Trail { destination, cost, answers },
     5 => TrailsLost(destinations),
-    6 => RollCall { wanted, hops_left },
+    6 => RollCall { wanted, age_ms },
 });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,11 +91,11 @@ pub struct Seek {
     pub id: SeekId,
     /// A search that skips the sensors costs a few percent of one that does not.
     pub hubs_only: bool,
-    /// For how much longer it is passed to new neighbours too.
-    pub young_ms: u16,
+    /// The time that it has spent in nodes, which ends it however it loops.
+    pub age_ms: u16,
     pub wanted: Vec<NodeId>,
 }
-wire_struct!(Seek { id, hubs_only, young_ms, wanted });
+wire_struct!(Seek { id, hubs_only, age_ms, wanted });
 
 /// Each is written as its step from the last, so in rising order most take one byte.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! The destinations that this node has no route to and wants one, and when it asks for them.
 //!
-//! A new need is sought at once. What that does not find waits for the *roll call*, which all nodes make at the same
-//! moment of the wall clock, so that their floods merge into one.
+//! A custodian's new need gets a *search* of its own, which is quick and crosses the whole mesh. Everything else waits
+//! for a *roll call*, which all nodes make at the same moments of the wall clock, so that their floods merge.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,11 +10,15 @@ use embermesh_bundle::{Instant, NodeId};
 
 /// A path that is 60 s old has 30 s more to deliver, so a call crosses it in time and leaves room for the answer.
 const ROLL_CALL_EVERY_MS: u64 = 60_000;
+/// A copy that comes to a node on such a path has only the 30 s.
+const FIRST_CALL_WITHIN_MS: u64 = ROLL_CALL_EVERY_MS / 3;
 /// How long the hubs have to answer before the sensors are asked too.
 const HUBS_ANSWER_WITHIN: Duration = Duration::from_millis(250);
 /// Searches that fall due this close together go out as one.
 const BATCH: Duration = Duration::from_millis(100);
-/// A new message does not repeat a search that is younger than this.
+/// Routes are lost in bursts, and all but the first of a burst are sought together.
+const REPAIRS_APART: Duration = Duration::from_secs(2);
+/// A destination is not asked for again sooner than this.
 const RENEW_AFTER: Duration = Duration::from_secs(3);
 
 /// How hard to look for a destination.
@@ -44,8 +48,12 @@ struct Quest {
 #[derive(Debug, Default)]
 pub(crate) struct Quests {
     by_destination: BTreeMap<NodeId, Quest>,
+    /// When an urgent message for each was last accepted, if that was just now.
+    urgent: BTreeMap<NodeId, Instant>,
     due: Option<Instant>,
     last_sent: Instant,
+    /// When the eager quests that are not urgent last went out, or next will.
+    repair_at: Instant,
     /// The wall clock less the monotonic one, within a period of the roll call.
     phase_ms: u64,
 }
@@ -56,33 +64,51 @@ impl Quests {
         self.phase_ms = lead_ms.rem_euclid(ROLL_CALL_EVERY_MS.cast_signed()).cast_unsigned();
     }
 
-    pub fn begin(&mut self, destination: NodeId, zeal: Zeal, now: Instant) {
+    /// Unless it `may_search`, an eager quest that is not urgent makes a roll call at once instead.
+    pub fn begin(&mut self, destination: NodeId, zeal: Zeal, may_search: bool, now: Instant) {
         let is_enough = |quest: &Quest| zeal == Zeal::Patient || quest.eager_since.is_some();
         if self.by_destination.get(&destination).is_some_and(is_enough) {
             return;
         }
+        let is_urgent = self.urgent.remove(&destination).is_some_and(|at| now - at < RENEW_AFTER);
         let quest = match zeal {
-            Zeal::Eager => Quest { eager_since: Some(now), stage: Stage::AmongHubs, due: now },
-            Zeal::Patient => Quest { eager_since: None, stage: Stage::RollCall, due: self.roll_call_after(now) },
+            Zeal::Eager if is_urgent => Quest { eager_since: Some(now), stage: Stage::AmongHubs, due: now },
+            Zeal::Eager => {
+                if self.repair_at < now {
+                    self.repair_at = now.max(self.repair_at + REPAIRS_APART);
+                }
+                let stage = if may_search { Stage::Everywhere } else { Stage::RollCall };
+                Quest { eager_since: Some(now), stage, due: self.repair_at }
+            }
+            Zeal::Patient => {
+                Quest { eager_since: None, stage: Stage::RollCall, due: self.beat_after(now, FIRST_CALL_WITHIN_MS) }
+            }
         };
         let soonest = quest.due.max(self.last_sent + BATCH);
         self.by_destination.insert(destination, quest);
         self.due = Some(self.due.map_or(soonest, |due| due.min(soonest)));
     }
 
-    /// Lets the next eager [`Quests::begin`] search again, unless the last search has only just gone out.
+    /// Makes the next eager [`Quests::begin`] a search.
+    pub fn hurry(&mut self, destination: NodeId, now: Instant) {
+        self.urgent.retain(|_, at| now - *at < RENEW_AFTER);
+        self.urgent.insert(destination, now);
+        self.renew(destination, now);
+    }
+
+    /// Lets the next eager [`Quests::begin`] ask at once, unless the last has only just done so.
     pub fn renew(&mut self, destination: NodeId, now: Instant) {
         if let Some(quest) = self.by_destination.get_mut(&destination) {
             quest.eager_since.take_if(|since| now - *since >= RENEW_AFTER);
         }
     }
 
-    /// Searches again for all that was sought eagerly.
+    /// Calls again for all that was sought eagerly.
     pub fn restart(&mut self, now: Instant) {
         let eager = self.by_destination.iter().filter(|(_, quest)| quest.eager_since.is_some());
         for destination in eager.map(|(&destination, _)| destination).collect::<Vec<_>>() {
             self.renew(destination, now);
-            self.begin(destination, Zeal::Eager, now);
+            self.begin(destination, Zeal::Eager, false, now);
         }
     }
 
@@ -101,7 +127,7 @@ impl Quests {
 
     /// What to ask for now and how, of the destinations that are `still_wanted`.
     pub fn take_due(&mut self, now: Instant, mut still_wanted: impl FnMut(NodeId) -> bool) -> Vec<(Stage, NodeId)> {
-        let (mut asked, next_call) = (Vec::new(), self.roll_call_after(now));
+        let (mut asked, next_call) = (Vec::new(), self.beat_after(now, ROLL_CALL_EVERY_MS));
         if self.due.is_none_or(|due| due > now) {
             return asked;
         }
@@ -124,7 +150,7 @@ impl Quests {
         asked
     }
 
-    fn roll_call_after(&self, now: Instant) -> Instant {
-        now + Duration::from_millis(ROLL_CALL_EVERY_MS - (now.as_millis() + self.phase_ms) % ROLL_CALL_EVERY_MS)
+    fn beat_after(&self, now: Instant, period_ms: u64) -> Instant {
+        now + Duration::from_millis(period_ms - (now.as_millis() + self.phase_ms) % period_ms)
     }
 }

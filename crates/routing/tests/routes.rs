@@ -53,6 +53,12 @@ impl Mesh {
         }
     }
 
+    fn search(&mut self, seeker: u32, destination: u32) {
+        let router = &mut self.routers[seeker as usize];
+        router.renew_search(NodeId(destination));
+        router.seek(NodeId(destination), false, Zeal::Eager, self.now);
+    }
+
     fn run_for(&mut self, seconds: u32) {
         (0..seconds * 100).for_each(|_| self.tick(|| true));
     }
@@ -109,7 +115,7 @@ fn a_search_finds_every_connected_node() {
     for seed in 0..40 {
         let mut mesh = churned(seed);
         mesh.run_for(10);
-        (1..20).for_each(|node| mesh.routers[0].seek(NodeId(node), false, Zeal::Eager, mesh.now));
+        (1..20).for_each(|node| mesh.search(0, node));
         mesh.run_for(3);
         let found: BTreeSet<u32> = (0..20).filter(|&node| mesh.leads(POST, node)).collect();
         assert_eq!(found, mesh.connected_to(POST), "seed {seed}");
@@ -122,7 +128,7 @@ fn a_search_reaches_the_far_end_of_an_island_too_large_to_know() {
     (0..80).for_each(|node| mesh.toggle(node, node + 1, 8000));
     mesh.run_for(5);
     assert!(!mesh.leads(POST, 80));
-    mesh.routers[0].seek(NodeId(80), false, Zeal::Eager, mesh.now);
+    mesh.search(0, 80);
     mesh.run_for(5);
     assert!(mesh.leads(POST, 80));
 
@@ -164,7 +170,7 @@ fn a_roll_call_costs_no_more_for_being_made_by_many() {
     let (absent, before) = (NodeId(200), mesh.heard);
     mesh.routers[..100].iter_mut().for_each(|router| router.seek(absent, false, Zeal::Patient, mesh.now));
     mesh.run_for(100);
-    assert_eq!(mesh.heard - before, 2 * 99, "one record each way on each link between trucks");
+    assert_eq!(mesh.heard - before, 2 * 2 * 99, "for each of two calls, a record each way on each link between trucks");
 }
 
 #[test]
@@ -181,7 +187,7 @@ fn the_answer_to_a_roll_call_stops_it_near_its_caller() {
 fn a_search_crosses_a_link_that_comes_just_after_it() {
     let mut mesh = convoy(6);
     mesh.toggle(2, 3, 400);
-    mesh.routers[0].seek(NodeId(11), false, Zeal::Eager, mesh.now);
+    mesh.search(0, 11);
     mesh.run_for(5);
     mesh.toggle(8, 9, 8000);
     mesh.run_for(1);

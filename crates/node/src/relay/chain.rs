@@ -74,14 +74,19 @@ impl Core {
         probe.pieces.subtract(&settled);
         if let Some(flow) = self.flows.get(&id).filter(|_| id.destination != self.me) {
             if self.router.route(id.destination).is_none() {
-                // The head has a route. Either it wrongly leads here, or a search will now find it.
+                // The head has a route. Either it wrongly leads here, or a roll call will now find it.
                 self.router.check_turn(from, id.destination);
-                self.router.renew_search(id.destination);
+                self.router.renew_call(id.destination);
                 self.dirty.insert(id);
             }
             let dealing = flow.dealing(from);
+            // A transfer between the two may have crossed the probe.
             let coming = dealing.filter(|one| one.expected.1 > now).map(|one| one.expected.0.clone());
-            probe.pieces.subtract(&coming.unwrap_or_default().union(&flow.active()).union(&flow.in_doubt));
+            let going = dealing.map(|one| one.open(Purpose::moves_custody));
+            for moving in [coming.unwrap_or_default(), going.unwrap_or_default(), flow.active(), flow.in_doubt.clone()]
+            {
+                probe.pieces.subtract(&moving);
+            }
             let is_loop = probe.head == self.me || probe.hops >= MOST_HOPS;
             let looped = if is_loop { Some(probe.pieces.clone()) } else { dealing.map(left_to) };
             let looped = probe.pieces.extract(&looped.unwrap_or_default());

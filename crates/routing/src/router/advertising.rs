@@ -137,7 +137,8 @@ impl Router {
         }
     }
 
-    pub fn next_gossip(&mut self, peer: NodeId) -> Option<Gossip> {
+    /// The gossip that keeps the gradients, which should go ahead of all else.
+    pub fn next_advice(&mut self, peer: NodeId) -> Option<Gossip> {
         let neighbour = self.neighbours.get_mut(&peer)?;
         let (mut adverts, mut retractions) = (Vec::new(), Vec::new());
         while adverts.len() + retractions.len() < MAX_ENTRIES
@@ -166,9 +167,9 @@ impl Router {
             }
         }
         if !retractions.is_empty() {
-            neighbour.queue.push_front(Gossip::Retractions(retractions));
+            neighbour.advice.push_front(Gossip::Retractions(retractions));
         }
-        if adverts.is_empty() { neighbour.queue.pop_front() } else { Some(Gossip::Adverts(adverts)) }
+        if adverts.is_empty() { neighbour.advice.pop_front() } else { Some(Gossip::Adverts(adverts)) }
     }
 }
 

@@ -3,17 +3,27 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use smallvec::SmallVec;
 
-use super::Router;
-use crate::floods::{Reached, STANDS_FOR};
+use super::{Neighbour, Router};
+use crate::floods::{Call, Wave};
 use crate::gossip::{Gossip, MAX_ENTRIES, Nodes, Seek, SeekId};
 use crate::quests::{Stage, Zeal};
 use crate::table::Kind;
 
 /// A roll call waits this long at each hop. Calls merge meanwhile, and an answer catches up with its call.
 const HOLD: Duration = Duration::from_millis(80);
+/// Calls whose ages are this close go in one record.
+const SAME_AGE_WITHIN: Duration = Duration::from_secs(1);
+/// Floods get one part in this many of a link's time. Without a limit, a mesh that they slow down loses routes and
+/// floods the more.
+const SHARE: u64 = 50;
+/// How much of that share may be used ahead.
+const BURST: Duration = Duration::from_secs(15);
+const FRAME_BYTES: u64 = 40;
+/// How often at most a node looks for better routes than those that it has.
+const DOUBTS_APART: Duration = Duration::from_secs(30);
 
 /// A neighbour that a flood must go to, unless it has reached one that leads to the same place.
 struct Outlet {
@@ -24,25 +34,31 @@ struct Outlet {
 }
 
 impl Outlet {
-    /// Returns whether the flood still had to go here.
-    fn claim(&self, reached: &mut Reached) -> bool {
-        let is_new = !reached.iter().any(|one| *one == self.peer || self.same_island.contains(one));
-        reached.extend(is_new.then_some(self.peer));
-        is_new
+    fn awaits(&self, wave: &Wave, takes_newcomers: bool, now: Instant) -> bool {
+        let is_covered = wave.reached.iter().any(|one| *one == self.peer || self.same_island.contains(one));
+        !is_covered && wave.stands(now) && (self.met_at <= wave.heard_at || (takes_newcomers && wave.is_young(now)))
     }
 }
 
 impl Router {
     /// Asks for a route to `destination`, until one is found or it is no longer wanted.
     pub fn seek(&mut self, destination: NodeId, is_post: bool, zeal: Zeal, now: Instant) {
+        let is_vast = self.reachable_posts().count() >= Kind::Post.places();
         // Every reachable post advertises itself, unless nearer ones crowd it out.
-        if !is_post || self.reachable_posts().count() >= Kind::Post.places() {
-            self.quests.begin(destination, zeal, now);
+        if !is_post || is_vast {
+            // A roll call stops soon after it is answered, but its answer is a second flood. That pays only in a vast mesh.
+            let may_search = !is_vast && self.route(destination).is_none();
+            self.quests.begin(destination, zeal, may_search, now);
         }
     }
 
-    /// A new urgent message for `destination` should not wait for the roll call.
+    /// An urgent message for `destination` has been accepted, and should not wait for a roll call.
     pub fn renew_search(&mut self, destination: NodeId) {
+        self.quests.hurry(destination, self.now);
+    }
+
+    /// There is reason to think that `destination` can now be found.
+    pub fn renew_call(&mut self, destination: NodeId) {
         self.quests.renew(destination, self.now);
     }
 
@@ -57,20 +73,25 @@ impl Router {
     }
 
     pub(super) fn ask(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
-        let (mut among_hubs, mut everywhere) = (Vec::new(), Vec::new());
+        let (mut among_hubs, mut everywhere, may_doubt) = (Vec::new(), Vec::new(), now >= self.next_doubt_at);
         for (stage, destination) in self.quests.take_due(now, still_wanted) {
             match stage {
                 Stage::AmongHubs => among_hubs.push(destination),
-                // With a route, the quest is for a better one, and a roll call would be content with any.
-                Stage::RollCall if self.route(destination).is_none() => self.call(destination, u8::MAX, self.me, now),
-                Stage::RollCall | Stage::Everywhere => everywhere.push(destination),
+                Stage::Everywhere => everywhere.push(destination),
+                Stage::RollCall if self.route(destination).is_none() => self.call(destination, self.me, 0, now),
+                // The quest is for a better route, and a roll call would be content with any.
+                Stage::RollCall if may_doubt => {
+                    self.next_doubt_at = now + DOUBTS_APART;
+                    everywhere.push(destination);
+                }
+                Stage::RollCall => {}
             }
         }
         for (hubs_only, destinations) in [(true, among_hubs), (false, everywhere)] {
             for wanted in destinations.chunks(MAX_ENTRIES).map(<[_]>::to_vec) {
                 self.searches_made = self.searches_made.wrapping_add(1);
                 let id = SeekId { seeker: self.me, number: self.searches_made };
-                self.hear_seek(self.me, Seek { id, hubs_only, young_ms: STANDS_FOR.as_millis() as u16, wanted }, now);
+                self.hear_seek(self.me, Seek { id, hubs_only, age_ms: 0, wanted }, now);
             }
         }
     }
@@ -82,10 +103,10 @@ impl Router {
         }
     }
 
-    pub(super) fn hear_call(&mut self, from: NodeId, wanted: Nodes, hops_left: u8, now: Instant) {
+    pub(super) fn hear_call(&mut self, from: NodeId, wanted: Nodes, age_ms: u16, now: Instant) {
         for destination in wanted.0 {
-            if !self.answer(from, destination, None, now) {
-                self.call(destination, hops_left, from, now);
+            if !(self.is_sure_of(destination) && self.answer(from, destination, None, now)) {
+                self.call(destination, from, age_ms, now);
             }
         }
     }
@@ -99,30 +120,40 @@ impl Router {
 
     pub(super) fn spread_floods(&mut self, now: Instant) {
         let outlets = self.outlets();
-        let standing = self.floods.searches.iter().filter(|(_, search)| now - search.heard_at < STANDS_FOR);
+        outlets.iter().for_each(|outlet| while self.spread_calls(outlet, now).is_some() {});
+        let standing = self.floods.searches.iter().filter(|(_, search)| search.wave.stands(now));
         for id in standing.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.spread_search(id, &outlets, now);
         }
-        for outlet in &outlets {
-            // A moving hub would otherwise carry a call from island to island for ever.
-            let stands = |heard_at| outlet.met_at <= heard_at && now - heard_at < STANDS_FOR;
-            let (mut wanted, mut most_hops) = (Vec::new(), 0);
-            for (&destination, call) in &mut self.floods.calls {
-                if call.hops_left > 0 && stands(call.heard_at) && outlet.claim(&mut call.reached) {
-                    wanted.push(destination);
-                    most_hops = call.hops_left.max(most_hops);
-                }
-            }
-            for wanted in wanted.chunks(MAX_ENTRIES) {
-                self.say(outlet.peer, Gossip::RollCall { wanted: Nodes(wanted.to_vec()), hops_left: most_hops - 1 });
-            }
+    }
+
+    fn call(&mut self, destination: NodeId, from: NodeId, age_ms: u16, now: Instant) {
+        let known = self.floods.calls.get(&destination);
+        let is_latecomer = known.is_some_and(|call| {
+            call.is_answered && !self.ways_into_island(from).chain([from]).any(|one| call.wave.reached.contains(&one))
+        });
+        let call =
+            Call { wave: Wave::new(from, age_ms, now), is_unheard: self.neighbours.is_empty(), is_answered: false };
+        if self.floods.admit_call(destination, call) {
+            self.review_floods(now);
+        } else if is_latecomer {
+            self.answer(from, destination, None, now);
         }
     }
 
-    fn call(&mut self, destination: NodeId, hops_left: u8, from: NodeId, now: Instant) {
-        if self.floods.admit_call(destination, hops_left, from, now) {
-            self.review_floods(now);
-        }
+    /// Sends one record of calls, if any are due and the link can take it.
+    fn spread_calls(&mut self, outlet: &Outlet, now: Instant) -> Option<()> {
+        let is_due = |call: &Call| !call.is_answered && outlet.awaits(&call.wave, call.is_unheard, now);
+        let age = self.floods.calls.values().filter(|call| is_due(call)).map(|call| call.wave.age(now)).min()?;
+        self.may_flood(outlet.peer, now).then_some(())?;
+        let calls =
+            self.floods.calls.iter_mut().filter(|(_, call)| is_due(call) && call.wave.age(now) < age + SAME_AGE_WITHIN);
+        let wanted = calls.take(MAX_ENTRIES).map(|(&destination, call)| {
+            call.wave.reached.push(outlet.peer);
+            destination
+        });
+        let gossip = Gossip::RollCall { wanted: Nodes(wanted.collect()), age_ms: age.as_millis() as u16 };
+        self.flood(outlet.peer, gossip, now)
     }
 
     /// Answers what this node can of a search, and passes the rest on.
@@ -130,28 +161,49 @@ impl Router {
         let search = self.floods.searches.get_mut(&id)?;
         let (from, hubs_only, mut wanted) = (search.from, search.hubs_only, std::mem::take(&mut search.wanted));
         if from != self.me {
-            // The full search exists to get past wrong trails, so it ends only at a gradient.
             wanted.retain(|&destination| {
-                let may_answer = hubs_only || destination == self.me || self.has_gradient(destination);
+                let may_answer = hubs_only || self.is_sure_of(destination);
                 !(may_answer && self.answer(from, destination, Some(id), now))
             });
         }
         wanted.first()?;
-        let search = self.floods.searches.get_mut(&id)?;
-        let young_ms = (search.young_until - now).as_millis() as u16;
-        let is_open =
-            |outlet: &&Outlet| (outlet.is_hub || !hubs_only) && (young_ms > 0 || outlet.met_at <= search.heard_at);
-        let due = outlets.iter().filter(is_open).filter(|outlet| outlet.claim(&mut search.reached));
-        let peers: Vec<NodeId> = due.map(|outlet| outlet.peer).collect();
-        search.wanted.clone_from(&wanted);
-        for peer in peers {
-            self.say(peer, Gossip::Seek(Seek { id, hubs_only, young_ms, wanted: wanted.clone() }));
+        self.floods.searches.get_mut(&id)?.wanted.clone_from(&wanted);
+        for outlet in outlets.iter().filter(|outlet| (outlet.is_hub || !hubs_only) && outlet.peer != id.seeker) {
+            if outlet.awaits(&self.floods.searches.get(&id)?.wave, true, now) && self.may_flood(outlet.peer, now) {
+                let wave = &mut self.floods.searches.get_mut(&id)?.wave;
+                wave.reached.push(outlet.peer);
+                let seek = Seek { id, hubs_only, age_ms: wave.age(now).as_millis() as u16, wanted: wanted.clone() };
+                self.flood(outlet.peer, Gossip::Seek(seek), now);
+            }
         }
         Some(())
     }
 
-    /// A sensor floods to all its neighbours. A hub floods to hubs, and through one sensor into each island that
-    /// leads to another hub or is too large to be known whole.
+    /// A trail may be broken further on, and one that answered floods would spread faster than it was withdrawn.
+    fn is_sure_of(&self, destination: NodeId) -> bool {
+        destination == self.me || self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
+    }
+
+    /// A flood that a link cannot take now goes on standing, and is never left to grow old in a queue.
+    fn may_flood(&mut self, peer: NodeId, now: Instant) -> bool {
+        let is_free = |one: &Neighbour| one.floods_paid_at <= now + BURST && one.queue.len() < MAX_ENTRIES / 4;
+        let may_flood = self.neighbours.get(&peer).is_some_and(is_free);
+        if !may_flood {
+            self.review_floods(now);
+        }
+        may_flood
+    }
+
+    fn flood(&mut self, peer: NodeId, gossip: Gossip, now: Instant) -> Option<()> {
+        let neighbour = self.neighbours.get_mut(&peer)?;
+        let airtime_us = (gossip.to_bytes().len() as u64 + FRAME_BYTES) * u64::from(neighbour.airtime_us) / 1000;
+        neighbour.floods_paid_at = neighbour.floods_paid_at.max(now) + Duration::from_micros(airtime_us * SHARE);
+        self.say(peer, gossip);
+        Some(())
+    }
+
+    /// A sensor floods to all its neighbours, but leaves a hub to another that hears it as well. A hub floods to hubs,
+    /// and through one sensor into each island that leads to another hub or is too large to be known whole.
     fn outlets(&self) -> Vec<Outlet> {
         let whole_island = Kind::Sensor.places();
         let mut advertised: BTreeMap<NodeId, usize> = BTreeMap::new();
@@ -162,12 +214,29 @@ impl Router {
         let outlets = self.neighbours.iter().filter_map(|(&peer, neighbour)| {
             let is_hub = neighbour.role != Role::Sensor;
             let mut outlet = Outlet { peer, is_hub, met_at: neighbour.met_at, same_island: SmallVec::new() };
-            if !is_hub && self.role != Role::Sensor {
+            if self.role == Role::Sensor && is_hub && self.defers_for(peer, neighbour.cost) {
+                return None;
+            }
+            if self.role != Role::Sensor && !is_hub {
                 advertised.get(&peer).filter(|&&weight| weight > whole_island)?;
-                outlet.same_island.extend(self.gradients.get(peer)?.candidates.iter().map(|one| one.via));
+                outlet.same_island = self.ways_into_island(peer).collect();
             }
             Some(outlet)
         });
         outlets.collect()
+    }
+
+    /// Whether a sensor next to this one, with a lower number, is as near to `hub`.
+    fn defers_for(&self, hub: NodeId, link_cost: u32) -> bool {
+        let is_peer = |node| self.neighbours.get(&node).is_some_and(|one| one.role == Role::Sensor);
+        let mut candidates = self.gradients.get(hub).into_iter().flat_map(|gradient| &gradient.candidates);
+        candidates
+            .any(|one| one.via < self.me && one.advertised.cost.abs_diff(link_cost) < link_cost / 5 && is_peer(one.via))
+    }
+
+    /// For a hub, the neighbours that are on the same island as `sensor`, and so pass floods to it.
+    pub(super) fn ways_into_island(&self, sensor: NodeId) -> impl Iterator<Item = NodeId> {
+        let gradient = self.gradients.get(sensor).filter(|one| self.role != Role::Sensor && one.role == Role::Sensor);
+        gradient.into_iter().flat_map(|gradient| gradient.candidates.iter().map(|one| one.via))
     }
 }

@@ -30,10 +30,17 @@ pub struct Hop {
 struct Neighbour {
     role: Role,
     cost: u32,
+    /// For 1,000 bytes, as it was when they met. A later price may be a penalty.
+    airtime_us: u32,
     met_at: Instant,
+    /// When the floods sent to it so far will have been paid for, at their share of the link.
+    floods_paid_at: Instant,
     told: BTreeMap<NodeId, Distance>,
     /// Destinations whose advert may be out of date. What to say is decided only when there is air to say it.
     stale: BTreeSet<NodeId>,
+    /// Retractions and refreshes.
+    advice: VecDeque<Gossip>,
+    /// Floods and trails.
     queue: VecDeque<Gossip>,
 }
 
@@ -54,6 +61,7 @@ pub struct Router {
     quests: Quests,
     /// It starts at random, so that a restarted node's searches are not taken for repeats.
     searches_made: u16,
+    next_doubt_at: Instant,
     floods: Floods,
     spread_at: Option<Instant>,
     /// As of the last call to [`Router::settle`].
@@ -79,6 +87,7 @@ impl Router {
             told_of_me: BTreeSet::new(),
             quests: Quests::default(),
             searches_made: seed,
+            next_doubt_at: Instant::ZERO,
             floods: Floods::default(),
             spread_at: None,
             now: Instant::ZERO,
@@ -143,7 +152,17 @@ impl Router {
         let stale = exported.chain([self.me]).collect();
         self.neighbours.insert(
             peer,
-            Neighbour { role, cost, met_at: self.now, told: BTreeMap::new(), stale, queue: VecDeque::new() },
+            Neighbour {
+                role,
+                cost,
+                airtime_us,
+                met_at: self.now,
+                floods_paid_at: self.now,
+                told: BTreeMap::new(),
+                stale,
+                advice: VecDeque::new(),
+                queue: VecDeque::new(),
+            },
         );
         self.review_floods(self.now);
         self.talkative.insert(peer);
@@ -180,7 +199,7 @@ impl Router {
                 self.hear_refresh(from, destination, serial, hops_left)
             }
             Gossip::Seek(seek) => self.hear_seek(from, seek, now),
-            Gossip::RollCall { wanted, hops_left } => self.hear_call(from, wanted, hops_left, now),
+            Gossip::RollCall { wanted, age_ms } => self.hear_call(from, wanted, age_ms, now),
             Gossip::Trail { destination, cost, answers } => {
                 self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, answers, now);
             }
@@ -220,13 +239,16 @@ impl Router {
         std::mem::take(&mut self.talkative)
     }
 
-    fn has_gradient(&self, destination: NodeId) -> bool {
-        self.gradients.get(destination).is_some_and(|gradient| gradient.selected.is_some())
+    /// Any gossip at all. Floods and trails come in bursts, so they should wait for urgent messages.
+    pub fn next_gossip(&mut self, peer: NodeId) -> Option<Gossip> {
+        self.next_advice(peer).or_else(|| self.neighbours.get_mut(&peer)?.queue.pop_front())
     }
 
     fn say(&mut self, peer: NodeId, gossip: Gossip) {
-        if let Some(neighbour) = self.neighbours.get_mut(&peer).filter(|one| one.queue.len() < MOST_QUEUED_GOSSIP) {
-            neighbour.queue.push_back(gossip);
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        let queue = if matches!(gossip, Gossip::Refresh { .. }) { &mut neighbour.advice } else { &mut neighbour.queue };
+        if queue.len() < MOST_QUEUED_GOSSIP {
+            queue.push_back(gossip);
             self.talkative.insert(peer);
         }
     }

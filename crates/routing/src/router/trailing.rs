@@ -63,9 +63,16 @@ impl Router {
             self.answer(back, destination, answers, now);
         }
         // Nobody knows who made a roll call, so its answer goes wherever it went, and overtakes it.
-        for peer in self.floods.calls.remove(&destination).into_iter().flat_map(|call| call.reached) {
-            if peer != hop.via && Some(peer) != back {
+        let call = self.floods.calls.get_mut(&destination).filter(|call| !call.is_answered);
+        let reached = call.map(|call| {
+            call.is_answered = true;
+            call.wave.reached.clone()
+        });
+        let mut told = Vec::new();
+        for peer in reached.into_iter().flatten() {
+            if peer != hop.via && self.ways_into_island(peer).all(|one| !told.contains(&one)) {
                 self.answer(peer, destination, None, now);
+                told.push(peer);
             }
         }
     }
