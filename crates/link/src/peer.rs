@@ -164,10 +164,10 @@ impl Peer {
             meeting.loses_beacons = path.is_lossy();
         }
         let cost = |radio: usize| radios[radio].channel.cost(0.0);
-        if meeting.vigil.probes > 0 {
+        if meeting.vigil.probes > 0 && (radio == meeting.send_radio || meeting.vigil.suspects_cut()) {
             meeting.vigil.stir();
             meeting.vigil.trial_radio = Some(radio);
-        } else if radio != meeting.send_radio && cost(radio) < cost(meeting.send_radio) && path.trial_after <= now {
+        } else if meeting.vigil.probes == 0 && cost(radio) < cost(meeting.send_radio) && path.trial_after <= now {
             path.trial_after = now + PATIENCE;
             meeting.vigil.challenge(PATIENCE);
             meeting.vigil.trial_radio = Some(radio);

@@ -35,14 +35,14 @@ impl Meeting {
         let lowest = radio.lowest_lane(now).filter(|_| index == self.send_radio && !probing);
         let sendable = lowest.map_or([None, None], |lowest| self.sendable(now, number, lowest, &channel));
         let asking = index == self.send_radio && self.must_ask(now, &channel);
-        let ack_due = self.receipts.ack_due.filter(|_| index == self.receive_radio);
+        let ack_due = self.receipts.ack_due.filter(|_| index == self.ack_radio());
         let ack_is_due = ack_due.is_some_and(|due| due <= now);
 
         // A lost segment would no longer fit beside an acknowledgement, and its tail would need a frame of its own.
         let repeating = self.sending.iter().any(|lane| lane.has_lost());
         let sendable = if repeating && ack_is_due { [None, None] } else { sendable };
         let has_company = probing || asking || sendable != [None, None] && !repeating;
-        let has_ack = ack_is_due || has_company && index == self.receive_radio && self.receipts.has_news();
+        let has_ack = ack_is_due || has_company && index == self.ack_radio() && self.receipts.has_news();
         out.resize(1, 0);
         Truncated::after(self.recovery.largest_acked, number).encode(out);
         let header_bytes = out.len();
@@ -78,9 +78,12 @@ impl Meeting {
             Reply::Soon
         };
         self.last_number = number;
+        if probing && index != self.send_radio {
+            self.tried_radio = Some(index);
+        }
         self.await_reply(now, reply, probing, radio);
         if reply != Reply::Never {
-            self.recovery.sent(Sent { number, at: now, bytes, reply, carried });
+            self.recovery.sent(Sent { number, at: now, radio: index, bytes, reply, carried });
         }
         out[0] = Flags { reply, wants, ack: AckForm::of(ack.as_ref()), has_segment }.to_byte();
         session.seal(number, header_bytes, out);
@@ -88,6 +91,7 @@ impl Meeting {
     }
 
     fn acknowledge(&mut self, now: Instant, radio: &Radio) -> Ack {
+        self.late_probe_radio = None;
         let terms = Detail {
             credit: u32::try_from(self.grant.outstanding).unwrap_or(u32::MAX),
             wait_ms: milliseconds(radio.grant_wait(now)),
@@ -157,7 +161,10 @@ impl Meeting {
             Reply::Now if probing => {
                 let (backlog, lossy) = (self.has_backlog(channel), self.is_lossy());
                 let spacing = channel.probe_spacing(self.credit.crowd.max(radio.crowd));
-                self.vigil.probed(now, Pace { timeout, spacing, backlog, lossy, first: !self.is_up() });
+                self.vigil.probed(
+                    now,
+                    Pace { timeout, spacing, backlog, lossy, untimed: self.recovery.round_trip.is_none() },
+                );
             }
             Reply::Now => self.vigil.expect_ack(self.last_number, now + timeout),
             Reply::Soon => self.vigil.expect_ack(self.last_number, now + timeout + channel.ack_delay()),

@@ -38,6 +38,10 @@ pub struct Meeting {
     cost: Option<u32>,
     pub send_radio: usize,
     receive_radio: usize,
+    /// A radio that has been probed in place of `send_radio`.
+    tried_radio: Option<usize>,
+    /// Where the next acknowledgement goes, if a probe came there after frames on a quicker radio had overtaken it.
+    late_probe_radio: Option<usize>,
     last_number: u64,
     /// The peer's frame that carried the latest acknowledgement.
     acked_by: u64,
@@ -83,10 +87,14 @@ impl Meeting {
     pub fn new(radio: usize, peer_crowd: u32) -> Self {
         let mut vigil = Vigil::default();
         vigil.challenge(FIRST_PATIENCE);
+        let mut recovery = Recovery::default();
+        recovery.move_to(radio);
         Self {
             cost: None,
             send_radio: radio,
             receive_radio: radio,
+            tried_radio: None,
+            late_probe_radio: None,
             last_number: 0,
             acked_by: 0,
             sending: Default::default(),
@@ -94,7 +102,7 @@ impl Meeting {
             window: 0,
             urgent_streak: 0,
             receipts: Receipts::default(),
-            recovery: Recovery::default(),
+            recovery,
             credit: Credit::new(peer_crowd),
             grant: Grant::default(),
             vigil,
@@ -127,11 +135,16 @@ impl Meeting {
     ) -> Result<(), Malformed> {
         let peer = session.certificate.node;
         let newest = number > self.receipts.largest;
+        if frame.ack.is_some() && self.should_move_to(radio, radios) {
+            self.move_to(radio);
+        }
         // One that was overtaken says nothing new, and its number could be misread.
         if let Some(ack) = frame.ack.as_ref().filter(|_| number > self.acked_by) {
             self.acked_by = number;
-            self.acknowledged(now, radio, ack, newest, radios)?;
+            self.acknowledged(now, radio, ack, radios)?;
             self.report_cost(session, &radios[self.send_radio].channel, events);
+        } else if frame.ack.is_some() && radio == self.send_radio && self.vigil.suspects_cut() {
+            self.vigil.restart(FIRST_PATIENCE);
         }
         // Data that cannot be taken is left unacknowledged, and comes again.
         let has_room = |lane: Lane, offset| self.is_up() && self.receiving[lane as usize].has_room(offset, self.window);
@@ -140,11 +153,13 @@ impl Meeting {
         }
         if newest {
             self.account(now, radio, number, bytes, &frame, radios);
+        } else if frame.flags.reply == Reply::Now && radio != self.receive_radio {
+            self.late_probe_radio = Some(radio);
         }
         if frame.flags.reply == Reply::Now && self.vigil.suspects_cut() {
             self.vigil.stir();
         }
-        self.receipts.record(now, number, number_bytes, frame.flags.reply, &radios[radio]);
+        self.receipts.record(now, number, number_bytes, frame.flags.reply, (radio, &radios[radio]));
         frame.segments.iter().try_for_each(|segment| {
             let lane = segment.lane;
             let mut deliver = |bytes| events.push_back(Event::Record { peer, lane, bytes });
@@ -165,29 +180,14 @@ impl Meeting {
         }
     }
 
-    fn acknowledged(
-        &mut self,
-        now: Instant,
-        radio: usize,
-        ack: &Ack,
-        newest: bool,
-        radios: &mut [Radio],
-    ) -> Result<(), Malformed> {
+    fn acknowledged(&mut self, now: Instant, radio: usize, ack: &Ack, radios: &mut [Radio]) -> Result<(), Malformed> {
         let largest = ack.largest.at_least(self.recovery.largest_acked);
         if largest > self.last_number {
             return Err(Malformed("acknowledges a frame that was never sent"));
         }
         let channel = radios[radio].channel;
-        let better = channel.cost(0.0) < radios[self.send_radio].channel.cost(0.0);
         let progress = largest > self.recovery.largest_acked;
-        let switching = radio != self.send_radio && progress && (better || self.vigil.suspects_cut());
-        if switching {
-            self.send_radio = radio;
-            (self.recovery.round_trip, self.recovery.loss, self.recovery.steady_loss) = (None, 0.0, 0.0);
-            self.credit.forget();
-        }
-        let after_cut = switching || self.vigil.probes > 3;
-        let arrived_bytes = self.recovery.settle(now, largest, ack, after_cut, &mut self.sending);
+        let arrived_bytes = self.recovery.settle(now, (radio, largest), ack, self.vigil.probes > 3, &mut self.sending);
         if ack.detail.is_some() {
             let windows = radios.iter().map(|radio| radio.channel.lane_window(self.recovery.min_round_trip()));
             self.window = windows.max().unwrap_or_default();
@@ -195,10 +195,12 @@ impl Meeting {
         if arrived_bytes > 0 {
             radios[radio].airtime.tide.passed_on(channel.airtime_of_frames(arrived_bytes));
         }
-        if radio == self.send_radio && newest {
+        if radio == self.send_radio {
             self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, &channel);
         }
-        if progress || arrived_bytes > 0 || self.vigil.probes == 0 && !self.vigil.probe_due {
+        if radio != self.send_radio {
+            self.vigil.reprieve();
+        } else if progress || arrived_bytes > 0 || self.vigil.probes == 0 && !self.vigil.probe_due {
             self.vigil.answered(largest);
             if self.recovery.round_trip.is_none() {
                 // The answer named a later frame than the probe, so it could not be timed.
@@ -206,6 +208,19 @@ impl Meeting {
             }
         }
         Ok(())
+    }
+
+    /// Given an acknowledgement on it, which shows that it works both ways.
+    fn should_move_to(&self, radio: usize, radios: &[Radio]) -> bool {
+        let cost = |radio: usize| radios[radio].channel.cost(0.0);
+        self.tried_radio == Some(radio) && (cost(radio) < cost(self.send_radio) || self.vigil.suspects_cut())
+    }
+
+    fn move_to(&mut self, radio: usize) {
+        (self.send_radio, self.tried_radio) = (radio, None);
+        self.recovery.move_to(radio);
+        self.credit.forget();
+        self.vigil.restart(FIRST_PATIENCE);
     }
 
     fn report_cost(&mut self, session: &Session, channel: &Channel, events: &mut VecDeque<Event>) {
@@ -253,7 +268,7 @@ impl Meeting {
             need(self.receive_radio, Turn::Grant(lane));
         }
         if self.receipts.ack_due.is_some_and(|due| due <= now) {
-            need(self.receive_radio, Turn::Control);
+            need(self.ack_radio(), Turn::Control);
         }
         self.receipts.ack_due.filter(|due| *due > now).into_iter().chain(self.vigil.deadline()).min()
     }
@@ -263,6 +278,10 @@ impl Meeting {
         if self.is_up() {
             events.push_back(Event::Down { peer });
         }
+    }
+
+    fn ack_radio(&self) -> usize {
+        self.late_probe_radio.unwrap_or(self.receive_radio)
     }
 
     fn probe_radio(&self) -> usize {

@@ -19,9 +19,11 @@ pub struct Receipts {
     /// Frames are numbered from 1.
     pub largest: u64,
     largest_at: Instant,
+    largest_radio: usize,
     /// How long the largest's number was on air.
     number_bytes: usize,
     seen: Runs,
+    /// Frames have passed each other on one radio.
     reordering: bool,
     /// The largest number in each of the latest acknowledgements, oldest first.
     reported: [u64; REPEATS],
@@ -41,22 +43,28 @@ impl Receipts {
         (number > 0 && back.is_none_or(|back| back < Runs::DEPTH && !self.seen.has(back))).then_some(number)
     }
 
-    pub fn record(&mut self, now: Instant, number: u64, number_bytes: usize, reply: Reply, radio: &Radio) {
+    pub fn record(
+        &mut self,
+        now: Instant,
+        number: u64,
+        number_bytes: usize,
+        reply: Reply,
+        (index, radio): (usize, &Radio),
+    ) {
         let channel = &radio.channel;
         let in_order = number == self.largest + 1;
         if number > self.largest {
             let ahead = u32::try_from(number - self.largest).unwrap_or(u32::MAX);
             self.seen.0 = self.seen.0.unbounded_shl(ahead) | 1;
-            (self.largest, self.largest_at, self.number_bytes) = (number, now, number_bytes);
+            (self.largest, self.largest_at, self.largest_radio, self.number_bytes) = (number, now, index, number_bytes);
         } else {
             self.seen.0 |= 1 << (self.largest - number);
-            self.reordering = true;
+            self.reordering |= index == self.largest_radio;
         }
         self.unreported += u64::from(reply != Reply::Never);
         self.is_timed |= matches!(reply, Reply::AtGrant | Reply::Now);
         let due = match reply {
-            // A gap is reported at once, whatever shows it.
-            Reply::Never if in_order || self.reordering => return,
+            Reply::Never => return,
             Reply::AtGrant if self.unreported < 2 * channel.batch => return,
             Reply::AtLeisure if in_order && self.unreported < Ack::BRIEF_DEPTH => now + LEISURE,
             Reply::Soon if (in_order || self.reordering) && self.unreported < channel.batch => {

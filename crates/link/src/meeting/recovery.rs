@@ -21,6 +21,7 @@ pub const LOSS_MEMORY: f32 = 48.0;
 pub struct Sent {
     pub number: u64,
     pub at: Instant,
+    pub radio: usize,
     pub bytes: usize,
     pub reply: Reply,
     /// By lane. Both are empty in a probe.
@@ -45,12 +46,18 @@ pub struct Recovery {
     pub loss: f32,
     /// The same, smoothed again, so that chance does not move routes.
     pub steady_loss: f32,
+    /// The radio that these estimates are for.
+    radio: usize,
 }
 
 impl Recovery {
     pub fn sent(&mut self, frame: Sent) {
         self.bytes_in_flight += frame.bytes;
         self.in_flight.push_back(frame);
+    }
+
+    pub fn move_to(&mut self, radio: usize) {
+        (self.radio, self.round_trip, self.loss, self.steady_loss) = (radio, None, 0.0, 0.0);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -75,11 +82,12 @@ impl Recovery {
         }
     }
 
-    /// Settles the frames up to `largest`, as arrived or lost. Returns how many bytes of them had arrived.
+    /// Settles the frames up to `largest`, as arrived or lost, by an acknowledgement on `radio`.
+    /// Returns how many bytes of them had arrived.
     pub fn settle(
         &mut self,
         now: Instant,
-        largest: u64,
+        (radio, largest): (usize, u64),
         ack: &Ack,
         after_cut: bool,
         lanes: &mut [SendLane; 2],
@@ -88,8 +96,8 @@ impl Recovery {
         let covered = self.in_flight.partition_point(|frame| frame.number <= largest);
         let arrived = |frame: &Sent| ack.runs().has(largest - frame.number);
         let newest =
-            self.in_flight.range(..covered).rfind(|frame| arrived(frame)).map(|frame| (frame.number, frame.at));
-        if let Some((_, sent_at)) = newest.filter(|(number, _)| *number == largest) {
+            self.in_flight.range(..covered).next_back().filter(|frame| frame.number == largest && arrived(frame));
+        if let Some(sent_at) = newest.filter(|frame| [frame.radio, radio] == [self.radio; 2]).map(|frame| frame.at) {
             let elapsed = now - sent_at;
             if let Some(detail) = &ack.detail {
                 self.sample(elapsed, Duration::from_millis(detail.delay_ms.get().into()));
@@ -119,7 +127,7 @@ impl Recovery {
             }
             self.bytes_in_flight -= frame.bytes;
             arrived_bytes += if lost { 0 } else { frame.bytes };
-            if !after_cut {
+            if !after_cut && frame.radio == self.radio {
                 self.loss += (f32::from(u8::from(lost)) - self.loss) / LOSS_MEMORY;
                 self.steady_loss += (self.loss - self.steady_loss) / (2.0 * LOSS_MEMORY);
             }

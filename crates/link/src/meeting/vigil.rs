@@ -6,6 +6,7 @@ use embermesh_bundle::Instant;
 
 /// Longer than the cuts of a flapping link.
 pub const PATIENCE: Duration = Duration::from_secs(3);
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(2200);
 /// However slow the radio, the peer gets this many chances, or twice as many where much may be lost.
 const FEWEST_PROBES: u32 = 6;
 /// A backlog resumes this soon after a cut.
@@ -23,8 +24,8 @@ pub struct Pace {
     pub spacing: Duration,
     pub backlog: bool,
     pub lossy: bool,
-    /// Nothing is known of the loss yet.
-    pub first: bool,
+    /// Nothing is known yet of the radio's round trip, or its loss.
+    pub untimed: bool,
 }
 
 #[derive(Default)]
@@ -38,6 +39,9 @@ pub struct Vigil {
     patience: Option<Duration>,
     /// Probes sent since the last answer.
     pub probes: u32,
+    /// When the first of them should have been answered.
+    overdue_at: Instant,
+    suspects_cut: bool,
     pub probe_due: bool,
     /// Another radio to send the next probe on.
     pub trial_radio: Option<usize>,
@@ -52,9 +56,8 @@ impl Vigil {
         !self.probe_due && self.deadline().is_none()
     }
 
-    /// One unanswered probe is ordinary loss.
     pub fn suspects_cut(&self) -> bool {
-        self.probes >= 2
+        self.suspects_cut
     }
 
     /// Expects frame `number` to be acknowledged by `by`.
@@ -83,10 +86,21 @@ impl Vigil {
         *self = Self { awaited, probe_at: awaited.and(self.probe_at), ..Self::default() };
     }
 
+    /// The peer has answered on another radio, so it is there, but this radio may be cut.
+    pub fn reprieve(&mut self) {
+        self.give_up_at = None;
+    }
+
     /// Probes at once, and gives up after `patience`.
     pub fn challenge(&mut self, patience: Duration) {
         self.probe_due = true;
         self.patience = Some(patience);
+    }
+
+    /// Forgets the probes so far, and starts again.
+    pub fn restart(&mut self, patience: Duration) {
+        *self = Self::default();
+        self.challenge(patience);
     }
 
     /// The peer was heard. If it was being probed, the cut may be over.
@@ -108,11 +122,16 @@ impl Vigil {
         let interval = if self.probes == 0 { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
         if self.give_up_at.is_none() {
             let patience = self.patience.unwrap_or(PATIENCE);
-            let probes = FEWEST_PROBES << u8::from(pace.lossy || pace.first);
+            let probes = FEWEST_PROBES << u8::from(pace.lossy || pace.untimed);
             self.give_up_at = Some(now + patience.max(pace.timeout + probes * spacing));
         }
         self.probe_at = Some(now + interval.max(spacing));
+        if self.probes == 0 {
+            self.overdue_at = now + if pace.untimed { LONGEST_ROUND_TRIP } else { pace.timeout };
+        }
         self.probes += 1;
+        // One unanswered probe is ordinary loss, and so are a few where much is lost.
+        self.suspects_cut = self.probes >= 2 << u8::from(pace.lossy) && now >= self.overdue_at;
         (self.probe_due, self.trial_radio) = (false, None);
     }
 

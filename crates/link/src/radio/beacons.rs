@@ -11,6 +11,8 @@ use crate::wire::{CALL_BYTES, Call, Level, Purpose};
 /// Carriers pass in seconds, and posts are what they look for.
 const QUICK_INTERVAL: Duration = Duration::from_secs(1);
 const SENSOR_INTERVAL: Duration = Duration::from_secs(5);
+/// A sensor that hears nobody has the most to gain, and two of its beacons then fall within any 8 s.
+const LONE_SENSOR_INTERVAL: Duration = Duration::from_millis(3600);
 /// All the beacons that any radio hears take a twentieth of its time at most.
 const CROWD_STRETCH: u32 = 20;
 /// Beacons that are sent early, to slow those of a crowd, take a fortieth at most.
@@ -80,7 +82,8 @@ impl Beacons {
         let hurried = self.hurried.map(|hurried| hurried.max(shortest)).filter(|hurried| *hurried < settled);
         self.hurried = hurried.map(|hurried| 2 * hurried);
         (self.sent_at, self.interval) = (now, tenths(settled));
-        self.due = now + hurried.unwrap_or(settled).mul_f32(0.95 + 0.1 * jitter);
+        let usual = if crowd == 0 && settled == SENSOR_INTERVAL { LONE_SENSOR_INTERVAL.max(shortest) } else { settled };
+        self.due = now + hurried.unwrap_or(settled).min(usual).mul_f32(0.95 + 0.1 * jitter);
     }
 
     fn shortest(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {

@@ -76,7 +76,8 @@ fn losing_any_few_datagrams_in_a_row_only_costs_time() {
     }
 }
 
-fn chaos(seed: u64) -> Mesh {
+/// In the end each pair is joined by one radio, or by both.
+fn chaos(seed: u64, both_radios: bool) -> Mesh {
     let mut dice = ChaCha8Rng::seed_from_u64(seed);
     let mut draw = || {
         let rate_bps = *[20_000, 250_000, 1_000_000, 20_000_000].choose(&mut dice).unwrap();
@@ -110,14 +111,18 @@ fn chaos(seed: u64) -> Mesh {
     for a in 0..4 {
         mesh.resume(a);
         for b in 0..a {
-            mesh.air.add_contact(mesh.contact(a, b, dice.random_range(0..2), 101.0..FOREVER, 0.0));
+            let radio = dice.random_range(0..2);
+            mesh.air.add_contact(mesh.contact(a, b, radio, 101.0..FOREVER, 0.0));
+            if both_radios {
+                mesh.air.add_contact(mesh.contact(a, b, 1 - radio, 101.0..FOREVER, 0.0));
+            }
         }
     }
     mesh
 }
 
-fn heals(seed: u64) {
-    let mut mesh = chaos(seed);
+fn heals(seed: u64, both_radios: bool) {
+    let mut mesh = chaos(seed, both_radios);
     mesh.run_until(600.0);
     assert!(mesh.nodes.iter().all(|node| node.met.len() == 3));
     let before: Vec<_> = mesh.nodes.iter().map(|node| node.received.len()).collect();
@@ -135,12 +140,13 @@ fn after_any_chaos_everyone_meets_and_the_air_goes_quiet() {
     // These once made the link spin or stall.
     for seed in [82, 249, 519, 884, 1001, 3182, 4210, 6810, 11_123, 11_526, 27_914].into_iter().chain(0..seeds) {
         println!("seed {seed}");
-        heals(seed);
+        heals(seed, false);
+        heals(seed, true);
     }
 }
 
 #[test]
 fn the_same_seed_gives_the_same_bytes() {
-    assert!(chaos(7).tape == chaos(7).tape);
-    assert!(chaos(7).tape != chaos(8).tape);
+    assert!(chaos(7, false).tape == chaos(7, false).tape);
+    assert!(chaos(7, false).tape != chaos(8, false).tape);
 }

@@ -50,6 +50,23 @@ fn a_better_radio_that_works_one_way_is_not_used() {
 }
 
 #[test]
+fn a_better_radio_with_a_longer_delay_neither_stalls_a_meeting_nor_keeps_it_probing() {
+    for (seed, loss) in (0..30).zip([0.0, 0.1, 0.29].into_iter().cycle()) {
+        for profiles in [[(1_000_000, 1000), (250_000, 300)], [(20_000_000, 1000), (20_000, 5)]] {
+            let mut mesh = Mesh::new(seed);
+            let profiles = profiles.map(|(rate_bps, delay_ms)| profile(rate_bps, delay_ms, 1400));
+            [Role::Truck; 2].into_iter().for_each(|role| _ = mesh.add(role, &profiles));
+            (0..2).for_each(|radio| mesh.air.add_contact(mesh.contact(0, 1, radio, 0.0..FOREVER, loss)));
+            mesh.run_until(400.0);
+            assert!(mesh.sent_bytes < 200 * 400, "seed {seed}: {} bytes", mesh.sent_bytes);
+            (0..2).for_each(|node| mesh.send(node, 1 - node, Lane::Normal, 2000, 10));
+            mesh.run_until(430.0);
+            assert!(mesh.nodes.iter().all(|node| node.received.len() == 10), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn cost_follows_loss_but_is_seldom_reported() {
     let mut mesh = Mesh::pair(FIELD, 0.3);
     mesh.flood(0, 1, Lane::Normal);
