@@ -141,8 +141,11 @@ impl Meeting {
         // One that was overtaken says nothing new, and its number could be misread.
         if let Some(ack) = frame.ack.as_ref().filter(|_| number > self.acked_by) {
             self.acked_by = number;
+            // Traffic on another radio can keep a probe from being timed, and must not keep the meeting from starting.
+            let waited = self.recovery.longest_wait(now);
             self.acknowledged(now, radio, ack, radios)?;
-            self.report_cost(session, &radios[self.send_radio].channel, events);
+            let min_round_trip = self.recovery.round_trip.map_or(waited, |round_trip| round_trip.min);
+            self.report_cost(session, min_round_trip, &radios[self.send_radio].channel, events);
         } else if frame.ack.is_some() && radio == self.send_radio && self.vigil.suspects_cut() {
             self.vigil.restart(FIRST_PATIENCE);
         }
@@ -188,7 +191,7 @@ impl Meeting {
         let channel = radios[radio].channel;
         let progress = largest > self.recovery.largest_acked;
         let arrived_bytes = self.recovery.settle(now, (radio, largest), ack, self.vigil.probes > 3, &mut self.sending);
-        if ack.detail.is_some() {
+        if ack.detail.is_some() || !self.is_up() {
             let windows = radios.iter().map(|radio| radio.channel.lane_window(self.recovery.min_round_trip()));
             self.window = windows.max().unwrap_or_default();
         }
@@ -223,11 +226,16 @@ impl Meeting {
         self.vigil.restart(FIRST_PATIENCE);
     }
 
-    fn report_cost(&mut self, session: &Session, channel: &Channel, events: &mut VecDeque<Event>) {
-        let Some(round_trip) = self.recovery.round_trip else { return };
+    fn report_cost(
+        &mut self,
+        session: &Session,
+        min_round_trip: Duration,
+        channel: &Channel,
+        events: &mut VecDeque<Event>,
+    ) {
         let (peer, cost) = (session.certificate.node, channel.cost(self.recovery.steady_loss));
         events.push_back(match self.cost {
-            None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip: round_trip.min },
+            None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip },
             Some(known) if u64::from(cost.max(known)) * 10 > u64::from(cost.min(known)) * 13 => {
                 Event::Cost { peer, cost }
             }

@@ -60,6 +60,10 @@ impl Recovery {
         (self.radio, self.round_trip, self.loss, self.steady_loss) = (radio, None, 0.0, 0.0);
     }
 
+    pub fn longest_wait(&self, now: Instant) -> Duration {
+        self.in_flight.front().map_or(Duration::ZERO, |frame| (now - frame.at).min(LONGEST_SAMPLE))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_empty()
     }

@@ -138,7 +138,10 @@ fn heals(seed: u64, both_radios: bool) {
 fn after_any_chaos_everyone_meets_and_the_air_goes_quiet() {
     let seeds = std::env::var("LINK_SEEDS").map_or(100, |count| count.parse().unwrap());
     // These once made the link spin or stall.
-    for seed in [82, 249, 519, 884, 1001, 3182, 4210, 6810, 11_123, 11_526, 27_914].into_iter().chain(0..seeds) {
+    for seed in [82, 249, 519, 884, 1001, 1162, 1241, 2526, 3182, 4210, 6810, 11_123, 11_526, 27_914]
+        .into_iter()
+        .chain(0..seeds)
+    {
         println!("seed {seed}");
         heals(seed, false);
         heals(seed, true);
