@@ -25,6 +25,14 @@ impl Candidate {
     }
 }
 
+/// A refresh that this node has asked for, or passed on.
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    serial: Serial,
+    via: NodeId,
+    at: Instant,
+}
+
 #[derive(Debug)]
 pub(crate) struct Gradient {
     pub role: Role,
@@ -39,7 +47,7 @@ pub(crate) struct Gradient {
     pub downhill: SmallVec<[NodeId; 4]>,
     /// The best that this node has advertised. A neighbour that beats it cannot be routing through here.
     best_advertised: Option<Distance>,
-    last_refresh: Option<(Serial, Instant)>,
+    last_refresh: Option<Request>,
     /// The cost of the route that has just been lost, and when to admit the loss.
     mending: Option<(u32, Instant)>,
 }
@@ -122,17 +130,26 @@ impl Gradient {
     }
 
     /// Whether to send a refresh request now, or trust one that is still on its way.
-    pub fn should_request(&mut self, serial: Serial, now: Instant) -> bool {
-        let covered = self.last_refresh.is_some_and(|(sent, at)| !serial.is_after(sent) && now - at < REFRESH_RETRY);
+    pub fn should_request(&mut self, via: NodeId, serial: Serial, now: Instant) -> bool {
+        let is_alive =
+            |last: &Request| now - last.at < REFRESH_RETRY && self.candidates.iter().any(|one| one.via == last.via);
+        let covered = self.last_refresh.is_some_and(|last| !serial.is_after(last.serial) && is_alive(&last));
         if !covered {
-            self.last_refresh = Some((serial, now));
+            self.last_refresh = Some(Request { serial, via, at: now });
         }
         !covered
     }
 
+    /// A refresh that was passed on for others to a neighbour that has since dropped out, and where it must go now.
+    pub fn stranded_request(&self) -> Option<(NodeId, Serial)> {
+        let (last, selected) = (self.last_refresh?, self.selected?);
+        let is_owed = !self.refresh_owed.is_empty() && last.serial.is_after(selected.advertised.serial);
+        (is_owed && last.via != selected.via).then_some((selected.via, last.serial))
+    }
+
     /// When to select again even if nothing is heard.
     pub fn review_at(&self) -> Option<Instant> {
-        let retry_at = self.starved().and(self.last_refresh).map(|(_, at)| at + REFRESH_RETRY);
+        let retry_at = self.starved().and(self.last_refresh).map(|last| last.at + REFRESH_RETRY);
         self.mending.map(|(_, until)| until).into_iter().chain(retry_at).min()
     }
 }

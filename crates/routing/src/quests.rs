@@ -10,7 +10,7 @@ use embermesh_bundle::{Instant, NodeId};
 
 /// A path that is 60 s old has 30 s more to deliver, so a call crosses it in time and leaves room for the answer.
 const ROLL_CALL_EVERY_MS: u64 = 60_000;
-/// A copy that comes to a node on such a path has only the 30 s.
+/// A copy that comes to a node on such a path has only the 30 s, and so has a message whose search was lost.
 const FIRST_CALL_WITHIN_MS: u64 = ROLL_CALL_EVERY_MS / 3;
 /// How long the hubs have to answer before the sensors are asked too.
 const HUBS_ANSWER_WITHIN: Duration = Duration::from_millis(250);
@@ -127,7 +127,9 @@ impl Quests {
 
     /// What to ask for now and how, of the destinations that are `still_wanted`.
     pub fn take_due(&mut self, now: Instant, mut still_wanted: impl FnMut(NodeId) -> bool) -> Vec<(Stage, NodeId)> {
-        let (mut asked, next_call) = (Vec::new(), self.beat_after(now, ROLL_CALL_EVERY_MS));
+        let mut asked = Vec::new();
+        let [first_call, next_call] =
+            [FIRST_CALL_WITHIN_MS, ROLL_CALL_EVERY_MS].map(|period| self.beat_after(now, period));
         if self.due.is_none_or(|due| due > now) {
             return asked;
         }
@@ -141,7 +143,8 @@ impl Quests {
             asked.push((quest.stage, destination));
             (quest.stage, quest.due) = match quest.stage {
                 Stage::AmongHubs => (Stage::Everywhere, now + HUBS_ANSWER_WITHIN),
-                Stage::Everywhere | Stage::RollCall => (Stage::RollCall, next_call),
+                Stage::Everywhere => (Stage::RollCall, first_call),
+                Stage::RollCall => (Stage::RollCall, next_call),
             };
             true
         });

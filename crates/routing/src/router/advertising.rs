@@ -45,7 +45,7 @@ impl Router {
             }
             let behind = |selected: &Candidate| serial.is_after(selected.advertised.serial) && selected.via != from;
             if let (Some(selected), Some(hops_left)) = (gradient.selected.filter(behind), hops_left.checked_sub(1))
-                && gradient.should_request(serial, self.now)
+                && gradient.should_request(selected.via, serial, self.now)
             {
                 self.say(selected.via, Gossip::Refresh { destination, serial, hops_left });
             }
@@ -97,7 +97,10 @@ impl Router {
         let had_route = gradient.selected.is_some();
         gradient.select(now);
         let (has_route, kind) = (gradient.selected.is_some(), Kind::of(gradient.role));
-        let request = gradient.starved().filter(|&(_, serial)| gradient.should_request(serial, now));
+        let request = gradient
+            .starved()
+            .or(gradient.stranded_request())
+            .filter(|&(via, serial)| gradient.should_request(via, serial, now));
         self.reviews.extend(gradient.review_at().map(|at| (at, destination)));
         if let Some((via, serial)) = request {
             self.say(via, Gossip::Refresh { destination, serial, hops_left: REFRESH_HOPS });
