@@ -1,7 +1,7 @@
 //! Once a path has existed for 60 s, what is queued along it arrives within 30 s.
 
 use embermesh_bundle::{Class, MessageId, Role};
-use embermesh_lab::sim::Harness;
+use embermesh_lab::sim::{Harness, Options};
 
 const DAY_S: f64 = 86_400.0;
 
@@ -61,4 +61,25 @@ fn files_from_other_neighbours_yield_a_relays_radio_to_a_backlog() {
     let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
     let drain_s = drain_beside_files_s(&mut mesh, &[(1, 5), (5, 2), (5, 3), (5, 4)]);
     assert!(drain_s < 20.0, "{drain_s} s");
+}
+
+/// The relay's way out is slow, so the file's queue fills its small store.
+#[test]
+fn a_reading_passes_a_relay_that_is_full_of_a_file() {
+    let (post, relay, photographer, sensor) = (1, 2, 3, 4);
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
+    workload.nodes[1].storage_bytes = 256_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.connect_with_loss(post, relay, 0.25);
+    mesh.connect(relay, photographer);
+    mesh.connect(relay, sensor);
+    mesh.run_for(20.0);
+    mesh.send(photographer, post, Class::Bulk, &[7; 2_000_000], DAY_S).unwrap();
+    for _ in 0..20 {
+        mesh.run_for(1.0);
+        let reading = mesh.send(sensor, post, Class::Reading, &[7; 300], DAY_S).unwrap();
+        assert!(delay_s(&mut mesh, reading, 3.0).is_some());
+    }
+    assert!(mesh.status(relay).counters.custody_refused > 0, "the relay was never full, so this tests nothing");
+    assert_eq!(mesh.status(sensor).counters.custody_refused_by_neighbours, 0);
 }
