@@ -14,6 +14,7 @@ use embermesh_bundle::{Instant, Malformed, Now, Reader, Wire, wire_struct};
 
 /// Clocks that are this close agree.
 const TOLERANCE_MS: u64 = 2500;
+const LATEST_HELLO_MS: u64 = 15_000;
 const MOST_GAPS: usize = 32;
 /// If nobody ever agreed with the calendar, a longer gap is as likely to be a clock that was set while off.
 const LONGEST_UNATTESTED_GAP_MS: u64 = 900_000;
@@ -295,7 +296,9 @@ impl Clock {
     fn weigh(&mut self) {
         let Some(Witness { offset_ms, attested, tolerance_ms }) = self.witness else { return };
         let (own, theirs) = (self.wall_lead_ms(), offset_ms.saturating_sub(self.calendar.offset_ms));
-        let walls_agree = own.abs_diff(theirs) <= tolerance_ms;
+        // A time from before this node stopped cannot be right, and if it is close it was only long on its way.
+        let is_late = self.is_guessing() && theirs < 0 && own >= 0 && own.abs_diff(theirs) <= LATEST_HELLO_MS;
+        let walls_agree = own.abs_diff(theirs) <= tolerance_ms || is_late;
         if !self.is_guessing() {
             if theirs.unsigned_abs() <= tolerance_ms {
                 self.attest(0);
@@ -320,11 +323,13 @@ impl Clock {
         } else {
             // A wall clock that had jumped back before the restart may still be behind.
             let own = if self.calendar.attested { own.saturating_sub(self.calendar.jump_ms.min(0)) } else { own };
-            let readings = [own, theirs].map(|lead| self.gaps_for(lead, tolerance_ms).max()).into_iter().flatten();
+            let [own, theirs] = [own, theirs].map(|lead| self.gaps_for(lead, tolerance_ms).max());
+            // A neighbour that is merely behind must not make stale tasks look fresh.
+            let likeliest = own.filter(|&ms| ms <= LONGEST_UNATTESTED_GAP_MS).or(own.into_iter().chain(theirs).min());
             // If both are impossible, the guess stands, unless it is impossible too.
             let guessed_ms = self.guessed_ms();
             let standing = Some(guessed_ms).filter(|&ms| ms <= LONGEST_UNATTESTED_GAP_MS);
-            self.guess_gaps(readings.min().or(standing).unwrap_or(0));
+            self.guess_gaps(likeliest.or(standing).unwrap_or(0));
         }
     }
 

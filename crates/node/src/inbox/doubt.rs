@@ -53,7 +53,14 @@ impl Core {
             return true;
         }
         let unknown = pieces.without(&self.ledger_mut(id).placed());
-        self.inbox.log.is_open() && self.cast_doubt(id, &unknown) && self.end_doubt(id, pieces)
+        let done = self.inbox.log.is_open() && self.cast_doubt(id, &unknown);
+        if done {
+            self.ledger_mut(id).lacked.subtract(pieces);
+            let doubted = self.flow_mut(id).in_doubt.intersection(pieces);
+            self.release(id, &doubted);
+            self.wake_other_epochs(id);
+        }
+        done
     }
 
     /// The messages of `span` are over, and a former self may have delivered those that this disk knows nothing of.
