@@ -99,8 +99,10 @@ impl Core {
             let unblocks = match flow {
                 Some(flow) if ends_here => flow.held.last().is_none_or(|last| first < last),
                 Some(flow) => {
-                    is_on_its_way
-                        && self.unsent(flow).first().map_or(is_mid_message(flow, first), |lowest| first < lowest)
+                    let is_lowest = |pieces: Ranges| pieces.first().map(|lowest| first < lowest);
+                    // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.
+                    let completes = is_mid_message(flow, first) && is_lowest(flow.active()) != Some(false);
+                    is_on_its_way && (completes || is_lowest(self.unsent(flow)) == Some(true))
                 }
                 None => ends_here,
             };
