@@ -101,8 +101,8 @@ impl Path {
     }
 
     /// When the path's silence becomes suspect.
-    fn overdue(&self, beacons: u32) -> Instant {
-        self.heard + beacons * self.beacon_interval * 21 / 20 + CUT
+    fn overdue(&self, beacons: u64) -> Instant {
+        self.heard + Duration::from_micros(beacons * self.beacon_interval.as_micros() as u64 * 21 / 20) + CUT
     }
 }
 
@@ -163,11 +163,11 @@ impl Peer {
         if radio == meeting.send_radio {
             meeting.loses_beacons = path.is_lossy();
         }
-        let cost = |radio: usize| radios[radio].channel.cost(0.0);
+        let is_better = radio != meeting.send_radio && radios[radio].is_better_than(&radios[meeting.send_radio]);
         if meeting.vigil.probes > 0 && (radio == meeting.send_radio || meeting.vigil.suspects_cut()) {
             meeting.vigil.stir();
             meeting.vigil.trial_radio = Some(radio);
-        } else if meeting.vigil.probes == 0 && cost(radio) < cost(meeting.send_radio) && path.trial_after <= now {
+        } else if meeting.vigil.probes == 0 && is_better && path.trial_after <= now {
             path.trial_after = now + PATIENCE;
             meeting.vigil.challenge(PATIENCE);
             meeting.vigil.trial_radio = Some(radio);

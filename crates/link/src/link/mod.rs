@@ -134,7 +134,8 @@ impl Link {
     /// Brings the radios' queues and the timers up to date with a peer. It follows every change to one.
     fn plan(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        if let Some((_, patience)) = peer.silence(self.role).filter(|(overdue, _)| *overdue <= self.now)
+        let silence = peer.silence(self.role);
+        if let Some((_, patience)) = silence.filter(|(overdue, _)| *overdue <= self.now)
             && let Some(meeting) = &mut peer.meeting
         {
             meeting.vigil.challenge(patience);
@@ -154,7 +155,8 @@ impl Link {
         }
 
         let greeting_deadline = peer.greeting.as_ref().and_then(|greeting| greeting.deadline());
-        let overdue = peer.silence(self.role).map(|(overdue, _)| overdue);
+        let overdue =
+            silence.map(|(overdue, _)| overdue).filter(|_| peer.meeting.as_ref().is_some_and(|m| m.vigil.is_calm()));
         let timer = [meeting_deadline, greeting_deadline, overdue].into_iter().flatten().min();
         refile(&mut self.timers, id, &mut peer.timer, timer);
 

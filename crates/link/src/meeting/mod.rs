@@ -115,7 +115,7 @@ impl Meeting {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.recovery.loss > HEAVY_LOSS || self.loses_beacons
+        self.recovery.loss > HEAVY_LOSS || self.loses_beacons && !self.credit.was_granted
     }
 
     /// Returns whether the lane was asleep.
@@ -215,8 +215,8 @@ impl Meeting {
 
     /// Given an acknowledgement on it, which shows that it works both ways.
     fn should_move_to(&self, radio: usize, radios: &[Radio]) -> bool {
-        let cost = |radio: usize| radios[radio].channel.cost(0.0);
-        self.tried_radio == Some(radio) && (cost(radio) < cost(self.send_radio) || self.vigil.suspects_cut())
+        self.tried_radio == Some(radio)
+            && (radios[radio].is_better_than(&radios[self.send_radio]) || self.vigil.suspects_cut())
     }
 
     fn move_to(&mut self, radio: usize) {
@@ -254,8 +254,12 @@ impl Meeting {
 
     /// Asks for the turns that the meeting needs now, and returns when to look again.
     pub fn plan(&mut self, now: Instant, radios: &[Radio], mut need: impl FnMut(usize, Turn)) -> Option<Instant> {
-        let channel = &radios[self.send_radio].channel;
-        let waiting = self.waiting();
+        let (channel, waiting) = (&radios[self.send_radio].channel, self.waiting());
+        let owes_nothing = self.receipts.ack_due.is_none() && self.grant.wanted.is_none();
+        if waiting.is_none() && owes_nothing && self.recovery.is_idle() && self.vigil.is_calm() {
+            // As it is for nearly every beacon heard.
+            return None;
+        }
         let sendable = self.sendable(now, self.last_number + 1, Lane::Normal, channel);
         if let Some(lane) = sendable.into_iter().flatten().next().map(|(lane, _)| lane) {
             need(self.send_radio, Turn::Send(lane));

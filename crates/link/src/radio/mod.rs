@@ -72,6 +72,10 @@ impl Radio {
         }
     }
 
+    pub fn is_better_than(&self, other: &Self) -> bool {
+        self.channel.cost(0.0) < other.channel.cost(0.0)
+    }
+
     pub fn enqueue(&mut self, turn: Turn, peer: NodeId) {
         self.queues[turn.index()].push_back(peer);
     }
