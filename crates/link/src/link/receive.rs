@@ -54,15 +54,17 @@ impl Link {
             self.begin_meeting(id, route);
         }
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        let (Some(session), Some(meeting)) = (&peer.session, &mut peer.meeting) else { return };
+        let is_probe = arrival.is_probe();
+        match meeting.receive(self.now, route.radio, arrival, session, &mut self.radios, &mut self.events) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(_) => return self.end_meeting(id),
+        }
         if let Some(path) = peer.path(route.radio) {
             path.heard = self.now;
         }
-        let is_probe = arrival.is_probe();
-        if let (Some(session), Some(meeting)) = (&peer.session, &mut peer.meeting)
-            && meeting.receive(self.now, route.radio, arrival, session, &mut self.radios, &mut self.events).is_err()
-        {
-            self.end_meeting(id);
-        } else if is_probe {
+        if is_probe {
             peer.follow(self.now, route.radio, &self.radios);
         }
     }

@@ -6,7 +6,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::wire::{AckForm, Detail, Flags, Level, Runs, Segment, Truncated};
+use crate::session::Session;
+use crate::wire::{Ack, AckForm, Detail, Flags, Frame, Level, Runs, Segment, Truncated};
 use crate::{MAX_RECORD_BYTES, Outbound, RadioSpec};
 
 const SPECS: [RadioSpec; 2] = [RadioSpec { rate_bps: 20_000, mtu: 240 }, RadioSpec { rate_bps: 30_000, mtu: 400 }];

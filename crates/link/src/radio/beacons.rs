@@ -19,7 +19,7 @@ const CROWD_STRETCH: u32 = 20;
 const CORRECTION_STRETCH: u32 = 40;
 /// Sensors among themselves keep to 0.06% of a radio, or to this much on a slow one.
 const SENSOR_STRETCH: u32 = 1667;
-const SENSOR_BYTES_PER_S: u32 = 42;
+const SENSOR_BYTES_PER_S: u32 = 35;
 
 pub struct Beacons {
     pub due: Instant,

@@ -51,7 +51,6 @@ fn files_across_four_flapping_hops() -> Mesh {
 
 /// Each relay needs 192 s to hear and send the bytes alone, and perfect scheduling would take about 265 s.
 #[test]
-#[ignore = "not reached: see journal/link-relays.md"]
 fn files_cross_four_flapping_hops_near_the_limit() {
     within("last delivery", files_across_four_flapping_hops().nodes[4].received[5999].at, ..270.0);
 }

@@ -1,0 +1,165 @@
+//! Takes in one frame.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Malformed};
+
+use super::receipts::Receipts;
+use super::{FIRST_PATIENCE, Meeting};
+use crate::radio::{Channel, Radio};
+use crate::session::Session;
+use crate::wire::{Ack, Frame, Header, Reply};
+use crate::{Event, Lane};
+
+/// A frame that has been decrypted and parsed.
+pub struct Arrival<'a> {
+    pub(super) number: u64,
+    pub(super) number_bytes: usize,
+    pub(super) bytes: usize,
+    pub(super) frame: Frame<'a>,
+}
+
+impl<'a> Arrival<'a> {
+    pub fn is_probe(&self) -> bool {
+        self.frame.flags.reply == Reply::Now
+    }
+
+    /// `meeting` is `None` for one that has yet to start.
+    pub fn open(session: &Session, meeting: Option<&Meeting>, datagram: &'a mut [u8]) -> Option<Self> {
+        let header = Header::parse(datagram)?;
+        let unused = Receipts::default();
+        let receipts = meeting.map_or(&unused, |meeting| &meeting.receipts);
+        let (number, bytes) = (receipts.fresh_number(header.number)?, datagram.len());
+        let frame = Frame::parse(header.flags, session.open(number, header.bytes(), datagram)?).ok()?;
+        Some(Self { number, number_bytes: header.number.bytes, bytes, frame })
+    }
+}
+
+impl Meeting {
+    /// Returns whether the frame was taken, and so cannot be replayed.
+    ///
+    /// An error means that the peer has broken the protocol, and the meeting cannot go on.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        radio: usize,
+        Arrival { number, number_bytes, bytes, frame }: Arrival,
+        session: &Session,
+        radios: &mut [Radio],
+        events: &mut VecDeque<Event>,
+    ) -> Result<bool, Malformed> {
+        let peer = session.certificate.node;
+        let newest = number > self.receipts.largest;
+        if frame.ack.is_some() && self.should_move_to(radio, radios) {
+            self.move_to(radio);
+        }
+        // One that was overtaken says nothing new, and its number could be misread.
+        if let Some(ack) = frame.ack.as_ref().filter(|_| number > self.acked_by) {
+            self.acked_by = number;
+            // Traffic on another radio can keep a probe from being timed, and must not keep the meeting from starting.
+            let waited = self.recovery.longest_wait(now);
+            self.acknowledged(now, radio, ack, radios)?;
+            let min_round_trip = self.recovery.round_trip.map_or(waited, |round_trip| round_trip.min);
+            self.report_cost(session, min_round_trip, &radios[self.send_radio].channel, events);
+        }
+        // Data that cannot be taken is left unacknowledged, and comes again.
+        let has_room = |lane: Lane, offset| self.is_up() && self.receiving[lane as usize].has_room(offset, self.window);
+        if !frame.segments.iter().all(|segment| has_room(segment.lane, segment.offset)) {
+            return Ok(false);
+        }
+        if frame.ack.is_some() && number < self.acked_by && radio == self.send_radio && self.vigil.suspects_cut() {
+            // The radio works. It is only slower than the one that was probed meanwhile.
+            self.vigil.restart(FIRST_PATIENCE);
+        }
+        if newest {
+            self.account(now, radio, number, bytes, &frame, radios);
+        } else if frame.flags.reply == Reply::Now && radio != self.receive_radio {
+            self.late_probe_radio = Some(radio);
+        }
+        if frame.flags.reply == Reply::Now && self.vigil.suspects_cut() {
+            self.vigil.stir();
+        }
+        self.receipts.record(now, number, number_bytes, frame.flags.reply, (radio, &radios[radio]));
+        for segment in &frame.segments {
+            let lane = segment.lane;
+            let mut deliver = |bytes| events.push_back(Event::Record { peer, lane, bytes });
+            self.receiving[lane as usize].receive(segment.offset, segment.bytes, &mut deliver)?;
+        }
+        Ok(true)
+    }
+
+    fn account(&mut self, now: Instant, radio: usize, number: u64, bytes: usize, frame: &Frame, radios: &mut [Radio]) {
+        if radio != self.receive_radio && frame.flags.reply != Reply::Never {
+            self.grant.cancel(&mut radios[self.receive_radio]);
+            self.receive_radio = radio;
+        }
+        let radio = &mut radios[self.receive_radio];
+        self.grant.redeem(now, number - self.receipts.largest - 1, bytes, !frame.segments.is_empty(), radio);
+        self.grant.wanted = frame.flags.wants;
+        if frame.flags.wants.is_none() {
+            self.grant.cancel(radio);
+        }
+    }
+
+    fn acknowledged(&mut self, now: Instant, radio: usize, ack: &Ack, radios: &mut [Radio]) -> Result<(), Malformed> {
+        let largest = ack.largest.at_least(self.recovery.largest_acked);
+        if largest > self.last_number {
+            return Err(Malformed("acknowledges a frame that was never sent"));
+        }
+        let channel = radios[radio].channel;
+        let progress = largest > self.recovery.largest_acked;
+        let arrived_bytes = self.recovery.settle(now, (radio, largest), ack, self.vigil.probes > 3, &mut self.sending);
+        if ack.detail.is_some() || !self.is_up() {
+            let windows = radios.iter().map(|radio| radio.channel.lane_window(self.recovery.min_round_trip()));
+            self.window = windows.max().unwrap_or_default();
+        }
+        if arrived_bytes > 0 {
+            radios[radio].airtime.tide.passed_on(channel.airtime_of_frames(arrived_bytes));
+        }
+        if radio != self.send_radio {
+            self.vigil.reprieve();
+            return Ok(());
+        }
+        self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, &channel);
+        if progress || arrived_bytes > 0 || self.vigil.probes == 0 && !self.vigil.probe_due {
+            self.vigil.answered(largest);
+            if self.recovery.round_trip.is_none() {
+                // The answer named a later frame than the probe, so it could not be timed.
+                self.vigil.challenge(FIRST_PATIENCE);
+            }
+        }
+        Ok(())
+    }
+
+    /// Given an acknowledgement on it, which shows that it works both ways.
+    fn should_move_to(&self, radio: usize, radios: &[Radio]) -> bool {
+        self.tried_radio == Some(radio)
+            && (radios[radio].is_better_than(&radios[self.send_radio]) || self.vigil.suspects_cut())
+    }
+
+    fn move_to(&mut self, radio: usize) {
+        (self.send_radio, self.tried_radio) = (radio, None);
+        self.recovery.move_to(radio);
+        self.credit.forget();
+        self.vigil.restart(FIRST_PATIENCE);
+    }
+
+    fn report_cost(
+        &mut self,
+        session: &Session,
+        min_round_trip: Duration,
+        channel: &Channel,
+        events: &mut VecDeque<Event>,
+    ) {
+        let (peer, cost) = (session.certificate.node, channel.cost(self.recovery.steady_loss));
+        events.push_back(match self.cost {
+            None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip },
+            Some(known) if u64::from(cost.max(known)) * 10 > u64::from(cost.min(known)) * 13 => {
+                Event::Cost { peer, cost }
+            }
+            Some(_) => return,
+        });
+        self.cost = Some(cost);
+    }
+}
