@@ -24,6 +24,9 @@ def parser() -> argparse.ArgumentParser:
     local.add_argument("out", type=Path, help="a new folder, for the record and logs")
     local.add_argument("--seed", type=int, default=1, help="picks the faults' victims")
     local.add_argument("--rounds", type=int, default=1, help="75 s of faults each")
+    local.add_argument(
+        "--outage-s", type=float, default=0, help="then stop a post so long, under load"
+    )
 
     enrol = commands.add_parser("enrol", help="enrol a fleet for separate machines")
     enrol.add_argument("embermesh", type=Path, help="the binary")
@@ -59,7 +62,8 @@ def main() -> int:
             path = options.out / "record.jsonl"
             recorder = record.Recorder(path)
             binary = options.embermesh.resolve()
-            loopback.run(binary, options.out, recorder, options.seed, options.rounds)
+            faults = options.seed, options.rounds, options.outage_s
+            loopback.run(binary, options.out, recorder, *faults)
             return check([path])
         case "enrol":
             Fleet.enrol(options.embermesh.resolve(), options.fleet, options.addresses)

@@ -36,6 +36,7 @@ class Application:
         self._fleet = fleet
         self._recorder = recorder
         self._had: set[str] = set()
+        self._skipped: set[str] = set()
         self._unreported_tasks: list[str] = []
         self._positions: dict[str, str] = {}
 
@@ -128,13 +129,19 @@ class Application:
         for entry in page["entries"]:
             if entry["kind"] == "skipped":
                 self._note("skipped", id=entry["id"])
+                self._skipped.add(entry["id"])
             else:
                 self._take(entry, client.body(entry), asked)
             self._positions["inbox"] = entry["next"]
         self._positions["inbox"] = page["next"]
-        if doubts := client.doubts():
-            had = [each for each in doubts if each in self._had]
-            lacks = [each for each in doubts if each not in self._had]
+        doubts = client.doubts()
+        had = [each for each in doubts if each in self._had]
+        lacks = [
+            each
+            for each in doubts
+            if each not in self._had and each not in self._skipped
+        ]
+        if had or lacks:
             self._note("settled", had=had, lacks=lacks)
             client.settle(had, lacks)
 

@@ -2,21 +2,27 @@
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from .client import Json
 from .faults import Fault, Faults
 
+# For a reply to reach a busy client.
+SLACK_S = 2
 
-@dataclass
+
+@dataclass(eq=False)
 class Story:
-    """What became of one accepted message. Each time is infinite if it never came."""
+    """What became of one accepted id. Each time is infinite if it never came."""
 
     id: str
     offer: Json
     tried: float
     accepted: float
-    events: list[Json] = field(default_factory=list)
+    events: list[Json]
+    arrivals: list[Json]
+    """Each delivery of its body, under any id: a retry after a lost disk has a new one."""
+    earlier_try: "Story | None"
 
     @property
     def source(self) -> int:
@@ -37,6 +43,19 @@ class Story:
     @property
     def latest_end(self) -> float:
         return self.accepted + self.offer["lifetime_s"]
+
+    @property
+    def delivered(self) -> float:
+        """When it was handed over under this id, or failing that under another."""
+        own = self.when("delivered")
+        return self.arrivals[0]["t"] if own == math.inf and self.arrivals else own
+
+    @property
+    def skipped(self) -> float:
+        """A retry that has no entry of its own shares the earlier try's."""
+        own = self.when("skipped")
+        has_entry = min(own, self.when("delivered")) < math.inf
+        return own if has_entry or not self.earlier_try else self.earlier_try.skipped
 
     def when(self, event: str) -> float:
         times = (each["t"] for each in self.events if each["event"] == event)
@@ -61,44 +80,66 @@ class History:
             [Fault.of(event) for event in self.of("fault")], (self.began, self.ended)
         )
         self.offers = {event["key"]: event for event in self.of("offered")}
+        self.arrivals: dict[str, list[Json]] = defaultdict(list)
+        for event in self.of("delivered"):
+            self.arrivals[event["digest"]].append(event)
         self.by_id: dict[str, Story] = {}
+        latest_try: dict[str, Story] = {}
         for event in self.of("accepted"):
-            offer, name = self.offers[event["key"]], event["id"]
-            story = Story(name, offer, event["tried"], event["t"], by_id[name])
-            self.by_id.setdefault(name, story)
+            key, name = event["key"], event["id"]
+            if name not in self.by_id:
+                offer = self.offers[key]
+                self.by_id[name] = latest_try[key] = Story(
+                    name,
+                    offer,
+                    event["tried"],
+                    event["t"],
+                    by_id[name],
+                    self.arrivals[offer["digest"]],
+                    latest_try.get(key),
+                )
         self.stories = list(self.by_id.values())
         self.task_chains: dict[tuple[int, int], list[Story]] = defaultdict(list)
         for story in self.stories:
             if story.is_task:
                 self.task_chains[story.source, story.destination].append(story)
-        self._listed_in_doubt = {
-            name for each in self.of("settled") for name in each["had"] + each["lacks"]
+        self._settled = {
+            name: each["t"]
+            for each in self.of("settled")
+            for name in each["had"] + each["lacks"]
         }
 
     def of(self, kind: str) -> list[Json]:
         return self._by_kind[kind]
 
-    def was_in_doubt(self, story: Story) -> bool:
-        return (
-            story.id in self._listed_in_doubt or story.reported("in_doubt") < math.inf
-        )
+    def settled(self, story: Story) -> float:
+        """When the application last said whether it had this."""
+        return self._settled.get(story.id, math.inf)
 
-    def was_overtaken(self, story: Story) -> bool:
-        """A later task of its issuer ran while it was in doubt, so it must never run."""
-        return (
-            story.is_task
-            and self.was_in_doubt(story)
-            and any(
-                later.accepted > story.accepted
-                and later.when("delivered") < story.when("skipped")
-                for later in self.task_chains[story.source, story.destination]
-            )
+    def was_in_doubt(self, story: Story) -> bool:
+        return min(self.settled(story), story.reported("in_doubt")) < math.inf
+
+    def superseded(self, story: Story) -> float:
+        """When a task first ran that was issued after this one went with its issuer's disk."""
+        return min(
+            (
+                later.when("delivered")
+                for loss in self.source_forgot(story)
+                for later in self.task_chains.get((story.source, story.destination), ())
+                if story.is_task and later.accepted > loss.end
+            ),
+            default=math.inf,
         )
 
     def source_forgot(self, story: Story) -> list[Fault]:
         """The losses of its source's disk that took this message with them."""
         losses = self.faults.losses(story.source, story.tried)
         return [each for each in losses if each.since <= story.accepted < each.end]
+
+    def destination_forgot(self, node: int, written: float, needed: float) -> bool:
+        """A loss of its disk took what it wrote at the one time, before the other."""
+        losses = self.faults.losses(node, written, needed)
+        return any(each.since <= written + SLACK_S for each in losses)
 
     def tell(self, story: Story) -> str:
         steps = [

@@ -165,7 +165,9 @@ def watch_sizes(fleet: Fleet, recorder: Recorder) -> None:
                     recorder.note("size", node, bytes=size)
 
 
-def run(binary: Path, out: Path, recorder: Recorder, seed: int, rounds: int) -> None:
+def run(
+    binary: Path, out: Path, recorder: Recorder, seed: int, rounds: int, outage_s: float
+) -> None:
     # Addresses made from the process id let several audits share a machine.
     high, low = divmod(os.getpid() % 0xFE00 + 0x100, 0x100)
     addresses = [f"127.{high}.{low}.{node}" for node in NODES]
@@ -188,6 +190,9 @@ def run(binary: Path, out: Path, recorder: Recorder, seed: int, rounds: int) -> 
             for play in plays:
                 play.result()
             time.sleep(max(0, began + ROUND_S - now()))
+        if outage_s:
+            # The other post stays in reach, of a mesh that fills with what cannot arrive.
+            machines[chance.choice(POSTS)].play([Step(0, "kill", outage_s)], now())
         load.drain()
     finally:
         for machine in machines.values():

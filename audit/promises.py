@@ -5,18 +5,18 @@ from math import inf
 
 from .client import Json
 from .fleet import NODES, POSTS, cap_bytes, neighbours
-from .history import History, Story
+from .history import SLACK_S, History, Story
+from .keys import excuse_for_new_id, excuse_for_two_fates, has_two_fates
 
 Findings = Iterator[tuple[str, Story | object]]
 
-# For a reply to reach a busy client.
-SLACK_S = 2
 SECOND_COPY_S = 30
 # A minute's silence, and then the time for another copy.
 REPAIR_S = 90
+# A destination cannot tell exactly when it lost its disk.
+DOUBT_MARGIN_S = 10
 PATH_S = 60
 DELIVERY_S = 30
-CANCELLED_OVERDUE_S = 10
 TEMPORARY_CAUSES = {"store_full", "disk_full", "too_many_unsettled", "rate_limited"}
 
 
@@ -42,53 +42,52 @@ def may_be_lost(history: History, story: Story) -> bool:
 
 
 def may_end_early(history: History, story: Story) -> bool:
-    """After a lost disk at either end, a task is skipped rather than run out of order."""
-    forgotten = story.is_task and bool(history.source_forgot(story))
-    return forgotten or history.was_overtaken(story)
+    """A task from after its issuer's lost disk has run, or an earlier try was skipped."""
+    ended = min(story.skipped, story.reported("expired"))
+    earlier = story.earlier_try
+    if earlier and earlier.skipped <= ended + SLACK_S:
+        return True
+    return history.superseded(story) <= ended + SLACK_S
 
 
 def accepted_is_kept(history: History) -> Findings:
     """An accepted message is never dropped before it is delivered or expires."""
     for story in history.stories:
-        if story.when("delivered") < inf or story.earliest_end < history.ended:
+        if story.delivered < inf or story.earliest_end < history.ended:
             continue
-        closed = story.when("skipped") < inf and may_end_early(history, story)
+        closed = story.skipped < inf and may_end_early(history, story)
         if not (closed or may_be_lost(history, story)):
             yield "never delivered", story
 
 
 def keys_and_ids(history: History) -> Findings:
-    """A key yields one message, and an id is never used again."""
-    latest: dict[str, Story] = {}
+    """A key yields one id for as long as its disk lasts, and no id is used again."""
     for event in history.of("accepted"):
-        story = history.by_id[event["id"]]
-        if story.offer["key"] != event["key"]:
-            yield "one id for two keys", story
-        earlier = latest.get(event["key"], story)
-        losses = history.source_forgot(earlier)
-        lost = any(each.start <= event["t"] for each in losses)
-        if not (earlier is story or lost or _key_pushed_out(history, earlier, story)):
+        if history.by_id[event["id"]].offer["key"] != event["key"]:
+            yield "one id for two keys", history.by_id[event["id"]]
+    for story in history.stories:
+        if story.earlier_try and not excuse_for_new_id(history, story):
             yield "two ids for one key", story
-        latest[event["key"]] = story
 
 
-def _key_pushed_out(history: History, first: Story, second: Story) -> bool:
-    kept = max(64, cap_bytes(first.source) * 4 // 5 // 1024)
-    return kept <= sum(
-        story.source == first.source and first.tried < story.accepted < second.accepted
-        for story in history.stories
-        if story is not first
-    )
+def retries(history: History) -> Findings:
+    """A retry under a new id shares the fate of the first try."""
+    for story in history.stories:
+        if has_two_fates(story) and not excuse_for_two_fates(history, story):
+            yield "one key, two fates", story
 
 
 def at_most_once(history: History) -> Findings:
     """A message reaches its destination at most once, and unchanged."""
     # A submission that got no answer, from a disk that then went, has no known id.
-    unanswered = {
-        history.offers[key]["digest"]
+    cut_off = [
+        event
         for event in history.of("unanswered")
         if history.faults.losses(event["node"], event["t"] - SLACK_S)
-        for key in event["keys"]
+    ]
+    forgetful = {str(event["node"]) for event in cut_off}
+    unanswered = {
+        history.offers[key]["digest"] for event in cut_off for key in event["keys"]
     }
     seen = set()
     for event in history.of("delivered"):
@@ -103,6 +102,15 @@ def at_most_once(history: History) -> Findings:
             yield "wrong destination or source", story
         elif event["digest"] != story.offer["digest"]:
             yield "wrong bytes", story
+    for event in history.of("skipped") + history.of("report"):
+        story = history.by_id.get(event["id"])
+        if story is None:
+            if event["id"].split("-")[0] not in forgetful:
+                yield "word of a message that was never accepted", event
+        elif event["node"] != (
+            story.source if "outcome" in event else story.destination
+        ):
+            yield "word of another node's message", story
 
 
 def refusals(history: History) -> Findings:
@@ -129,30 +137,43 @@ def only_issuers(history: History) -> Findings:
 
 
 def reports_are_true(history: History) -> Findings:
-    """Reports are true, and nothing ends early, whatever the clocks do."""
+    """Reports are true, and nothing ends early or late, whatever the clocks do."""
     for story in history.stories:
         delivered = story.when("delivered")
-        if story.reported("delivered", "finished") < delivered:
+        if story.reported("delivered", "finished") < story.delivered:
             yield "receipt before delivery", story
         if delivered < inf and story.reported("expired") < inf:
             yield "delivered, and reported expired", story
-        if delivered < inf and story.when("skipped") < inf:
+        if max(delivered, story.skipped) < inf and not _lapsed_in_doubt(history, story):
             yield "delivered, and skipped", story
         ended = min(story.when("skipped"), story.reported("expired"))
         if ended < story.earliest_end - SLACK_S and not may_end_early(history, story):
             yield "expired early", story
         if story.reported("overdue") < story.earliest_end - SLACK_S:
             yield "overdue early", story
+        # The read that got it began after its lifetime, so no delay explains it.
+        if any(each.get("asked", 0) > story.latest_end for each in story.events):
+            yield "handed over after its lifetime", story
         if story.reported("in_doubt") < inf and not history.faults.losses(
-            story.destination, story.tried - PATH_S
+            story.destination, story.tried - DOUBT_MARGIN_S
         ):
             yield "in doubt, with no disk lost", story
         for event in story.events:
-            if (
-                event.get("outcome") == "finished"
-                and event["text"] != f"did {story.id}"
-            ):
+            if event.get("outcome") == "finished" and event["text"] not in {
+                f"did {each['id']}" for each in story.arrivals
+            }:
                 yield "wrong result", story
+
+
+def _lapsed_in_doubt(history: History, story: Story) -> bool:
+    """A device must write `skipped` before it passes a task that it forgot having run."""
+    return (
+        story.is_task
+        and story.earliest_end <= story.skipped
+        and history.destination_forgot(
+            story.destination, story.delivered, story.skipped
+        )
+    )
 
 
 def reports_come(history: History) -> Findings:
@@ -161,10 +182,10 @@ def reports_come(history: History) -> Findings:
         if history.source_forgot(story):
             continue
         final = story.reported("delivered", "expired")
-        if story.earliest_end < history.ended:
-            # Once its lifetime is over, a doubt about a message is never settled.
+        if story.earliest_end < min(history.ended, history.settled(story) + SLACK_S):
+            # A doubt that outlasts its message's lifetime is never settled.
             final = min(final, story.reported("in_doubt"))
-        if story.when("delivered") == inf:
+        if story.delivered == inf:
             if story.earliest_end < history.ended and final == inf:
                 yield "no final expiry report", story
         elif final == inf and (story.is_task or story.offer["receipt"]):
@@ -172,10 +193,9 @@ def reports_come(history: History) -> Findings:
                 yield "no receipt", story
         elif final == inf and story.reported("overdue") < inf:
             yield "overdue never settled", story
-        grace_s = CANCELLED_OVERDUE_S if story.when("cancel") < inf else SLACK_S
-        due = story.latest_end + grace_s + SLACK_S
+        due = story.latest_end + 2 * SLACK_S
         if (
-            min(story.when("delivered"), history.ended, final) > due
+            min(story.delivered, history.ended, final) > due
             and story.reported("overdue") > due
             and all(
                 each.what == "clock"
@@ -194,36 +214,39 @@ def reports_come(history: History) -> Findings:
 
 
 def task_order(history: History) -> Findings:
-    """Tasks run in issue order and in their lifetime, past none not reported expired."""
+    """Tasks run in issue order, and past none that was not reported expired."""
     for chain in history.task_chains.values():
         next_ran = inf
         for story in reversed(chain):
             ran = story.when("delivered")
-            written_off = min(story.when("skipped"), story.reported("expired"))
             if next_ran < ran < inf:
                 yield "ran after a later task", story
-            passed_over = ran == inf and next_ran + SLACK_S < written_off
-            if passed_over and not (
-                history.source_forgot(story) or history.was_in_doubt(story)
-            ):
+            closed = min(story.delivered, story.skipped, story.reported("expired"))
+            closed = min(closed, history.superseded(story))
+            if ran == inf and next_ran + SLACK_S < closed:
                 yield "passed over with no expiry report", story
             next_ran = min(next_ran, ran)
-            # The read that got it began after its lifetime, so no delay explains it.
-            if any(each.get("asked", 0) > story.latest_end for each in story.events):
-                yield "started after its lifetime", story
+
+
+def deadline(history: History, story: Story, since: float) -> float:
+    """When the 30 s are first up, on a path that has existed for 60 s and still does."""
+    spans = history.faults.connected(story.source, story.destination)
+    dues = ((max(start + PATH_S, since) + DELIVERY_S, end) for start, end in spans)
+    return next((due for due, end in dues if due <= end), inf)
 
 
 def prompt_delivery(history: History) -> Findings:
-    """Once a path has existed for 60 s, queued messages arrive within 30 s."""
+    """Once a path has existed for 60 s, messages are taken and arrive within 30 s."""
     for story in history.stories:
+        if not story.earlier_try and story.accepted > deadline(
+            history, story, story.offer["t"]
+        ):
+            yield "refused on a connected path", story
         if history.source_forgot(story) and may_be_lost(history, story):
             continue
-        for start, end in history.faults.connected(story.source, story.destination):
-            due = max(start + PATH_S, story.accepted) + DELIVERY_S
-            settled = min(story.when("delivered"), story.when("skipped"))
-            if due <= min(end, story.earliest_end) and settled > due:
-                yield "late on a connected path", story
-                break
+        due = deadline(history, story, story.accepted)
+        if due <= story.earliest_end and min(story.delivered, story.skipped) > due:
+            yield "late on a connected path", story
 
 
 def nothing_is_left(history: History) -> Findings:
@@ -263,13 +286,14 @@ def _may_linger(history: History, node: int, story: Story) -> bool:
     if story.source in neighbours(node) and history.was_in_doubt(story):
         return True
     # Nobody can know that the rest of a file burnt with its source.
-    is_missing_file = story.offer["class"] == "bulk" and story.when("delivered") == inf
+    is_missing_file = story.offer["class"] == "bulk" and story.delivered == inf
     return is_missing_file and may_be_lost(history, story)
 
 
 CHECKS: list[Callable[[History], Findings]] = [
     accepted_is_kept,
     keys_and_ids,
+    retries,
     at_most_once,
     refusals,
     only_issuers,

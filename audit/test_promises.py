@@ -48,14 +48,14 @@ OVERDUE = report(12, "short", "overdue")
 SKIPPED = event(15, "skipped", SENSOR, id="short")
 EXPIRED = report(20, "short", "expired")
 FIRST = delivered(16, "first")
+SECOND = delivered(17, "second")
 RECEIPT = report(30, "first", "delivered")
 FAULTLESS = [
     *sent(1, "reading", "reading"),
     *sent(2, "short", "task", lifetime_s=10),
     *sent(3, "first", "task"),
     *sent(4, "second", "task"),
-    *(READING, OVERDUE, SKIPPED, EXPIRED, FIRST, RECEIPT),
-    delivered(17, "second"),
+    *(READING, OVERDUE, SKIPPED, EXPIRED, FIRST, SECOND, RECEIPT),
     report(30, "second", "delivered"),
     *(event(300, "status", node, status=IDLE) for node in NODES),
 ]
@@ -94,8 +94,18 @@ class Checks(unittest.TestCase):
             "result never reported": ([event(18, "finished", SENSOR, id="first")], []),
             "ran after a later task": ([FIRST | {"t": 18}], [FIRST]),
             "passed over with no expiry report": ([], [SKIPPED]),
-            "started after its lifetime": ([delivered(13, "short")], [SKIPPED]),
+            "handed over after its lifetime": ([delivered(13, "short")], [SKIPPED]),
             "late on a connected path": ([READING | {"t": 92}], [READING]),
+            "refused on a connected path": (
+                [sent(9, "other", "reading")[0], sent(92, "other", "reading")[1]],
+                [],
+            ),
+            "word of a message that was never accepted": (
+                [report(9, "other", "expired")],
+                [],
+            ),
+            "word of another node's message": ([RECEIPT | {"node": 2}], [RECEIPT]),
+            "delivered, and skipped": ([delivered(9, "short")], []),
             "exited": ([event(9, "exited", 3, code=101)], []),
         }
         for what, (add, remove) in planted.items():
@@ -112,3 +122,40 @@ class Checks(unittest.TestCase):
         self.assertEqual(findings([late, fault("kill", 3, 40, 41)], [READING]), set())
         detour = findings([late, fault("kill", 8, 40, 41)], [READING])
         self.assertEqual(detour, {"late on a connected path"})
+
+    def test_a_retry_after_a_lost_disk_shares_the_fate_of_the_first_try(self) -> None:
+        retry = [
+            fault("wipe", POST, 40, 41),
+            event(42, "accepted", POST, key="second", id="retry", tried=42),
+        ]
+        receipt = report(43, "retry", "delivered")
+        self.assertEqual(findings([*retry, receipt], []), set())
+        self.assertEqual(findings(retry, []), {"no receipt"})
+        false_report = report(43, "retry", "expired")
+        self.assertIn("one key, two fates", findings([*retry, false_report], []))
+        twice = [*retry, receipt, SECOND | {"t": 43, "id": "retry"}]
+        self.assertEqual(findings(twice, []), {"one key, two fates"})
+        self.assertIn("never delivered", findings([*retry, receipt], [SECOND]))
+        # Only a loss between the two deliveries makes the device forget the first.
+        self.assertEqual(findings([*twice, fault("wipe", SENSOR, 20, 21)], []), set())
+        self.assertTrue(findings([*twice, fault("wipe", SENSOR, 50, 51)], []))
+
+    def test_no_task_passes_one_that_is_in_doubt(self) -> None:
+        doubt = [
+            fault("wipe", SENSOR, 5, 6),
+            report(9, "first", "in_doubt"),
+            event(25, "skipped", SENSOR, id="first"),
+            report(26, "first", "expired"),
+        ]
+        self.assertLessEqual(
+            {"passed over with no expiry report", "expired early"},
+            findings(doubt, [FIRST, RECEIPT]),
+        )
+
+    def test_an_issuers_lost_disk_closes_a_task_only_when_a_newer_one_runs(
+        self,
+    ) -> None:
+        closed = [event(16, "skipped", SENSOR, id="first")]
+        before, after = fault("wipe", POST, 3.2, 3.8), fault("wipe", POST, 5, 6)
+        self.assertEqual(findings([*closed, before], [FIRST, RECEIPT]), set())
+        self.assertIn("expired early", findings([*closed, after], [FIRST, RECEIPT]))

@@ -4,7 +4,8 @@ from collections import Counter, defaultdict
 from math import inf
 
 from .history import History, Story
-from .promises import CHECKS, may_be_lost
+from .keys import excuse_for_two_fates, has_two_fates
+from .promises import CHECKS, DELIVERY_S, deadline, may_be_lost
 
 EXAMPLES = 3
 
@@ -40,6 +41,7 @@ def _describe(history: History) -> None:
             for loss in history.source_forgot(story)
         )
     ]
+    retries = [story for story in history.stories if story.earlier_try]
     tallies = {
         "accepted": Counter(story.offer["class"] for story in history.stories),
         "inboxes": {kind: len(history.of(kind)) for kind in ("delivered", "skipped")},
@@ -52,8 +54,19 @@ def _describe(history: History) -> None:
         "undelivered when the source's disk went": {
             "all": len(orphans),
             "promised": sum(not may_be_lost(history, story) for story in orphans),
-            "arrived": sum(story.when("delivered") < inf for story in orphans),
+            "arrived": sum(story.delivered < inf for story in orphans),
         },
+        "retries under a new id": Counter(story.offer["class"] for story in retries),
+        "of those, treated as a second message": Counter(
+            excuse_for_two_fates(history, story) or "with no excuse"
+            for story in retries
+            if has_two_fates(story)
+        ),
+        "sent along a path 60 s old": Counter(
+            story.offer["class"]
+            for story in history.stories
+            if deadline(history, story, story.accepted) == story.accepted + DELIVERY_S
+        ),
     }
     for name, tally in tallies.items():
         print(f"{name}:", ", ".join(f"{each} {n}" for each, n in tally.items()))
