@@ -128,11 +128,11 @@ impl Quests {
     /// What to ask for now and how, of the destinations that are `still_wanted`.
     pub fn take_due(&mut self, now: Instant, mut still_wanted: impl FnMut(NodeId) -> bool) -> Vec<(Stage, NodeId)> {
         let mut asked = Vec::new();
-        let [first_call, next_call] =
-            [FIRST_CALL_WITHIN_MS, ROLL_CALL_EVERY_MS].map(|period| self.beat_after(now, period));
         if self.due.is_none_or(|due| due > now) {
             return asked;
         }
+        let [first_call, next_call] =
+            [FIRST_CALL_WITHIN_MS, ROLL_CALL_EVERY_MS].map(|period| self.beat_after(now, period));
         self.by_destination.retain(|&destination, quest| {
             if quest.due > now {
                 return true;

@@ -1,11 +1,10 @@
 //! Asking the mesh for a route: where a search or a roll call goes next, and who answers it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role, Wire};
-use smallvec::SmallVec;
+use embermesh_bundle::{Instant, NodeId, Wire};
 
+use super::outlets::Outlet;
 use super::{Neighbour, Router};
 use crate::floods::{Call, Wave};
 use crate::gossip::{Gossip, MAX_ENTRIES, Nodes, Seek, SeekId};
@@ -21,24 +20,12 @@ const SAME_AGE_WITHIN: Duration = Duration::from_secs(1);
 const SHARE: u64 = 50;
 /// How much of that share may be used ahead.
 const BURST: Duration = Duration::from_secs(15);
+/// What a record costs beyond its own bytes, as most go alone in a frame.
 const FRAME_BYTES: u64 = 40;
+/// No flood is queued behind more gossip than this.
+const MOST_QUEUED: usize = 32;
 /// How often at most a node looks for better routes than those that it has.
 const DOUBTS_APART: Duration = Duration::from_secs(30);
-
-/// A neighbour that a flood must go to, unless it has reached one that leads to the same place.
-struct Outlet {
-    peer: NodeId,
-    is_hub: bool,
-    met_at: Instant,
-    same_island: SmallVec<[NodeId; 4]>,
-}
-
-impl Outlet {
-    fn awaits(&self, wave: &Wave, takes_newcomers: bool, now: Instant) -> bool {
-        let is_covered = wave.reached.iter().any(|one| *one == self.peer || self.same_island.contains(one));
-        !is_covered && wave.stands(now) && (self.met_at <= wave.heard_at || (takes_newcomers && wave.is_young(now)))
-    }
-}
 
 impl Router {
     /// Asks for a route to `destination`, until one is found or it is no longer wanted.
@@ -46,7 +33,7 @@ impl Router {
         let is_vast = self.reachable_posts().count() >= Kind::Post.places();
         // Every reachable post advertises itself, unless nearer ones crowd it out.
         if !is_post || is_vast {
-            // A roll call stops soon after it is answered, but its answer is a second flood. That pays only in a vast mesh.
+            // A roll call stops once it is answered, but the answer is a second flood, so it pays only in a vast mesh.
             let may_search = !is_vast && self.route(destination).is_none();
             self.quests.begin(destination, zeal, may_search, now);
         }
@@ -186,7 +173,7 @@ impl Router {
 
     /// A flood that a link cannot take now goes on standing, and is never left to grow old in a queue.
     fn may_flood(&mut self, peer: NodeId, now: Instant) -> bool {
-        let is_free = |one: &Neighbour| one.floods_paid_at <= now + BURST && one.queue.len() < MAX_ENTRIES / 4;
+        let is_free = |one: &Neighbour| one.floods_paid_at <= now + BURST && one.queue.len() < MOST_QUEUED;
         let may_flood = self.neighbours.get(&peer).is_some_and(is_free);
         if !may_flood {
             self.review_floods(now);
@@ -200,43 +187,5 @@ impl Router {
         neighbour.floods_paid_at = neighbour.floods_paid_at.max(now) + Duration::from_micros(airtime_us * SHARE);
         self.say(peer, gossip);
         Some(())
-    }
-
-    /// A sensor floods to all its neighbours, but leaves a hub to another that hears it as well. A hub floods to hubs,
-    /// and through one sensor into each island that leads to another hub or is too large to be known whole.
-    fn outlets(&self) -> Vec<Outlet> {
-        let whole_island = Kind::Sensor.places();
-        let mut advertised: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for (_, gradient) in self.gradients.all().take_while(|_| self.role != Role::Sensor) {
-            let weight = if gradient.role == Role::Sensor { 1 } else { whole_island };
-            gradient.candidates.iter().for_each(|one| *advertised.entry(one.via).or_default() += weight);
-        }
-        let outlets = self.neighbours.iter().filter_map(|(&peer, neighbour)| {
-            let is_hub = neighbour.role != Role::Sensor;
-            let mut outlet = Outlet { peer, is_hub, met_at: neighbour.met_at, same_island: SmallVec::new() };
-            if self.role == Role::Sensor && is_hub && self.defers_for(peer, neighbour.cost) {
-                return None;
-            }
-            if self.role != Role::Sensor && !is_hub {
-                advertised.get(&peer).filter(|&&weight| weight > whole_island)?;
-                outlet.same_island = self.ways_into_island(peer).collect();
-            }
-            Some(outlet)
-        });
-        outlets.collect()
-    }
-
-    /// Whether a sensor next to this one, with a lower number, is as near to `hub`.
-    fn defers_for(&self, hub: NodeId, link_cost: u32) -> bool {
-        let is_peer = |node| self.neighbours.get(&node).is_some_and(|one| one.role == Role::Sensor);
-        let mut candidates = self.gradients.get(hub).into_iter().flat_map(|gradient| &gradient.candidates);
-        candidates
-            .any(|one| one.via < self.me && one.advertised.cost.abs_diff(link_cost) < link_cost / 5 && is_peer(one.via))
-    }
-
-    /// For a hub, the neighbours that are on the same island as `sensor`, and so pass floods to it.
-    pub(super) fn ways_into_island(&self, sensor: NodeId) -> impl Iterator<Item = NodeId> {
-        let gradient = self.gradients.get(sensor).filter(|one| self.role != Role::Sensor && one.role == Role::Sensor);
-        gradient.into_iter().flat_map(|gradient| gradient.candidates.iter().map(|one| one.via))
     }
 }

@@ -2,6 +2,7 @@
 
 mod advertising;
 mod flooding;
+mod outlets;
 mod trailing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
