@@ -29,6 +29,7 @@ impl fmt::Display for NodeId {
 }
 
 /// Gives a plain enum its lower-case names, for display and for parsing in any letter case.
+#[macro_export]
 macro_rules! named {
     ($name:ty, $expected:literal, $($variant:ident = $text:literal),*) => {
         impl $name {
@@ -39,18 +40,18 @@ macro_rules! named {
             }
         }
 
-        impl fmt::Display for $name {
-            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        impl ::std::fmt::Display for $name {
+            fn fmt(&self, f: &mut ::std::fmt::Formatter) -> ::std::fmt::Result {
                 f.pad(self.name())
             }
         }
 
-        impl FromStr for $name {
-            type Err = BadName;
+        impl ::std::str::FromStr for $name {
+            type Err = $crate::BadName;
 
-            fn from_str(text: &str) -> Result<Self, BadName> {
+            fn from_str(text: &str) -> Result<Self, $crate::BadName> {
                 let known = Self::ALL.iter().find(|one| one.name().eq_ignore_ascii_case(text));
-                known.copied().ok_or_else(|| BadName { found: text.to_owned(), expected: $expected })
+                known.copied().ok_or_else(|| $crate::BadName { found: text.to_owned(), expected: $expected })
             }
         }
     };

@@ -5,7 +5,7 @@ use embermesh_node::{Custody, Policy, Tuning};
 #[derive(Clone, Copy, clap::Args)]
 #[group(id = "tuning")]
 pub struct Args {
-    /// How to route across gaps: ember (the default), epidemic, spray, spray-plus or prophet
+    /// How to route across gaps: ember (the default), ember-lean, ember-wide, epidemic, spray, spray-plus or prophet
     #[arg(long)]
     policy: Option<Policy>,
     /// Turn off delivery notices

@@ -1,8 +1,6 @@
 //! All that a node is told. It learns everything else on air.
 
-use std::str::FromStr;
-
-use embermesh_bundle::BadName;
+use embermesh_bundle::named;
 use embermesh_link::RadioSpec;
 use embermesh_routing::Policy;
 use embermesh_trust::Credentials;
@@ -41,12 +39,4 @@ pub enum Custody {
     #[default]
     AtBreaks,
 }
-
-impl FromStr for Custody {
-    type Err = BadName;
-
-    fn from_str(text: &str) -> Result<Self, BadName> {
-        let name = serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text);
-        Self::deserialize(name).map_err(|_| BadName { found: text.to_owned(), expected: "every-hop or at-breaks" })
-    }
-}
+named!(Custody, "every-hop or at-breaks", EveryHop = "every-hop", AtBreaks = "at-breaks");

@@ -196,11 +196,7 @@ impl Core {
             self.save_calendar();
             self.outbox.keys.forget_old(&self.clock, &mut self.vault);
             self.retire_ledgers();
-            self.refresh_hellos();
-            self.attest_arrivals();
-            self.relay.wishing.forget_old(now);
-
-            self.send_wish();
+            self.do_relay_chores();
         }
     }
 

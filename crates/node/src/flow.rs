@@ -13,6 +13,7 @@ use embermesh_store::RecordId;
 use smallvec::SmallVec;
 
 use crate::clock::Stamp;
+use crate::fleeting::Fleeting;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::NO_SHARE;
 use crate::relay::{Stall, Vigil};
@@ -85,10 +86,14 @@ pub struct Dealing {
     pub mirrors: Ranges,
     /// It gave this node custody of these.
     pub precedes: Ranges,
-    /// It has been asked for these, so nobody else is until the time given.
-    pub expected: (Ranges, Instant),
-    /// It has asked whether these are still wanted, and waits until the time given.
-    pub curious: (Ranges, Instant),
+    /// It has been asked for these, so nobody else is.
+    pub expected: Fleeting,
+    /// It has asked whether these are still wanted, and waits for their notice.
+    pub curious: Fleeting,
+    /// The part of `curious` that it asked for first, and so gets the go-ahead for.
+    pub enquired: Fleeting,
+    /// It will not carry anything below this, which it believes delivered.
+    pub stale_below: Seq,
     pub retry_at: [Instant; Purpose::COUNT],
     pub refusals: u8,
     pub watched: bool,
@@ -119,16 +124,21 @@ impl Dealing {
 
     pub fn forget(&mut self, pieces: &Ranges) {
         self.withdraw(pieces);
+        if pieces.contains(self.stale_below.wrapping_sub(1)) {
+            self.stale_below = 0;
+        }
         let sets = [&mut self.has, &mut self.succeeds, &mut self.shadows, &mut self.mirrors, &mut self.precedes];
-        sets.into_iter().chain([&mut self.expected.0]).for_each(|set| set.subtract(pieces));
+        sets.into_iter().for_each(|set| set.subtract(pieces));
+        [&mut self.expected, &mut self.curious, &mut self.enquired].into_iter().for_each(|set| set.subtract(pieces));
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
         self.has.is_empty()
+            && self.stale_below == 0
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
             // The count of refusals must outlast each wait, or the waits would never grow.
             && self.retry_at.iter().all(|&at| at + Duration::from_secs(self.refusals.min(1).into()) <= now)
-            && [&self.expected, &self.curious].iter().all(|(pieces, until)| pieces.is_empty() || *until <= now)
+            && [&self.expected, &self.curious].iter().all(|set| set.is_over(now))
     }
 }
 
@@ -164,8 +174,12 @@ pub struct Flow {
     /// They came by the only copy in motion, and have gone nowhere since.
     pub unshared: Ranges,
     pub fresh: Ranges,
+    /// A carrier left these on this sensor, for a better placed one to collect.
+    pub stowed: Ranges,
     /// Known to be still wanted since the present route appeared.
     pub vetted: Ranges,
+    /// A go-ahead for these has just passed, so nobody else is sending them.
+    pub cleared: Fleeting,
     /// The destination has been asked about these, and has until the time given to answer.
     pub asked: Option<(Ranges, Instant)>,
     /// At the depth limit when it was last looked at, which was at the time given.
@@ -281,7 +295,14 @@ impl Flow {
         }
         let promises = [&mut self.custody, &mut self.kept, &mut self.repairable, &mut self.overdue];
         let holds = [&mut self.embargoed, &mut self.in_doubt, &mut self.damaged];
-        let hints = [&mut self.unshared, &mut self.fresh, &mut self.vetted, &mut self.spent.0, &mut self.shareless];
+        let hints = [
+            &mut self.unshared,
+            &mut self.fresh,
+            &mut self.stowed,
+            &mut self.vetted,
+            &mut self.spent.0,
+            &mut self.shareless,
+        ];
         promises.into_iter().chain(holds).chain(hints).for_each(|set| set.subtract(&present));
         for dealing in &mut self.dealings {
             // What was on its way may have arrived, and then the neighbour needs the notice.
@@ -317,6 +338,11 @@ impl Flow {
             }
         }
         active
+    }
+
+    /// The stowed pieces that nobody has since asked this node to answer for.
+    pub fn idle(&self) -> Ranges {
+        self.stowed.without(&self.custody).without(&self.kept)
     }
 
     pub fn owed(&self) -> Ranges {
@@ -358,6 +384,8 @@ impl Flow {
                 precedes: Ranges::default(),
                 expected: Default::default(),
                 curious: Default::default(),
+                enquired: Default::default(),
+                stale_below: 0,
                 retry_at: Default::default(),
                 refusals: 0,
                 watched: false,

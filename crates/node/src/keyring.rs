@@ -6,12 +6,14 @@ use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Ruling, Signature, Tag};
 
 use crate::piece::{Head, Piece, SealKind};
+use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
 use crate::wire::Notice;
 
 const PIECE_DOMAIN: u8 = 1;
 const NOTICE_DOMAIN: u8 = 2;
 const ARRIVAL_DOMAIN: u8 = 3;
+const BULLETIN_DOMAIN: u8 = 4;
 
 struct SharedKey {
     key: PairKey,
@@ -124,6 +126,15 @@ impl Keyring {
         self.is_signed_as(ARRIVAL_DOMAIN, word)
     }
 
+    pub fn sign_bulletin(&self, marks: Watermarks) -> Bulletin {
+        let signature = self.credentials.sign(&bulletin_digest(&marks));
+        Bulletin { post: self.me().node, marks, certificate: self.introduction(), signature }
+    }
+
+    pub fn is_genuine_bulletin(&self, Bulletin { post, marks, certificate, signature }: &Bulletin) -> bool {
+        self.is_post(*post) && self.signer(*post, certificate.as_deref(), &bulletin_digest(marks), signature).is_some()
+    }
+
     /// Revocations come first.
     pub fn decrees(&self) -> impl ExactSizeIterator<Item = &Decree> {
         self.decrees.values().map(|(decree, _)| decree)
@@ -155,7 +166,7 @@ impl Keyring {
         self.pair_keys.retain(|&peer, _| node != peer && node != me);
         let digest = blake3::hash(&ruling);
         if self.decrees.insert(ruling, (decree, is_stored)).is_none() {
-            self.decrees_digest ^= digest.as_bytes()[..8].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+            self.decrees_digest ^= u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
         }
     }
 
@@ -232,6 +243,10 @@ impl Keyring {
         head.encode(&mut self.scratch);
         self.scratch.extend_from_slice(body);
     }
+}
+
+fn bulletin_digest(marks: &Watermarks) -> [u8; 32] {
+    blake3::Hasher::new().update(&[BULLETIN_DOMAIN]).update(&marks.to_bytes()).finalize().into()
 }
 
 fn tally_digest(domain: u8, flow: &FlowId, tally: &Tally) -> [u8; 32] {

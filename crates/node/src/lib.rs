@@ -16,6 +16,7 @@ mod decrees;
 #[cfg(test)]
 mod exhaustive;
 mod expiry;
+mod fleeting;
 mod flight_plan;
 mod flow;
 #[cfg(any(test, feature = "fuzzing"))]

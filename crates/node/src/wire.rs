@@ -6,12 +6,12 @@ mod tests;
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Wire, wire_enum, wire_struct};
-use embermesh_routing::{Gossip, Profile};
+use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Signature};
 
 use crate::clock::{Age, Testimony};
 use crate::piece::{Head, MAX_SEQ, Piece, Travel};
-use crate::relay::{Parcel, Probe, Wish};
+use crate::relay::{Card, Parcel, Probe, Wish};
 use crate::tally::Tally;
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
@@ -45,8 +45,11 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
-    /// Passed back: whatever no notice has settled may be sent.
-    GoAhead(FlowId),
+    /// Passed back: these are wanted, and nobody else has been told to send them.
+    GoAhead {
+        flow: FlowId,
+        pieces: Ranges,
+    },
     Wish(Wish),
     Parcel(Parcel),
     /// Passed back: the pieces that the tally calls delivered are at their destination, unread. It releases nothing.
@@ -70,7 +73,7 @@ wire_enum!(Record {
     7 => Hold { destination, class, held },
     8 => Decree(decree),
     9 => Question { flow, pieces },
-    10 => GoAhead(flow),
+    10 => GoAhead { flow, pieces },
     11 => Wish(wish),
     12 => Parcel(parcel),
     13 => Arrived(word),
@@ -85,9 +88,10 @@ impl Record {
             Self::Notice(SharedNotice(notice)) | Self::Arrived(SharedNotice(notice)) => {
                 &[&notice.tally.delivered, &notice.tally.expired, &notice.tally.in_doubt][..]
             }
-            Self::Offer(Offer { pieces, .. }) | Self::Question { pieces, .. } | Self::Probe(Probe { pieces, .. }) => {
-                &[pieces]
-            }
+            Self::Offer(Offer { pieces, .. })
+            | Self::Question { pieces, .. }
+            | Self::GoAhead { pieces, .. }
+            | Self::Probe(Probe { pieces, .. }) => &[pieces],
             _ => &[],
         };
         let fits = encoded_bytes <= LONGEST_RECORD_BYTES && sets.iter().all(|set| set.iter().len() <= MOST_RANGES);
@@ -105,11 +109,11 @@ impl Record {
 pub struct Hello {
     pub time: Testimony,
     pub monotonic_ms: u64,
-    pub profile: Profile,
+    pub card: Card,
     /// A digest of the decrees that the sender holds.
     pub decrees: u64,
 }
-wire_struct!(Hello { time, monotonic_ms, profile, decrees });
+wire_struct!(Hello { time, monotonic_ms, card, decrees });
 
 /// Why pieces are being sent, and so what the taker promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,12 +168,21 @@ pub struct Answer {
     /// The custody signal: these are synced, and taken on the terms given.
     pub taken: Ranges,
     pub refused: Option<(Reason, Ranges)>,
+    /// A bulletin says that the post has everything below this, so the taker will not carry any of it.
+    pub stale_below: Seq,
 }
-wire_struct!(Answer { terms, offered_bytes, wanted, taken, refused });
+wire_struct!(Answer { terms, offered_bytes, wanted, taken, refused, stale_below });
 
 impl Answer {
     pub fn new(terms: Terms) -> Self {
-        Self { terms, offered_bytes: 0, wanted: Ranges::default(), taken: Ranges::default(), refused: None }
+        Self {
+            terms,
+            offered_bytes: 0,
+            wanted: Ranges::default(),
+            taken: Ranges::default(),
+            refused: None,
+            stale_below: 0,
+        }
     }
 }
 

@@ -34,7 +34,7 @@ pub struct Ledger {
     pub(super) lacked: Ranges,
     /// Pieces whose entries were taken back. The application is told of those that then expire.
     pub(super) withdrawn: Ranges,
-    touched: Stamp,
+    pub touched: Stamp,
     twins: Twins,
     notice: Option<SharedNotice>,
     announced_at: Option<Instant>,

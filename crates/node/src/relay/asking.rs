@@ -1,16 +1,20 @@
-//! Asking before forwarding. When a path appears, most old copies are of something that has been delivered
-//! already. One question to the destination costs far less than sending them to find out.
+//! Asking before forwarding. When a path appears, several holders have the same old pieces, and many of those have
+//! been delivered already. A question to the destination costs far less than sending them to find out.
+//!
+//! The first to ask for a piece gets a go-ahead. The others hear nothing until its notice, and send it anyway if that
+//! does not come, so a question can delay a piece but never stop it.
 
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
 use crate::core::Core;
+use crate::flow::Dealing;
 use crate::neighbour::lane_of;
-use crate::wire::{MOST_RANGES, Record};
+use crate::wire::{MOST_RANGES, Purpose, Record};
 
 /// After this long without an answer, the pieces go anyway.
-const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_millis(2500);
 
 impl Core {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
@@ -18,17 +22,20 @@ impl Core {
         let now = self.now();
         let flow = self.flows.get_mut(&id).filter(|_| !id.class.is_urgent())?;
         let Some(hop) = self.router.route(id.destination) else {
-            (flow.vetted, flow.asked) = Default::default();
+            (flow.vetted, flow.asked, flow.cleared) = Default::default();
             return None;
         };
-        if let Some((asked, _)) = flow.asked.take_if(|(_, until)| *until <= now) {
+        if let Some((asked, _)) = flow.asked.take_if(|(asked, until)| *until <= now || asked.is_empty()) {
             flow.vetted.add(&asked);
         }
-        let doubtful = flow.active().without(&flow.vetted).without(&flow.unshared);
+        let mut doubtful = flow.active().without(&flow.vetted).without(&flow.unshared);
+        flow.asked.as_ref().inspect(|(asked, _)| doubtful.subtract(asked));
+        // Few copies of a fresh piece are abroad, and on a path that keeps changing it has no time to spare.
+        flow.vetted.add(&doubtful.extract(&flow.fresh));
         if hop.via == id.destination {
             flow.vetted.add(&doubtful);
-        } else if !doubtful.is_empty() && flow.asked.is_none() {
-            flow.asked = Some((doubtful.clone(), now + PATIENCE));
+        } else if !doubtful.is_empty() {
+            flow.asked.get_or_insert((Ranges::default(), now + PATIENCE)).0.add(&doubtful);
             self.send_question(hop.via, id, doubtful);
         }
         self.flows.get(&id)?.asked.as_ref().map(|&(_, until)| until)
@@ -37,34 +44,63 @@ impl Core {
     pub(super) fn hear_question(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
         let (now, round) = (self.now(), self.relay.rounds);
         let open = pieces.without(&self.answer_with_notice(from, id, pieces));
-        let onward =
-            self.router.route(id.destination).map(|hop| hop.via).filter(|&via| via != from && !self.is_crowded());
-        let flow = self.flow_mut(id);
-        // What is here already costs nothing to offer.
-        let Some(via) = onward.filter(|_| !open.without(&flow.held).is_empty()) else {
-            return self.tell(from, lane_of(id.class), Record::GoAhead(id));
-        };
-        let waiting = flow.dealings.iter().filter(|dealing| dealing.curious.1 > now);
-        let unasked = waiting.fold(open.clone(), |open, dealing| open.without(&dealing.curious.0));
-        flow.deal(from, round).curious = (open, now + PATIENCE);
-        if !unasked.is_empty() {
-            self.send_question(via, id, unasked);
+        let onward = self.router.route(id.destination).map(|hop| hop.via).filter(|&via| via != from);
+        let ends_here = id.destination == self.me;
+        if open.is_empty() {
+            return;
+        }
+        if self.is_crowded() || (onward.is_none() && !ends_here) {
+            return self.send_go_ahead(from, id, open);
+        }
+        let mut theirs = open.without(&self.spoken_for(id, from));
+        if ends_here {
+            // Offering what has arrived is what makes the asker's chain of holders end here.
+            theirs.add(&open.intersection(&self.already_here(id)));
+        }
+        let dealing = self.flow_mut(id).deal(from, round);
+        dealing.curious.add(&open, now, 2 * PATIENCE);
+        if !theirs.is_empty() {
+            dealing.enquired.add(&theirs, now, PATIENCE);
+        }
+        match onward {
+            Some(via) => self.send_question(via, id, theirs),
+            None => self.send_go_ahead(from, id, theirs),
         }
     }
 
-    pub(super) fn hear_go_ahead(&mut self, id: FlowId) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
-        if let Some((asked, _)) = flow.asked.take() {
-            flow.vetted.add(&asked);
-        }
-        let curious = flow.dealings.iter_mut().filter(|dealing| !dealing.curious.0.is_empty());
-        let askers: Vec<NodeId> =
-            curious.map(|dealing| (dealing.peer, std::mem::take(&mut dealing.curious)).0).collect();
-        askers.into_iter().for_each(|peer| self.tell(peer, lane_of(id.class), Record::GoAhead(id)));
+    pub(super) fn hear_go_ahead(&mut self, id: FlowId, pieces: &Ranges) -> Option<()> {
+        let (now, flow) = (self.now(), self.flows.get_mut(&id)?);
+        let mut cleared = flow.asked.as_mut().map(|(asked, _)| asked.extract(pieces)).unwrap_or_default();
+        flow.vetted.add(&cleared);
+        let share = |dealing: &Dealing| (dealing.peer, dealing.enquired.at(now).intersection(pieces).without(&cleared));
+        let shares: Vec<(NodeId, Ranges)> = flow.dealings.iter().map(share).collect();
+        shares.iter().for_each(|(_, share)| cleared.add(share));
+        flow.cleared.add(&cleared, now, PATIENCE);
         self.dirty.insert(id);
+        shares.into_iter().for_each(|(peer, share)| self.send_go_ahead(peer, id, share));
+        Some(())
+    }
+
+    /// The pieces that this node, or a neighbour other than `asker`, is already seeing to.
+    fn spoken_for(&self, id: FlowId, asker: NodeId) -> Ranges {
+        let (now, Some(flow)) = (self.now(), self.flows.get(&id)) else { return Ranges::default() };
+        let mut pieces = flow.active();
+        for dealing in flow.dealings.iter().filter(|dealing| dealing.peer != asker) {
+            let handed_on = dealing.open(Purpose::moves_custody).union(&dealing.succeeds);
+            [handed_on, dealing.enquired.at(now), dealing.expected.at(now)].iter().for_each(|set| pieces.add(set));
+        }
+        pieces
     }
 
     fn send_question(&mut self, peer: NodeId, flow: FlowId, mut pieces: Ranges) {
-        self.tell(peer, lane_of(flow.class), Record::Question { flow, pieces: pieces.split_lowest(MOST_RANGES) });
+        if !pieces.is_empty() {
+            self.tell(peer, lane_of(flow.class), Record::Question { flow, pieces: pieces.split_lowest(MOST_RANGES) });
+        }
+    }
+
+    fn send_go_ahead(&mut self, peer: NodeId, flow: FlowId, mut pieces: Ranges) {
+        if !pieces.is_empty() {
+            self.tell(peer, lane_of(flow.class), Record::GoAhead { flow, pieces: pieces.split_lowest(MOST_RANGES) });
+        }
     }
 }

@@ -110,7 +110,7 @@ impl Core {
     /// How full the queue toward a destination is. With no way onward there is no queue, only storage.
     fn queue_percent(&self, (destination, class): (NodeId, Class)) -> u64 {
         let route = self.router.route(destination);
-        let onward = route.map(|hop| hop.via).or(self.relay.uplinks[0]).filter(|_| destination != self.me);
+        let onward = route.map(|hop| hop.via).or(self.relay.uplink).filter(|_| destination != self.me);
         let Some(next) = onward.and_then(|via| self.neighbours.get(&via)) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
         let movable = |flow: &crate::flow::Flow| {

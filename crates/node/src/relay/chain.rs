@@ -81,7 +81,7 @@ impl Core {
             }
             let dealing = flow.dealing(from);
             // A transfer between the two may have crossed the probe.
-            let coming = dealing.filter(|one| one.expected.1 > now).map(|one| one.expected.0.clone());
+            let coming = dealing.map(|one| one.expected.at(now));
             let going = dealing.map(|one| one.open(Purpose::moves_custody));
             for moving in [coming.unwrap_or_default(), going.unwrap_or_default(), flow.active(), flow.in_doubt.clone()]
             {

@@ -49,11 +49,13 @@ impl Core {
         if changed.is_empty() {
             return;
         }
-        if self.router.hubs().any(|(hub, _)| changed.contains(&hub)) {
+        let hubs: Vec<_> = self.router.hubs().filter(|(hub, _)| changed.contains(hub)).collect();
+        if !hubs.is_empty() && self.role != Role::Sensor {
+            hubs.into_iter().for_each(|(hub, hop)| self.follow_hub(hub, hop.via));
             self.send_wish();
         }
-        let uplinks = self.router.uplinks();
-        if std::mem::replace(&mut self.relay.uplinks, uplinks) != uplinks {
+        let uplink = self.router.uplinks()[0];
+        if std::mem::replace(&mut self.relay.uplink, uplink) != uplink {
             self.dirty.extend(self.flows.keys());
         }
         for &destination in &changed {
@@ -77,11 +79,11 @@ impl Core {
 
     pub fn hello_for(&mut self, peer: NodeId) -> Option<Hello> {
         let now = self.now();
-        let neighbour = self.neighbours.get_mut(&peer).filter(|neighbour| neighbour.hello_due)?;
-        let profile = self.scheme.profile(neighbour.role, now);
-        (neighbour.hello_due, neighbour.greeted) = (false, (now, profile.roaming));
+        let card = self.card_for(self.neighbours.get(&peer).filter(|neighbour| neighbour.hello_due)?.role);
+        let neighbour = self.neighbours.get_mut(&peer)?;
+        (neighbour.hello_due, neighbour.greeted) = (false, (now, card.profile.roaming));
         let (time, decrees) = (self.clock.testify(), self.keyring.decrees_digest());
-        Some(Hello { time, monotonic_ms: now.as_millis(), profile, decrees })
+        Some(Hello { time, monotonic_ms: now.as_millis(), card, decrees })
     }
 
     /// Keeps long meetings up to date with this node's prospects.
@@ -91,7 +93,8 @@ impl Core {
         for (&peer, neighbour) in &mut self.neighbours {
             let both_hubs = self.role != Role::Sensor && neighbour.role != Role::Sensor;
             let (greeted_at, was_roaming) = neighbour.greeted;
-            if roaming != was_roaming || (roaming && both_hubs && now - greeted_at >= HUBS_GREET_EVERY) {
+            let has_news = neighbour.role == Role::Sensor && self.scheme.has_news_since(greeted_at);
+            if has_news || roaming != was_roaming || (roaming && both_hubs && now - greeted_at >= HUBS_GREET_EVERY) {
                 neighbour.hello_due = true;
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
             }
@@ -124,7 +127,7 @@ impl Core {
                 self.dirty.extend(affected.map(|(&id, _)| id));
             }
             Record::Question { flow, pieces } => self.hear_question(from, flow, &pieces),
-            Record::GoAhead(flow) => self.hear_go_ahead(flow),
+            Record::GoAhead { flow, pieces } => _ = self.hear_go_ahead(flow, &pieces),
             Record::Wish(wish) => _ = self.hear_wish(from, wish),
             Record::Parcel(parcel) => return self.hear_parcel(from, parcel),
             Record::Arrived(word) => self.hear_arrival(from, &word),
@@ -138,7 +141,8 @@ impl Core {
     fn hear_hello(&mut self, from: NodeId, hello: Hello) {
         let now = self.now();
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        let greeting = Greeting { profile: hello.profile, monotonic_ms: hello.monotonic_ms, heard_at: now };
+        let greeting =
+            Greeting { profile: hello.card.profile.clone(), monotonic_ms: hello.monotonic_ms, heard_at: now };
         // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
         let lateness = neighbour.greeting.as_ref().map_or(now - neighbour.met_at, |last| {
             let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
@@ -151,6 +155,8 @@ impl Core {
         let may_want_copies = neighbour.encounter().is_some_and(|other| self.scheme.is_candidate(other));
         neighbour.may_want_copies = may_want_copies;
         self.clock.hear(hello.time, lateness + neighbour.round_trip);
+        let role = neighbour.role;
+        self.hear_card(vec![self.me, from], role, hello.card);
         if is_first && hello.decrees != self.keyring.decrees_digest() {
             for decree in self.keyring.decrees().cloned().collect::<Vec<_>>() {
                 self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));
@@ -166,6 +172,7 @@ impl Core {
         tracing::debug!(%peer, "a meeting ends");
         self.neighbours.remove(&peer);
         self.router.part(peer);
+        self.forget_old_partners();
         self.relay.signals.retain(|&(_, to, _), _| to != peer);
         self.relay.holding.values_mut().for_each(|peers| _ = peers.remove(&peer));
         let mut ended = Vec::new();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 
-use super::plan::Outlook;
+use super::outlook::Outlook;
 use crate::core::Core;
 use crate::flow::Absence;
 use crate::neighbour::Neighbour;

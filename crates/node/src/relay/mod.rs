@@ -6,20 +6,26 @@
 
 mod asking;
 mod backpressure;
+mod bulletins;
 mod chain;
 mod dispute;
+mod manifests;
 mod meeting;
 mod mirror;
 mod notices;
+mod outlook;
 mod parcels;
+mod partners;
 mod plan;
 mod receive;
 mod send;
 mod summary;
 mod suspicion;
+mod swaps;
 mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, NodeId, Ranges};
 
@@ -27,15 +33,24 @@ use crate::core::Core;
 use crate::vault::Ticket;
 use crate::wire::Terms;
 
+pub use bulletins::Bulletin;
+use bulletins::Bulletins;
 pub use chain::{Probe, Vigil};
+use manifests::Claims;
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
 pub use parcels::Parcel;
-use parcels::Standing;
+pub use partners::Card;
+use partners::Partner;
 pub use plan::may_split;
+pub use summary::Watermarks;
 pub use suspicion::Stall;
+use swaps::Swaps;
 pub use wishes::Wish;
 use wishes::Wishing;
+
+/// Routes need a moment to cross a new link, and copies are only for what has none.
+const ROUTES_SETTLE: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Relay {
@@ -45,23 +60,24 @@ pub struct Relay {
     signals_at: Option<Instant>,
     board: NoticeBoard,
     pub wishing: Wishing,
-
-    standing: Vec<Standing>,
-
+    partners: BTreeMap<NodeId, Partner>,
+    swaps: Swaps,
+    claims: Claims,
+    bulletins: Bulletins,
     /// The neighbours that have been asked to hold back, by destination and class.
     holding: BTreeMap<(NodeId, Class), BTreeSet<NodeId>>,
     review_holds_at: Option<Instant>,
     intake: backpressure::Intake,
     rounds: u32,
-    /// As they were when the flows were last planned.
-    uplinks: [Option<NodeId>; 2],
+    /// As it was when the flows were last planned.
+    uplink: Option<NodeId>,
     /// The posts that can be reached now, and since when.
     pub reachable_since: BTreeMap<NodeId, Instant>,
 }
 
 impl Relay {
     pub fn deadline(&self) -> Option<Instant> {
-        [self.signals_at, self.review_holds_at, self.wishing.next_at].into_iter().flatten().min()
+        [self.signals_at, self.review_holds_at, self.wishing.next_at, self.swaps.review_at].into_iter().flatten().min()
     }
 
     fn new_round(&mut self) -> u32 {
@@ -82,5 +98,19 @@ impl Core {
         if self.relay.wishing.next_at.take_if(|at| *at <= now).is_some() {
             self.send_wish();
         }
+        if self.relay.swaps.review_at.take_if(|at| *at <= now).is_some() {
+            self.review_swaps();
+        }
+    }
+
+    pub fn do_relay_chores(&mut self) {
+        self.refresh_hellos();
+        self.attest_arrivals();
+        self.relay.wishing.forget_old(self.clock.now());
+        self.forget_old_partners();
+        self.forget_old_swaps();
+        // Prospects change even when nothing else does.
+        self.review_swaps();
+        self.send_wish();
     }
 }

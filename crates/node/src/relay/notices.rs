@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
 
-use super::parcels::CHASE_FOR;
-use crate::core::{Core, LinkCall, STALL, flows_to};
+use super::wishes::CHASE_FOR;
+use crate::core::{Core, LinkCall, STALL};
 use crate::neighbour::lane_of;
-use crate::wire::{Notice, Purpose, SharedNotice};
+use crate::wire::{Purpose, SharedNotice};
 
 /// The latest notice heard for each of the flows most recently heard of.
 #[derive(Default)]
@@ -19,10 +19,6 @@ pub struct NoticeBoard {
 }
 
 impl NoticeBoard {
-    pub fn about(&self, destination: NodeId) -> impl Iterator<Item = &Notice> {
-        self.by_flow.range(flows_to(destination)).map(|(_, notice)| &*notice.0)
-    }
-
     fn pin(&mut self, notice: &SharedNotice, limit: usize) {
         let id = notice.0.flow;
         match self.by_flow.get_mut(&id) {
@@ -116,11 +112,11 @@ impl Core {
         notice: impl FnOnce(&mut Self) -> Option<SharedNotice>,
     ) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let mut concerned = Vec::new();
+        let (now, mut concerned) = (self.clock.now(), Vec::new());
         for dealing in &mut flow.dealings {
             let theirs = match self.tuning.notices {
-                true => dealing.has.union(&dealing.open(|_| true)).union(&dealing.curious.0),
-                false => dealing.precedes.union(&dealing.mirrors).union(&dealing.curious.0),
+                true => dealing.has.union(&dealing.open(|_| true)).union(&dealing.curious.at(now)),
+                false => dealing.precedes.union(&dealing.mirrors).union(&dealing.curious.at(now)),
             };
             if Some(dealing.peer) != except
                 && dealing.peer != id.destination

@@ -8,6 +8,7 @@ use embermesh_store::Full;
 
 use super::plan::may_split;
 use super::summary::Key;
+use super::swaps::GATHER_FOR;
 use crate::clock::Age;
 use crate::config::Custody;
 use crate::core::{Core, LinkCall};
@@ -49,6 +50,11 @@ impl Core {
         let mut answer = Answer { offered_bytes: offer.bytes, ..Answer::new(offer.terms) };
         let mut missing = offer.pieces.clone();
         answer.refuse(Reason::Needless, &missing.extract(&self.answer_with_notice(from, id, &offer.pieces)));
+        let mark = self.relay.bulletins.mark(&id);
+        if !matches!(purpose, Purpose::Forward | Purpose::Mirror) && missing.first().is_some_and(|first| first < mark) {
+            missing.remove(0..mark);
+            answer.stale_below = mark;
+        }
         let here = missing.extract(&self.already_here(id));
         for (full, pieces) in self.turned_away(id) {
             answer.refuse(full.into(), &missing.extract(&pieces));
@@ -97,7 +103,7 @@ impl Core {
         answer.refuse(Reason::Needless, &here.extract(&self.answer_with_notice(from, id, &here)));
         let round = self.relay.rounds;
         let flow = self.flow_mut(id);
-        flow.deal(from, round).expected.0.subtract(&all);
+        flow.deal(from, round).expected.subtract(&all);
         let stored = new.intersection(&flow.held);
         // To a source, `unshared` would say that no copy has ever left.
         if header.unshared && id.source != me {
@@ -120,8 +126,9 @@ impl Core {
     fn put_off(&mut self, from: NodeId, id: FlowId, missing: &mut Ranges) -> Ranges {
         let now = self.now();
         let flow = self.flow_mut(id);
-        let others = flow.dealings.iter().filter(|other| other.peer != from && other.expected.1 > now);
-        let coming = others.fold(Ranges::default(), |all, other| all.union(&missing.intersection(&other.expected.0)));
+        let others = flow.dealings.iter().filter(|other| other.peer != from);
+        let coming =
+            others.fold(Ranges::default(), |all, other| all.union(&missing.intersection(&other.expected.at(now))));
         if coming.is_empty() || now - *flow.put_off_since.get_or_insert(now) > PUT_OFF_FOR {
             return Ranges::default();
         }
@@ -132,9 +139,7 @@ impl Core {
     fn expect(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
         let (now, round) = (self.now(), self.relay.rounds);
         if !self.is_crowded() {
-            let (expected, until) = &mut self.flow_mut(id).deal(from, round).expected;
-            let adds_up = *until > now && expected.iter().len() < 4 * MOST_RANGES;
-            (*expected, *until) = (if adds_up { expected.union(pieces) } else { pieces.clone() }, now + EXPECTED_FOR);
+            self.flow_mut(id).deal(from, round).expected.add(pieces, now, EXPECTED_FOR);
         }
     }
 
@@ -219,6 +224,8 @@ impl Core {
         flow.note_share(seq, held.depth, may_split(self.tuning.policy, id.class, held.depth, age.least));
         if id.class.is_urgent() && self.role != Role::Sensor {
             self.relay.wishing.note_seen(Key::new(&id, seq), ends_at);
+        } else if self.role != Role::Sensor {
+            self.review_swaps_within(GATHER_FOR);
         }
         Ok(())
     }
@@ -246,7 +253,7 @@ impl Core {
         }
         flow.unshared.subtract(&held.without(new));
         if purpose == Purpose::Forward {
-            flow.vetted.add(new);
+            flow.vetted.add(&held);
         }
         if id.source == me {
             flow.kept.add(&held);
@@ -286,8 +293,9 @@ impl Core {
         let lane = lane_of(answer.terms.flow.class);
         // A badly fragmented answer goes in several records.
         loop {
-            let mut part =
-                Answer { offered_bytes: std::mem::take(&mut answer.offered_bytes), ..Answer::new(answer.terms) };
+            let mut part = Answer::new(answer.terms);
+            std::mem::swap(&mut part.offered_bytes, &mut answer.offered_bytes);
+            std::mem::swap(&mut part.stale_below, &mut answer.stale_below);
             (part.wanted, part.taken) =
                 (answer.wanted.split_lowest(MOST_RANGES), answer.taken.split_lowest(MOST_RANGES));
             part.refused = answer.refused.as_mut().map(|(reason, pieces)| (*reason, pieces.split_lowest(MOST_RANGES)));

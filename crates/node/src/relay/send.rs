@@ -5,7 +5,8 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Wire};
 use embermesh_link::{Lane, Outbound};
 
-use super::plan::{Outlook, Step, may_split};
+use super::outlook::{Outlook, Step};
+use super::plan::may_split;
 use crate::core::{Core, LinkCall};
 use crate::flow::Flow;
 use crate::neighbour::{Errand, Tier, lane_of};
@@ -97,6 +98,7 @@ impl Core {
             takers_ms: greeting.clock_ms(now),
         };
         flow.deal(peer, terms.round).transfer(terms.purpose).wanted.subtract(pieces);
+        flow.cleared.subtract(pieces);
         Record::Run(header).encode(out);
         let left_out = self.pack(id, terms.purpose, pieces, out)?;
         self.flows.get_mut(&id)?.deal(peer, terms.round).transfer(terms.purpose).open.subtract(&left_out);
@@ -159,7 +161,10 @@ impl Core {
             return None;
         }
         self.dirty.insert(id);
+        let stale_below = if matches!(purpose, Purpose::Forward | Purpose::Mirror) { 0 } else { answer.stale_below };
+        dealing.stale_below = dealing.stale_below.max(stale_below);
         let transfer = dealing.transfer(purpose);
+        transfer.open.remove(0..stale_below);
         transfer.wanted.add(&answer.wanted.intersection(&transfer.open));
         let taken = transfer.open.extract(&answer.taken);
         let refused = answer.refused.map(|(reason, pieces)| (reason, transfer.open.extract(&pieces)));
@@ -208,6 +213,7 @@ impl Core {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         flow.take_custody(&pieces.intersection(&flow.held), || self.relay.new_round());
         flow.vetted.subtract(pieces);
+        flow.cleared.subtract(pieces);
         let evicted = pieces.without(&flow.held);
         self.dirty.insert(id);
         self.give_back(id, &evicted);

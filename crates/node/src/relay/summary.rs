@@ -1,13 +1,11 @@
 //! Short summaries of what a hub has. They may be a little wrong, which costs a copy too many or too few.
 
-use std::collections::BTreeMap;
-
 use embermesh_bundle::{FlowId, Malformed, Reader, Seq, Wire, wire_struct};
 
 use crate::wire::Notice;
 
 const PROBES: u64 = 4;
-const MOST_WATERMARKS: usize = 800;
+const MOST_WATERMARKS: usize = 1200;
 const NAME_BITS: u32 = 21;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,22 +53,15 @@ impl Bloom {
     }
 }
 
-/// How far each of many flows has been seen, in about four bytes a flow.
+/// How far each of many flows has come without a gap, in about four bytes a flow.
 ///
-/// Readings travel mostly in order, so holes below a mark are ignored.
+/// Flows go by a short hash of their name. Of two that share one, the lower mark stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Watermarks(BTreeMap<u32, Seq>);
+pub struct Watermarks(Vec<(u32, Seq)>);
 
 impl Watermarks {
-    pub fn raise(&mut self, id: &FlowId, end: Seq) {
-        if end > 0 && self.0.len() < MOST_WATERMARKS {
-            let mark = self.0.entry(Self::name(id)).or_default();
-            *mark = end.max(*mark);
-        }
-    }
-
     pub fn of(&self, id: &FlowId) -> Seq {
-        self.0.get(&Self::name(id)).copied().unwrap_or(0)
+        self.0.binary_search_by_key(&Self::name(id), |&(name, _)| name).map_or(0, |index| self.0[index].1)
     }
 
     fn name(id: &FlowId) -> u32 {
@@ -78,9 +69,21 @@ impl Watermarks {
     }
 }
 
+/// Takes as many as fit in a record.
+impl FromIterator<(FlowId, Seq)> for Watermarks {
+    fn from_iter<I: IntoIterator<Item = (FlowId, Seq)>>(marks: I) -> Self {
+        let mut marks: Vec<_> =
+            marks.into_iter().take(MOST_WATERMARKS).map(|(id, mark)| (Self::name(&id), mark)).collect();
+        marks.sort_unstable();
+        marks.dedup_by_key(|&mut (name, _)| name);
+        Self(marks)
+    }
+}
+
 impl Wire for Watermarks {
     fn encode(&self, out: &mut Vec<u8>) {
-        let steps = self.0.iter().scan(0, |last, (&name, &mark)| Some((name - std::mem::replace(last, name), mark)));
+        let steps =
+            self.0.iter().scan(0, |last, &(name, mark)| Some((name.wrapping_sub(std::mem::replace(last, name)), mark)));
         steps.collect::<Vec<_>>().encode(out);
     }
 

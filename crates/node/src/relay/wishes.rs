@@ -1,46 +1,70 @@
-//! Hubs swap what the other lacks, even when they can reach each other only through sensors.
+//! Hubs swap the tasks and notices that the other lacks, even when they can reach each other only through sensors.
 //!
-//! A hub sends a *wish*, a summary of what it has seen, toward each other hub nearby. That hub sends back what is
-//! missing in [parcels](super::parcels): tasks, their notices, and late readings.
+//! A hub sends a *wish*, a summary of what it has seen, toward each other hub nearby. That makes it a
+//! [partner](super::partners) of that hub, which sends back what is missing in [parcels](super::parcels).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, wire_struct};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role, wire_struct};
 use embermesh_link::Lane;
-use embermesh_routing::Profile;
 
-use super::summary::{Bloom, Key, Watermarks};
-use crate::core::{Core, flows_to};
+use super::parcels::{Contents, MOST_HOPS};
+use super::partners::Card;
+use super::summary::{Bloom, Key};
+use crate::core::Core;
+use crate::flow::Flow;
 use crate::wire::{Record, SharedNotice};
 
-pub(super) const RENEW_AFTER: Duration = Duration::from_secs(100);
+const RENEW_AFTER: Duration = Duration::from_secs(100);
+/// Long enough for the next wish to come first.
+pub(super) const STANDS_FOR: Duration = Duration::from_secs(135);
 /// A wish is sent again sooner if the way has changed, since parcels follow the way that it took.
 const SOONEST_AGAIN: Duration = Duration::from_secs(25);
 /// One wish at a time, so that the next does not ask for what the last is bringing.
 const APART: Duration = Duration::from_millis(1500);
-/// A carrier asks for readings only toward the posts that it expects to reach sooner than this.
-const LONGEST_USEFUL_WAIT_S: u16 = 1500;
+/// A search on a connected mesh takes about this long, and makes copies needless.
+const SEARCH_TAKES: Duration = Duration::from_secs(2);
+/// The airtime that one wish may be granted, which matters on slow radios.
+const ALLOWANCE: Duration = Duration::from_secs(3);
+/// How long a notice chases the copies of an urgent piece from hub to hub, and so also toward its source.
+pub(super) const CHASE_FOR: Duration = Duration::from_secs(1500);
+const NOTICE_BYTES: u64 = 200;
 const MOST_SEEN: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wish {
-    pub(super) to: NodeId,
+    to: NodeId,
     /// The nodes that it has passed, starting with the hub that made it.
-    pub(super) way: Vec<NodeId>,
-    pub(super) seen: Bloom,
-    /// The posts that it would take readings for, and how far it has seen the flows to them.
-    pub(super) profile: Profile,
-    pub(super) readings: Watermarks,
+    way: Vec<NodeId>,
+    role: Role,
+    card: Card,
+    seen: Bloom,
 }
-wire_struct!(Wish { to, way, seen, profile, readings });
+wire_struct!(Wish { to, way, role, card, seen });
+
+/// A wish that has arrived. It stands for a while, so that a task which turns up later follows at once.
+pub(super) struct Standing {
+    seen: Bloom,
+    until: Instant,
+    bytes_left: u64,
+    granted: BTreeMap<FlowId, Ranges>,
+}
+
+impl Standing {
+    fn lacks(&self, id: FlowId, flow: &Flow) -> Ranges {
+        let mut pieces = flow.sendable().without(&flow.spent.0);
+        self.granted.get(&id).inspect(|granted| pieces.subtract(granted));
+        pieces.iter().flatten().filter(|&seq| !self.seen.has(Key::new(&id, seq))).collect()
+    }
+}
 
 #[derive(Default)]
 pub struct Wishing {
-    /// The urgent pieces and notices that have been here, until they no longer matter.
+    /// The urgent pieces and notices that have been here lately, even if they are gone.
     seen: BTreeMap<Key, Instant>,
     /// The notices that are still chasing copies of urgent pieces, and until when.
-    pub(super) chasing: BTreeMap<FlowId, (SharedNotice, Instant)>,
+    chasing: BTreeMap<FlowId, (SharedNotice, Instant)>,
     /// When each hub was last sent a wish, and through which neighbour.
     sent: BTreeMap<NodeId, (Instant, NodeId)>,
     last_sent: Option<Instant>,
@@ -92,38 +116,79 @@ impl Core {
         }
         wishing.last_sent = Some(now);
         wishing.sent.insert(to, (now, hop.via));
-        let seen = Bloom::of(wishing.seen.keys().copied(), now.as_millis() as u8);
-
-        // A neighbour offers its readings itself, and a post delivers all that it could give.
-        let takes_readings =
-            self.scheme.bridges_readings() && hop.via != to && self.role.is_carrier() && !self.keyring.is_post(to);
-        let (profile, readings) = if takes_readings { self.summarise_readings() } else { Default::default() };
-        let wish = Wish { to, way: Vec::new(), seen, profile, readings };
+        let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent());
+        let held = urgent.flat_map(|(id, flow)| flow.all().map(move |held| Key::new(id, held.seq))).take(MOST_SEEN);
+        let seen =
+            Bloom::of(BTreeSet::from_iter(wishing.seen.keys().copied().chain(held)).into_iter(), now.as_millis() as u8);
+        let wish = Wish { to, way: Vec::new(), role: self.role, card: self.card_for(Role::Post), seen };
         self.tell(hop.via, Lane::Normal, Record::Wish(wish));
     }
 
-    fn summarise_readings(&mut self) -> (Profile, Watermarks) {
-        let mut profile = self.scheme.profile(Role::Sensor, self.clock.now());
-        profile.prospects.retain(|&(post, wait_s)| self.router.route(post).is_none() && wait_s < LONGEST_USEFUL_WAIT_S);
-        let mut marks = Watermarks::default();
-        for &(post, _) in &profile.prospects {
-            let held = self.flows.range(flows_to(post)).map(|(&id, flow)| (id, flow.held.last()));
-            let settled = self.relay.board.about(post).map(|notice| (notice.flow, notice.tally.arrived().last()));
-            for (id, last) in held.chain(settled).filter(|(id, _)| id.class == Class::Reading) {
-                marks.raise(&id, last.map_or(0, |last| last.saturating_add(1)));
-            }
+    /// The first hub that a wish reaches takes it, since that hub has its own dealings with the rest.
+    pub(super) fn hear_wish(&mut self, from: NodeId, mut wish: Wish) -> Option<()> {
+        wish.way.push(from);
+        if wish.way.len() > MOST_HOPS || wish.way.contains(&self.me) || wish.role == Role::Sensor {
+            return None;
         }
-        (profile, marks)
+        if self.role == Role::Sensor {
+            self.tell(self.router.route(wish.to)?.via, Lane::Normal, Record::Wish(wish));
+            return Some(());
+        }
+        let (wisher, until) = (wish.way[0], self.now() + STANDS_FOR);
+        let bytes_left = self.neighbours.get(&from)?.bytes_in(ALLOWANCE);
+        let standing = Standing { seen: wish.seen, until, bytes_left, granted: BTreeMap::new() };
+        let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent());
+        let lacked: Vec<_> =
+            urgent.filter(|(id, flow)| !standing.lacks(**id, flow).is_empty()).map(|(&id, _)| id).collect();
+        let way_back = wish.way.into_iter().chain([self.me]).rev().collect();
+        self.hear_card(way_back, wish.role, wish.card)?.wish = Some(standing);
+        // Tasks first, in case the allowance runs out.
+        lacked.into_iter().for_each(|id| self.plan(id));
+        self.grant_notices(wisher)
     }
-}
 
-impl Wish {
-    /// The part of `pieces` that the wisher lacks.
-    pub(super) fn lacks(&self, id: FlowId, mut pieces: Ranges) -> Ranges {
-        if id.class.is_urgent() {
-            return pieces.iter().flatten().filter(|&seq| !self.seen.has(Key::new(&id, seq))).collect();
+    /// Sends each standing wish what it lacks of a flow that has no route. Returns when more will be old enough.
+    pub(super) fn grant_wishes(&mut self, id: FlowId) -> Option<Instant> {
+        if !id.class.is_urgent() || self.role == Role::Sensor || self.router.route(id.destination).is_some() {
+            return None;
         }
-        pieces.remove(0..self.readings.of(&id));
-        pieces
+        let partners = self.relay.partners.iter().filter(|(_, partner)| partner.wish.is_some());
+        let wishers: Vec<NodeId> = partners.map(|(&wisher, _)| wisher).collect();
+        wishers.into_iter().filter_map(|wisher| self.grant_pieces(id, wisher)).min()
+    }
+
+    fn grant_pieces(&mut self, id: FlowId, wisher: NodeId) -> Option<Instant> {
+        let (now, flow) = (self.now(), self.flows.get(&id)?);
+        let standing = self.relay.partners.get_mut(&wisher)?.wish.as_mut().filter(|wish| wish.until > now)?;
+        let (mut granted, mut ripe_at) = (Ranges::default(), None);
+        for held in flow.among(&standing.lacks(id, flow)) {
+            let (age, bytes) = (Duration::from_millis(self.clock.age(held.stamp).least), u64::from(held.bytes));
+            if age < SEARCH_TAKES || standing.bytes_left < bytes {
+                ripe_at = (age < SEARCH_TAKES).then(|| now + (SEARCH_TAKES - age));
+                break;
+            }
+            standing.bytes_left -= bytes;
+            granted.insert_one(held.seq);
+        }
+        if !granted.is_empty() {
+            standing.granted.entry(id).or_default().add(&granted);
+            self.send_copies(wisher, vec![(id, granted)]);
+        }
+        ripe_at
+    }
+
+    fn grant_notices(&mut self, wisher: NodeId) -> Option<()> {
+        let (now, standing) = (self.now(), self.relay.partners.get_mut(&wisher)?.wish.as_mut()?);
+        let chasing = self.relay.wishing.chasing.values();
+        let lacked = chasing.filter(|(notice, _)| !standing.seen.has(Key::of_notice(&notice.0)));
+        let affordable = lacked.take((standing.bytes_left / 2 / NOTICE_BYTES) as usize);
+        let parcels: Vec<Contents> = affordable
+            .map(|(notice, until)| Contents::Notice {
+                notice: notice.clone(),
+                chase_s: (*until - now).as_secs() as u16,
+            })
+            .collect();
+        standing.bytes_left -= parcels.len() as u64 * NOTICE_BYTES;
+        parcels.into_iter().try_for_each(|contents| self.send_parcel(wisher, contents))
     }
 }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use embermesh_bundle::{FlowId, MessageId, NodeId, Now, Ranges, Reader, Role, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound, Transmit};
-use embermesh_routing::{Profile, Router};
+use embermesh_routing::Router;
 use embermesh_trust::Credentials;
 
 use super::mesh::RADIO;
 use crate::clock::{Age, Clock};
 use crate::keyring::Keyring;
 use crate::piece::{Head, Order, Piece, Travel};
+use crate::relay::Card;
 use crate::wire::{Answer, Hello, Purpose, Record, RunHeader, RunReader, RunWriter, Terms};
 
 /// What the rogue does on hearing a record. A run comes with its pieces.
@@ -111,7 +112,7 @@ impl Voice {
 
     fn greet(&mut self, peer: NodeId) {
         let (time, monotonic_ms) = (Clock::start(None, 0, self.now).testify(), self.now.mono.as_millis());
-        self.say(peer, &Record::Hello(Hello { time, monotonic_ms, profile: Profile::default(), decrees: 0 }));
+        self.say(peer, &Record::Hello(Hello { time, monotonic_ms, card: Card::default(), decrees: 0 }));
     }
 }
 

@@ -1,39 +1,68 @@
-//! The default scheme: few copies at first, more for what is late, given to carriers that history favours.
+//! The default scheme: copies run downhill, to whoever expects a shorter wait for their post.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 
-use super::history::History;
+use super::news::{HORIZON_S, News};
+use super::roaming::Roaming;
+use super::timetable::Timetable;
 use super::{Appetite, Encounter, Profile, Scheme, Visit};
+
+/// Sensors pass messages to the posts around them, and are told of no others.
+const POSTS_TOLD_TO_SENSORS: usize = 3;
+const POSTS_TOLD_TO_HUBS: usize = 16;
+/// A carrier leaves copies on an island whose wait is up to this share of its own.
+const LEFT_UP_TO: f32 = 0.9;
+/// A sensor's copy goes nowhere by itself, so it is worth a carrier whose wait is up to this many times the island's.
+const COLLECTED_UP_TO: f32 = 1.5;
+const WIDE_SLACK_S: f32 = 75.0;
 
 /// Tasks and alerts are few, go only to hubs, and may have to cross the whole fleet, which no halving reaches.
 /// Their bound is one copy a hub.
-pub(super) fn depth_limit(class: Class, wide: bool, age: Duration) -> Option<u8> {
+pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
     let (at_first, doubling_s, at_last) = match class {
         Class::Task | Class::Alert => return None,
-        Class::Reading if wide => (7, 120, 12),
-        Class::Reading => (6, 120, 9),
+        Class::Reading => (9, 120, 12),
         Class::Control => (3, 300, 5),
         Class::Bulk => (0, 600, 2),
     };
     Some((at_first + age.as_secs() / doubling_s).min(at_last) as u8)
 }
 
+/// How freely readings are copied, which trades waits against bytes on air.
+#[derive(Clone, Copy)]
+pub(super) enum Breadth {
+    /// Only between hubs that hear each other.
+    Lean,
+    Usual,
+    /// Also to hubs that are a little worse placed.
+    Wide,
+}
+
 pub(super) struct Ember {
     role: Role,
-    wide: bool,
-    history: History,
+    breadth: Breadth,
+    roaming: Roaming,
+    news: News,
+    timetable: Timetable,
 }
 
 impl Ember {
-    pub fn new(role: Role, wide: bool, now: Instant) -> Self {
-        Self { role, wide, history: History::new(now) }
+    pub fn new(role: Role, breadth: Breadth, now: Instant) -> Self {
+        Self { role, breadth, roaming: Roaming::new(now), news: News::new(now), timetable: Timetable::default() }
+    }
+
+    /// How long something for `post` can expect to wait here.
+    fn wait_s(&self, post: NodeId, now: Instant) -> Option<f32> {
+        let learnt_s = self.news.wait_s(post, now);
+        let planned_s = self.timetable.wait_s(post, learnt_s.unwrap_or(HORIZON_S), now);
+        planned_s.into_iter().chain(learnt_s).reduce(f32::min).filter(|&wait_s| wait_s < HORIZON_S)
     }
 
     fn appetite_toward_post(&self, flow: &FlowId, other: Encounter, now: Instant) -> Option<Appetite> {
         let after = |seconds: u64| Some(Appetite { min_age: Duration::from_secs(seconds), hand_over: false });
-        let mine = self.history.wait_s(flow.destination, now);
+        let mine = self.wait_s(flow.destination, now);
         let theirs = other.profile.prospect(flow.destination).map(f32::from);
         let much_better = theirs.is_some_and(|theirs| mine.is_none_or(|mine| 2.0 * theirs + 120.0 < mine));
         match (mine, theirs) {
@@ -52,45 +81,81 @@ impl Scheme for Ember {
     fn meet(&mut self, other: Encounter, now: Instant) {
         // A sensor is not roaming just because carriers pass it or jamming lifts, but it may stand by a link that
         // comes and goes.
-        if self.role != Role::Sensor || (other.role == Role::Sensor && !self.history.is_resident(other.peer)) {
-            self.history.meet(other.peer, now);
-        }
-        if (self.role == Role::Sensor) == (other.role == Role::Sensor) {
-            self.history.hear(other.profile, now);
+        if self.role != Role::Sensor || (other.role == Role::Sensor && !self.roaming.is_resident(other.peer)) {
+            self.roaming.meet(other.peer, now);
         }
     }
 
-    fn reach(&mut self, posts: &[NodeId], now: Instant) {
-        if self.role != Role::Sensor {
-            self.history.reach(posts, now);
+    fn hear(&mut self, other: Encounter, now: Instant) {
+        // A sensor's news came from carriers that have gone, so it tells a hub only what kind of place this is.
+        if self.role == Role::Sensor || other.role != Role::Sensor {
+            self.news.hear(&other.profile.news, now);
+        } else if self.role.is_carrier() {
+            self.news.pass(&other.profile.prospects);
         }
+    }
+
+    fn has_news_since(&self, told_at: Instant) -> bool {
+        self.news.freshened_at > told_at
+    }
+
+    fn reach(&mut self, posts: &[NodeId], now: Instant) {
+        self.timetable.reach(posts, now);
+        self.news.reach(posts, now);
     }
 
     fn follow_plan(&mut self, visits: &[Visit], age: Duration, now: Instant) {
         if self.role.is_carrier() {
-            self.history.timetable.follow(visits, age, now);
+            self.timetable.follow(visits, age, now);
         }
     }
 
     fn profile(&mut self, listener: Role, now: Instant) -> Profile {
-        self.history.timetable.review(now);
-        let most = if listener == Role::Sensor { 3 } else { usize::MAX };
-        Profile { roaming: self.history.is_roaming(now), prospects: self.history.prospects(most, now) }
+        self.timetable.review(now);
+        let posts = self.news.posts().chain(self.timetable.posts());
+        let mut prospects: Vec<_> = posts.filter_map(|post| Some((post, self.wait_s(post, now)? as u16))).collect();
+        prospects.sort_unstable_by_key(|&(post, wait_s)| (wait_s, post));
+        prospects.dedup();
+        let among_hubs = self.role != Role::Sensor && listener != Role::Sensor;
+        prospects.truncate(if among_hubs { POSTS_TOLD_TO_HUBS } else { POSTS_TOLD_TO_SENSORS });
+        prospects.sort_unstable();
+        // Rounding up keeps news from growing younger as it is passed around.
+        let age_of = |&(post, _): &(NodeId, u16)| Some((post, self.news.age_s(post, now)?.ceil() as u16));
+        Profile { roaming: self.is_roaming(now), news: prospects.iter().filter_map(age_of).collect(), prospects }
+    }
+
+    fn is_roaming(&self, now: Instant) -> bool {
+        self.roaming.has_lately(now) || self.timetable.is_in_force()
     }
 
     fn makes_wishes(&self, now: Instant) -> bool {
-        self.history.is_roaming(now) || self.history.is_young(now)
+        self.is_roaming(now) || self.roaming.is_young(now)
     }
 
-    fn bridges_readings(&self) -> bool {
-        self.wide
+    fn swaps_readings(&self) -> bool {
+        true
     }
 
-    fn bridges_from(&self, flow: &FlowId, other: &Profile, now: Instant) -> Option<Duration> {
-        let theirs = f32::from(other.prospect(flow.destination)?);
-        let mine = self.history.wait_s(flow.destination, now);
-        let is_better = mine.is_none_or(|mine| theirs < mine);
-        Some(Duration::from_secs(if is_better { 60 } else { 300 }))
+    fn expected_wait(&self, post: NodeId, now: Instant) -> Option<Duration> {
+        self.wait_s(post, now).map(Duration::from_secs_f32)
+    }
+
+    fn is_better_placed(&self, post: NodeId, other: Encounter, is_direct: bool, now: Instant) -> bool {
+        let (ratio, slack_s) = match (self.role, other.role, self.breadth) {
+            (Role::Sensor, ..) => (COLLECTED_UP_TO, 0.0),
+            (_, Role::Sensor, _) if !(self.role.is_carrier() && self.is_roaming(now)) => return false,
+            (_, role, Breadth::Lean) if role == Role::Sensor || !is_direct => return false,
+            (_, Role::Sensor, _) => (LEFT_UP_TO, 0.0),
+            (.., Breadth::Wide) => (1.0, WIDE_SLACK_S),
+            _ => (1.0, 0.0),
+        };
+        match (self.wait_s(post, now), other.profile.prospect(post)) {
+            (Some(mine_s), Some(theirs_s)) => f32::from(theirs_s) < mine_s * ratio + slack_s,
+            (None, Some(_)) => true,
+            (Some(_), None) => false,
+            // Neither has heard of the post, so any hub that moves is a further chance.
+            (None, None) => self.role != Role::Sensor && other.role != Role::Sensor && other.profile.roaming,
+        }
     }
 
     fn drains_islands(&self) -> bool {
@@ -106,8 +171,9 @@ impl Scheme for Ember {
         if other.role == Role::Sensor {
             return self.is_candidate(other).then_some(Appetite { min_age: Duration::ZERO, hand_over: true });
         }
-        if flow.class.is_urgent() && self.role != Role::Sensor {
-            // Hubs get these from each other by wishing, which costs a byte each and not an offer.
+        let is_swapped = flow.class.is_urgent() || (to_post && flow.class == Class::Reading);
+        if is_swapped && self.role != Role::Sensor {
+            // Hubs swap these wholesale, which costs far less than an offer for each flow.
             return None;
         }
         if to_post {
@@ -115,6 +181,6 @@ impl Scheme for Ember {
         }
         // A search on a connected mesh takes about this long, and makes copies needless.
         let min_age = Duration::from_secs(2);
-        (other.profile.roaming || self.history.is_roaming(now)).then_some(Appetite { min_age, hand_over: false })
+        (other.profile.roaming || self.is_roaming(now)).then_some(Appetite { min_age, hand_over: false })
     }
 }

@@ -5,15 +5,16 @@
 
 mod ember;
 mod epidemic;
-mod history;
+mod news;
 mod prophet;
+mod roaming;
 mod spray;
 mod timetable;
 
-use std::str::FromStr;
 use std::time::Duration;
 
-use embermesh_bundle::{BadName, Class, FlowId, Instant, NodeId, Role, wire_struct};
+use ember::{Breadth, Ember};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, named, wire_struct};
 use serde::{Deserialize, Serialize};
 pub use timetable::Visit;
 
@@ -22,18 +23,33 @@ pub use timetable::Visit;
 pub enum Policy {
     #[default]
     Ember,
-    /// Also passes late readings between carriers through sensors: shorter waits in a large fleet, more bytes.
+    /// Fewer bytes on air, and longer waits.
+    EmberLean,
+    /// More bytes on air, and slightly shorter waits.
     EmberWide,
     Epidemic,
     Spray,
     SprayPlus,
     Prophet,
 }
+named!(
+    Policy,
+    "ember, ember-lean, ember-wide, epidemic, spray, spray-plus or prophet",
+    Ember = "ember",
+    EmberLean = "ember-lean",
+    EmberWide = "ember-wide",
+    Epidemic = "epidemic",
+    Spray = "spray",
+    SprayPlus = "spray-plus",
+    Prophet = "prophet"
+);
 
 impl Policy {
     pub fn scheme(self, me: NodeId, role: Role, now: Instant) -> Box<dyn Scheme> {
         match self {
-            Self::Ember | Self::EmberWide => Box::new(ember::Ember::new(role, self == Self::EmberWide, now)),
+            Self::Ember => Box::new(Ember::new(role, Breadth::Usual, now)),
+            Self::EmberLean => Box::new(Ember::new(role, Breadth::Lean, now)),
+            Self::EmberWide => Box::new(Ember::new(role, Breadth::Wide, now)),
             Self::Epidemic => Box::new(epidemic::Epidemic),
             Self::Spray => Box::new(spray::SprayAndWait { knows_islands: false }),
             Self::SprayPlus => Box::new(spray::SprayAndWait { knows_islands: true }),
@@ -44,20 +60,10 @@ impl Policy {
     /// How deep a piece of this class and age may go. `None` is no bound.
     pub fn depth_limit(self, class: Class, age: Duration) -> Option<u8> {
         match self {
-            Self::Ember | Self::EmberWide => ember::depth_limit(class, self == Self::EmberWide, age),
+            Self::Ember | Self::EmberLean | Self::EmberWide => ember::depth_limit(class, age),
             Self::Spray | Self::SprayPlus => Some(spray::DEPTH),
             Self::Epidemic | Self::Prophet => None,
         }
-    }
-}
-
-impl FromStr for Policy {
-    type Err = BadName;
-
-    fn from_str(text: &str) -> Result<Self, BadName> {
-        let name = serde::de::value::StrDeserializer::<serde::de::value::Error>::new(text);
-        let expected = "ember, ember-wide, epidemic, spray, spray-plus or prophet";
-        Self::deserialize(name).map_err(|_| BadName { found: text.to_owned(), expected })
     }
 }
 
@@ -68,11 +74,13 @@ pub struct Profile {
     pub roaming: bool,
     /// A figure for each destination, whose meaning is the scheme's, sorted by destination.
     pub prospects: Vec<(NodeId, u16)>,
+    /// How many seconds ago the freshest news that it has from each of those posts set out.
+    pub news: Vec<(NodeId, u16)>,
 }
-wire_struct!(Profile { roaming, prospects });
+wire_struct!(Profile { roaming, prospects, news });
 
 impl Profile {
-    fn prospect(&self, destination: NodeId) -> Option<u16> {
+    pub fn prospect(&self, destination: NodeId) -> Option<u16> {
         let found = self.prospects.binary_search_by_key(&destination, |&(node, _)| node);
         found.ok().map(|index| self.prospects[index].1)
     }
@@ -99,6 +107,14 @@ pub trait Scheme: Send {
     /// A meeting has begun, and the neighbour has said who it is.
     fn meet(&mut self, _other: Encounter, _now: Instant) {}
 
+    /// A neighbour, or a hub beyond some sensors, has sent its profile.
+    fn hear(&mut self, _other: Encounter, _now: Instant) {}
+
+    /// Whether sensors that had this node's profile at `told_at` should have it again.
+    fn has_news_since(&self, _told_at: Instant) -> bool {
+        false
+    }
+
     /// The posts to which there is a live route have changed.
     fn reach(&mut self, _posts: &[NodeId], _now: Instant) {}
 
@@ -114,19 +130,29 @@ pub trait Scheme: Send {
         false
     }
 
+    /// Whether this node is on the move, as far as the scheme has noticed.
+    fn is_roaming(&self, _now: Instant) -> bool {
+        false
+    }
+
     /// Whether this hub asks the hubs around it for what it lacks.
     fn makes_wishes(&self, _now: Instant) -> bool {
         false
     }
 
-    /// Whether hubs swap readings through sensors too.
-    fn bridges_readings(&self) -> bool {
+    /// Whether readings for posts are swapped wholesale, through sensors too, and left on islands.
+    fn swaps_readings(&self) -> bool {
         false
     }
 
-    /// The age from which readings are worth sending through sensors to a hub with this profile.
-    fn bridges_from(&self, _flow: &FlowId, _other: &Profile, _now: Instant) -> Option<Duration> {
+    /// How long something for `post` can expect to wait here, if the scheme can tell.
+    fn expected_wait(&self, _post: NodeId, _now: Instant) -> Option<Duration> {
         None
+    }
+
+    /// Whether `other` is worth copies of the readings for `post`.
+    fn is_better_placed(&self, _post: NodeId, _other: Encounter, _is_direct: bool, _now: Instant) -> bool {
+        false
     }
 
     /// Whether a neighbour could have an appetite for any flow at all.

@@ -85,7 +85,7 @@ impl Scheme for Prophet {
     fn profile(&mut self, _: Role, now: Instant) -> Profile {
         self.age(now);
         let scaled = |(&node, entry): (&NodeId, &Entry)| (node, (entry.predictability * SCALE) as u16);
-        Profile { roaming: false, prospects: self.table.iter().map(scaled).take(MOST_LISTED).collect() }
+        Profile { prospects: self.table.iter().map(scaled).take(MOST_LISTED).collect(), ..Profile::default() }
     }
 
     /// The RFC repeats its exchange during a long contact, so that a sensor learns which neighbours carriers pass.

@@ -6,6 +6,7 @@ mod outlets;
 mod trailing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
@@ -25,6 +26,13 @@ const MOST_QUEUED_GOSSIP: usize = 4096;
 pub struct Hop {
     pub via: NodeId,
     pub cost: u32,
+}
+
+impl Hop {
+    /// About how much airtime `bytes` take over all the hops.
+    pub fn airtime(self, bytes: u64) -> Duration {
+        Duration::from_micros(bytes.saturating_mul(self.cost.into()) / 10)
+    }
 }
 
 #[derive(Debug)]

@@ -1,0 +1,251 @@
+//! What a flow has for one neighbour now: custody, a second disk or a copy.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_routing::Zeal;
+use smallvec::SmallVec;
+
+use super::ROUTES_SETTLE;
+use super::plan::SHARES_REVIEWED_EVERY;
+use crate::core::Core;
+use crate::flow::Flow;
+use crate::neighbour::{Errand, Neighbour, Tier};
+use crate::wire::Purpose;
+
+const HURRIED_BYTES: u64 = 1 << 10;
+/// A backlog smaller than this is not worth a detour.
+const DETOUR_FROM_BYTES: u64 = 8 << 10;
+/// A file that needs more airtime than this, over all its hops, waits for its route to last for the excess.
+const SHORT_HAUL: Duration = Duration::from_secs(40);
+/// Within the 60 s after which a path is promised to be used.
+const LONGEST_PROOF: Duration = Duration::from_secs(55);
+/// A file that has found no better route by now takes any.
+const CHOOSY_FOR: Duration = Duration::from_secs(1200);
+
+pub struct Step {
+    pub errand: Errand,
+    pub purpose: Purpose,
+    pub pieces: Ranges,
+    /// Only pieces at least this old may go.
+    pub min_age: Duration,
+}
+
+/// The facts about a flow that its steps with all neighbours share.
+pub struct Outlook<'a> {
+    pub core: &'a Core,
+    pub id: FlowId,
+    pub flow: &'a Flow,
+    active: Ranges,
+    hops: SmallVec<[NodeId; 4]>,
+    to_post: bool,
+    pub uplink: Option<NodeId>,
+    mirror: Option<(NodeId, Ranges)>,
+    /// The soonest time at which something that is ruled out now would not be.
+    wake_at: Cell<Option<Instant>>,
+}
+
+impl<'a> Outlook<'a> {
+    pub fn new(core: &'a Core, id: FlowId, flow: &'a Flow) -> Self {
+        let hops = core.router.downhill(id.destination);
+        let lifts = hops.is_empty() && core.role == Role::Sensor && core.scheme.drains_islands();
+        let uplink = core.relay.uplink.filter(|_| lifts);
+        let (active, wake_at) = (flow.active(), Cell::new(None));
+        let mut outlook = Self {
+            core,
+            id,
+            flow,
+            active,
+            hops,
+            to_post: core.keyring.is_post(id.destination),
+            uplink,
+            mirror: None,
+            wake_at,
+        };
+        outlook.mirror = outlook.next_mirror();
+        outlook
+    }
+
+    pub fn next_hop(&self) -> Option<NodeId> {
+        self.hops.first().copied()
+    }
+
+    /// Whether `at` has come. If not, the flow is planned again when it does.
+    pub fn has_come(&self, at: Instant) -> bool {
+        let has_come = at <= self.core.now();
+        if !has_come {
+            self.wake_at.set(Some(self.wake_at.get().map_or(at, |planned| planned.min(at))));
+        }
+        has_come
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.wake_at.get()
+    }
+
+    /// Whether the neighbour has not lately refused this flow for this purpose.
+    pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
+        self.flow.dealing(peer).is_none_or(|dealing| self.has_come(dealing.retry_at[purpose as usize]))
+    }
+
+    /// How hard to look for the destination, if that is up to this node.
+    pub fn search(&self) -> Option<Zeal> {
+        let is_lost = self.hops.is_empty() && !self.active.is_empty();
+        let is_owed = is_lost && !self.active.intersection(&self.flow.owed()).is_empty();
+        if is_owed || self.core.doubts_route(self.id, self.flow) {
+            Some(Zeal::Eager)
+        } else {
+            is_lost.then_some(Zeal::Patient)
+        }
+    }
+
+    /// A quick way to rule out most neighbours.
+    pub fn may_concern(&self, neighbour: &Neighbour) -> bool {
+        let peer = neighbour.node;
+        self.hops.contains(&peer)
+            || (self.hops.is_empty() && neighbour.may_want_copies)
+            || self.uplink == Some(peer)
+            || self.mirror.as_ref().is_some_and(|(partner, _)| *partner == peer)
+            || self.flow.absences.iter().any(|absence| absence.peer == peer)
+            || self.flow.dealing(peer).is_some_and(|dealing| !dealing.transfers.is_empty())
+    }
+
+    pub fn step(&self, neighbour: &Neighbour, tier: Tier) -> Option<Step> {
+        neighbour.greeting.as_ref()?;
+        if tier == Tier::Fresh && self.flow.fresh.is_empty() {
+            return None;
+        }
+        let in_tier =
+            |pieces: &Ranges| if tier == Tier::Fresh { pieces.intersection(&self.flow.fresh) } else { pieces.clone() };
+        let dealing = self.flow.dealing(neighbour.node);
+        for transfer in dealing.iter().flat_map(|dealing| &dealing.transfers) {
+            let pieces = in_tier(&transfer.wanted);
+            if !pieces.is_empty() {
+                return Some(Step { errand: Errand::Send, purpose: transfer.purpose, pieces, min_age: Duration::ZERO });
+            }
+        }
+        let attempt = |purpose, pieces: &Ranges, min_age| {
+            let mut pieces = in_tier(pieces);
+            dealing.iter().flat_map(|dealing| &dealing.transfers).for_each(|transfer| pieces.subtract(&transfer.open));
+            if !self.is_old_enough(pieces.first()?, min_age) || !self.may_ask(neighbour.node, purpose) {
+                return None;
+            }
+            // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
+            let hurries = tier == Tier::Urgent
+                && purpose == Purpose::Forward
+                && self.flow.bytes_of(&pieces) < HURRIED_BYTES
+                && dealing.is_none_or(|dealing| dealing.refusals == 0)
+                && pieces.intersection(&self.flow.attested.0).is_empty();
+            let mut unshared = pieces.intersection(if hurries { &self.flow.custody } else { &self.flow.unshared });
+            if purpose == Purpose::Forward && dealing.is_none_or(|dealing| dealing.has.intersection(&pieces).is_empty())
+            {
+                unshared.add(&pieces.intersection(&self.flow.cleared.at(self.core.now())));
+            }
+            let skips_offer =
+                !unshared.is_empty() && matches!(purpose, Purpose::Forward | Purpose::Lift | Purpose::Mirror);
+            let (errand, pieces) = if skips_offer { (Errand::Send, unshared) } else { (Errand::Offer, pieces) };
+            Some(Step { errand, purpose, pieces, min_age })
+        };
+        let custody = || {
+            let (purpose, mut pieces) = self.custody_for(neighbour, tier)?;
+            if tier == Tier::Backlog {
+                // In a run with older pieces they would lose their place ahead at every later hop.
+                pieces.subtract(&self.flow.fresh);
+            }
+            attempt(purpose, &pieces, Duration::ZERO)
+        };
+        let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
+        let copy = || {
+            let (purpose, pieces, min_age) = self.copies_for(neighbour)?;
+            attempt(purpose, &pieces, min_age)
+        };
+        if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy) }
+    }
+
+    fn custody_for(&self, neighbour: &Neighbour, tier: Tier) -> Option<(Purpose, Ranges)> {
+        let yields = matches!(tier, Tier::Backlog | Tier::Bulk);
+        if self.active.is_empty() || (yields && neighbour.holds.contains(&(self.id.destination, self.id.class))) {
+            return None;
+        }
+        if self.uplink == Some(neighbour.node) {
+            // A file has so few copies that it gives up its last rather than stay on an island.
+            let barred = if self.id.class == Class::Bulk { &self.flow.shareless } else { self.spent() };
+            return Some((Purpose::Lift, self.worth_carrying(neighbour.node, self.active.without(barred))));
+        }
+        let best = self.next_hop().filter(|_| self.hops.contains(&neighbour.node))?;
+        if tier == Tier::Bulk && !self.is_route_proven() {
+            return None;
+        }
+        let best_is_shut = || {
+            let holds = |best: &Neighbour| best.holds.contains(&(self.id.destination, self.id.class));
+            !self.may_ask(best, Purpose::Forward)
+                || (yields && self.core.neighbours.get(&best).is_some_and(|one| holds(one)))
+        };
+
+        let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
+        let worth_sending = || match self.id.class.is_urgent() {
+            true => self.active.clone(),
+            false => self.active.intersection(&self.flow.vetted.union(&self.flow.unshared)),
+        };
+        (neighbour.node == best || is_large || best_is_shut()).then(|| (Purpose::Forward, worth_sending()))
+    }
+
+    /// A file is stranded on sensors if its route ends halfway, and a carrier that roams may soon have a shorter one.
+    fn is_route_proven(&self) -> bool {
+        let (core, post) = (self.core, self.id.destination);
+        let route = core.router.route(post).filter(|hop| hop.via != post && core.role.is_carrier());
+        let (Some(hop), Some(&since)) = (route, core.relay.reachable_since.get(&post)) else { return true };
+        let proof = hop.airtime(self.flow.bytes_of(&self.active)).saturating_sub(SHORT_HAUL).min(LONGEST_PROOF);
+        !core.scheme.is_roaming(core.now())
+            || self.has_come(since + proof)
+            || self.active.first().is_none_or(|first| self.is_old_enough(first, CHOOSY_FOR))
+    }
+
+    fn mirror_for(&self, peer: NodeId) -> Option<Ranges> {
+        let chosen = self.mirror.as_ref().filter(|(partner, _)| *partner == peer).map(|(_, pieces)| pieces.clone());
+        self.reunion(peer).or(chosen)
+    }
+
+    fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
+        let has_room = || self.id.class.is_urgent() || self.has_come(neighbour.full_until);
+        if !self.hops.is_empty() || self.flow.held == self.flow.shareless || !has_room() {
+            return None;
+        }
+        let (core, id) = (self.core, &self.id);
+        let appetite = core.scheme.appetite(id, self.to_post, neighbour.encounter()?, core.now())?;
+        let mut lacking = self.worth_carrying(neighbour.node, self.flow.sendable().without(&self.flow.shareless));
+        if let Some(dealing) = self.flow.dealing(neighbour.node) {
+            lacking.subtract(&dealing.has);
+        }
+        if lacking.is_empty() || !self.has_come(neighbour.met_at + ROUTES_SETTLE + neighbour.round_trip) {
+            return None;
+        }
+        let splittable = lacking.without(self.spent());
+        match splittable.is_empty() {
+            true => appetite.hand_over.then_some((Purpose::Move, lacking, appetite.min_age)),
+            false => Some((Purpose::Copy, splittable, appetite.min_age)),
+        }
+    }
+
+    /// Leaves out what only waits here for a better placed carrier, and what `peer` believes delivered.
+    fn worth_carrying(&self, peer: NodeId, mut pieces: Ranges) -> Ranges {
+        pieces.subtract(&self.flow.idle());
+        pieces.remove(0..self.flow.dealing(peer).map_or(0, |dealing| dealing.stale_below));
+        pieces
+    }
+
+    /// The pieces at their depth limit. Asking makes the flow wake when the limit may have risen.
+    fn spent(&self) -> &Ranges {
+        let (spent, reviewed_at) = &self.flow.spent;
+        if *spent != self.flow.shareless {
+            self.has_come(*reviewed_at + SHARES_REVIEWED_EVERY);
+        }
+        spent
+    }
+
+    fn is_old_enough(&self, seq: u64, min_age: Duration) -> bool {
+        let age = || self.flow.get(seq).map_or(0, |held| self.core.clock.age(held.stamp).least);
+        min_age.is_zero() || self.has_come(self.core.now() + min_age.saturating_sub(Duration::from_millis(age())))
+    }
+}

@@ -1,0 +1,136 @@
+//! How long a message waits here for each post, learnt from how long the post's news takes to get here.
+//!
+//! Played backward, a patrol is just as likely a patrol. So the mean age of the freshest news from a post estimates the
+//! mean wait of the quickest journey to it, over any number of carriers and sensors, without anyone having to try one.
+
+use std::collections::BTreeMap;
+
+use embermesh_bundle::{Instant, NodeId};
+
+/// Old habits fade with this time constant, so that a change of shift is learnt.
+const MEMORY_S: f32 = 3600.0;
+/// A post that is further off than this is as good as unknown.
+pub(super) const HORIZON_S: f32 = 7200.0;
+/// How old the news is taken to have been at the start, until some has come.
+const UNHEARD_S: f32 = 1000.0;
+/// Anything less is not worth passing on by itself.
+const FRESHER_BY_S: f32 = 45.0;
+/// How far a carrier's wait follows where it is now, and not where it usually is.
+const WEIGHT_OF_PLACE: f32 = 0.3;
+/// Where it is now is the mean of about this many sensors.
+const SENSORS_AVERAGED: f32 = 4.0;
+const MOST_POSTS: usize = 64;
+
+/// The age of the news from one post, and its history.
+#[derive(Debug)]
+struct Bearing {
+    /// `None` while there is a route to the post.
+    age_s: Option<f32>,
+    at: Instant,
+    /// The integral of the age over the time watched.
+    area_s2: f32,
+    watched_s: f32,
+    /// The wait that the last few sensors passed expect.
+    around_s: Option<f32>,
+}
+
+impl Bearing {
+    fn age_s(&self, now: Instant) -> f32 {
+        self.age_s.map_or(0.0, |then_s| then_s + (now - self.at).as_secs_f32())
+    }
+
+    fn totals(&self, now: Instant) -> (f32, f32) {
+        let span_s = (now - self.at).as_secs_f32();
+        let fade = (-span_s / MEMORY_S).exp();
+        let weight_s = MEMORY_S * (1.0 - fade);
+        let mean_age_s = f32::midpoint(self.age_s.unwrap_or(0.0), self.age_s(now));
+        (self.area_s2 * fade + mean_age_s * weight_s, self.watched_s * fade + weight_s)
+    }
+
+    fn set(&mut self, age_s: Option<f32>, now: Instant) {
+        (self.area_s2, self.watched_s) = self.totals(now);
+        (self.age_s, self.at) = (age_s, now);
+    }
+
+    fn wait_s(&self, now: Instant) -> f32 {
+        let (area_s2, watched_s) = self.totals(now);
+        let own_s = area_s2 / watched_s.max(1.0);
+        self.around_s.map_or(own_s, |around_s| own_s + WEIGHT_OF_PLACE * (around_s - own_s))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct News {
+    started: Instant,
+    by_post: BTreeMap<NodeId, Bearing>,
+    /// When news last came that the neighbours should hear too.
+    pub freshened_at: Instant,
+}
+
+impl News {
+    pub fn new(now: Instant) -> Self {
+        Self { started: now, by_post: BTreeMap::new(), freshened_at: now }
+    }
+
+    /// There are live routes to `posts`, and to no others.
+    pub fn reach(&mut self, posts: &[NodeId], now: Instant) {
+        for &post in posts {
+            self.bearing(post);
+        }
+        for (post, bearing) in &mut self.by_post {
+            let is_reached = posts.contains(post);
+            if is_reached != bearing.age_s.is_none() {
+                bearing.set((!is_reached).then_some(0.0), now);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, ages_s: &[(NodeId, u16)], now: Instant) {
+        self.by_post.retain(|_, bearing| bearing.age_s(now) < 2.0 * HORIZON_S);
+        for &(post, age_s) in ages_s {
+            let age_s = f32::from(age_s);
+            let has_room = self.by_post.len() < MOST_POSTS || self.by_post.contains_key(&post);
+            if age_s >= HORIZON_S || !has_room {
+                continue;
+            }
+            let bearing = self.bearing(post);
+            let gain_s = bearing.age_s(now) - age_s;
+            if gain_s > 0.0 {
+                bearing.set(Some(age_s), now);
+            }
+            if gain_s >= FRESHER_BY_S {
+                self.freshened_at = now;
+            }
+        }
+    }
+
+    /// A carrier passes a sensor that expects these waits. It lists only the shortest, so the others are no shorter.
+    pub fn pass(&mut self, waits_s: &[(NodeId, u16)]) {
+        let longest_s = waits_s.iter().map(|&(_, wait_s)| wait_s).max().unwrap_or(0);
+        for (post, bearing) in &mut self.by_post {
+            let listed = waits_s.iter().find(|(listed, _)| listed == post).map(|&(_, wait_s)| f32::from(wait_s));
+            let own_s = bearing.area_s2 / bearing.watched_s.max(1.0);
+            let here_s = listed.unwrap_or(own_s.max(longest_s.into()));
+            let around_s = bearing.around_s.get_or_insert(here_s);
+            *around_s += (here_s - *around_s) / SENSORS_AVERAGED;
+        }
+    }
+
+    pub fn posts(&self) -> impl Iterator<Item = NodeId> {
+        self.by_post.keys().copied()
+    }
+
+    pub fn age_s(&self, post: NodeId, now: Instant) -> Option<f32> {
+        Some(self.by_post.get(&post)?.age_s(now))
+    }
+
+    pub fn wait_s(&self, post: NodeId, now: Instant) -> Option<f32> {
+        Some(self.by_post.get(&post)?.wait_s(now))
+    }
+
+    fn bearing(&mut self, post: NodeId) -> &mut Bearing {
+        let unheard =
+            Bearing { age_s: Some(UNHEARD_S), at: self.started, area_s2: 0.0, watched_s: 0.0, around_s: None };
+        self.by_post.entry(post).or_insert(unheard)
+    }
+}
