@@ -25,7 +25,7 @@ impl Outbound for Core {
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
         let control = match lane {
             Lane::Urgent => {
-                self.hello_for(peer).map(Record::Hello).or_else(|| self.router.next_gossip(peer).map(Record::Gossip))
+                self.hello_for(peer).map(Record::Hello).or_else(|| self.router.next_advice(peer).map(Record::Gossip))
             }
             Lane::Normal => None,
         };
@@ -37,6 +37,12 @@ impl Outbound for Core {
             && let Some((tier, id)) = self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.next_turn(lane))
         {
             self.take_turn(peer, tier, id, out);
+        }
+        if out.len() == start
+            && lane == Lane::Urgent
+            && let Some(gossip) = self.router.next_gossip(peer)
+        {
+            Record::Gossip(gossip).encode(out);
         }
     }
 }
