@@ -137,7 +137,10 @@ impl Core {
         while let Some((_, effect)) = self.effects.pop_front_if(|(ticket, _)| self.vault.is_synced(*ticket)) {
             match effect {
                 Effect::Reply(id, reply) => self.replies.push_back((id, reply)),
-                Effect::LiftEmbargo(id, pieces) => self.flow_mut(id).embargoed.subtract(&pieces),
+                Effect::LiftEmbargo(id, pieces) => {
+                    self.flow_mut(id).embargoed.subtract(&pieces);
+                    self.note_stock(id);
+                }
                 Effect::Publish(id, tally) => self.publish(id, tally),
             }
         }

@@ -8,7 +8,6 @@ use embermesh_store::Full;
 
 use super::plan::may_split;
 use super::summary::Key;
-use super::swaps::GATHER_FOR;
 use crate::clock::Age;
 use crate::config::Custody;
 use crate::core::{Core, LinkCall};
@@ -224,9 +223,8 @@ impl Core {
         flow.note_share(seq, held.depth, may_split(self.tuning.policy, id.class, held.depth, age.least));
         if id.class.is_urgent() && self.role != Role::Sensor {
             self.relay.wishing.note_seen(Key::new(&id, seq), ends_at);
-        } else if self.role != Role::Sensor {
-            self.review_swaps_within(GATHER_FOR);
         }
+        self.note_stock(id);
         Ok(())
     }
 

@@ -11,12 +11,12 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 use super::manifests::{Claim, Listing, MOST_FLOWS_LISTED, MOST_RANGES_LISTED, Manifest};
 use super::parcels::Contents;
 use crate::core::{Core, flows_to};
-use crate::flow::Flow;
+use crate::flow::{Flow, Held};
 
 /// A load that came from one partner may be for the next, while both are still in reach.
 pub(super) const PASS_ON_WITHIN: Duration = Duration::from_secs(1);
 /// Readings that come one by one wait for company.
-pub(super) const GATHER_FOR: Duration = Duration::from_secs(5);
+const GATHER_FOR: Duration = Duration::from_secs(5);
 /// The airtime of the parcels that may be on their way to one partner.
 const WINDOW: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -94,6 +94,13 @@ pub(super) struct Swaps {
 }
 
 impl Core {
+    /// Pieces of a flow have come to this node, or been accepted by it.
+    pub fn note_stock(&mut self, id: FlowId) {
+        if id.class == Class::Reading && self.role != Role::Sensor && id.destination != self.me {
+            self.review_swaps_within(GATHER_FOR);
+        }
+    }
+
     pub(super) fn review_swaps_within(&mut self, span: Duration) {
         let (at, review_at) = (self.now() + span, &mut self.relay.swaps.review_at);
         if self.scheme.swaps_readings() && !self.flows.is_empty() && !self.relay.partners.is_empty() {
@@ -173,16 +180,22 @@ impl Core {
     fn next_page(&self, peer: NodeId) -> Option<Manifest> {
         let partner = self.relay.partners.get(&peer)?;
         let offered = self.relay.swaps.by_place.get(&partner.place).map(|swap| &swap.offered);
-        let is_worth_copies = |&post: &NodeId| {
-            ![self.me, peer].contains(&post)
-                && self.keyring.is_post(post)
-                && self.router.route(post).is_none()
-                && self.scheme.is_better_placed(post, partner.encounter(peer), partner.is_direct(), self.now())
+        let is_out_of_reach = |&post: &NodeId| {
+            ![self.me, peer].contains(&post) && self.keyring.is_post(post) && self.router.route(post).is_none()
         };
-        self.destinations().filter(is_worth_copies).find_map(|post| self.page_for(post, offered))
+        self.destinations().filter(is_out_of_reach).find_map(|post| {
+            let min_age = self.scheme.swaps_from(post, partner.encounter(peer), partner.is_direct(), self.now())?;
+            self.page_for(post, min_age, offered)
+        })
     }
 
-    fn page_for(&self, post: NodeId, offered: Option<&BTreeMap<FlowId, Ranges>>) -> Option<Manifest> {
+    fn page_for(
+        &self,
+        post: NodeId,
+        min_age: Duration,
+        offered: Option<&BTreeMap<FlowId, Ranges>>,
+    ) -> Option<Manifest> {
+        let is_old_enough = |held: &&Held| Duration::from_millis(self.clock.age(held.stamp).least) >= min_age;
         let mut page = Vec::new();
         for (&id, flow) in self.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
             // What else a sensor holds drains toward any carrier, flow by flow.
@@ -192,8 +205,10 @@ impl Core {
             if !pieces.is_empty() {
                 pieces.remove(0..self.relay.bulletins.mark(&id));
             }
-            if let Some(newest) = pieces.last().and_then(|seq| flow.get(seq)) {
-                page.push((*newest, id, pieces.split_lowest(MOST_RANGES_LISTED)));
+            let newest = flow.among(&pieces).rev().find(is_old_enough).copied();
+            if let Some(newest) = newest {
+                pieces.remove(newest.seq + 1..u64::MAX);
+                page.push((newest, id, pieces.split_lowest(MOST_RANGES_LISTED)));
             }
         }
         // The meeting may be too short for all, so those that have been copied least go first.

@@ -16,6 +16,8 @@ const POSTS_TOLD_TO_HUBS: usize = 16;
 const LEFT_UP_TO: f32 = 0.9;
 /// A sensor's copy goes nowhere by itself, so it is worth a carrier whose wait is up to this many times the island's.
 const COLLECTED_UP_TO: f32 = 1.5;
+/// With nothing to go by, a reading first gets this long to find a route.
+const BLIND_AFTER: Duration = Duration::from_secs(30);
 const WIDE_SLACK_S: f32 = 75.0;
 
 /// Tasks and alerts are few, go only to hubs, and may have to cross the whole fleet, which no halving reaches.
@@ -140,21 +142,24 @@ impl Scheme for Ember {
         self.wait_s(post, now).map(Duration::from_secs_f32)
     }
 
-    fn is_better_placed(&self, post: NodeId, other: Encounter, is_direct: bool, now: Instant) -> bool {
+    fn swaps_from(&self, post: NodeId, other: Encounter, is_direct: bool, now: Instant) -> Option<Duration> {
         let (ratio, slack_s) = match (self.role, other.role, self.breadth) {
             (Role::Sensor, ..) => (COLLECTED_UP_TO, 0.0),
-            (_, Role::Sensor, _) if !(self.role.is_carrier() && self.is_roaming(now)) => return false,
-            (_, role, Breadth::Lean) if role == Role::Sensor || !is_direct => return false,
+            (_, Role::Sensor, _) if !(self.role.is_carrier() && self.is_roaming(now)) => return None,
+            (_, role, Breadth::Lean) if role == Role::Sensor || !is_direct => return None,
             (_, Role::Sensor, _) => (LEFT_UP_TO, 0.0),
             (.., Breadth::Wide) => (1.0, WIDE_SLACK_S),
             _ => (1.0, 0.0),
         };
         match (self.wait_s(post, now), other.profile.prospect(post)) {
-            (Some(mine_s), Some(theirs_s)) => f32::from(theirs_s) < mine_s * ratio + slack_s,
-            (None, Some(_)) => true,
-            (Some(_), None) => false,
+            (Some(mine_s), Some(theirs_s)) => {
+                (f32::from(theirs_s) < mine_s * ratio + slack_s).then_some(Duration::ZERO)
+            }
+            (None, Some(_)) => Some(Duration::ZERO),
+            (Some(_), None) => None,
             // Neither has heard of the post, so any hub that moves is a further chance.
-            (None, None) => self.role != Role::Sensor && other.role != Role::Sensor && other.profile.roaming,
+            (None, None) => (self.role != Role::Sensor && other.role != Role::Sensor && other.profile.roaming)
+                .then_some(BLIND_AFTER),
         }
     }
 

@@ -150,9 +150,9 @@ pub trait Scheme: Send {
         None
     }
 
-    /// Whether `other` is worth copies of the readings for `post`.
-    fn is_better_placed(&self, _post: NodeId, _other: Encounter, _is_direct: bool, _now: Instant) -> bool {
-        false
+    /// The age from which readings for `post` are worth copying to `other`, if they are at all.
+    fn swaps_from(&self, _post: NodeId, _other: Encounter, _is_direct: bool, _now: Instant) -> Option<Duration> {
+        None
     }
 
     /// Whether a neighbour could have an appetite for any flow at all.

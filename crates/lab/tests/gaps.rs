@@ -1,0 +1,149 @@
+//! Where copies go while there is no path.
+
+use embermesh_bundle::{Class, MessageId, Role};
+use embermesh_lab::sim::{Harness, Options};
+use embermesh_node::{Policy, Tuning};
+
+const DAY_S: f64 = 86_400.0;
+const POST: u32 = 1;
+/// Calls at the post often.
+const COURIER: u32 = 2;
+/// Has heard of the post only once, long ago.
+const STRAY: u32 = 3;
+const SENSORS: [u32; 6] = [4, 5, 6, 7, 8, 9];
+
+fn meet(mesh: &mut Harness, a: u32, b: u32, for_s: f64) {
+    mesh.connect(a, b);
+    mesh.run_for(for_s);
+    mesh.cut(a, b);
+    mesh.run_for(15.0);
+}
+
+fn holds(mesh: &Harness, node: u32, id: MessageId) -> bool {
+    mesh.holdings(node).iter().any(|holding| holding.flow == id.flow && holding.held.contains(id.seq))
+}
+
+fn reading(mesh: &mut Harness, from: u32) -> MessageId {
+    mesh.send(from, POST, Class::Reading, &[7; 300], DAY_S).unwrap()
+}
+
+/// The courier has called at the post and at the first sensor five times. The next two sensors are an island.
+fn after_some_rounds(policy: Policy) -> Harness {
+    let roles = [[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; SENSORS.len()]].concat();
+    let options = Options { tuning: Tuning { policy, ..Tuning::default() }, ..Options::default() };
+    let mut mesh = Harness::of(Harness::workload(&roles), options);
+    mesh.connect(SENSORS[1], SENSORS[2]);
+    mesh.run_for(20.0);
+    meet(&mut mesh, POST, STRAY, 5.0);
+    for _ in 0..5 {
+        meet(&mut mesh, POST, COURIER, 30.0);
+        meet(&mut mesh, SENSORS[0], COURIER, 10.0);
+        mesh.run_for(60.0);
+    }
+    mesh
+}
+
+/// Lets the two drones reach each other through two sensors, and no other way.
+fn bridge(mesh: &mut Harness) {
+    mesh.connect(STRAY, SENSORS[1]);
+    mesh.connect(SENSORS[2], COURIER);
+    mesh.run_for(20.0);
+}
+
+#[test]
+fn a_reading_crosses_sensors_to_a_better_placed_carrier_and_not_back() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    let (downhill, uphill) = (reading(&mut mesh, STRAY), reading(&mut mesh, COURIER));
+    bridge(&mut mesh);
+    assert!(holds(&mesh, COURIER, downhill));
+    assert!(!holds(&mesh, STRAY, uphill));
+}
+
+#[test]
+fn the_lean_policy_copies_only_between_carriers_that_hear_each_other() {
+    let mut mesh = after_some_rounds(Policy::EmberLean);
+    let id = reading(&mut mesh, STRAY);
+    bridge(&mut mesh);
+    assert!(!holds(&mesh, COURIER, id));
+    meet(&mut mesh, STRAY, COURIER, 5.0);
+    assert!(holds(&mesh, COURIER, id));
+}
+
+/// The pass is too short for a mirror, so only a routing copy can be left.
+#[test]
+fn a_copy_left_on_a_sensor_is_collected_by_a_carrier_that_passes_later() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    let id = reading(&mut mesh, STRAY);
+    meet(&mut mesh, STRAY, SENSORS[0], 4.0);
+    assert!(holds(&mesh, SENSORS[0], id));
+    meet(&mut mesh, SENSORS[0], COURIER, 4.0);
+    meet(&mut mesh, COURIER, POST, 4.0);
+    assert_eq!(mesh.delivered(POST), [id]);
+}
+
+#[test]
+fn an_island_is_left_one_copy() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    mesh.connect(SENSORS[0], SENSORS[1]);
+    meet(&mut mesh, POST, COURIER, 30.0);
+    [0, 1].into_iter().for_each(|index| meet(&mut mesh, SENSORS[index], COURIER, 5.0));
+    mesh.run_for(100.0);
+    let id = reading(&mut mesh, STRAY);
+    mesh.connect(STRAY, SENSORS[0]);
+    mesh.connect(STRAY, SENSORS[1]);
+    mesh.run_for(8.0);
+    assert_eq!(SENSORS.iter().filter(|&&sensor| holds(&mesh, sensor, id)).count(), 1);
+}
+
+/// The courier never holds these readings, so it has no notice of them to pass on.
+#[test]
+fn a_bulletin_clears_spares_of_what_another_carrier_delivered() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    let (depot, sources) = (SENSORS[0], &SENSORS[1..]);
+    let ids: Vec<_> = sources.iter().map(|&source| reading(&mut mesh, source)).collect();
+    sources.iter().for_each(|&source| mesh.connect(source, STRAY));
+    mesh.run_for(5.0);
+    sources.iter().for_each(|&source| mesh.cut(source, STRAY));
+    meet(&mut mesh, STRAY, depot, 4.0);
+    assert!(ids.iter().all(|&id| holds(&mesh, depot, id)));
+
+    meet(&mut mesh, STRAY, POST, 10.0);
+    mesh.run_for(100.0);
+    meet(&mut mesh, COURIER, POST, 10.0);
+    meet(&mut mesh, COURIER, depot, 5.0);
+    assert!(ids.iter().all(|&id| !holds(&mesh, depot, id) && !holds(&mesh, COURIER, id)));
+    assert!(ids.iter().zip(sources).all(|(&id, &source)| holds(&mesh, source, id)), "a bulletin releases no promise");
+}
+
+/// Both drones hold the backlog, and their ways to the post meet only at the last sensor.
+#[test]
+fn only_one_holder_sends_a_backlog_when_a_path_appears() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    let ids: Vec<_> = (0..40).map(|_| reading(&mut mesh, STRAY)).collect();
+    meet(&mut mesh, STRAY, COURIER, 40.0);
+    assert!(ids.iter().all(|&id| holds(&mesh, COURIER, id)));
+    let [.., left, right, last] = SENSORS;
+    [(STRAY, left), (COURIER, right), (left, last), (right, last)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(30.0);
+
+    let received = |mesh: &mut Harness| [left, right].map(|sensor| mesh.status(sensor).counters.pieces_received);
+    let before: u64 = received(&mut mesh).iter().sum();
+    mesh.connect(last, POST);
+    mesh.run_for(20.0);
+    assert_eq!(mesh.delivered(POST).len(), ids.len());
+    let after = received(&mut mesh);
+    assert_eq!(after.iter().sum::<u64>() - before, ids.len() as u64, "{after:?}");
+}
+
+#[test]
+fn a_roaming_carrier_keeps_a_file_off_a_long_route_until_that_has_lasted() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    let chain = [&[COURIER], &SENSORS[..], &[POST]].concat();
+    chain[1..].windows(2).for_each(|pair| mesh.connect(pair[0], pair[1]));
+    mesh.run_for(20.0);
+    let file = mesh.send(COURIER, POST, Class::Bulk, &vec![7; 2_000_000], DAY_S).unwrap();
+    mesh.connect(COURIER, SENSORS[0]);
+    mesh.run_for(45.0);
+    assert!(!holds(&mesh, SENSORS[1], file));
+    assert!(mesh.run_until(90.0, |mesh| mesh.delivered(POST).contains(&file)));
+}
