@@ -14,8 +14,9 @@ use crate::tally::Tally;
 use crate::vault::Twins;
 use crate::wire::{MOST_RANGES, SharedNotice};
 
-/// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many.
-const NOTICES_APART: Duration = Duration::from_secs(3);
+/// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many. Other holders wait
+/// only a little longer than this before they send the same pieces.
+const NOTICES_APART: Duration = Duration::from_millis(1500);
 /// Unless this many pieces wait for one, and are taking up their source's store.
 const NOTICE_AT_PIECES: u64 = 96;
 /// By now no copy of anything in the flow can be alive.
