@@ -53,9 +53,12 @@ impl Mesh {
         }
     }
 
-    fn search(&mut self, seeker: u32, destination: u32) {
+    /// Seeks for a new urgent message, or else to repair a route.
+    fn search(&mut self, seeker: u32, destination: u32, is_urgent: bool) {
         let router = &mut self.routers[seeker as usize];
-        router.renew_search(NodeId(destination));
+        if is_urgent {
+            router.renew_search(NodeId(destination));
+        }
         router.seek(NodeId(destination), false, Zeal::Eager, self.now);
     }
 
@@ -112,10 +115,10 @@ fn routes_to_a_post_never_loop_and_end_up_wherever_there_is_a_path() {
 
 #[test]
 fn a_search_finds_every_connected_node() {
-    for seed in 0..40 {
+    for (seed, is_urgent) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut mesh = churned(seed);
         mesh.run_for(10);
-        (1..20).for_each(|node| mesh.search(0, node));
+        (1..20).for_each(|node| mesh.search(0, node, is_urgent));
         mesh.run_for(3);
         let found: BTreeSet<u32> = (0..20).filter(|&node| mesh.leads(POST, node)).collect();
         assert_eq!(found, mesh.connected_to(POST), "seed {seed}");
@@ -124,17 +127,19 @@ fn a_search_finds_every_connected_node() {
 
 #[test]
 fn a_search_reaches_the_far_end_of_an_island_too_large_to_know() {
-    let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Sensor; 80]].concat());
-    (0..80).for_each(|node| mesh.toggle(node, node + 1, 8000));
-    mesh.run_for(5);
-    assert!(!mesh.leads(POST, 80));
-    mesh.search(0, 80);
-    mesh.run_for(5);
-    assert!(mesh.leads(POST, 80));
+    for is_urgent in [false, true] {
+        let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Sensor; 80]].concat());
+        (0..80).for_each(|node| mesh.toggle(node, node + 1, 8000));
+        mesh.run_for(5);
+        assert!(!mesh.leads(POST, 80));
+        mesh.search(0, 80, is_urgent);
+        mesh.run_for(5);
+        assert!(mesh.leads(POST, 80));
 
-    mesh.toggle(60, 61, 8000);
-    mesh.run_for(5);
-    assert_eq!(mesh.routers[0].route(NodeId(80)), None, "the trail is withdrawn all the way back");
+        mesh.toggle(60, 61, 8000);
+        mesh.run_for(5);
+        assert_eq!(mesh.routers[0].route(NodeId(80)), None, "the trail is withdrawn all the way back");
+    }
 }
 
 /// Trucks in a line, each with a sensor of its own, which is numbered `trucks` higher.
@@ -187,7 +192,7 @@ fn the_answer_to_a_roll_call_stops_it_near_its_caller() {
 fn a_search_crosses_a_link_that_comes_just_after_it() {
     let mut mesh = convoy(6);
     mesh.toggle(2, 3, 400);
-    mesh.search(0, 11);
+    mesh.search(0, 11, true);
     mesh.run_for(5);
     mesh.toggle(8, 9, 8000);
     mesh.run_for(1);
