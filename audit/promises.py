@@ -285,8 +285,8 @@ def _may_linger(history: History, node: int, story: Story) -> bool:
     # A mirror need not hear how a doubt was settled.
     if story.source in neighbours(node) and history.was_in_doubt(story):
         return True
-    # Nobody can know that the rest of a file burnt with its source.
-    is_missing_file = story.offer["class"] == "bulk" and story.delivered == inf
+    # Nobody can know that the rest of a file burnt with its source, even if a retry came.
+    is_missing_file = story.offer["class"] == "bulk" and story.when("delivered") == inf
     return is_missing_file and may_be_lost(history, story)
 
 
