@@ -129,6 +129,8 @@ pub struct Clock {
     witness: Option<Witness>,
     /// The wall clock less steady time, as it was after its last jump.
     wall_offset_ms: i64,
+    /// The part of the guess at the last gap that only a neighbour's clock supports.
+    caution_ms: u64,
     news: News,
 }
 
@@ -149,6 +151,7 @@ impl Clock {
             needs_saving: true,
             witness: None,
             wall_offset_ms: offset_ms,
+            caution_ms: 0,
             news: News::default(),
         };
         if restarted {
@@ -236,7 +239,9 @@ impl Clock {
         let age = self.age(stamp);
         let guesses = self.gaps_since(stamp).filter(|gap| gap.length.guessed);
         let likely = guesses.fold(age.least, |sum, gap| sum.saturating_add(gap.length.most - gap.length.least));
-        u64::from(lifetime_ms).saturating_sub(likely.max(age.most.saturating_sub(WARNING_DEFERRED_MS)))
+        let caution_ms = if self.is_unsure_of(stamp) { self.caution_ms } else { 0 };
+        let reckoned = likely.max(age.most.saturating_sub(WARNING_DEFERRED_MS)).saturating_sub(caution_ms);
+        u64::from(lifetime_ms).saturating_sub(reckoned.max(age.least))
     }
 
     /// Both ages as they were at the later stamp, which leaves out the uncertainty that they share.
@@ -324,12 +329,13 @@ impl Clock {
             // A wall clock that had jumped back before the restart may still be behind.
             let own = if self.calendar.attested { own.saturating_sub(self.calendar.jump_ms.min(0)) } else { own };
             let [own, theirs] = [own, theirs].map(|lead| self.gaps_for(lead, tolerance_ms).max());
-            // A neighbour that is merely behind must not make stale tasks look fresh.
-            let likeliest = own.filter(|&ms| ms <= LONGEST_UNATTESTED_GAP_MS).or(own.into_iter().chain(theirs).min());
+            let is_credible = |ms: &u64| *ms <= LONGEST_UNATTESTED_GAP_MS;
             // If both are impossible, the guess stands, unless it is impossible too.
-            let guessed_ms = self.guessed_ms();
-            let standing = Some(guessed_ms).filter(|&ms| ms <= LONGEST_UNATTESTED_GAP_MS);
-            self.guess_gaps(likeliest.or(standing).unwrap_or(0));
+            let standing = Some(self.guessed_ms()).filter(is_credible);
+            let likeliest = own.filter(is_credible).or(own.into_iter().chain(theirs).min()).or(standing).unwrap_or(0);
+            // Either clock may be the one that is behind, and must not make stale tasks look fresh.
+            self.caution_ms = theirs.filter(is_credible).unwrap_or(0).saturating_sub(likeliest);
+            self.guess_gaps(likeliest + self.caution_ms);
         }
     }
 

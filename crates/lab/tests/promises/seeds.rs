@@ -37,7 +37,7 @@ seeds! {
     waits_after_refusals_grow: [8741],
     unanswered_questions_slow_down: [18648],
     a_clock_that_had_jumped_back_still_measures_a_restart: [36865],
-    a_neighbour_that_is_behind_does_not_make_a_stale_task_fresh: [95956],
+    a_clock_that_is_behind_does_not_make_a_stale_task_fresh: [95956, 125_872],
     a_task_whose_receipt_has_come_is_not_called_skipped: [29369, 66636],
     overdue_waits_for_the_likelier_reading_of_a_clock_that_jumped: [48048, 68476],
     no_task_passes_one_that_is_in_doubt: [83788, 30272],
