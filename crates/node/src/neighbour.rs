@@ -13,6 +13,7 @@ use crate::wire::{Record, SharedNotice};
 /// Far more than an honest neighbour's offers can cause.
 const MOST_QUEUED_RECORDS: usize = 16_384;
 const MOST_QUEUED_IF_EXPENDABLE: usize = 1024;
+const USUALLY_QUEUED: usize = 4;
 
 /// The order in which traffic gets the air.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,7 +191,12 @@ impl Neighbour {
     /// Notices go first, so that an answer that rests on one finds it already applied.
     pub fn next_record(&mut self, lane: Lane) -> Option<Record> {
         let notice = self.notices[lane as usize].pop_first().map(|(_, notice)| Record::Notice(notice));
-        notice.or_else(|| self.records[lane as usize].pop_front())
+        let records = &mut self.records[lane as usize];
+        // A fixed neighbour stays for days, and would keep the room of its worst burst.
+        if records.is_empty() {
+            records.shrink_to(USUALLY_QUEUED);
+        }
+        notice.or_else(|| records.pop_front())
     }
 
     /// Returns whether the flow was not yet waiting for this turn.
