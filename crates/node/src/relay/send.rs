@@ -15,8 +15,11 @@ use crate::wire::{Answer, MOST_RANGES, Offer, Purpose, Reason, Record, RunHeader
 
 /// A turn is short, so that flows share a link finely and a break loses little.
 const RUN_AIRTIME: Duration = Duration::from_millis(40);
+/// On a slow radio a header and an answer for every reading would take a fifth of the air.
+const LEAST_RUN_BYTES: u64 = 1400;
 const MOST_RUN_BYTES: u64 = 12 << 10;
 const OFFER_AIRTIME: Duration = Duration::from_millis(150);
+const LEAST_OFFER_BYTES: u64 = 4 << 10;
 const MOST_OFFER_BYTES: u64 = 256 << 10;
 
 const FULL_FOR: Duration = Duration::from_secs(60);
@@ -53,8 +56,8 @@ impl Core {
         self.dirty.insert(id);
         let step = Outlook::new(self, id, flow).step(neighbour, tier)?;
         let most_bytes = match step.errand {
-            Errand::Send => neighbour.bytes_in(RUN_AIRTIME).min(MOST_RUN_BYTES),
-            Errand::Offer => neighbour.bytes_in(OFFER_AIRTIME).min(MOST_OFFER_BYTES),
+            Errand::Send => neighbour.bytes_in(RUN_AIRTIME).clamp(LEAST_RUN_BYTES, MOST_RUN_BYTES),
+            Errand::Offer => neighbour.bytes_in(OFFER_AIRTIME).clamp(LEAST_OFFER_BYTES, MOST_OFFER_BYTES),
         };
         let (pieces, bytes) = self.portion(flow, &step, most_bytes);
         let mirrors = flow.get(pieces.first()?)?.mirrors.saturating_sub(1);
