@@ -27,7 +27,11 @@ A call waits 80 ms at each hop and its answer does not, so the answer overtakes 
 | and a first call within 20 s | | 33 MB |
 | and a hub hears and answers once for each island | | 30 MB |
 
-The aim was a third, and we reached a half. Most of the rest is gradients following the carriers. The waits did not move.
+The aim was a third, and we reached a half. Most of the rest is gradients following the carriers. The waits did not move. On fleet-day seed 32
+gossip is 627 MB of 17 GB, and the router's own functions are about 3% of the simulator's time.
+
+In 1,200 s of patrols a sensor of fleet-x10 sent 74 kB of control and held 74 kB, against 85 and 77 kB on fleet-day. After 100 s of patrols, its join
+delivered 98% of all messages in its first 10 s, for 7 kB of control from each sensor. Those 10 s took the simulator over 6 minutes, as a connected mesh runs on one core.
 
 The first call within 20 s is the price of the promise. A spare that comes to a node on an old path has 30 s, not 90.
 
@@ -56,3 +60,10 @@ gossip to the other 13, until it dealt with each island once.
 
 We also had the link report a neighbour that had not answered for 0.4 s, and priced it out at once, in place of waiting 3 s for the meeting to end. On three seeds of
 fire-day the readings' ratio fell by 0.002 and gossip rose by 4 MB, and the last file of flap went from 277 to 351 s.
+
+Giving floods 7% of a link in place of 2% changed no wait of a task by more than 0.2% on four seeds of slow-day.
+
+## What is still slow
+
+On heal-storm seed 11 the tasks' p99 is 0.95 to 1.3 s, against a target of 1. The slowest cross ten sensors whose radios are full, at about 60 ms each.
+A task that needs a search crosses them three times, and takes 2 s.
