@@ -1,4 +1,4 @@
-# Keeping a shared half-duplex radio at 87%
+# Keeping a shared half-duplex radio just under 90%
 
 ## The problem
 
@@ -53,3 +53,24 @@ From `cargo test -p embermesh-link -- --nocapture`. With 1 to 300 senders at 1 M
 
 Two links wired together in one thread, release build, on a busy shared machine: 2.7 µs a full frame for both ends
 (500 MB/s), and 1.3 µs a small one, encryption included.
+
+## Later: trunks, tasks and long delays
+
+Those figures are from a share of 87.5% and batches of 6. The share is now 88.5%: [link-relays.md](link-relays.md).
+
+A chain of 20 Mbit/s relays in the heal storm was 80% busy. The guess was that it needed more frames in hand. Seed 3:
+
+| | drain over its floor | task p99 after 5 s |
+| --- | --- | --- |
+| batches of 16 | 1.48 | 0.83 |
+| 6 ms more lead, and 5 ms more savings | 1.42 | 1.13 |
+| batches of 32, with that lead | 1.50 | 1.05 |
+| batches of 8 (chosen) | 1.43 | 0.73 |
+
+A task on a saturated chain of 1 Mbit/s relays waits about 50 ms at each hop, and only 5 of them in the link. The rest
+is in the radio's queue, behind two or three frames that are waiting for a busy receiver, which the sender cannot see. A
+lead of one frame cuts that by a sixth but costs 3% of the drain. Repeating urgent data in the first probe changed nothing
+measurable.
+
+At 100 Mbit/s and 1 s of delay a radio was 21% busy, bound by 16-bit frame numbers and a window of 16 MiB. Numbers of up
+to 21 bits, and a window that follows the round trip, give 86%.

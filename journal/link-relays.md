@@ -52,9 +52,37 @@ Savings and lead help only together. A batch of 5 would put a backlog's overhead
 heal storm's drain on seed 1 from 46.2 to 44.5 s. On 50 kbit/s radios the same settings raised slow-day's queue drops from
 369 to 1,699, so slow radios keep the shallow bucket and the short lead.
 
+## Spells
+
+That left flap at 286 s, as the mean of seeds 1 to 16 in `sim` with the [smaller frames](link-bytes.md). Raising the
+share to 99% gave only 284, so the limit was not the cause. A linear programme over the 16 combinations allows each link
+0.41 of the time at a steady 90%, and the middle ones got 0.37. A relay above its stock, with both links up, still spent a
+quarter of its time receiving: whenever its next grant was a moment late it granted a batch itself.
+
+Each row was also run on a chain of ten saturated relays, with tasks against the flow.
+
+| policy | flap, mean and worst | chain: drain; a task's mean wait |
+| --- | --- | --- |
+| before | 286, 294 | 58.9; 0.51 |
+| the tide turns 0.5 s either side of the stock, batches of 4, a share of 88.5% | 283, 290 | 58.5; 0.50 |
+| and no grant until its own backlog has stalled for 1.5 frames (chosen) | 280, 285 | 58.3; 0.48 |
+| and no sending until its supply has stalled | 279, 284 | 59.6; 0.44 |
+| the same, with a bit in each frame that says whether the neighbour has other work | 279, 283 | 59.5; 0.44 |
+| fixed bouts of receiving and sending, to make a chain alternate | 288 to 327 | 60 to 67; 0.27 to 0.43 |
+
+Strictness in both directions looked best, since it also shortens the radio's queue and so a task's wait. The heal storm
+refuted it: a hub held back frames for which its bottleneck had granted credit, and the drain went from 1.41 to 1.49 times
+its floor. The neighbour's bit gained 3 s when read from shared memory, and nothing when it had to travel.
+
+A batch larger than the sender's lead was a fault in itself. When a grant was lost, the sender ran out before the
+receiver thought that it needed another, and both waited for a probe. With a lead of 4, a batch of 5 took 289 s and a batch
+of 4 took 283. The lead is now never less than a batch.
+
+The ledger's slots went from 250 to 125 ms. At the higher share, that took the fullest sliding window from 89.5% to 89.1%.
+
 ## What still bounds it
 
-With the final code the three seeds take 285, 283 and 288 s, so the target is missed by 1% to 3%.
-The link alone takes 278 s (mean of five seeds), and its test with a limit of 270 s is
-ignored as not reached. About 3% of the airtime goes on frames and probes sent into cuts. The rest is that neighbours
-take turns without a common schedule. More lead barely helps, and it makes tasks wait in radio queues.
+flap takes 280 s on average and 285 at worst, so about half of all seeds meet the target. The link's own test, which has
+no headers above the link, takes 269 s. With all four links up the middle relay is 80% busy, because each neighbour
+is sometimes in a batch with its other side. Cuts and loss take 4% of the frames. No constant moves the mean by more
+than a second.
