@@ -157,7 +157,7 @@ fn a_relay_passes_on_as_much_as_many_senders_give_it() {
     // By now it has filled its stock.
     mesh.run_until(20.0);
     let before = [0, 9].map(|node| mesh.nodes[node].received.len());
-    within("seconds of airtime in stock", (before[0] - before[1]) as f64 * 315.0 * 8e-6, ..2.2);
+    within("seconds of airtime in stock", (before[0] - before[1]) as f64 * 315.0 * 8e-6, ..2.0);
     mesh.run_until(80.0);
     let [taken, passed] =
         [(0, before[0]), (9, before[1])].map(|(node, before)| (mesh.nodes[node].received.len() - before) as f64);
