@@ -41,7 +41,7 @@ impl Tally {
         }
     }
 
-    /// Keeps the lowest ranges. The rest are told once those have raised the floor.
+    /// Keeps the lowest ranges.
     #[must_use]
     pub fn truncated(mut self, most_ranges: usize) -> Self {
         for set in [&mut self.delivered, &mut self.expired, &mut self.in_doubt] {

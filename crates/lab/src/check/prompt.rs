@@ -4,6 +4,7 @@
 //! messages that take seconds on a single hop, are not held to it.
 
 use embermesh_bundle::{Class, NodeId};
+use embermesh_node::status::PIECE_BYTES;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
@@ -139,7 +140,8 @@ fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Du
 /// A reading that outlived its source's disk is somewhere, but a record does not show where.
 fn orphan_duty(case: &Case, story: &Story) -> Option<Duty> {
     // A record shows a message as held if its first piece is. The check on custody judges the loss of another.
-    let is_whole = || case.inside.without_custodian.iter().all(|&(_, msg)| msg != story.msg);
+    let is_one_piece = story.sent.bytes <= PIECE_BYTES as u64;
+    let is_whole = || is_one_piece || case.inside.without_custodian.iter().all(|&(_, msg)| msg != story.msg);
     let survived = story.sent.kind == Class::Reading && (story.delivered() || (story.life.held && is_whole()));
     let &(last_loss_s, _) = case.troubles.disk_losses.last()?;
     (survived && case.troubles.source_lost_s(story).is_finite()).then(|| Duty {

@@ -53,6 +53,7 @@ fn two_full_nodes_take_each_others_messages() {
         .map(|(from, to)| (0..1000).map_while(|_| mesh.send(from, to, Class::Task, &READING, DAY_S).ok()).collect())
         .into_iter()
         .collect::<Vec<Vec<_>>>();
+    assert!(tasks.iter().all(|sent| (1..1000).contains(&sent.len())), "a node never filled");
     mesh.meet(1, 2, 120.0);
     assert_eq!([mesh.delivered(2), mesh.delivered(1)], tasks[..]);
 }

@@ -1,7 +1,7 @@
 //! Every message ends in a report, and every report is true.
 
 use embermesh_bundle::Class;
-use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
 use embermesh_node::api::Outcome::{Delivered, Expired, Finished, Overdue};
@@ -87,6 +87,17 @@ fn what_arrived_is_never_reported_expired_however_late_its_receipt() {
     mesh.run_for(300.0);
     mesh.meet(1, 2, 60.0);
     assert_eq!((mesh.outcomes(id), mesh.delivered(1)), (vec![Overdue, Delivered], vec![id]));
+}
+
+#[test]
+fn receipts_come_for_a_backlog_with_more_holes_than_one_notice_can_tell() {
+    let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+    let lasting: Vec<_> = (0..500).map(|_| (mesh.reading(2, 1, 5.0), mesh.reading(2, 1, DAY_S)).1).collect();
+    mesh.run_for(10.0);
+    mesh.connect(1, 3);
+    mesh.meet(2, 3, 60.0);
+    assert_eq!(lasting.iter().filter(|&&id| mesh.outcomes(id) == [Delivered]).count(), lasting.len());
+    assert_eq!((mesh.holdings(2), mesh.holdings(3)), (vec![], vec![]));
 }
 
 #[test]

@@ -38,7 +38,7 @@ impl World<'_> {
             assert!(delivered.len() <= 1, "{id} was delivered twice");
             // A wiped device passes a task that it may have run. The report must still not be `expired`.
             assert!(
-                delivered.is_empty() || skipped.is_none() || destination_was_wiped,
+                delivered.is_empty() || skipped.is_none() || (destination_was_wiped && id.flow.class == Class::Task),
                 "{id} was both delivered and skipped"
             );
             for (report, at) in self.applications[0].reports.iter().filter(|(report, _)| report.id == id) {
@@ -66,7 +66,13 @@ impl World<'_> {
                 assert!(self.has_custodian(message), "nobody answers for {id}");
             }
         }
-        let unknown = self.inbox().filter(|(entry, _)| number_of(entry).is_some_and(|number| number >= accepted.len()));
+        // Only a source that has lost its keys may give a retry a new id.
+        let is_known = |entry: &Entry, id| match self.wiped {
+            Some(0) => number_of(entry) < Some(accepted.len()),
+            _ => accepted.iter().any(|message| message.id == id),
+        };
+        let unknown =
+            self.inbox().filter(|(entry, _)| matches!(entry, Entry::Message(one) if !is_known(entry, one.id)));
         // The one whose acceptance the source's application has yet to read.
         assert!(unknown.count() <= usize::from(self.applications[0].is_sending()), "a retry made a second message");
     }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, Ranges, Wire};
+use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
+use crate::flow::Flow;
 use crate::log::MARKS_BYTES;
 use crate::notes::Note;
 use crate::tally::Tally;
@@ -19,6 +20,8 @@ use crate::wire::{MOST_RANGES, SharedNotice};
 const NOTICES_APART: Duration = Duration::from_millis(1500);
 /// Unless this many pieces wait for one, and are taking up their source's store.
 const NOTICE_AT_PIECES: u64 = 96;
+/// A notice takes the place of one that is still queued, so the pages of a long tally are spaced out.
+const PAGES_APART: Duration = Duration::from_millis(500);
 /// By now no copy of anything in the flow can be alive.
 pub(super) const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
 
@@ -27,6 +30,8 @@ pub struct Ledger {
     pub tally: Tally,
     /// The tally as it is on synced disk, cut to fit in a notice.
     pub published: Tally,
+    /// The whole of it if it had to be cut, and the piece at which the published part begins.
+    uncut: Option<Box<(Tally, Seq)>>,
     /// The pieces that have entries in the inbox log.
     pub queued: Ranges,
     /// Pieces that were in doubt. No custody chain leads back from them, so their outcome must be posted.
@@ -43,9 +48,42 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(tally: Tally, touched: Stamp, twins: Twins) -> Self {
-        let published = tally.clone().truncated(MOST_RANGES);
-        let (queued, once_in_doubt, lacked, withdrawn, notice, announced_at) = Default::default();
-        Self { tally, published, queued, once_in_doubt, lacked, withdrawn, touched, twins, notice, announced_at }
+        let (published, uncut, queued, once_in_doubt, lacked, withdrawn, notice, announced_at) = Default::default();
+        let mut ledger = Self {
+            tally,
+            published,
+            uncut,
+            queued,
+            once_in_doubt,
+            lacked,
+            withdrawn,
+            touched,
+            twins,
+            notice,
+            announced_at,
+        };
+        ledger.publish_from(0, ledger.tally.clone());
+        ledger
+    }
+
+    fn publish_from(&mut self, first: Seq, synced: Tally) {
+        let fits =
+            [&synced.delivered, &synced.expired, &synced.in_doubt].iter().all(|set| set.iter().len() <= MOST_RANGES);
+        (self.published, self.uncut, self.notice) = match fits {
+            true => (synced, None, None),
+            false => {
+                (synced.about(&(first..Seq::MAX).into()).truncated(MOST_RANGES), Some(Box::new((synced, first))), None)
+            }
+        };
+    }
+
+    /// Moves the published part on to the lowest piece that a neighbour has still to hear of, if there is one.
+    fn turn_page(&mut self, flow: &Flow) -> Option<()> {
+        let arrived = self.uncut.as_ref()?.0.arrived();
+        let first = flow.dealings.iter().filter_map(|dealing| dealing.has.intersection(&arrived).first()).min()?;
+        let (synced, _) = *self.uncut.take()?;
+        self.publish_from(first, synced);
+        Some(())
     }
 
     /// The pieces that are not to be given an entry: they have had one, or are over, or are in doubt.
@@ -112,7 +150,7 @@ impl Core {
 
     pub fn publish(&mut self, id: FlowId, tally: Tally) {
         let ledger = self.ledger_mut(id);
-        (ledger.published, ledger.notice) = (tally.truncated(MOST_RANGES), None);
+        ledger.publish_from(ledger.uncut.as_ref().map_or(0, |uncut| uncut.1), tally);
         self.dirty.insert(id);
     }
 
@@ -127,6 +165,13 @@ impl Core {
     pub(super) fn announce(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
         let (ledger, flow) = (self.inbox.ledgers.get_mut(&id)?, self.flows.get(&id)?);
+        let is_cut = ledger.uncut.is_some();
+        if is_cut {
+            if let Some(due) = ledger.announced_at.map(|last| last + PAGES_APART).filter(|&due| due > now) {
+                return Some(due);
+            }
+            ledger.turn_page(flow)?;
+        }
         let settled = ledger.published.arrived();
         let waiting: u64 = flow.dealings.iter().map(|dealing| dealing.has.intersection(&settled).count()).sum();
         if waiting == 0 {
@@ -138,7 +183,7 @@ impl Core {
         }
         ledger.announced_at = Some(now);
         self.pass_notice(id, &settled, None, |core| core.own_notice(id));
-        None
+        is_cut.then(|| now + PAGES_APART)
     }
 
     pub fn retire_ledgers(&mut self) {
