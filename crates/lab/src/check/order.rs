@@ -67,8 +67,8 @@ fn gap_closed_s(case: &Case, task: &Story) -> f64 {
     if troubles.source_lost_s(task).is_finite() {
         return f64::NEG_INFINITY;
     }
-    if troubles.destination_lost_s(task).is_finite() {
-        // The device cannot call it skipped, since it may have run it, but must still let its lifetime end.
+    if troubles.destination_lost_s(task).is_finite() && (task.life.in_doubt || task.life.receipt_s.is_finite()) {
+        // An issuer that knows this outcome no longer lists the task, so the device cannot name it.
         return task.life.skipped_s.min(task.earliest_end_s());
     }
     let issuer_knew_s = troubles.written_as_early_as(task.sent.from, task.life.expired_s).max(task.earliest_end_s());

@@ -25,6 +25,8 @@ pub struct Case {
     pub options: Options,
     /// From here on there are no faults, and the surviving nodes are connected.
     pub(super) heal_s: f64,
+    /// By here every message has its outcome, and the stores are empty.
+    pub(super) settled_s: f64,
     /// Lasts until the heal.
     pub(super) mischief: Mischief,
     /// In each, only `b` hears `a`.
@@ -154,16 +156,28 @@ impl Case {
     }
 
     fn settle(&self, mesh: &mut Mesh) -> Result<Findings, Stuck> {
-        mesh.run_until(self.workload.duration_s - QUIET_S)?;
+        let (quiet_s, mut findings) = (self.workload.duration_s - QUIET_S, Findings::default());
+        if self.settled_s <= quiet_s {
+            self.check_stores(mesh, &mut findings)?;
+        }
+        mesh.run_until(quiet_s)?;
         let before = self.pieces_sent(mesh)?;
+        if self.settled_s > quiet_s {
+            self.check_stores(mesh, &mut findings)?;
+        }
         mesh.run_until(self.workload.duration_s)?;
-        let mut findings = Findings::default();
         for ((node, before), after) in self.workload.nodes.iter().zip(before).zip(self.pieces_sent(mesh)?) {
-            let node = node.id;
             if after > before {
-                let example = || format!("node {node} sent {} pieces in the last minute", after - before);
+                let example = || format!("node {} sent {} pieces in the last minute", node.id, after - before);
                 findings.add(Promise::Settles, "messages still on air", example);
             }
+        }
+        Ok(findings)
+    }
+
+    fn check_stores(&self, mesh: &mut Mesh, findings: &mut Findings) -> Result<(), Stuck> {
+        mesh.run_until(self.settled_s)?;
+        for node in self.workload.nodes.iter().map(|node| node.id) {
             for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default() {
                 let flow = holding.flow;
                 if !holding.held.is_empty() && self.kept_its_disk(flow.source) && self.kept_its_disk(flow.destination) {
@@ -173,7 +187,7 @@ impl Case {
                 }
             }
         }
-        Ok(findings)
+        Ok(())
     }
 
     fn pieces_sent(&self, mesh: &mut Mesh) -> Result<Vec<u64>, Stuck> {
@@ -189,7 +203,12 @@ impl Case {
     }
 
     fn check_outcomes(&self, script: &Script, record: &Record, findings: &mut Findings) {
-        let happened = |msg, kind| record.events.iter().any(|event| event.msg == Some(msg) && event.kind == kind);
+        let happened = |msg, kind| {
+            record
+                .events
+                .iter()
+                .any(|event| event.msg == Some(msg) && event.kind == kind && event.t_s <= self.settled_s)
+        };
         for (sent, msg) in self.workload.messages().zip(0..) {
             if !(self.kept_its_disk(sent.from) && self.kept_its_disk(sent.to) && happened(msg, EventKind::Accepted)) {
                 continue;

@@ -28,7 +28,7 @@ impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let heal_s = *[20.0, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty");
-        let mut draw = Draw { dice, heal_s, workload: Workload { seed, ..Workload::default() } };
+        let mut draw = Draw { dice, heal_s, settled_s: 0.0, workload: Workload { seed, ..Workload::default() } };
         draw.mesh();
         let orders = if seed >= FIRST_DRILL { draw.orders() } else { Vec::new() };
         if orders.is_empty() {
@@ -53,13 +53,24 @@ impl Case {
             twists.retain(|(_, twist)| matches!(twist, Twist::FailWrite(_) | Twist::FailSync(_)));
             draw.workload.traffic.iter_mut().for_each(|row| row.count = 0);
         }
-        Self { workload: draw.workload, options, heal_s, mischief, one_way, twists, timely, orders }
+        Self {
+            workload: draw.workload,
+            options,
+            heal_s,
+            settled_s: draw.settled_s,
+            mischief,
+            one_way,
+            twists,
+            timely,
+            orders,
+        }
     }
 }
 
 struct Draw {
     dice: ChaCha8Rng,
     heal_s: f64,
+    settled_s: f64,
     workload: Workload,
 }
 
@@ -206,9 +217,11 @@ impl Draw {
             self.workload.radios.iter().map(|radio| radio.delay_ms).fold(0.0, f64::max) * bytes as f64 / 4e6;
         let settle_s = if nodes.len() < self.workload.nodes.len() { SETTLE_S + SPREADING_S } else { SETTLE_S };
         let quiet_s = self.heal_s + settle_s + 8.0 * (one_hop_s + round_trips_s);
-        // Lifetimes of an hour end, and questions are renewed, on the hour. What that sends must settle too.
+        // Lifetimes of an hour end, and questions are renewed, on the hour. Only silence waits for that.
         let hour_s = ((quiet_s + QUIET_S) / HOUR_S).floor() * HOUR_S;
-        let end_s = ((quiet_s.max(hour_s + self.heal_s + settle_s) + QUIET_S) / 10.0).ceil() * 10.0;
+        let round_up = |s: f64| (s / 10.0).ceil() * 10.0;
+        let end_s = round_up(quiet_s.max(hour_s + self.heal_s + settle_s) + QUIET_S);
+        self.settled_s = round_up(quiet_s + QUIET_S);
         self.workload.duration_s = end_s;
 
         for index in 1..nodes.len() {

@@ -62,8 +62,9 @@ pub(super) fn play(case: &Case, orders: &[Order]) -> (Mesh, Findings) {
         drill.run_until(at_s);
         drill.take(turn);
     }
-    drill.run_until(case.workload.duration_s);
+    drill.run_until(case.settled_s);
     drill.check_end();
+    drill.run_until(case.workload.duration_s);
     (drill.harness.into_mesh(), drill.findings)
 }
 
