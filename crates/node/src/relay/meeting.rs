@@ -54,7 +54,7 @@ impl Core {
             hubs.into_iter().for_each(|(hub, hop)| self.follow_hub(hub, hop.via));
             self.send_wish();
         }
-        let uplink = self.router.uplinks()[0];
+        let uplink = self.router.uplink();
         if std::mem::replace(&mut self.relay.uplink, uplink) != uplink {
             self.dirty.extend(self.flows.keys());
         }

@@ -121,7 +121,7 @@ impl Router {
     fn choose_exports(&mut self, kind: Kind, unsettled: &BTreeSet<NodeId>) {
         let nearest = self.gradients.nearest(kind);
         if kind == Kind::Carrier {
-            self.nearest_carriers = std::array::from_fn(|rank| nearest.get(rank).copied());
+            self.nearest_carrier = nearest.first().copied();
         }
         for (destination, gradient) in self.gradients.of_mut(kind) {
             let exported = nearest.contains(&destination);

@@ -18,7 +18,6 @@ use crate::quests::Quests;
 use crate::table::{Kind, Table};
 use crate::trails::Trails;
 
-const NEAREST_CARRIERS: usize = Kind::Carrier.places();
 const MOST_QUEUED_GOSSIP: usize = 4096;
 
 /// A way toward a destination.
@@ -63,7 +62,7 @@ pub struct Router {
     serial: Serial,
     neighbours: BTreeMap<NodeId, Neighbour>,
     gradients: Table,
-    nearest_carriers: [Option<NodeId>; NEAREST_CARRIERS],
+    nearest_carrier: Option<NodeId>,
     trails: Trails,
     /// The neighbours that have been told that this node is next to them.
     told_of_me: BTreeSet<NodeId>,
@@ -91,7 +90,7 @@ impl Router {
             serial: Serial::default(),
             neighbours: BTreeMap::new(),
             gradients: Table::default(),
-            nearest_carriers: Default::default(),
+            nearest_carrier: None,
             trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
             told_of_me: BTreeSet::new(),
             quests: Quests::default(),
@@ -123,9 +122,9 @@ impl Router {
         }
     }
 
-    /// The next hops toward this sensor's nearest carriers, the nearest first. Its island drains that way.
-    pub fn uplinks(&self) -> [Option<NodeId>; NEAREST_CARRIERS] {
-        self.nearest_carriers.map(|carrier| Some(self.route(carrier?)?.via))
+    /// The next hop toward this sensor's nearest carrier. Its island drains that way.
+    pub fn uplink(&self) -> Option<NodeId> {
+        Some(self.route(self.nearest_carrier?)?.via)
     }
 
     /// The posts and nearby carriers that can be reached now.
