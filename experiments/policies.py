@@ -16,7 +16,15 @@ from statistics import mean
 from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter
 
-POLICIES = ["epidemic", "prophet", "spray", "spray-plus", "ember-wide", "ember"]
+POLICIES = [
+    "epidemic",
+    "prophet",
+    "spray",
+    "spray-plus",
+    "ember-lean",
+    "ember-wide",
+    "ember",
+]
 KINDS = ["reading", "task"]
 
 

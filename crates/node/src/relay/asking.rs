@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
+use super::plan::FRESH_FOR_MS;
 use crate::core::Core;
 use crate::flow::Dealing;
 use crate::neighbour::lane_of;
@@ -30,8 +31,11 @@ impl Core {
         }
         let mut doubtful = flow.active().without(&flow.vetted).without(&flow.unshared);
         flow.asked.as_ref().inspect(|(asked, _)| doubtful.subtract(asked));
-        // Few copies of a fresh piece are abroad, and on a path that keeps changing it has no time to spare.
-        flow.vetted.add(&doubtful.extract(&flow.fresh));
+        // Few copies of a young piece are abroad, and on a path that keeps changing its custodian has no time to spare.
+        let owed = doubtful.intersection(&flow.custody);
+        let young = flow.among(&owed).rev().take_while(|held| self.clock.age(held.stamp).least < FRESH_FOR_MS);
+        let young: Ranges = young.map(|held| held.seq).collect();
+        flow.vetted.add(&doubtful.extract(&young.union(&flow.fresh)));
         if hop.via == id.destination {
             flow.vetted.add(&doubtful);
         } else if !doubtful.is_empty() {

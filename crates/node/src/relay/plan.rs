@@ -10,7 +10,7 @@ use crate::core::{Core, LinkCall};
 use crate::neighbour::{Errand, Tier};
 use crate::piece::NO_SHARE;
 
-const FRESH_FOR_MS: u64 = 28_000;
+pub(super) const FRESH_FOR_MS: u64 = 28_000;
 /// Depth limits rise with age, and are looked at again this often.
 pub(super) const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
 /// A flow with no pieces is remembered this long, to pass its notices back.
