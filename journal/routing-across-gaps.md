@@ -1,5 +1,7 @@
 # Routing across gaps
 
+The rule for readings, and the `ember-wide` described here, have since been replaced: see [routing-downhill.md](routing-downhill.md).
+
 All runs are `sim`. "Ratio" is mean wait over mean floor, and p99 is seconds over the floor. The seeds here are the
 ones that were tuned on; `docs/figures.md` has new ones.
 

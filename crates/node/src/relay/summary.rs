@@ -103,3 +103,25 @@ fn mix(bits: u64) -> u64 {
     let bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ bits >> 31
 }
+
+#[cfg(test)]
+mod tests {
+    use embermesh_bundle::{Class, Epoch, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn marks_survive_the_air_in_a_few_bytes_each() {
+        let flow = |source| FlowId {
+            destination: NodeId(1),
+            source: NodeId(source),
+            class: Class::Reading,
+            epoch: Epoch::new(u64::from(source) * 7919),
+        };
+        let bytes = (2..402).map(|source| (flow(source), source.into())).collect::<Watermarks>().to_bytes();
+        let marks = Watermarks::from_bytes(&bytes).unwrap();
+        assert!((2..402).all(|source| marks.of(&flow(source)) == u64::from(source)));
+        assert_eq!(marks.of(&FlowId { epoch: Epoch::new(1), ..flow(2) }), 0);
+        assert!(bytes.len() <= 400 * 4, "{}", bytes.len());
+    }
+}

@@ -12,6 +12,7 @@ use super::rogue::{Voice, black_hole, numbers, silent};
 use crate::api::Outcome::Delivered;
 use crate::clock::Age;
 use crate::piece::Piece;
+use crate::relay::Bulletin;
 use crate::tally::Tally;
 use crate::wire::{Answer, Notice, Offer, Purpose, Reason, Record, SharedNotice, Terms};
 
@@ -214,4 +215,17 @@ fn an_outsider_reads_nothing_and_its_replays_change_nothing() {
     mesh.run_for(60);
     assert_eq!(counters(&mut mesh), before);
     assert_eq!((mesh.bodies(1).len(), mesh.bodies(4).len()), (1, 1));
+}
+
+#[test]
+fn only_a_post_can_sign_its_bulletin() {
+    let mut mesh = line();
+    mesh.capture(&[4], silent);
+    let marks = || [(first_of(4, 1, Reading).flow, 1000)].into_iter().collect();
+    let (real, rogues) =
+        (mesh.core(1).keyring.sign_bulletin(marks()), mesh.rogue().voice.keyring.sign_bulletin(marks()));
+    let renamed = Bulletin { post: NodeId(1), ..rogues.clone() };
+    let altered = Bulletin { marks: Default::default(), ..real.clone() };
+    let is_genuine = [real, rogues, renamed, altered].map(|one| mesh.core(4).keyring.is_genuine_bulletin(&one));
+    assert_eq!(is_genuine, [true, false, false, false]);
 }

@@ -134,3 +134,54 @@ impl News {
         self.by_post.entry(post).or_insert(unheard)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const POST: NodeId = NodeId(1);
+
+    fn at(seconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn assert_near(wait_s: Option<f32>, expected_s: f32) {
+        assert!(wait_s.is_some_and(|wait_s| (wait_s / expected_s - 1.0).abs() < 0.05), "{wait_s:?}");
+    }
+
+    /// Touches the post every 400 s for 20,000 s.
+    fn courier() -> News {
+        let mut news = News::new(at(0));
+        for round in 0..=50 {
+            news.reach(&[POST], at(400 * round));
+            news.reach(&[], at(400 * round));
+        }
+        news
+    }
+
+    #[test]
+    fn a_regular_visitor_expects_half_its_round() {
+        assert_near(courier().wait_s(POST, at(20_000)), 200.0);
+    }
+
+    #[test]
+    fn a_node_that_only_hears_of_a_post_adds_the_age_of_what_it_hears() {
+        let mut news = News::new(at(0));
+        (0..=50).for_each(|round| news.hear(&[(POST, 300)], at(400 * round)));
+        assert_near(news.wait_s(POST, at(20_000)), 500.0);
+    }
+
+    #[test]
+    fn a_courier_that_has_parked_soon_stops_looking_quick() {
+        assert!(courier().wait_s(POST, at(21_800)) > Some(450.0));
+    }
+
+    #[test]
+    fn a_carrier_expects_longer_while_it_is_among_remote_sensors() {
+        let mut news = courier();
+        news.pass(&[(POST, 1200)]);
+        assert_near(news.wait_s(POST, at(20_000)), 500.0);
+    }
+}

@@ -1,0 +1,88 @@
+# Readings run downhill
+
+This replaces the rule for readings in [routing-across-gaps.md](routing-across-gaps.md). "Ratio" is mean wait over mean
+floor, p99 is seconds over the floor, and "sends" are transmissions of one reading. *mid* is fleet-day at half the size
+and length. All seeds here were tuned on.
+
+## The problem
+
+On fleet-day seed 1, readings had a ratio of 1.28 and a p99 of 1,237 s, against targets of 1.15 and 600. A count of every
+record showed 18.6 sends a reading, 5.4 of them copies between carriers in direct contact, nearly all to carriers that
+were no better. So the bytes were already being spent, on the wrong copies.
+
+## A model first
+
+A run of fleet-day takes ten minutes, so I wrote a throwaway model that takes a second: steps of 4 s, endless bandwidth,
+each of 25,000 sampled readings followed on its own, a copy costing its hops, and stale copies dying when the post's news
+reaches them.
+
+| fleet-day 1, in the model | ratio | p99 | sends |
+| --- | --- | --- | --- |
+| every hub in earshot | 1.24 | 1,284 | 16 |
+| every hub reached through sensors | 1.07 | 556 | 103 |
+| the same, only from 2 minutes of age | 1.11 | 728 | 93 |
+| the same, only hubs that expect under 1,500 s | 1.09 | 644 | 39 |
+| only hubs with a shorter wait | 1.13 | 804 | 17 |
+| only hubs better than any so far (delegation) | 1.17 | 1,088 | 13 |
+| shorter wait, and left on islands with a shorter wait | 1.09 | 580 | 22 |
+| everything to everyone | 1.03 | 292 | 134 |
+
+Three things surprised me.
+
+- **Holding copies back until a reading is late is poor value**, though the starting design advises it. A late reading has
+  usually been delivered already, and its holder does not know. Raising the limit with age lost in every form that I tried.
+- **Even flooding all hubs barely meets the target.** The last part of the floor belongs to copies left on sensors. The earlier
+  model had found those of little use, but it added them to a flood. Added to a slope, they are the cheapest gain there is:
+  one hop to leave, one to collect.
+- **Knowledge must be pushed.** With notices reaching only those who had offered a piece, stale sends rose from 3 to 14.
+
+Comparing a sensor with a carrier needs one scale, and a sensor never has a route to learn from. The mean age of the
+post's news is that scale, and it also replaced the hearsay penalty and the spells of the old history. For hubs alone it
+was about as good as those (1.14 against 1.13). It needed news to cross islands (p99 552 against 772).
+
+A hill-climb over 22 settings, from nine starts, kept finding the same four: weigh in the sensors being passed, look one
+hub ahead, stop spreading what has been held longer than the wait, and space out the copies left on islands.
+
+## What survived the real node
+
+| change | workload | before | after | kept |
+| --- | --- | --- | --- | --- |
+| slope, swaps and islands | fleet-day 1 | 1.28, 1,237 | 1.18, 808 | yes |
+| copies left on islands | mid 1, 2, 3 | 1.18, 1.22, 1.17 | 1.13, 1.15, 1.14; 10% more bytes | yes |
+| 30% of the wait from the sensors passed | mid 1, 2, 3 | 1.157, 1.190, 1.167 | 1.145, 1.154, 1.145; 5% more bytes | yes |
+| looking one hub ahead, with a "lead" record | fleet-day 1, 2 | 1.158, 1.151 | 1.159, 1.149; 4% more bytes | no |
+| stopping after the wait | fleet-day 1, 2 | 1.151, 1.149 | 1.159, 1.149; 2% fewer bytes | no |
+| 60 s between islands | mid 1, 2, 3 | 1.126, 1.150, 1.134 | 1.145, 1.154, 1.145; 3% fewer bytes | no |
+| a second nearest carrier for each island | mid 1, 2, 3 | | no change; 2% more bytes | removed |
+| sensors know 4 carriers, not 2 | mid 1, 2, 3 | | no change; 8% more bytes | no |
+| hubs 50 to 100 s worse count too | fleet-day 1, 2 | 1.159, 1.149 | 1.147, 1.141; 14% more bytes | as `ember-wide` |
+| direct contact only, no islands | mid 1, 2, 3 | 1.14, 1.17, 1.15; 4.1 bytes a byte-hop | 1.30, 1.34, 1.30; 3.2 | as `ember-lean` |
+| 128 to 1,024 copies | mid 1, 2, 3 | 1.145, 1.154, 1.145 | 1.167, 1.167, 1.153; 7% fewer bytes | 512 to 4,096 |
+
+Only one of the model's four favourites paid. `ember-lean` has about the old default's waits for 30% fewer bytes.
+
+Bulletins were first pushed to any partner whose own was 45 s older. Several partners pushed the same one, and on fleet-day
+they cost as much as they saved. Now the staler side asks one partner, at 100 s: 149 MB became 22 on mid 1. Without them
+fire-day takes 3 to 10% more bytes. I had meant them to be unsigned hints, which are simpler. But a hint spreads, so one
+false mark would have stopped a flow's copies across a region for good.
+
+## What bounds it now
+
+The model gives 1.07 and 457 s on fleet-day 1 to 3, and the node 1.14 and 700 s. I traced every sixteenth reading and
+found the first step of the model's journey that the node had missed. No cause had more than a seventh of the loss. The largest
+were final connections of 4 to 12 s. Some carriers bring 3,000 to 13,000 readings to one, and a chain of 1 Mbit/s
+half-duplex radios passes about 150 a second. The floor counts no bandwidth.
+
+With the field radios 19 times faster, mid 1 to 3 go from 1.13, 1.15 and 1.14 to 1.10 each, and the worst p99 from
+1,132 s to 566 s. So about half of the gap to the model is physical. The rest is discovery and routes, a second or two each
+time. On slow-day seed 2, radios 100 times faster take the ratio from 1.92 to 1.28: a carrier's radio is 86% busy
+taking in ten readings a second.
+
+Bytes and waits cannot both meet their targets this way. Three bytes a byte-hop leaves about 12 sends a reading once files and
+control are paid for, and 7 of those are the last path to the post.
+
+## A loss
+
+In `misleading-full-stores`, 28 of 18,000 readings are still on their way when the run ends, where none were. The mean is
+unchanged. I suspect that hubs no longer hand custody to a better carrier whose store is past the level for copies, and did
+not confirm it.
