@@ -103,6 +103,27 @@ thing. Ten thousand drills found nothing, so I planted bugs and ran 3,000:
 
 The next 24,000 found a cancelled task that ran after a rollback, and a link that carried only one way after a pause.
 
+## A round of reshuffling
+
+Every change to routing or the link changes the timing of every seed, so each full run found a new few. Three were wrong
+answers. A task whose receipt had come was served as `skipped`, by my own new code (66636). And twice a stale task ran,
+because the guess at a restart took the earlier of two clocks, which I had chosen so that a wrong one could not raise
+`overdue` (95956, 125872). The upper bound now takes the later, and `overdue` leaves that part out.
+
+The search never saw receipts stop after 128 holes in a flow, since no case has that many messages. The audit did.
+
 ## What is left
 
-A few seeds in 100,000 fail by lateness or by noise on air, and which ones changes with every change to routing.
+A clean run of the first 100,000 seeds says little, because they are the ones that were fixed. When they all passed, the
+next 30,000 failed 5. These are the kinds that remain, none of them excused:
+
+| seeds | symptom | cause |
+| --- | --- | --- |
+| 70942, 108677 | a large message never arrives | A 128 kB relay must hold all that passes through its destination's memory, beside mirrors. |
+| 109698 | a large task is never accepted | Its source is full of large tasks in doubt, and keeps them. |
+| 127469 | readings 4 s late | 200 kB through two 128 kB relays at 29% loss. |
+| 120750 | no second copy in time | 20 kbit/s, with 30% of datagrams up to 20 s late. |
+| 40105 | copies sent after 35 quiet minutes | Not traced. |
+| 1000072945 | a lane between two radios stalls | Not traced. |
+| 1000030521 | an order runs twice | [Both ends lost their disks.](lost-keys.md#what-cannot-be-closed) |
+| 1000080310 | an old task runs after a new one | Both lost their disks, and the application asked for it. |

@@ -29,6 +29,8 @@ pub fn digest(key: &str) -> Digest {
 pub trait Keyed: Wire + Copy {
     /// Counted while the node runs, so a long outage does not use it up.
     const KEPT_FOR_MS: u64;
+    /// Younger keys stay even in a small store, which then fills and refuses.
+    const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 0;
     const STORE_BYTES_PER_KEY: u64;
 
     fn to_note(batch: KeyBatch<Self>) -> Note;
@@ -36,6 +38,7 @@ pub trait Keyed: Wire + Copy {
 
 impl Keyed for MessageId {
     const KEPT_FOR_MS: u64 = 3_600_000;
+    const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 60_000;
     const STORE_BYTES_PER_KEY: u64 = 1024;
 
     fn to_note(batch: KeyBatch<Self>) -> Note {
@@ -107,8 +110,10 @@ impl<V: Keyed> Keys<V> {
         let most = (vault.store().capacity_bytes() / V::STORE_BYTES_PER_KEY).clamp(FEWEST_KEPT, MOST_KEPT) as usize;
         let latest_ms = self.oldest_first.back().map_or(0, |(at, ..)| *at);
         while let Some((_, keys, twins)) = self.oldest_first.pop_front_if(|(at, keys, _)| {
+            let age_ms = clock.steady_ms().saturating_sub(*at);
+            let most = if age_ms < V::NEVER_CROWDED_OUT_WITHIN_MS { MOST_KEPT as usize } else { most };
             let crowded_out = self.values.len().saturating_sub(keys.len()) >= most && *at < latest_ms;
-            crowded_out || clock.steady_ms().saturating_sub(*at) > V::KEPT_FOR_MS
+            crowded_out || age_ms > V::KEPT_FOR_MS
         }) {
             keys.iter().for_each(|key| _ = self.values.remove(key));
             vault.erase(twins);

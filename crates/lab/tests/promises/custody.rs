@@ -49,6 +49,20 @@ fn a_second_copy_that_was_confirmed_survives_a_failed_write_or_sync_and_a_power_
 }
 
 #[test]
+fn a_busy_small_node_keeps_a_key_for_a_minute() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+    mesh.connect(1, 2);
+    mesh.run_for(20.0);
+    let with_key = |key: u32| submit(envelope(1, Class::Reading, Some(&key.to_string())));
+    let first = accepted(mesh.call(2, with_key(0)));
+    for key in 1..250 {
+        accepted(mesh.call(2, with_key(key)));
+        mesh.run_for(0.2);
+    }
+    assert_eq!(accepted(mesh.call(2, with_key(0))), first);
+}
+
+#[test]
 fn a_retry_under_the_same_key_yields_the_same_message_after_a_power_cut() {
     let mut mesh = pair();
     let first = accepted(mesh.call(2, submit(envelope(1, Class::Reading, Some("a")))));
