@@ -7,8 +7,8 @@ and length. All seeds here were tuned on.
 ## The problem
 
 On fleet-day seed 1, readings had a ratio of 1.28 and a p99 of 1,237 s, against targets of 1.15 and 600. A count of every
-record showed 18.6 sends a reading, 5.4 of them copies between carriers in direct contact, nearly all to carriers that
-were no better. So the bytes were already being spent, on the wrong copies.
+record showed 18.6 sends a reading, 5.4 of them copies between carriers in direct contact, which after a minute or
+five went to nearly any carrier. So the bytes were already being spent, on the wrong copies.
 
 ## A model first
 

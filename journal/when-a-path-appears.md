@@ -9,7 +9,7 @@ pieces were still wanted, every one was told yes, and each sent them as far as t
 that held the pieces itself also answered yes, on the ground that an offer to it costs nothing. That is true only of its neighbours.
 
 Now a go-ahead names pieces, and goes to the first who asks. Silence is the refusal, so a lost record costs time and
-nothing else. Pieces that were cleared also skip the offer at each hop. With a change to the link that landed beside it, mid 1 went
+nothing else. Pieces that were cleared also skip the offer at each hop. With other changes of the same hour, mid 1 went
 from 3,867 MB to 3,682.
 
 | patience | mid 1, 2, 3: ratio | MB | |
