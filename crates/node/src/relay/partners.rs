@@ -1,6 +1,8 @@
 //! Whom a node swaps copies with. A hub's partners are the sensors that it hears, and the hubs that it reaches
 //! directly or through sensors alone. A sensor's are the hubs that it hears.
 
+use std::time::Duration;
+
 use embermesh_bundle::{Instant, NodeId, Role, wire_struct};
 use embermesh_routing::{Encounter, Profile};
 
@@ -8,6 +10,7 @@ use super::ROUTES_SETTLE;
 use super::wishes::{STANDS_FOR, Standing};
 use crate::core::Core;
 
+const CARD_LASTS: Duration = Duration::from_secs(600);
 const MOST_PARTNERS: usize = 256;
 
 /// What a node says of itself, in a hello or a wish.
@@ -37,6 +40,11 @@ pub(super) struct Partner {
 impl Partner {
     pub fn encounter(&self, peer: NodeId) -> Encounter<'_> {
         Encounter { peer, role: self.role, profile: &self.profile }
+    }
+
+    /// Waits drift, so a card that has not been renewed stops being worth acting on.
+    pub fn is_current(&self, now: Instant) -> bool {
+        now - self.heard_at < CARD_LASTS
     }
 
     pub fn is_direct(&self) -> bool {

@@ -178,7 +178,7 @@ impl Core {
     }
 
     fn next_page(&self, peer: NodeId) -> Option<Manifest> {
-        let partner = self.relay.partners.get(&peer)?;
+        let partner = self.relay.partners.get(&peer).filter(|partner| partner.is_current(self.now()))?;
         let offered = self.relay.swaps.by_place.get(&partner.place).map(|swap| &swap.offered);
         let is_out_of_reach = |&post: &NodeId| {
             ![self.me, peer].contains(&post) && self.keyring.is_post(post) && self.router.route(post).is_none()
