@@ -25,6 +25,12 @@ was new, and a young one never asks. Patience is 2.5 s.
 A test with two holders then found that the second still sent 26 of 40 pieces. A busy flow got a notice only every 3 s, just
 after its patience ran out. Notices now come every 1.5 s.
 
+## Short connections
+
+A path to the post often lasts 4 to 12 s, and breaks at the carrier's end. I expected to gain by letting the first sensors queue
+more, so that the load would be past the break in time. Queues of 3 and 10 s in place of 0.6, a longer queue only for passing
+carriers, and detours for every flow however small each moved the ratio on mid 1 to 3 by 0.006 or less, both ways. None was kept.
+
 ## Files on long routes
 
 Files were 4.9 of fleet-day's 16 GB: each byte was sent 10 times, though the best-placed piece of a file crossed 5.7 links. A drone
