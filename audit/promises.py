@@ -228,9 +228,9 @@ def task_order(history: History) -> Findings:
             next_ran = min(next_ran, ran)
 
 
-def deadline(history: History, story: Story, since: float) -> float:
+def deadline(history: History, sender: int, receiver: int, since: float) -> float:
     """When the 30 s are first up, on a path that has existed for 60 s and still does."""
-    spans = history.faults.connected(story.source, story.destination)
+    spans = history.faults.connected(sender, receiver)
     dues = ((max(start + PATH_S, since) + DELIVERY_S, end) for start, end in spans)
     return next((due for due, end in dues if due <= end), inf)
 
@@ -238,15 +238,25 @@ def deadline(history: History, story: Story, since: float) -> float:
 def prompt_delivery(history: History) -> Findings:
     """Once a path has existed for 60 s, messages are taken and arrive within 30 s."""
     for story in history.stories:
-        if not story.earlier_try and story.accepted > deadline(
-            history, story, story.offer["t"]
-        ):
+        ends = story.source, story.destination
+        taken_by = deadline(history, *ends, story.offer["t"])
+        if not story.earlier_try and story.accepted > taken_by:
             yield "refused on a connected path", story
         if history.source_forgot(story) and may_be_lost(history, story):
             continue
-        due = deadline(history, story, story.accepted)
+        due = deadline(history, *ends, story.accepted)
         if due <= story.earliest_end and min(story.delivered, story.skipped) > due:
             yield "late on a connected path", story
+
+
+def prompt_receipts(history: History) -> Findings:
+    """The same holds for a receipt, on the way back."""
+    for story in history.stories:
+        since = max(story.delivered, story.accepted)
+        due = deadline(history, story.destination, story.source, since)
+        # `reports_come` judges one that never came.
+        if due < story.reported("delivered") < inf:
+            yield "late receipt on a connected path", story
 
 
 def nothing_is_left(history: History) -> Findings:
@@ -301,5 +311,6 @@ CHECKS: list[Callable[[History], Findings]] = [
     reports_come,
     task_order,
     prompt_delivery,
+    prompt_receipts,
     nothing_is_left,
 ]

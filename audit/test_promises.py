@@ -106,6 +106,7 @@ class Checks(unittest.TestCase):
             ),
             "word of another node's message": ([RECEIPT | {"node": 2}], [RECEIPT]),
             "delivered, and skipped": ([delivered(9, "short")], []),
+            "late receipt on a connected path": ([RECEIPT | {"t": 92}], [RECEIPT]),
             "exited": ([event(9, "exited", 3, code=101)], []),
         }
         for what, (add, remove) in planted.items():

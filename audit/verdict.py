@@ -65,7 +65,8 @@ def _describe(history: History) -> None:
         "sent along a path 60 s old": Counter(
             story.offer["class"]
             for story in history.stories
-            if deadline(history, story, story.accepted) == story.accepted + DELIVERY_S
+            if deadline(history, story.source, story.destination, story.accepted)
+            == story.accepted + DELIVERY_S
         ),
     }
     for name, tally in tallies.items():
