@@ -19,30 +19,62 @@ The verdict prints how often each promise was put to the test, which is how that
 
 ## What it found
 
-No run is known to have lost an accepted message without a stated excuse. None delivered one twice or gave a false final report.
+No run is known to have lost an accepted message without a stated excuse. None delivered one id twice or gave a false final report.
 
 | finding | outcome |
 | --- | --- |
 | Settling `lacks` handed over one issuer's tasks in the order of their epochs' random names, not as issued. | Fixed. |
-| A `lacks` task ran after a later task that had passed it while it was in doubt. | Fixed: it is now skipped. |
+| A `lacks` task ran after a later task that had passed it while it was in doubt. | Fixed: [later tasks wait](tasks-in-doubt.md). |
 | A message in doubt whose lifetime is over gets no final report, and cannot be settled. | Stated as a limit. |
 | A rolled-back sensor still owed 74 delivered readings after 220 s. | Within the stated limit on mirrors of what was in doubt. |
 | A relay still owed an overtaken task 378 s after it was accepted (`--seed 5 --rounds 3`). | Not diagnosed. It costs space until the lifetime ends. The same seed passed at `3dc495f`. |
 | A rolled-back source raised `overdue` for readings that had been delivered, and nothing followed (`--seed 6`). | Fixed: it settles as `in_doubt`. |
-| Three readings stalled on a mesh that was whole from 68 s. One arrived at 201 s, and two had not by 255 s (`--seed 6`, `3dc495f`). | **Open**: it breaks the 60 s / 30 s promise. |
+| Three readings stalled on a mesh that was whole from 68 s. One arrived at 201 s, and two had not by 255 s (`--seed 6`, `3dc495f`). | Fixed: [a chain of holders ended in one that did not act](chains-and-probes.md). |
+| After a post's outage of 130 s, receipts stopped for good on an idle mesh: 1,128 were missing, and five sensors each kept about 1,500 delivered readings (`--seed 2 --outage-s 130`, `ca44284`). | RECEIPTS |
+| A sensor with a 128 kB store forgot a key in 5.4 s, and an alert was delivered twice with no disk lost (`--seed 12 --rounds 3`). | Within the stated limit on keys, but short of the design, which keeps a key for a stated *time*. The verdict counts it. |
+| A post that had been replaced twice kept 31 kB of a delivered file, and the relay that held all of it never sent the rest (`--seed 6 --rounds 3`, `5d82318`). | **Open**. It costs space until the lifetime ends, and the audit fails on it. |
 
-In that stall the source and a neighbour still held the readings, the source had a route to the post, and it had marked an
-honest neighbour as suspect. They were accepted at 57 to 60 s, when the small relay on their way was killed twice, and their
-post was rolled back at 66 s. It depends on timing: an earlier run of that seed did not show it.
+The receipts stopped after 128 runs of delivered readings in each flow, which is all that a notice holds. A fifth of the
+readings had expired in between. The rest were to be told once the floor rose, but only a new message raised it.
 
-At `c0be61b`, seed 1 kept every promise in its one run, and seed 6 in four of seven. The other three were stopped at about
-105 s, before the promise fell due at 158 s. They still lacked a file, a file and seven readings, and those listed were
-again accepted at 59 s, where a passing run has everything by 86 s. It looks like the same stall; several runs of
-`--seed 6` at once should show it.
+Seed 6 shows the stalled chain only on some runs, so the old code was run as a control. At `140609f` a file accepted at
+59 s stalled in two of four runs. From `ca44284` on, nothing stalled in SIXES.
 
-Two of those limits fall short of the plain promise that a task is skipped only after its predecessor is reported expired.
-After a device loses its disk, later tasks pass those in doubt, and a task that was passed is skipped within its lifetime.
-The issuer is told both times. The checks excuse exactly that, and the first record still fails them for the two bugs.
+## A retry is one message
+
+The application repeats its last key after each call that is cut off. After a lost disk that gets a new id, and the first
+audit demanded that both ids be delivered. Once the node [recognised such retries](lost-keys.md), the audit failed. The
+audit was wrong: it demanded a duplicate, and could not see one.
+
+Leaving the second ids out of the record would have passed too, but would not check their receipts. So each id keeps its
+own story, and shares only the delivery or the skip. On seed 6, of 20 retries under a new id:
+
+| | recognised | small reading, first try answered | both disks lost | no excuse |
+| --- | --- | --- | --- | --- |
+| `140609f` | 0 | 5 | 1 | 14 |
+| `ca44284` | 15 | 4 | 1 | 0 |
+
+The two excuses stand because the design recognises duplicates by sequence number, and does not say that a key outlives its disk.
+
+## The audit's excuses, reviewed
+
+The audit's first author widened its checks after failures. A second held each against the brief and the design.
+
+| excuse | verdict | now |
+| --- | --- | --- |
+| A task in doubt may be passed, and then skipped within its lifetime. | Looser than the brief. | Gone. The old code fails on it in four runs of four. |
+| Any task lost with its issuer's disk may be skipped or passed. | Too wide. | Only once a task from after the loss runs. |
+| `in_doubt` is final once the lifetime is over. | True, but too wide. | Not if the application settled it in time. |
+| A cancelled message has 10 s to be `overdue`. | Looser than the design. | Gone; no run needed it. |
+| Doubt may take in what was accepted 60 s after a loss. | Too wide for these links. | 10 s. |
+| Newer keys may push a key out. | Looser than the design, and stated. | Kept, and counted in the verdict. |
+| A mirror of what was in doubt, or part of a burnt file, may linger. | Nothing promises otherwise. | Kept. |
+
+One excuse is new: a task that ran before its device lost its disk may be served as `skipped` once its lifetime is over.
+The design wants that entry before any task is passed.
+
+The largest gap was in the faults. They come so thickly that no path was ever 60 s old while the load ran, so no fresh
+message was held to the 30 s. `--outage-s 130` holds 3,800 to 6,800 to it, and found the stalled receipts on its first run.
 
 ## On separate machines
 
@@ -76,6 +108,7 @@ emulator on a fifth. It was run once, and the reference judge found nothing brok
 - It demanded that every store empty. Nobody can know that the rest of a file burnt with its source.
 - It gave a cancelled message 4 s to be `overdue`. The stated limit is 10 s.
 - It knew no limit on keys. On separate machines a retry came 110 keys later at a node that keeps 100, as stated.
+- It forbade part of a burnt file to linger once a retry of that file had arrived. Nothing promises that.
 - Three runs lost a node to SIGHUP: they were started in the background of a shell that ended while that node was paused.
   The audit reported it as a node that ended by itself, which was true. Use `setsid`.
 
@@ -93,3 +126,26 @@ emulator on a fifth. It was run once, and the reference judge found nothing brok
 | Searched messages are capped at a third of their destination's store. | It narrows the search, to a stated limit. Without the cap, 6 of 3,000 seeds failed, only by not settling; the first has a 300 kB file. | |
 
 The parsers' and the geometry's property tests also pin their seeds. Nothing in the log says that they ever failed.
+
+### A second review
+
+It covers every change to a test or checker from `140609f` to `REVIEWED`, and the earlier ones that nobody had reviewed.
+
+| change | verdict | now |
+| --- | --- | --- |
+| The link's relay test: its bound on the stock went from 1.7 to 2.2 s. | Loosened, in step with the stock, which went from 1.5 to 2 s. The stock then fell to 1.8 s, and the bound stayed. Its first draft was never committed, so that cannot be compared. | The bound is 2 s. |
+| Security: a rotated key is now announced; the rogue's own flows have floor 0; it can claim any role. | As strict. These are the corrections that the log and the journal show; any made before the first commit cannot be compared. | |
+| `fill` stops after 20,000. | As strict: it then panics. | |
+| `two_full_nodes_take_each_others_messages` stops after 1,000. | Loosened: it passes if a node never fills. | NOW5 |
+| `orphan_duty` passes over a reading that was ever owed by no disk. | Loosened beyond its reason, which was half a reading. A whole one that survives as a spare copy is no longer demanded. | NOW1 |
+| The exhaustive check knows messages by body. | Stricter on duplicates, and it wipes in mid-submit. Loosened on ids: a key forgotten in a plain crash would pass. | NOW2 |
+| It allows "delivered and skipped" at a wiped destination. | Loosened. The design needs that for tasks, but it covers every class. | NOW3 |
+| Its application settles doubt. | As strict. The lab's applications still never settle. | |
+| The fault search's quiet minute avoids the hour. | The test was wrong, but cases of an hour or more also get some minutes longer to settle. | NOW4 |
+| A drill's device leaves `skipped` ids unsettled. | A new duty for applications, stated in `docs/api.md`. The checks are unchanged. | |
+| The order checkers at a wiped device; six tests of waiting for one of overtaking; a cancelled message's `skipped` entry. | Stricter. | |
+| Two routing tests made their searches urgent. | Loosened: no other search was held to their bounds. | They run both kinds. |
+| A roll call's count of records went from 198 to 396. | The cost has doubled, with a second call by design. The count is still exact, and independent of the number of callers. | |
+| The link's wire tests and fuzzers follow the new format. | As strict, for that format. They no longer draw stale acknowledgements, which are dropped unread, or a frame overtaken by more than 64. | |
+| A lone record's sizes; chaos with both radios; the 270 s flap test no longer ignored. | Stricter. | |
+| The roster's file; redb on a simulated disk; a test of floods that moved; new fields in literals. | As strict. | |
