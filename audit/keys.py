@@ -5,6 +5,7 @@ from math import inf
 from .fleet import cap_bytes
 from .history import History, Story
 
+KEPT_AT_LEAST_S = 60
 PUSHED_OUT = "key pushed out by newer ones"
 
 
@@ -13,13 +14,14 @@ def excuse_for_new_id(history: History, retry: Story) -> str | None:
     assert first
     if any(loss.start <= retry.accepted for loss in history.source_forgot(first)):
         return "key lost with its disk"
+    if retry.accepted - first.tried < KEPT_AT_LEAST_S:
+        return None
     newer_keys = sum(
         story.source == first.source and first.tried < story.accepted < retry.accepted
         for story in history.stories
         if story is not first
     )
-    # A store's capacity is four fifths of its cap.
-    if newer_keys >= max(64, cap_bytes(first.source) * 4 // 5 // 1024):
+    if newer_keys >= max(64, cap_bytes(first.source) // 1280):
         return PUSHED_OUT
     return None
 

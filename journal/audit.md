@@ -30,15 +30,16 @@ No run is known to have lost an accepted message without a stated excuse. None d
 | A relay still owed an overtaken task 378 s after it was accepted (`--seed 5 --rounds 3`). | Not diagnosed. It costs space until the lifetime ends. The same seed passed at `3dc495f`. |
 | A rolled-back source raised `overdue` for readings that had been delivered, and nothing followed (`--seed 6`). | Fixed: it settles as `in_doubt`. |
 | Three readings stalled on a mesh that was whole from 68 s. One arrived at 201 s, and two had not by 255 s (`--seed 6`, `3dc495f`). | Fixed: [a chain of holders ended in one that did not act](chains-and-probes.md). |
-| After a post's outage of 130 s, receipts stopped for good on an idle mesh: 1,128 were missing, and five sensors each kept about 1,500 delivered readings (`--seed 2 --outage-s 130`, `ca44284`). | RECEIPTS |
-| A sensor with a 128 kB store forgot a key in 5.4 s, and an alert was delivered twice with no disk lost (`--seed 12 --rounds 3`). | Within the stated limit on keys, but short of the design, which keeps a key for a stated *time*. The verdict counts it. |
-| A post that had been replaced twice kept 31 kB of a delivered file, and the relay that held all of it never sent the rest (`--seed 6 --rounds 3`, `5d82318`). | **Open**. It costs space until the lifetime ends, and the audit fails on it. |
+| After a post's outage of 130 s, receipts stopped for good on an idle mesh: 1,128 were missing, and five sensors each kept about 1,500 delivered readings (`--seed 2 --outage-s 130`, `ca44284`). | Fixed. Five of five such runs failed before, and none of five after. |
+| A sensor with a 128 kB store forgot a key in 5.4 s, and an alert was delivered twice with no disk lost (`--seed 12 --rounds 3`). | Fixed: every key is kept for a minute. |
+| A post that had been replaced twice kept 31 kB of a delivered file, and the relay that held all of it never sent the rest (`--seed 6 --rounds 3`, `5d82318`). | **Open**. It costs space until the lifetime ends, and the audit fails on it, in two runs of two. |
+| An issuer was rolled back to a copy taken as it accepted a task. It reported `overdue`, then `in_doubt`, although it had reported `delivered` and the device had lost nothing (3 runs of 51). | **Open**. It is a stated limit, but the design has `overdue` settle as `delivered` or `expired`, so the audit does not excuse it. |
 
 The receipts stopped after 128 runs of delivered readings in each flow, which is all that a notice holds. A fifth of the
 readings had expired in between. The rest were to be told once the floor rose, but only a new message raised it.
 
 Seed 6 shows the stalled chain only on some runs, so the old code was run as a control. At `140609f` a file accepted at
-59 s stalled in two of four runs. From `ca44284` on, nothing stalled in SIXES.
+59 s stalled in two of four runs. From `ca44284` on, nothing stalled in its 22 runs.
 
 ## A retry is one message
 
@@ -67,7 +68,7 @@ The audit's first author widened its checks after failures. A second held each a
 | `in_doubt` is final once the lifetime is over. | True, but too wide. | Not if the application settled it in time. |
 | A cancelled message has 10 s to be `overdue`. | Looser than the design. | Gone; no run needed it. |
 | Doubt may take in what was accepted 60 s after a loss. | Too wide for these links. | 10 s. |
-| Newer keys may push a key out. | Looser than the design, and stated. | Kept, and counted in the verdict. |
+| Newer keys may push a key out. | Looser than the design, and stated. | Only once it is a minute old. |
 | A mirror of what was in doubt, or part of a burnt file, may linger. | Nothing promises otherwise. | Kept. |
 
 One excuse is new: a task that ran before its device lost its disk may be served as `skipped` once its lifetime is over.
@@ -129,19 +130,19 @@ The parsers' and the geometry's property tests also pin their seeds. Nothing in 
 
 ### A second review
 
-It covers every change to a test or checker from `140609f` to `REVIEWED`, and the earlier ones that nobody had reviewed.
+It covers every change to a test or checker from `140609f` to `a31057b`, and the earlier ones that nobody had reviewed.
 
 | change | verdict | now |
 | --- | --- | --- |
 | The link's relay test: its bound on the stock went from 1.7 to 2.2 s. | Loosened, in step with the stock, which went from 1.5 to 2 s. The stock then fell to 1.8 s, and the bound stayed. Its first draft was never committed, so that cannot be compared. | The bound is 2 s. |
 | Security: a rotated key is now announced; the rogue's own flows have floor 0; it can claim any role. | As strict. These are the corrections that the log and the journal show; any made before the first commit cannot be compared. | |
 | `fill` stops after 20,000. | As strict: it then panics. | |
-| `two_full_nodes_take_each_others_messages` stops after 1,000. | Loosened: it passes if a node never fills. | NOW5 |
-| `orphan_duty` passes over a reading that was ever owed by no disk. | Loosened beyond its reason, which was half a reading. A whole one that survives as a spare copy is no longer demanded. | NOW1 |
-| The exhaustive check knows messages by body. | Stricter on duplicates, and it wipes in mid-submit. Loosened on ids: a key forgotten in a plain crash would pass. | NOW2 |
-| It allows "delivered and skipped" at a wiped destination. | Loosened. The design needs that for tasks, but it covers every class. | NOW3 |
+| `two_full_nodes_take_each_others_messages` stops after 1,000. | Loosened: it passes if a node never fills. | It asserts that both fill. |
+| `orphan_duty` passes over a reading that was ever owed by no disk. | Loosened beyond its reason, which was half a reading. A whole one that survives as a spare copy is no longer demanded. | Only readings of several pieces. |
+| The exhaustive check knows messages by body. | Stricter on duplicates, and it wipes in mid-submit. Loosened on ids: a key forgotten in a plain crash would pass. | By id, unless the source was wiped. |
+| It allows "delivered and skipped" at a wiped destination. | Loosened. The design needs that for tasks, but it covers every class. | Tasks only. |
 | Its application settles doubt. | As strict. The lab's applications still never settle. | |
-| The fault search's quiet minute avoids the hour. | The test was wrong, but cases of an hour or more also get some minutes longer to settle. | NOW4 |
+| The fault search's quiet minute avoids the hour. | The test was wrong, but cases of an hour or more also get some minutes longer to settle. | Only silence waits for the hour. |
 | A drill's device leaves `skipped` ids unsettled. | A new duty for applications, stated in `docs/api.md`. The checks are unchanged. | |
 | The order checkers at a wiped device; six tests of waiting for one of overtaking; a cancelled message's `skipped` entry. | Stricter. | |
 | Two routing tests made their searches urgent. | Loosened: no other search was held to their bounds. | They run both kinds. |
