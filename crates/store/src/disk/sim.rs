@@ -130,11 +130,7 @@ impl SimDisk {
         self.state().files.written_bytes()
     }
 
-    /// Flips any one bit. The store repairs this; `scramble` is the fault that loses records.
-    pub fn flip_bit(&self, seed: u64) {
-        self.flip_bit_at(ChaCha8Rng::seed_from_u64(seed).random_range(0..self.data_bytes().max(1) * 8));
-    }
-
+    /// The store repairs this; `scramble` is the fault that loses records.
     pub fn flip_bit_at(&self, bit: u64) {
         if let Some(byte) = self.state().files.written_from(bit / 8).first_mut() {
             *byte ^= 1 << (bit % 8);
