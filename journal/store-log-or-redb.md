@@ -79,8 +79,9 @@ is the adapter's table of lengths.
 ## The choice
 
 The log. The cap decides it: redb broke that promise on two of three seeds of chaos, and with both stores holding records
-up to 80% of the cap, its file reached 4.3 and 2.1 times the cap. A copy-on-write tree needs new pages even to delete, and we found no bound that we could promise. Flash wear is second: five
-times the pages for each reading. We did not test redb under damage or on a full disk.
+up to 80% of the cap, its file reached 4.3 and 2.1 times the cap. A copy-on-write tree needs new pages even to delete, and
+we found no bound that we could promise. Flash wear is second: five times the pages for each reading. We did not
+test redb under damage or on a full disk.
 
 ## Wrong guesses
 
