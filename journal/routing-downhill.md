@@ -81,6 +81,21 @@ taking in ten readings a second.
 Bytes and waits cannot both meet their targets this way. Three bytes a byte-hop leaves about 12 sends a reading once files and
 control are paid for, and 7 of those are the last path to the post.
 
+## Files that must cross the fleet
+
+A file has at most four copies, and moved its last only to a carrier with less than half the wait. After a change of shift, when a
+drone's post is no longer on its round, 12 of 32 files never arrived in five hours, and disks grew all day. Waits fall too gently
+from one carrier to the next for that rule.
+
+| the last copy moves on at | files delivered; mean wait | mid 1: mean wait; MB |
+| --- | --- | --- |
+| half the wait | 20; 4,390 s | 223 s; 3,694 |
+| 0.7 | 28; 2,463 s | 205 s; 3,599 |
+| 0.85, chosen | 29; 1,910 s | 200 s; 3,622 |
+| any shorter wait | 30; 1,859 s | 200 s; 3,629 |
+
+I had expected each move to cost bytes. It saves them, since the file then takes fewer long routes through sensors.
+
 ## A loss
 
 In `misleading-full-stores`, 28 of 18,000 readings are still on their way when the run ends, where none were. The mean is

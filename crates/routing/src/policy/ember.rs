@@ -18,6 +18,8 @@ const LEFT_UP_TO: f32 = 0.9;
 const COLLECTED_UP_TO: f32 = 1.5;
 /// With nothing to go by, a reading first gets this long to find a route.
 const BLIND_AFTER: Duration = Duration::from_secs(30);
+/// A file has too few copies to cross the fleet by halving, so its last moves on to a wait this much shorter.
+const HANDED_OVER_UP_TO: f32 = 0.85;
 const WIDE_SLACK_S: f32 = 75.0;
 
 /// Tasks and alerts are few, go only to hubs, and may have to cross the whole fleet, which no halving reaches.
@@ -71,7 +73,10 @@ impl Ember {
             _ if much_better => Some(Appetite { min_age: Duration::ZERO, hand_over: other.role.is_carrier() }),
             _ if !other.profile.roaming => None,
             _ if self.role == Role::Sensor => after(0),
-            (Some(mine), Some(theirs)) if theirs < mine => after(0),
+            (Some(mine), Some(theirs)) if theirs < mine => Some(Appetite {
+                min_age: Duration::ZERO,
+                hand_over: other.role.is_carrier() && theirs < mine * HANDED_OVER_UP_TO,
+            }),
             (Some(mine), Some(theirs)) if theirs < 2.0 * mine + 600.0 => after(60),
             (None, _) => after(60),
             _ => after(300),
