@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges};
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use embermesh_store::RecordId;
 
 use crate::piece::messages_of;
@@ -28,6 +28,11 @@ impl Lobby {
 
     pub fn let_in(&mut self, id: MessageId, pieces: Ranges, bytes: u64) {
         self.guests.insert(id, (pieces, bytes));
+    }
+
+    /// The store has found room for this piece after all.
+    pub fn leave_out(&mut self, flow: FlowId, seq: Seq) {
+        self.guests.range_mut(messages_of(flow)).for_each(|(_, (pieces, _))| pieces.remove(seq..seq + 1));
     }
 
     pub fn see_out(&mut self, id: MessageId) {

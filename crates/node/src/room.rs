@@ -97,7 +97,9 @@ impl Core {
             let is_on_its_way = purpose == Purpose::Forward && self.router.route(id.destination).is_some();
             // What fills the store may be waiting for exactly this: later tasks, or another full node's messages.
             let unblocks = match flow {
-                Some(flow) if ends_here => flow.held.last().is_none_or(|last| first < last),
+                Some(flow) if ends_here => {
+                    flow.held.last().is_none_or(|last| first < last) || is_mid_message(flow, first)
+                }
                 Some(flow) => {
                     let is_lowest = |pieces: Ranges| pieces.first().map(|lowest| first < lowest);
                     // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.

@@ -43,7 +43,7 @@ seeds! {
     no_task_passes_one_that_is_in_doubt: [83788, 30272],
     a_full_node_can_still_list_a_task_as_in_doubt: [72147],
     a_full_relay_does_not_ask_for_what_it_will_refuse: [71124],
-    a_relay_finds_room_for_the_end_of_a_message_that_it_must_hold_whole: [4343, 33929, 59743, 78080, 89132],
+    a_relay_finds_room_for_the_end_of_a_message_that_it_must_hold_whole: [4343, 33929, 59743, 70942, 108_677, 78080, 89132],
     readings_that_were_turned_away_are_not_tried_again_and_again: [94135],
     a_cancelled_task_that_comes_back_in_doubt_does_not_run: [1_000_031_203, 1_000_031_863, 1_000_033_908],
     half_a_reading_is_not_demanded: [72186],

@@ -71,6 +71,12 @@ impl Core {
         if !self.is_arriving(id, piece.seq) && !self.vault.lobby.pieces_of(id).contains(piece.seq) {
             self.begin_arrival(id, piece, age)?;
         }
+        // The last relay must hold whatever is not signed for, so as little as possible goes to the lobby.
+        if self.vault.lobby.pieces_of(id).contains(piece.seq)
+            && self.admit_whole(Arrival::Ordinary, piece.sealed.len() as u64).is_ok()
+        {
+            self.vault.lobby.leave_out(id, piece.seq);
+        }
         self.inbox.marks.extend(piece.head.mark.map(|mark| (MessageId { flow: id, seq: piece.seq }, mark)));
         Ok(())
     }
