@@ -2,9 +2,12 @@
 
 use embermesh_bundle::{Ranges, Seq, wire_struct};
 
+/// A source that returns on an old disk asks again about what it once knew.
+const RANGES_KEPT_BELOW_THE_FLOOR: usize = 4;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
-    /// The source already knows every outcome below this, so they have been forgotten.
+    /// The source already knows every outcome below this, so all but the latest have been forgotten.
     pub floor: Seq,
     pub delivered: Ranges,
     pub expired: Ranges,
@@ -36,8 +39,10 @@ impl Tally {
 
     pub fn raise_floor(&mut self, floor: Seq) {
         self.floor = self.floor.max(floor);
-        for set in [&mut self.delivered, &mut self.expired, &mut self.in_doubt] {
-            set.remove(0..floor);
+        self.in_doubt.remove(0..floor);
+        for set in [&mut self.delivered, &mut self.expired] {
+            let below = set.iter().take_while(|range| range.end <= floor).count();
+            set.split_lowest(below.saturating_sub(RANGES_KEPT_BELOW_THE_FLOOR));
         }
     }
 

@@ -185,6 +185,19 @@ fn an_old_disk_at_the_issuer_reruns_nothing_and_stalls_nothing() {
 }
 
 #[test]
+fn an_old_disk_at_the_issuer_hears_again_how_a_task_ended() {
+    let mut mesh = pair();
+    let first = mesh.task(1, 2, 60.0);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.meet(1, 2, 30.0);
+    mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 60.0);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.outcomes(first), [Delivered, Overdue, Delivered]);
+}
+
+#[test]
 fn tasks_that_were_in_doubt_run_in_the_order_issued() {
     let mut mesh = pair();
     let mut tasks = Vec::new();
