@@ -115,15 +115,15 @@ The search never saw receipts stop after 128 holes in a flow, since no case has 
 ## What is left
 
 A clean run of the first 100,000 seeds says little, because they are the ones that were fixed. When they all passed, the
-next 30,000 failed 5. These are the kinds that remain, none of them excused:
+next 30,000 failed 5. The last full run failed one seed and two of its 33,334 drills. These are the kinds that remain,
+none of them excused:
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 70942, 108677 | a large message never arrives | A 128 kB relay must hold all that passes through its destination's memory, beside mirrors. |
+| 22767 | still sending at the end | A source full of doubt passes 61 readings, two at a time, over a lossy 1 s path. |
 | 109698 | a large task is never accepted | Its source is full of large tasks in doubt, and keeps them. |
 | 127469 | readings 4 s late | 200 kB through two 128 kB relays at 29% loss. |
 | 120750 | no second copy in time | 20 kbit/s, with 30% of datagrams up to 20 s late. |
-| 40105 | copies sent after 35 quiet minutes | Not traced. |
 | 1000072945 | a lane between two radios stalls | Not traced. |
 | 1000030521 | an order runs twice | [Both ends lost their disks.](lost-keys.md#what-cannot-be-closed) |
 | 1000080310 | an old task runs after a new one | Both lost their disks, and the application asked for it. |

@@ -17,7 +17,7 @@ crash, the application's position either acknowledges the entry or it is withdra
 one-byte record in the store, so that the rest of the node needs no second kind of record number.
 
 **What I got wrong.** With no custody signal, the last relay holds the whole message, and a 128 kB relay stopped one piece
-short (33929). It may now use the room that fills gaps. Letting relays use memory too would cure two seeds of an aimed
+short (33929). It may now use the room that fills gaps, and the destination stores as much as fits (70942). Letting relays use memory too would cure two seeds of an aimed
 search, but a small relay before such a one could then never release a large file, so it is not done.
 
 ## A source full of doubt

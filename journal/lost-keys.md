@@ -30,6 +30,9 @@ never expires at its source, and the question about it carries its mark. I thoug
 case had a crash just after a submit and then a lost disk found a third way, in 3 of 30,000 seeds: a later task lists
 the retry, and the device skips it at its deadline. Tasks now list the marks of such predecessors too.
 
+The audit found a duplicate with no disk lost: a busy 128 kB node crowded a key out in 5 s. Keys of the last minute now stay,
+and the store's own levels refuse when they fill it.
+
 ## What cannot be closed
 
 **Both disks.** Let the first try be delivered, and then both nodes lose their disks. Compare a run in which the crash
