@@ -102,7 +102,11 @@ impl Core {
         let mut unknown = self.pass_probe(Probe { hops: probe.hops.saturating_add(1), ..probe });
         unknown.subtract(&self.already_here(id));
         if !unknown.is_empty() {
-            self.tell(from, lane_of(id.class), Record::Returned { flow: id, pieces: unknown });
+            self.tell(
+                from,
+                lane_of(id.class),
+                Record::Returned { flow: id, pieces: unknown.split_lowest(MOST_RANGES) },
+            );
         }
     }
 

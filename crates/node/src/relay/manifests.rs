@@ -82,6 +82,8 @@ impl Core {
         for (id, listed) in manifest.pieces.0 {
             let mut wanted = self.missing_of(id, &listed).split_lowest(MOST_RANGES_LISTED);
             self.relay.claims.0.values().filter_map(|(all, _)| all.get(&id)).for_each(|coming| wanted.subtract(coming));
+            // What is coming may have cut it up again.
+            let wanted = wanted.split_lowest(MOST_RANGES_LISTED);
             let Some(first) = wanted.first().filter(|_| id.source != self.me) else { continue };
             bytes += wanted.count().min(u32::MAX.into()) * u64::from(manifest.bytes_each);
             if self.is_crowded() || self.admit(id, Purpose::Copy, first, bytes).is_err() {

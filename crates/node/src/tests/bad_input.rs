@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::fuzzing::Dice;
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Wire};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -12,6 +12,7 @@ use super::rogue::silent;
 use crate::clock::Age;
 use crate::fuzzing::{converse, decode};
 use crate::piece::{Head, Order, Piece, SealKind, Span, TAG_BYTES, Travel};
+use crate::relay::{Parcel, Probe};
 use crate::tally::Tally;
 use crate::wire::{Offer, Purpose, Record, SharedNotice, Terms};
 
@@ -92,4 +93,47 @@ fn a_piece_too_long_to_pass_on_and_a_notice_too_large_to_keep_are_refused() {
     voice.say(NodeId(2), &Record::Notice(SharedNotice(notice.into())));
     mesh.run_for(30);
     assert_eq!((mesh.status(2).counters.rejected, mesh.neighbours(2)), (2, vec![1, ROGUE]));
+}
+
+/// A post, sensor 2, and a captured neighbour of that sensor.
+fn beside_a_rogue() -> Mesh {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.capture(&[2], silent);
+    mesh.run_for(30);
+    mesh
+}
+
+/// A parcel for sensor 2, whose encoded `contents` the rogue says come from `sender`.
+fn parcel_from(sender: u32, contents: &[u8]) -> Record {
+    let way = vec![NodeId(sender), NodeId(ROGUE), NodeId(2)];
+    Record::Parcel(Parcel::from_bytes(&[&way.to_bytes(), contents].concat()).unwrap())
+}
+
+#[test]
+fn the_reply_to_a_probe_of_a_flow_full_of_holes_fits_in_a_record() {
+    let mut mesh = beside_a_rogue();
+    let flow = FlowId { destination: NodeId(5), source: NodeId(ROGUE), class: Class::Reading, epoch: Epoch::new(1) };
+    for number in 0..3000 {
+        mesh.rogue().voice.forge(2, MessageId { flow, seq: number << 36 }, Purpose::Forward, b"");
+    }
+    let probe = ((flow, Ranges::from(0..3000 << 36)), (NodeId(ROGUE), 0_u8)).to_bytes();
+    mesh.rogue().voice.say(NodeId(2), &Record::Probe(Probe::from_bytes(&probe).unwrap()));
+    mesh.run_for(60);
+    assert_eq!(mesh.core(2).flows[&flow].held.count(), 3000);
+    assert_eq!(mesh.neighbours(2), [1, ROGUE]);
+}
+
+#[test]
+fn a_claim_that_many_other_claims_have_cut_up_fits_in_a_record() {
+    const MANIFEST: u8 = 2;
+    let mut mesh = beside_a_rogue();
+    let scraps = |giver: u64| (0..8).map(|number| (8 * giver + number) << 36).collect();
+    for (giver, pieces) in (100..).zip((0..16).map(scraps).chain([Ranges::from(0..1 << 44)])) {
+        let mut contents = (MANIFEST, (64_usize, NodeId(1))).to_bytes();
+        (0..64).for_each(|_| (10_u32, (Epoch::new(1), pieces.clone())).encode(&mut contents));
+        0_u16.encode(&mut contents);
+        mesh.rogue().voice.say(NodeId(2), &parcel_from(giver, &contents));
+    }
+    mesh.run_for(30);
+    assert_eq!((mesh.status(2).counters.rejected, mesh.neighbours(2)), (0, vec![1, ROGUE]));
 }
