@@ -84,17 +84,21 @@ wire_enum!(Record {
 impl Record {
     /// Refuses what no honest node sends, and what would be costly to keep or too long to pass on.
     pub fn check_size(&self, encoded_bytes: usize) -> Result<(), Malformed> {
-        let sets = match self {
-            Self::Notice(SharedNotice(notice)) | Self::Arrived(SharedNotice(notice)) => {
-                &[&notice.tally.delivered, &notice.tally.expired, &notice.tally.in_doubt][..]
-            }
+        let is_small = |set: &Ranges| set.iter().len() <= MOST_RANGES;
+        let is_small_notice = |notice: &SharedNotice| {
+            let tally = &notice.0.tally;
+            [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().all(is_small)
+        };
+        let has_small_sets = match self {
+            Self::Notice(notice) | Self::Arrived(notice) => is_small_notice(notice),
+            Self::Parcel(parcel) => parcel.notice().is_none_or(is_small_notice),
             Self::Offer(Offer { pieces, .. })
             | Self::Question { pieces, .. }
             | Self::GoAhead { pieces, .. }
-            | Self::Probe(Probe { pieces, .. }) => &[pieces],
-            _ => &[],
+            | Self::Probe(Probe { pieces, .. }) => is_small(pieces),
+            _ => true,
         };
-        let fits = encoded_bytes <= LONGEST_RECORD_BYTES && sets.iter().all(|set| set.iter().len() <= MOST_RANGES);
+        let fits = has_small_sets && encoded_bytes <= LONGEST_RECORD_BYTES;
         fits.then_some(()).ok_or(Malformed("a record is too large"))
     }
 

@@ -26,6 +26,12 @@ pub struct Parcel {
 }
 wire_struct!(Parcel { way, contents });
 
+impl Parcel {
+    pub fn notice(&self) -> Option<&SharedNotice> {
+        if let Contents::Notice { notice, .. } = &self.contents { Some(notice) } else { None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Contents {
     /// `takers_ms` is as in a [`crate::wire::RunHeader`], and `transit_ms` bounds the hops before this one.

@@ -137,3 +137,18 @@ fn a_claim_that_many_other_claims_have_cut_up_fits_in_a_record() {
     mesh.run_for(30);
     assert_eq!((mesh.status(2).counters.rejected, mesh.neighbours(2)), (0, vec![1, ROGUE]));
 }
+
+#[test]
+fn a_notice_too_large_to_keep_is_refused_in_a_parcel_too() {
+    const NOTICE: u8 = 1;
+    let mut mesh = beside_a_rogue();
+    let flow = FlowId { destination: NodeId(ROGUE), source: NodeId(5), class: Class::Task, epoch: Epoch::new(1) };
+    let voice = &mut mesh.rogue().voice;
+    for holes in [100, 2000] {
+        let tally = Tally { delivered: (0..2 * holes).step_by(2).collect(), ..Tally::default() };
+        let contents = (NOTICE, (voice.keyring.sign_notice(flow, tally), 0_u16)).to_bytes();
+        voice.say(NodeId(2), &parcel_from(100, &contents));
+    }
+    mesh.run_for(30);
+    assert_eq!(mesh.status(2).counters.rejected, 1);
+}
