@@ -62,7 +62,8 @@ impl Core {
             self.dirty.extend(self.flows.range(flows_to(destination)).map(|(&id, _)| id));
         }
         if changed.iter().any(|&destination| self.keyring.is_post(destination)) {
-            let posts: Vec<NodeId> = self.router.reachable_posts().collect();
+            // Anyone can advertise a post, so only those with a certificate count.
+            let posts: Vec<NodeId> = self.router.reachable_posts().filter(|&post| self.keyring.is_post(post)).collect();
             self.scheme.reach(&posts, now);
             let since = |post| self.relay.reachable_since.get(&post).copied().unwrap_or(now);
             self.relay.reachable_since = posts.into_iter().map(|post| (post, since(post))).collect();

@@ -152,3 +152,15 @@ fn a_notice_too_large_to_keep_is_refused_in_a_parcel_too() {
     mesh.run_for(30);
     assert_eq!(mesh.status(2).counters.rejected, 1);
 }
+
+#[test]
+fn no_news_is_kept_of_posts_that_a_neighbour_has_made_up() {
+    let mut mesh = beside_a_rogue();
+    mesh.rogue().voice.claim_route(NodeId(2), NodeId(100), Post);
+    mesh.run_for(5);
+    mesh.cut(1, 2);
+    mesh.run_for(120);
+    let sensor = mesh.core(2);
+    let prospects = sensor.scheme.profile(Sensor, sensor.now()).prospects;
+    assert_eq!(prospects.iter().map(|&(post, _)| post).collect::<Vec<_>>(), [NodeId(1)]);
+}
