@@ -66,6 +66,10 @@ they cost as much as they saved. Now the staler side asks one partner, at 100 s:
 fire-day takes 3 to 10% more bytes. I had meant them to be unsigned hints, which are simpler. But a hint spreads, so one
 false mark would have stopped a flow's copies across a region for good.
 
+Chance could do the same. A flow goes by 21 bits of a hash, so at a post with 200 flows about one new flow in 10,000 has
+the name of an old one, whose mark is far ahead. Carriers with the bulletin would refuse its readings, so the post would never
+list it. Reading the code found this, and no run did. Each bulletin now salts the names, for one byte, so a mistake ends with the next.
+
 ## What bounds it now
 
 The model gives 1.07 and 457 s on fleet-day 1 to 3, and the node 1.14 and 700 s. I traced every sixteenth reading and

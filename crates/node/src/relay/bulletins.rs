@@ -154,6 +154,7 @@ impl Core {
         recent.sort_unstable_by_key(|&(idle_for, id, _)| (idle_for, id));
         let first_gap =
             |arrived: Ranges| arrived.iter().next().filter(|first| first.start == 0).map_or(0, |one| one.end);
-        recent.into_iter().map(|(_, id, ledger)| (id, first_gap(ledger.published.arrived()))).collect()
+        let marks = recent.into_iter().map(|(_, id, ledger)| (id, first_gap(ledger.published.arrived())));
+        Watermarks::new(marks, self.now().as_millis() as u8)
     }
 }

@@ -57,43 +57,46 @@ impl Bloom {
 ///
 /// Flows go by a short hash of their name. Of two that share one, the lower mark stands.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Watermarks(Vec<(u32, Seq)>);
-
-impl Watermarks {
-    pub fn of(&self, id: &FlowId) -> Seq {
-        self.0.binary_search_by_key(&Self::name(id), |&(name, _)| name).map_or(0, |index| self.0[index].1)
-    }
-
-    fn name(id: &FlowId) -> u32 {
-        (Key::new(id, 0).0 >> (64 - NAME_BITS)) as u32
-    }
+pub struct Watermarks {
+    /// Differs from list to list. Otherwise a new flow that shared a name with an old one would look delivered for
+    /// ever, and no carrier would take it.
+    salt: u8,
+    by_name: Vec<(u32, Seq)>,
 }
 
-/// Takes as many as fit in a record.
-impl FromIterator<(FlowId, Seq)> for Watermarks {
-    fn from_iter<I: IntoIterator<Item = (FlowId, Seq)>>(marks: I) -> Self {
-        let mut marks: Vec<_> =
-            marks.into_iter().take(MOST_WATERMARKS).map(|(id, mark)| (Self::name(&id), mark)).collect();
-        marks.sort_unstable();
-        marks.dedup_by_key(|&mut (name, _)| name);
-        Self(marks)
+impl Watermarks {
+    /// Takes as many as fit in a record.
+    pub fn new(marks: impl Iterator<Item = (FlowId, Seq)>, salt: u8) -> Self {
+        let mut by_name: Vec<_> = marks.take(MOST_WATERMARKS).map(|(id, mark)| (Self::name(&id, salt), mark)).collect();
+        by_name.sort_unstable();
+        by_name.dedup_by_key(|&mut (name, _)| name);
+        Self { salt, by_name }
+    }
+
+    pub fn of(&self, id: &FlowId) -> Seq {
+        let found = self.by_name.binary_search_by_key(&Self::name(id, self.salt), |&(name, _)| name);
+        found.map_or(0, |index| self.by_name[index].1)
+    }
+
+    fn name(id: &FlowId, salt: u8) -> u32 {
+        (Key::new(id, salt.into()).0 >> (64 - NAME_BITS)) as u32
     }
 }
 
 impl Wire for Watermarks {
     fn encode(&self, out: &mut Vec<u8>) {
-        let steps =
-            self.0.iter().scan(0, |last, &(name, mark)| Some((name.wrapping_sub(std::mem::replace(last, name)), mark)));
-        steps.collect::<Vec<_>>().encode(out);
+        let mut last = 0;
+        let step = |&(name, mark): &(u32, Seq)| (name.wrapping_sub(std::mem::replace(&mut last, name)), mark);
+        (self.salt, self.by_name.iter().map(step).collect::<Vec<_>>()).encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let steps = input.get::<Vec<(u32, Seq)>>()?.into_iter();
-        let marks = steps.scan(0_u32, |name, (step, mark)| {
+        let (salt, steps): (u8, Vec<(u32, Seq)>) = input.get()?;
+        let by_name = steps.into_iter().scan(0_u32, |name, (step, mark)| {
             *name = name.wrapping_add(step);
             Some((*name, mark))
         });
-        Ok(Self(marks.collect()))
+        Ok(Self { salt, by_name: by_name.collect() })
     }
 }
 
@@ -110,15 +113,25 @@ mod tests {
 
     use super::*;
 
+    fn flow(source: u32) -> FlowId {
+        let epoch = Epoch::new(u64::from(source) * 7919);
+        FlowId { destination: NodeId(1), source: NodeId(source), class: Class::Reading, epoch }
+    }
+
+    fn marks(salt: u8) -> Watermarks {
+        Watermarks::new((2..402).map(|source| (flow(source), source.into())), salt)
+    }
+
+    #[test]
+    fn a_flow_that_one_list_mistakes_for_another_is_not_mistaken_by_the_next() {
+        let first = marks(0);
+        let unlisted = (402..).map(flow).find(|id| first.of(id) > 0).unwrap();
+        assert_eq!(Watermarks::from_bytes(&marks(1).to_bytes()).unwrap().of(&unlisted), 0);
+    }
+
     #[test]
     fn marks_survive_the_air_in_a_few_bytes_each() {
-        let flow = |source| FlowId {
-            destination: NodeId(1),
-            source: NodeId(source),
-            class: Class::Reading,
-            epoch: Epoch::new(u64::from(source) * 7919),
-        };
-        let bytes = (2..402).map(|source| (flow(source), source.into())).collect::<Watermarks>().to_bytes();
+        let bytes = marks(0).to_bytes();
         let marks = Watermarks::from_bytes(&bytes).unwrap();
         assert!((2..402).all(|source| marks.of(&flow(source)) == u64::from(source)));
         assert_eq!(marks.of(&FlowId { epoch: Epoch::new(1), ..flow(2) }), 0);

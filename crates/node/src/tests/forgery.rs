@@ -12,7 +12,7 @@ use super::rogue::{Voice, black_hole, numbers, silent};
 use crate::api::Outcome::Delivered;
 use crate::clock::Age;
 use crate::piece::Piece;
-use crate::relay::Bulletin;
+use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
 use crate::wire::{Answer, Notice, Offer, Purpose, Reason, Record, SharedNotice, Terms};
 
@@ -221,7 +221,7 @@ fn an_outsider_reads_nothing_and_its_replays_change_nothing() {
 fn only_a_post_can_sign_its_bulletin() {
     let mut mesh = line();
     mesh.capture(&[4], silent);
-    let marks = || [(first_of(4, 1, Reading).flow, 1000)].into_iter().collect();
+    let marks = || Watermarks::new([(first_of(4, 1, Reading).flow, 1000)].into_iter(), 0);
     let (real, rogues) =
         (mesh.core(1).keyring.sign_bulletin(marks()), mesh.rogue().voice.keyring.sign_bulletin(marks()));
     let renamed = Bulletin { post: NodeId(1), ..rogues.clone() };
