@@ -54,3 +54,14 @@ expect plans to matter more where copies are scarce, as they are for files, and 
 
 With plans up to 10 minutes out, published twice, and carriers killed, wiped, rolled back and given clocks a day ahead,
 the shift change kept every promise. So did the demo scenario with plans, on real processes.
+
+## With readings running downhill
+
+At 4af3163, where a copy goes only to a shorter wait, plans matter more in both directions, as I had guessed they would.
+
+| scenario | none | true | 5 to 15 minutes out | swapped |
+| --- | --- | --- | --- | --- |
+| patrols | 10.1, 14.5, 21.9 | 6.4, 12.7, 18.6 | 13.4, 15.7, 27.9 | 9.4, 15.8, 26.4 |
+| shift change | 25.2, 28.1, 37.9 | 18.6, 20.6, 15.2 | 21.9, 27.8, 32.4 | 28.5, 32.1, 39.4 |
+
+True plans take 19% and 40% off. Wrong ones cost up to 23%, since a carrier that claims a short wait also stops giving copies.
