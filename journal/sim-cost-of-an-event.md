@@ -36,7 +36,8 @@ block ran at the same moment.
 | fat LTO and one codegen unit | 25.6 | no: 5%, for about two more minutes in every release build |
 | mimalloc, shared signatures, one-pass subtraction, no lock for free space | 22.9 | yes |
 
-With those, the whole day took **10.4 minutes on one core and 3.7 GB**, with `--footprint` on.
+With those, the whole day took **10.4 minutes on one core and 3.7 GB**, with `--footprint` on. At 1dc1b54, with new
+routing and a load average of 30 to 50, it took 13.9 minutes and 2.6 GB.
 
 - **mimalloc only in `sim`.** As the binary's only allocator it took an idle node from 0.9 MB of private memory to
   4.7 MB, and a relay's peak during a 256 MiB file to 36 MB; the limits are 1.4 and 32. So `embermesh-heap` starts as the
