@@ -20,6 +20,8 @@ const SEARCHES_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 const CALLS_REMEMBERED_FOR: Duration = Duration::from_secs(12);
 /// A call that is younger by this than one that was answered is no echo of it: the answer has been lost since.
 const NEW_CALL_AFTER: Duration = Duration::from_secs(5);
+/// So that floods are forgotten in batches, and not each on a timer of its own.
+const FORGET_LATE_BY: Duration = Duration::from_secs(2);
 const MOST_SEARCHES: usize = 2048;
 const MOST_CALLS: usize = 4096;
 /// Above an honest seeker's rate, so that a captured node cannot flood the mesh through its neighbours.
@@ -149,13 +151,13 @@ impl Floods {
             self.calls.retain(|_, call| now - call.wave.heard_at < CALLS_REMEMBERED_FOR);
             let searches = self.searches.values().map(|search| search.wave.heard_at + SEARCHES_REMEMBERED_FOR);
             let calls = self.calls.values().map(|call| call.wave.heard_at + CALLS_REMEMBERED_FOR);
-            self.forget_at = searches.chain(calls).min().map(|at| at + Duration::from_secs(2));
+            self.forget_at = searches.chain(calls).min().map(|at| at + FORGET_LATE_BY);
         }
     }
 
     fn note_heard(&mut self, now: Instant) {
         self.last_heard = Some(now);
-        let soonest = now + CALLS_REMEMBERED_FOR + Duration::from_secs(2);
+        let soonest = now + CALLS_REMEMBERED_FOR + FORGET_LATE_BY;
         self.forget_at = Some(self.forget_at.map_or(soonest, |at| at.min(soonest)));
     }
 }

@@ -64,13 +64,7 @@ impl Trails {
 
     /// Forgets what `neighbour` was told, and returns the destinations that were reached through it.
     pub fn part_with(&mut self, neighbour: NodeId) -> Vec<NodeId> {
-        let mut broken = Vec::new();
-        for (&destination, trail) in &mut self.by_destination {
-            trail.told.retain(|told| *told != neighbour);
-            if trail.via == neighbour {
-                broken.push(destination);
-            }
-        }
-        broken
+        self.by_destination.values_mut().for_each(|trail| trail.told.retain(|told| *told != neighbour));
+        self.through(neighbour)
     }
 }

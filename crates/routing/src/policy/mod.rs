@@ -1,4 +1,4 @@
-//! Who is worth a copy when there is no path. One file a scheme.
+//! Who is worth a copy when there is no path. [`Policy`] names the schemes.
 //!
 //! Copies are bounded by *depth*: a piece starts at depth 0, and when a holder gives a copy, both go one deeper.
 //! A scheme that allows depth `d` therefore allows at most `2^d` copies, without anyone counting them.

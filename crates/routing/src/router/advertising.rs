@@ -69,7 +69,9 @@ impl Router {
         let unsettled = std::mem::take(&mut self.unsettled);
         let mut kinds = [false; Kind::ALL.len()];
         for &destination in &unsettled {
-            self.select(destination, now).inspect(|&kind| kinds[kind as usize] = true);
+            if let Some(kind) = self.select(destination, now) {
+                kinds[kind as usize] = true;
+            }
         }
         for kind in Kind::ALL {
             // Hubs pass on only posts, so that their movement does not churn the tables of the islands they touch.

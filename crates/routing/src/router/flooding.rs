@@ -60,7 +60,8 @@ impl Router {
     }
 
     pub(super) fn ask(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
-        let (mut among_hubs, mut everywhere, may_doubt) = (Vec::new(), Vec::new(), now >= self.next_doubt_at);
+        let (mut among_hubs, mut everywhere) = (Vec::new(), Vec::new());
+        let may_doubt = now >= self.next_doubt_at;
         for (stage, destination) in self.quests.take_due(now, still_wanted) {
             match stage {
                 Stage::AmongHubs => among_hubs.push(destination),
@@ -107,7 +108,9 @@ impl Router {
 
     pub(super) fn spread_floods(&mut self, now: Instant) {
         let outlets = self.outlets();
-        outlets.iter().for_each(|outlet| while self.spread_calls(outlet, now).is_some() {});
+        for outlet in &outlets {
+            while self.spread_calls(outlet, now).is_some() {}
+        }
         let standing = self.floods.searches.iter().filter(|(_, search)| search.wave.stands(now));
         for id in standing.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.spread_search(id, &outlets, now);
@@ -132,7 +135,9 @@ impl Router {
     fn spread_calls(&mut self, outlet: &Outlet, now: Instant) -> Option<()> {
         let is_due = |call: &Call| !call.is_answered && outlet.awaits(&call.wave, call.is_unheard, now);
         let age = self.floods.calls.values().filter(|call| is_due(call)).map(|call| call.wave.age(now)).min()?;
-        self.may_flood(outlet.peer, now).then_some(())?;
+        if !self.may_flood(outlet.peer, now) {
+            return None;
+        }
         let calls =
             self.floods.calls.iter_mut().filter(|(_, call)| is_due(call) && call.wave.age(now) < age + SAME_AGE_WITHIN);
         let wanted = calls.take(MAX_ENTRIES).map(|(&destination, call)| {
@@ -153,7 +158,9 @@ impl Router {
                 !(may_answer && self.answer(from, destination, Some(id), now))
             });
         }
-        wanted.first()?;
+        if wanted.is_empty() {
+            return None;
+        }
         self.floods.searches.get_mut(&id)?.wanted.clone_from(&wanted);
         for outlet in outlets.iter().filter(|outlet| (outlet.is_hub || !hubs_only) && outlet.peer != id.seeker) {
             if outlet.awaits(&self.floods.searches.get(&id)?.wave, true, now) && self.may_flood(outlet.peer, now) {
