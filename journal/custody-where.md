@@ -15,7 +15,7 @@ In both, a relay forwards at once, and the giver answers for the message until i
 | `every-hop` | at once |
 | `at-breaks` (the default) | at once if it has no route; otherwise only if no delivery notice has come within a second |
 
-The difference is one condition in `crates/node/src/relay/receive.rs`.
+The difference is one condition in `crates/node/src/relay/signals.rs`.
 
 ## Measured
 

@@ -88,14 +88,14 @@ impl Core {
     }
 
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
-        let now = |reply| Ok(Some(reply));
+        let at_once = |reply| Ok(Some(reply));
         let answer = match request {
             Request::Submit(batch) => Ok(self.submit(id, batch)),
             Request::BeginUpload { envelope, len } => Ok(self.begin_upload(id, envelope, len)),
             Request::ContinueUpload { upload, bytes } => Ok(self.continue_upload(id, upload, &bytes)),
             Request::AbortUpload(upload) => {
                 self.abort_upload(upload);
-                now(Reply::Done)
+                at_once(Reply::Done)
             }
             Request::ReadInbox(read) => self.read_inbox(id, &read).map(|()| None),
             Request::ReadBody { id, offset, max_bytes } => {
@@ -106,7 +106,9 @@ impl Core {
             Request::Finish { task, result } => {
                 self.finish_task(task, result).map(|()| self.reply_when_synced(id, Reply::Done))
             }
-            Request::ListInDoubt { max_entries } => now(Reply::InDoubt(self.in_doubt().take(max_entries).collect())),
+            Request::ListInDoubt { max_entries } => {
+                at_once(Reply::InDoubt(self.in_doubt().take(max_entries).collect()))
+            }
             Request::SettleDoubt { had, lacks } => {
                 self.settle_doubt(&had, &lacks).map(|()| self.reply_when_synced(id, Reply::Done))
             }
@@ -114,8 +116,8 @@ impl Core {
             Request::Plan { carrier, visits } => {
                 self.publish_plan(carrier, visits).map(|()| self.reply_when_synced(id, Reply::Done))
             }
-            Request::Trace(message) => now(Reply::Trace(self.trace(message))),
-            Request::Status => now(Reply::Status(Box::new(self.status()))),
+            Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
+            Request::Status => at_once(Reply::Status(Box::new(self.status()))),
         };
         if let Some(reply) = answer.unwrap_or_else(|refusal: Refusal| Some(Reply::Refused(refusal))) {
             self.replies.push_back((id, reply));

@@ -4,13 +4,13 @@
 //! answers for it, and becomes so again when that neighbour is lost. So each connected chain of holders has
 //! exactly one that acts, and a break is mended by the node next to it.
 
+mod dealing;
+
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
-use smallvec::SmallVec;
 
 use crate::clock::Stamp;
 use crate::fleeting::Fleeting;
@@ -19,6 +19,8 @@ use crate::piece::NO_SHARE;
 use crate::relay::{Stall, Vigil};
 use crate::vault::{Ticket, Twins, Vault};
 use crate::wire::Purpose;
+
+pub use dealing::Dealing;
 
 /// The index entry of one stored piece.
 #[derive(Clone, Copy, Debug)]
@@ -60,86 +62,11 @@ impl Held {
     }
 }
 
-/// Pieces on their way to a neighbour for one purpose.
-#[derive(Debug)]
-pub struct Transfer {
-    pub purpose: Purpose,
-    /// Offered or sent, and not yet taken or refused.
-    pub open: Ranges,
-    /// The part of `open` that has been asked for and not yet sent.
-    pub wanted: Ranges,
-}
-
-/// Where one flow stands with one neighbour. It lasts no longer than their meeting.
-#[derive(Debug)]
-pub struct Dealing {
-    pub peer: NodeId,
-    pub round: u32,
-    pub transfers: SmallVec<[Transfer; 1]>,
-    /// It holds these or has held them, so it needs no copy and does need their notice.
-    pub has: Ranges,
-    /// It took custody of these from this node, which takes them up again if it goes.
-    pub succeeds: Ranges,
-    /// It answers for these, of which this node has only a copy.
-    pub shadows: Ranges,
-    /// It and this node are each other's second disk for these.
-    pub mirrors: Ranges,
-    /// It gave this node custody of these.
-    pub precedes: Ranges,
-    /// It has been asked for these, so nobody else is.
-    pub expected: Fleeting,
-    /// It has asked whether these are still wanted, and waits for their notice.
-    pub curious: Fleeting,
-    /// The part of `curious` that it asked for first, and so gets the go-ahead for.
-    pub enquired: Fleeting,
-    /// It will not carry anything below this, which it believes delivered.
-    pub stale_below: Seq,
-    pub retry_at: [Instant; Purpose::COUNT],
-    pub refusals: u8,
-    pub watched: bool,
-}
-
-impl Dealing {
-    pub fn transfer(&mut self, purpose: Purpose) -> &mut Transfer {
-        let index = self.transfers.iter().position(|one| one.purpose == purpose).unwrap_or_else(|| {
-            self.transfers.push(Transfer { purpose, open: Ranges::default(), wanted: Ranges::default() });
-            self.transfers.len() - 1
-        });
-        &mut self.transfers[index]
-    }
-
-    pub fn open(&self, matters: impl Fn(Purpose) -> bool) -> Ranges {
-        let open = self.transfers.iter().filter(|one| matters(one.purpose));
-        open.fold(Ranges::default(), |all, one| all.union(&one.open))
-    }
-
-    /// Ends whatever transfers `pieces` are in.
-    fn withdraw(&mut self, pieces: &Ranges) {
-        self.transfers.retain(|transfer| {
-            transfer.open.subtract(pieces);
-            transfer.wanted.subtract(pieces);
-            !transfer.open.is_empty()
-        });
-    }
-
-    pub fn forget(&mut self, pieces: &Ranges) {
-        self.withdraw(pieces);
-        if pieces.contains(self.stale_below.wrapping_sub(1)) {
-            self.stale_below = 0;
-        }
-        let sets = [&mut self.has, &mut self.succeeds, &mut self.shadows, &mut self.mirrors, &mut self.precedes];
-        sets.into_iter().for_each(|set| set.subtract(pieces));
-        [&mut self.expected, &mut self.curious, &mut self.enquired].into_iter().for_each(|set| set.subtract(pieces));
-    }
-
-    pub fn is_idle(&self, now: Instant) -> bool {
-        self.has.is_empty()
-            && self.stale_below == 0
-            && self.transfers.iter().all(|transfer| transfer.open.is_empty())
-            // The count of refusals must outlast each wait, or the waits would never grow.
-            && self.retry_at.iter().all(|&at| at + Duration::from_secs(self.refusals.min(1).into()) <= now)
-            && [&self.expected, &self.curious].iter().all(|set| set.is_over(now))
-    }
+/// Pieces of which something was found to be true, and when.
+#[derive(Debug, Default)]
+pub struct Finding {
+    pub pieces: Ranges,
+    pub at: Instant,
 }
 
 /// A mirror partner that is out of earshot.
@@ -173,6 +100,7 @@ pub struct Flow {
     pub overdue: Ranges,
     /// They came by the only copy in motion, and have gone nowhere since.
     pub unshared: Ranges,
+    /// Young readings, which go ahead of any backlog.
     pub fresh: Ranges,
     /// A carrier left these on this sensor, for a better placed one to collect.
     pub stowed: Ranges,
@@ -182,12 +110,12 @@ pub struct Flow {
     pub cleared: Fleeting,
     /// The destination has been asked about these, and has until the time given to answer.
     pub asked: Option<(Ranges, Instant)>,
-    /// At the depth limit when it was last looked at, which was at the time given.
-    pub spent: (Ranges, Instant),
+    /// At the depth limit, which rises with age.
+    pub spent: Finding,
     /// The part of `spent` that has no share of the copies at all.
     pub shareless: Ranges,
-    /// The destination signed for these, unread, at the time given.
-    pub attested: (Ranges, Instant),
+    /// The destination signed for these, unread.
+    pub attested: Finding,
     pub stall: Option<Stall>,
     pub vigil: Option<Box<Vigil>>,
     /// Since when offers have been put off for another neighbour's, with nothing arriving.
@@ -215,7 +143,7 @@ impl Flow {
             shareless: pieces.iter().filter(|held| held.depth == NO_SHARE).map(|held| held.seq).collect(),
             pieces: pieces.into(),
             custody: held.clone(),
-            spent: (held.clone(), Instant::ZERO),
+            spent: Finding { pieces: held.clone(), at: Instant::ZERO },
             held,
             sweep_at: Some(now),
             ..Self::default()
@@ -274,7 +202,7 @@ impl Flow {
     /// Records how much of a share of the copies piece `seq` now has.
     pub fn note_share(&mut self, seq: Seq, depth: u8, may_split: bool) {
         if !may_split {
-            self.spent.0.insert_one(seq);
+            self.spent.pieces.insert_one(seq);
         }
         if depth == NO_SHARE {
             self.shareless.insert_one(seq);
@@ -300,7 +228,7 @@ impl Flow {
             &mut self.fresh,
             &mut self.stowed,
             &mut self.vetted,
-            &mut self.spent.0,
+            &mut self.spent.pieces,
             &mut self.shareless,
         ];
         promises.into_iter().chain(holds).chain(hints).for_each(|set| set.subtract(&present));
@@ -369,27 +297,15 @@ impl Flow {
         self.dealings.iter().find(|dealing| dealing.peer == peer)
     }
 
+    pub fn dealing_mut(&mut self, peer: NodeId) -> Option<&mut Dealing> {
+        self.dealings.iter_mut().find(|dealing| dealing.peer == peer)
+    }
+
     /// The dealing with `peer`, begun in `round` if there is none.
     pub fn deal(&mut self, peer: NodeId, round: u32) -> &mut Dealing {
         let index = self.dealings.iter().position(|dealing| dealing.peer == peer).unwrap_or_else(|| {
             self.dealings.reserve_exact(1);
-            self.dealings.push(Dealing {
-                peer,
-                round,
-                transfers: SmallVec::new(),
-                has: Ranges::default(),
-                succeeds: Ranges::default(),
-                shadows: Ranges::default(),
-                mirrors: Ranges::default(),
-                precedes: Ranges::default(),
-                expected: Default::default(),
-                curious: Default::default(),
-                enquired: Default::default(),
-                stale_below: 0,
-                retry_at: Default::default(),
-                refusals: 0,
-                watched: false,
-            });
+            self.dealings.push(Dealing::new(peer, round));
             self.dealings.len() - 1
         });
         &mut self.dealings[index]

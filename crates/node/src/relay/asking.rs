@@ -12,7 +12,7 @@ use super::plan::FRESH_FOR_MS;
 use crate::core::Core;
 use crate::flow::Dealing;
 use crate::neighbour::lane_of;
-use crate::wire::{MOST_RANGES, Purpose, Record};
+use crate::wire::{MOST_RANGES, Record};
 
 /// After this long without an answer, the pieces go anyway.
 const PATIENCE: Duration = Duration::from_millis(2500);
@@ -30,7 +30,9 @@ impl Core {
             flow.vetted.add(&asked);
         }
         let mut doubtful = flow.active().without(&flow.vetted).without(&flow.unshared);
-        flow.asked.as_ref().inspect(|(asked, _)| doubtful.subtract(asked));
+        if let Some((asked, _)) = &flow.asked {
+            doubtful.subtract(asked);
+        }
         // Few copies of a young piece are abroad, and on a path that keeps changing its custodian has no time to spare.
         let owed = doubtful.intersection(&flow.custody);
         let young = flow.among(&owed).rev().take_while(|held| self.clock.age(held.stamp).least < FRESH_FOR_MS);
@@ -90,8 +92,9 @@ impl Core {
         let (now, Some(flow)) = (self.now(), self.flows.get(&id)) else { return Ranges::default() };
         let mut pieces = flow.active();
         for dealing in flow.dealings.iter().filter(|dealing| dealing.peer != asker) {
-            let handed_on = dealing.open(Purpose::moves_custody).union(&dealing.succeeds);
-            [handed_on, dealing.enquired.at(now), dealing.expected.at(now)].iter().for_each(|set| pieces.add(set));
+            for set in [dealing.handed_on(), dealing.enquired.at(now), dealing.expected.at(now)] {
+                pieces.add(&set);
+            }
         }
         pieces
     }

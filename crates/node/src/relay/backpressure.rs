@@ -10,6 +10,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId};
 use embermesh_link::Lane;
 
 use crate::core::{Core, flows_to};
+use crate::flow::Flow;
 use crate::wire::Record;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
@@ -21,6 +22,9 @@ const BACKLOG_TO_FILES: u64 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// Links whose costs differ by more are taken to be on different radios.
 const SAME_RADIO_WITHIN: u32 = 3;
+/// Holds begin when a queue is full, and end well below that so that they do not flap.
+const RELEASE_BELOW_PERCENT: u64 = 60;
+const MOST_HOLDS: usize = 1024;
 
 /// How much to queue, as airtime on the next link. A file's queue must outlast the cuts of a flapping link.
 fn queue_airtime(class: Class) -> Duration {
@@ -91,7 +95,7 @@ impl Core {
     pub(super) fn review_holds(&mut self) {
         let mut holding = std::mem::take(&mut self.relay.holding);
         holding.retain(|&(destination, class), peers| {
-            if self.queue_percent((destination, class)) < 60 {
+            if self.queue_percent((destination, class)) < RELEASE_BELOW_PERCENT {
                 for peer in peers.extract_if(.., |&peer| !self.must_yield(peer, class)).collect::<Vec<_>>() {
                     self.tell(peer, Lane::Urgent, Record::Hold { destination, class, held: false });
                 }
@@ -100,6 +104,18 @@ impl Core {
         });
         self.relay.review_holds_at = (!holding.is_empty()).then(|| self.now() + REVIEW_EVERY);
         self.relay.holding = holding;
+    }
+
+    pub(super) fn hear_hold(&mut self, from: NodeId, destination: NodeId, class: Class, held: bool) {
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        if held && neighbour.holds.len() < MOST_HOLDS {
+            neighbour.holds.insert((destination, class));
+        } else {
+            neighbour.holds.remove(&(destination, class));
+        }
+        let lifting = self.router.route(destination).is_none();
+        let affected = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class || lifting);
+        self.dirty.extend(affected.map(|(&id, _)| id));
     }
 
     fn must_yield(&self, peer: NodeId, class: Class) -> bool {
@@ -113,8 +129,8 @@ impl Core {
         let onward = route.map(|hop| hop.via).or(self.relay.uplink).filter(|_| destination != self.me);
         let Some(next) = onward.and_then(|via| self.neighbours.get(&via)) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
-        let movable = |flow: &crate::flow::Flow| {
-            if route.is_some() { flow.active() } else { flow.active().without(&flow.spent.0) }
+        let movable = |flow: &Flow| {
+            if route.is_some() { flow.active() } else { flow.active().without(&flow.spent.pieces) }
         };
         let queued: u64 = flows.map(|(_, flow)| flow.bytes_of(&movable(flow))).sum();
         queued * 100 / next.bytes_in(queue_airtime(class) + 2 * next.round_trip).max(LEAST_QUEUE_BYTES)

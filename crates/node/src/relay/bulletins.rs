@@ -121,7 +121,7 @@ impl Core {
         for (&id, flow) in self.flows.range_mut(flows_to(post)) {
             let stale = flow.held.intersection(&Ranges::from(0..self.relay.bulletins.mark(&id))).without(&flow.owed());
             // One that a neighbour counts on this node for waits for its notice.
-            let stale = flow.dealings.iter().fold(stale, |stale, dealing| stale.without(&dealing.precedes));
+            let stale = stale.without(&flow.counted_on());
             if !stale.is_empty() {
                 flow.discard(&stale, &mut self.vault);
                 self.dirty.insert(id);

@@ -1,37 +1,19 @@
 //! A holder that leaves a piece to a neighbour trusts that the chain of such holders ends in one that acts.
 //!
-//! This keeps that so when a link of the chain goes, and checks it: the head of a chain that has brought no notice
-//! sends a *probe* along it. A probe costs a few bytes, stops at the first node that acts, and moves no piece unless
-//! the chain is broken, so a slow drain is never mistaken for a loss.
+//! This keeps that so when a holder goes or loses its copy. [Probes](super::probes) check it.
 
-use std::time::Duration;
-
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, wire_struct};
+use embermesh_bundle::{FlowId, NodeId, Ranges};
 
 use crate::core::Core;
-use crate::flow::{Dealing, Flow};
+use crate::flow::Flow;
 use crate::neighbour::lane_of;
-use crate::wire::{MOST_RANGES, Purpose, Record};
+use crate::wire::{MOST_RANGES, Record};
 
-/// A piece is probed once it has been with others at two checks running, so a stall lasts twice this at most.
-const CHECK_EVERY: Duration = Duration::from_secs(8);
-/// A chain that is longer is taken for a loop, which at worst costs an offer.
-const MOST_HOPS: u8 = 48;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Probe {
-    flow: FlowId,
-    pub(crate) pieces: Ranges,
-    head: NodeId,
-    hops: u8,
-}
-wire_struct!(Probe { flow, pieces, head, hops });
-
-/// What was with others at the last check, and when the next is due.
-#[derive(Debug)]
-pub struct Vigil {
-    pieces: Ranges,
-    due: Instant,
+impl Flow {
+    /// The pieces that neighbours in earshot have handed to this node.
+    pub(super) fn counted_on(&self) -> Ranges {
+        self.dealings.iter().fold(Ranges::default(), |all, dealing| all.union(&dealing.precedes))
+    }
 }
 
 impl Core {
@@ -40,95 +22,54 @@ impl Core {
     /// Of those that it only `shadowed`, this node had washed its hands. But a predecessor that is still in earshot
     /// counts on it for them all the same, even if they have been evicted since.
     pub(super) fn mend_chain(&mut self, id: FlowId, succeeded: &Ranges, shadowed: &Ranges) {
-        let counted_on = self.flows.get(&id).map(|flow| counted_on(flow).intersection(shadowed));
+        let counted_on = self.flows.get(&id).map(|flow| flow.counted_on().intersection(shadowed));
         self.take_up_again(id, &succeeded.union(&counted_on.unwrap_or_default()));
     }
 
-    /// Probes the chains that begin here and have been silent on a live route. Returns when to check again.
-    pub(super) fn check_chains(&mut self, id: FlowId) -> Option<Instant> {
-        let now = self.now();
-        let flow = self.flows.get_mut(&id)?;
-        if flow.held.is_empty() || self.router.route(id.destination).is_none() {
-            flow.vigil = None;
-            return None;
-        }
-        if let Some(vigil) = flow.vigil.as_ref().filter(|vigil| vigil.due > now) {
-            return Some(vigil.due);
-        }
-        let mut pieces = flow.unattested(now).without(&flow.active());
-        if id.source != self.me {
-            pieces.subtract(&counted_on(flow));
-        }
-        let silent = flow.vigil.take().map(|last| last.pieces.intersection(&pieces).split_lowest(MOST_RANGES));
-        pieces.first()?;
-        flow.vigil = Some(Box::new(Vigil { pieces, due: now + CHECK_EVERY }));
-        if let Some(pieces) = silent {
-            self.pass_probe(Probe { flow: id, pieces, head: self.me, hops: 0 });
-        }
-        Some(now + CHECK_EVERY)
+    /// The successor for `pieces` is gone. Those that were evicted since go back to whoever handed them over.
+    pub(super) fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        flow.take_custody(&pieces.intersection(&flow.held), || self.relay.new_round());
+        flow.vetted.subtract(pieces);
+        flow.cleared.subtract(pieces);
+        let evicted = pieces.without(&flow.held);
+        self.dirty.insert(id);
+        self.give_back(id, &evicted);
     }
 
-    pub(super) fn hear_probe(&mut self, from: NodeId, mut probe: Probe) {
-        let (id, now) = (probe.flow, self.now());
-        let settled = self.answer_with_notice(from, id, &probe.pieces);
-        probe.pieces.subtract(&settled);
-        if let Some(flow) = self.flows.get(&id).filter(|_| id.destination != self.me) {
-            if self.router.route(id.destination).is_none() {
-                // The head has a route. Either it wrongly leads here, or a roll call will now find it.
-                self.router.check_turn(from, id.destination);
-                self.router.renew_call(id.destination);
-                self.dirty.insert(id);
+    pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
+        let dealing = self.flows.get_mut(&id)?.dealing_mut(from)?;
+        let (succeeded, mirrored) = (dealing.succeeds.intersection(pieces), dealing.mirrors.intersection(pieces));
+        let shadowed = dealing.shadows.intersection(pieces);
+        dealing.forget(pieces);
+        self.mend_chain(id, &succeeded, &shadowed);
+        self.miss_partner(id, from, mirrored);
+        Some(())
+    }
+
+    /// Tells every neighbour that counts on this node for `pieces` that it does not have them.
+    fn give_back(&mut self, id: FlowId, pieces: &Ranges) {
+        let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
+        let mut returns = Vec::new();
+        for dealing in &mut flow.dealings {
+            let mut lost = dealing.has.intersection(pieces);
+            while !lost.is_empty() {
+                returns.push((dealing.peer, Record::Returned { flow: id, pieces: lost.split_lowest(MOST_RANGES) }));
             }
-            let dealing = flow.dealing(from);
-            // A transfer between the two may have crossed the probe.
-            let coming = dealing.map(|one| one.expected.at(now));
-            let going = dealing.map(|one| one.open(Purpose::moves_custody));
-            for moving in [coming.unwrap_or_default(), going.unwrap_or_default(), flow.active(), flow.in_doubt.clone()]
-            {
-                probe.pieces.subtract(&moving);
-            }
-            let is_loop = probe.head == self.me || probe.hops >= MOST_HOPS;
-            let looped = if is_loop { Some(probe.pieces.clone()) } else { dealing.map(left_to) };
-            let looped = probe.pieces.extract(&looped.unwrap_or_default());
-            if id.source == self.me && flow.vigil.is_some() {
-                // The source probes for itself.
-                probe.pieces.subtract(&flow.held);
-            }
-            if !looped.is_empty() {
-                tracing::warn!(?id, "holders were waiting for one another");
-                self.take_up_again(id, &looped);
-            }
+            dealing.forget(pieces);
         }
-        let mut unknown = self.pass_probe(Probe { hops: probe.hops.saturating_add(1), ..probe });
-        unknown.subtract(&self.already_here(id));
-        if !unknown.is_empty() {
-            self.tell(
-                from,
-                lane_of(id.class),
-                Record::Returned { flow: id, pieces: unknown.split_lowest(MOST_RANGES) },
-            );
+        for (peer, record) in returns {
+            self.tell(peer, lane_of(id.class), record);
         }
     }
 
-    /// Passes each piece's probe to whoever it was left to, and returns those that were left to nobody.
-    fn pass_probe(&mut self, mut probe: Probe) -> Ranges {
-        let dealings = self.flows.get(&probe.flow).into_iter().flat_map(|flow| &flow.dealings);
-        let shares: Vec<_> = dealings.map(|dealing| (dealing.peer, probe.pieces.extract(&left_to(dealing)))).collect();
-        for (peer, mut pieces) in shares.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
-            let pieces = pieces.split_lowest(MOST_RANGES);
-            self.tell(peer, lane_of(probe.flow.class), Record::Probe(Probe { pieces, ..probe }));
-        }
-        probe.pieces
+    /// These records cannot be read. A keeper leaves their place open for its partner to fill.
+    pub fn lose_to_damage(&mut self, id: FlowId, pieces: &Ranges) {
+        let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
+        tracing::warn!(?id, count = pieces.count(), "stored pieces are damaged; asking the neighbours for them");
+        flow.damaged.add(&pieces.intersection(&flow.kept));
+        flow.discard(&pieces.without(&flow.kept), &mut self.vault);
+        self.dirty.insert(id);
+        self.give_back(id, pieces);
     }
-}
-
-/// The pieces that neighbours in earshot have handed to this node.
-fn counted_on(flow: &Flow) -> Ranges {
-    flow.dealings.iter().fold(Ranges::default(), |all, dealing| all.union(&dealing.precedes))
-}
-
-/// The pieces for which the next move is this neighbour's.
-fn left_to(dealing: &Dealing) -> Ranges {
-    let unsent = dealing.transfers.iter().fold(Ranges::default(), |all, transfer| all.union(&transfer.wanted));
-    dealing.open(Purpose::moves_custody).without(&unsent).union(&dealing.succeeds).union(&dealing.shadows)
 }

@@ -43,9 +43,11 @@ impl Core {
     pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
         let now = self.now();
         let flow = self.flows.get_mut(&id)?;
-        let dealing = flow.dealings.iter_mut().find(|dealing| dealing.peer == from)?;
-        let given = dealing.open(Purpose::moves_custody).union(&dealing.succeeds).intersection(pieces);
-        given.first()?;
+        let dealing = flow.dealing_mut(from)?;
+        let given = dealing.handed_on().intersection(pieces);
+        if given.is_empty() {
+            return None;
+        }
         dealing.forget(&given);
         dealing.retry_at[Purpose::Forward as usize] = now + RESEND_AFTER;
         flow.take_custody(&given.intersection(&flow.held), || self.relay.new_round());

@@ -21,7 +21,9 @@ pub(super) struct Listing(pub Vec<(FlowId, Ranges)>);
 impl Wire for Listing {
     fn encode(&self, out: &mut Vec<u8>) {
         self.0.len().encode(out);
-        self.0.first().inspect(|(id, _)| id.destination.encode(out));
+        if let Some((id, _)) = self.0.first() {
+            id.destination.encode(out);
+        }
         let mut last_source = 0;
         for (id, pieces) in &self.0 {
             id.source.0.wrapping_sub(std::mem::replace(&mut last_source, id.source.0)).encode(out);
@@ -81,7 +83,9 @@ impl Core {
         let (mut claim, mut bytes) = (Claim::default(), 0);
         for (id, listed) in manifest.pieces.0 {
             let mut wanted = self.missing_of(id, &listed).split_lowest(MOST_RANGES_LISTED);
-            self.relay.claims.0.values().filter_map(|(all, _)| all.get(&id)).for_each(|coming| wanted.subtract(coming));
+            for coming in self.relay.claims.0.values().filter_map(|(all, _)| all.get(&id)) {
+                wanted.subtract(coming);
+            }
             // What is coming may have cut it up again.
             let wanted = wanted.split_lowest(MOST_RANGES_LISTED);
             let Some(first) = wanted.first().filter(|_| id.source != self.me) else { continue };

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq};
 
 use super::outlook::Outlook;
 use crate::core::Core;
@@ -66,7 +66,12 @@ impl Outlook<'_> {
             self.has_come(core.now() + Duration::from_millis(wait_ms(young)));
             due.remove(young..u64::MAX);
         }
-        let first = due.first()?;
+        Some((self.best_mirror(due.first()?)?, due))
+    }
+
+    /// The neighbour that would make the best second disk for the pieces from `first` on.
+    fn best_mirror(&self, first: Seq) -> Option<NodeId> {
+        let (core, flow) = (self.core, self.flow);
         let willing = |neighbour: &&Neighbour| {
             neighbour.greeting.is_some()
                 && neighbour.node != self.id.destination
@@ -74,8 +79,7 @@ impl Outlook<'_> {
                 && self.may_ask(neighbour.node, Purpose::Mirror)
         };
         let merit = |neighbour: &&Neighbour| {
-            let lasting =
-                neighbour.stays_put() && core.role.is_carrier() <= (neighbour.role != embermesh_bundle::Role::Sensor);
+            let lasting = neighbour.stays_put() && !(core.role.is_carrier() && neighbour.role == Role::Sensor);
             let has_it = flow.dealing(neighbour.node).is_some_and(|dealing| dealing.has.contains(first));
             let on_the_way = self.next_hop().or(self.uplink) == Some(neighbour.node);
             let is_source = neighbour.node == self.id.source;
@@ -90,8 +94,7 @@ impl Outlook<'_> {
                 neighbour.met_at,
             )
         };
-        let partner = core.neighbours.values().map(Box::as_ref).filter(willing).max_by_key(merit)?;
-        Some((partner.node, due))
+        core.neighbours.values().map(Box::as_ref).filter(willing).max_by_key(merit).map(|partner| partner.node)
     }
 
     fn unpaired(&self, pieces: &Ranges) -> Ranges {

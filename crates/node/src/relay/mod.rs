@@ -3,12 +3,22 @@
 //! A holder offers ranges, the neighbour says which it wants, a run carries them, and a custody signal answers
 //! once they are synced. What no other node can be sending skips the offer. Delivery notices travel back along
 //! whatever path the pieces took, and also answer any later offer of them.
+//!
+//! | part | files |
+//! | --- | --- |
+//! | deciding what to send | [`plan`], [`outlook`], [`mirror`], [`asking`], [`backpressure`] |
+//! | one exchange, in order | [`meeting`], [`hellos`], [`send`], [`receive`], [`signals`], [`answers`], [`notices`] |
+//! | when a holder fails or lies | [`chain`], [`probes`], [`suspicion`], [`arrivals`], [`dispute`] |
+//! | wholesale copies | [`partners`], [`parcels`], [`wishes`], [`swaps`], [`manifests`], [`bulletins`], [`summary`] |
 
+mod answers;
+mod arrivals;
 mod asking;
 mod backpressure;
 mod bulletins;
 mod chain;
 mod dispute;
+mod hellos;
 mod manifests;
 mod meeting;
 mod mirror;
@@ -17,8 +27,10 @@ mod outlook;
 mod parcels;
 mod partners;
 mod plan;
+mod probes;
 mod receive;
 mod send;
+mod signals;
 mod summary;
 mod suspicion;
 mod swaps;
@@ -35,7 +47,6 @@ use crate::wire::Terms;
 
 pub use bulletins::Bulletin;
 use bulletins::Bulletins;
-pub use chain::{Probe, Vigil};
 use manifests::Claims;
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
@@ -43,6 +54,7 @@ pub use parcels::Parcel;
 pub use partners::Card;
 use partners::Partner;
 pub use plan::may_split;
+pub use probes::{Probe, Vigil};
 pub use summary::Watermarks;
 pub use suspicion::Stall;
 use swaps::Swaps;

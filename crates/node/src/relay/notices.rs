@@ -1,7 +1,6 @@
 //! Delivery notices: they release every copy that they reach, and follow the copies back to the source.
 
 use std::collections::{BTreeMap, VecDeque};
-
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
@@ -10,6 +9,9 @@ use super::wishes::CHASE_FOR;
 use crate::core::{Core, LinkCall, STALL};
 use crate::neighbour::lane_of;
 use crate::wire::{Purpose, SharedNotice};
+
+/// A task that is younger has not been copied to other hubs.
+const SPREAD_AFTER_MS: u64 = 3000;
 
 /// The latest notice heard for each of the flows most recently heard of.
 #[derive(Default)]
@@ -78,7 +80,7 @@ impl Core {
             .flows
             .get(&id)
             .and_then(|flow| flow.dealing(from))
-            .map(|dealing| dealing.open(Purpose::moves_custody).union(&dealing.succeeds).intersection(&settled));
+            .map(|dealing| dealing.handed_on().intersection(&settled));
         let handed_on = handed_on.unwrap_or_default();
         if !handed_on.is_empty() {
             self.acquit(from);
@@ -135,7 +137,7 @@ impl Core {
     fn has_spread(&self, id: FlowId, settled: &Ranges) -> bool {
         let spreads = self.role != Role::Sensor && id.class == Class::Task && self.tuning.notices;
         let flow = self.flows.get(&id).filter(|_| spreads);
-        flow.is_some_and(|flow| flow.among(settled).any(|held| self.clock.age(held.stamp).least > 3000))
+        flow.is_some_and(|flow| flow.among(settled).any(|held| self.clock.age(held.stamp).least > SPREAD_AFTER_MS))
     }
 
     fn send_notice(&mut self, peer: NodeId, notice: SharedNotice) {

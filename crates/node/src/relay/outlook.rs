@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::ROUTES_SETTLE;
 use super::plan::SHARES_REVIEWED_EVERY;
 use crate::core::Core;
-use crate::flow::Flow;
+use crate::flow::{Dealing, Finding, Flow};
 use crate::neighbour::{Errand, Neighbour, Tier};
 use crate::wire::Purpose;
 
@@ -131,20 +131,8 @@ impl<'a> Outlook<'a> {
             if !self.is_old_enough(pieces.first()?, min_age) || !self.may_ask(neighbour.node, purpose) {
                 return None;
             }
-            // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
-            let hurries = tier == Tier::Urgent
-                && purpose == Purpose::Forward
-                && self.flow.bytes_of(&pieces) < HURRIED_BYTES
-                && dealing.is_none_or(|dealing| dealing.refusals == 0)
-                && pieces.intersection(&self.flow.attested.0).is_empty();
-            let mut unshared = pieces.intersection(if hurries { &self.flow.custody } else { &self.flow.unshared });
-            if purpose == Purpose::Forward && dealing.is_none_or(|dealing| dealing.has.intersection(&pieces).is_empty())
-            {
-                unshared.add(&pieces.intersection(&self.flow.cleared.at(self.core.now())));
-            }
-            let skips_offer =
-                !unshared.is_empty() && matches!(purpose, Purpose::Forward | Purpose::Lift | Purpose::Mirror);
-            let (errand, pieces) = if skips_offer { (Errand::Send, unshared) } else { (Errand::Offer, pieces) };
+            let unasked = self.needing_no_offer(dealing, tier, purpose, &pieces);
+            let (errand, pieces) = if unasked.is_empty() { (Errand::Offer, pieces) } else { (Errand::Send, unasked) };
             Some(Step { errand, purpose, pieces, min_age })
         };
         let custody = || {
@@ -163,9 +151,31 @@ impl<'a> Outlook<'a> {
         if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy) }
     }
 
+    /// The part of `pieces` that is sent without asking whether the neighbour wants it.
+    fn needing_no_offer(&self, dealing: Option<&Dealing>, tier: Tier, purpose: Purpose, pieces: &Ranges) -> Ranges {
+        let flow = self.flow;
+        match purpose {
+            Purpose::Move | Purpose::Copy => Ranges::default(),
+            Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.unshared),
+            Purpose::Forward => {
+                // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
+                let hurries = tier == Tier::Urgent
+                    && flow.bytes_of(pieces) < HURRIED_BYTES
+                    && dealing.is_none_or(|dealing| dealing.refusals == 0)
+                    && pieces.intersection(&flow.attested.pieces).is_empty();
+                let mut unasked = pieces.intersection(if hurries { &flow.custody } else { &flow.unshared });
+                if dealing.is_none_or(|dealing| dealing.has.intersection(pieces).is_empty()) {
+                    unasked.add(&pieces.intersection(&flow.cleared.at(self.core.now())));
+                }
+                unasked
+            }
+        }
+    }
+
     fn custody_for(&self, neighbour: &Neighbour, tier: Tier) -> Option<(Purpose, Ranges)> {
         let yields = matches!(tier, Tier::Backlog | Tier::Bulk);
-        if self.active.is_empty() || (yields && neighbour.holds.contains(&(self.id.destination, self.id.class))) {
+        let is_held_by = |one: &Neighbour| yields && one.holds.contains(&(self.id.destination, self.id.class));
+        if self.active.is_empty() || is_held_by(neighbour) {
             return None;
         }
         if self.uplink == Some(neighbour.node) {
@@ -178,11 +188,8 @@ impl<'a> Outlook<'a> {
             return None;
         }
         let best_is_shut = || {
-            let holds = |best: &Neighbour| best.holds.contains(&(self.id.destination, self.id.class));
-            !self.may_ask(best, Purpose::Forward)
-                || (yields && self.core.neighbours.get(&best).is_some_and(|one| holds(one)))
+            !self.may_ask(best, Purpose::Forward) || self.core.neighbours.get(&best).is_some_and(|one| is_held_by(one))
         };
-
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
             true => self.active.clone(),
@@ -237,7 +244,7 @@ impl<'a> Outlook<'a> {
 
     /// The pieces at their depth limit. Asking makes the flow wake when the limit may have risen.
     fn spent(&self) -> &Ranges {
-        let (spent, reviewed_at) = &self.flow.spent;
+        let Finding { pieces: spent, at: reviewed_at } = &self.flow.spent;
         if *spent != self.flow.shareless {
             self.has_come(*reviewed_at + SHARES_REVIEWED_EVERY);
         }

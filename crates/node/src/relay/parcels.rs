@@ -69,7 +69,9 @@ impl Core {
 
     /// Sends copies in as few parcels as they fit in.
     pub(super) fn send_copies(&mut self, partner: NodeId, copies: Vec<(FlowId, Ranges)>) {
-        let (mut parcels, mut bytes): (Vec<Vec<(FlowId, Ranges)>>, _) = (Vec::new(), PARCEL_BYTES);
+        let mut parcels: Vec<Vec<(FlowId, Ranges)>> = Vec::new();
+        // As if a full parcel came before, so that the first piece opens one.
+        let mut bytes = PARCEL_BYTES;
         for (id, pieces) in copies {
             for held in self.flows.get(&id).into_iter().flat_map(|flow| flow.among(&pieces)) {
                 bytes += u64::from(held.bytes);
@@ -127,7 +129,9 @@ impl Core {
             Contents::Claim(claim) => _ = self.hear_claim(sender, claim),
             Contents::Bulletin { bulletin, age_s } => self.hear_bulletin(bulletin, age_s),
             Contents::AskForBulletin(post) => {
-                self.bulletin_of(post).and_then(|contents| self.pass_parcel(Parcel { way, contents }, 0));
+                if let Some(contents) = self.bulletin_of(post) {
+                    self.pass_parcel(Parcel { way, contents }, 0);
+                }
             }
         }
         Ok(())
@@ -151,8 +155,8 @@ impl Core {
     }
 
     fn unpack(&mut self, id: FlowId, transit_ms: u64, run: &[u8]) -> Result<(), Malformed> {
-        let (mut run, needless) =
-            (RunReader::new(Reader::new(run)), self.known_outcomes(id).union(&self.already_here(id)));
+        let mut run = RunReader::new(Reader::new(run));
+        let needless = self.known_outcomes(id).union(&self.already_here(id));
         while let Some((mut piece, mut age)) = run.next_piece()? {
             let seq = piece.seq;
             age.most = age.most.saturating_add(transit_ms);

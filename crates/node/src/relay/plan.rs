@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
+use embermesh_routing::Policy;
 use smallvec::SmallVec;
 
 use super::outlook::Outlook;
 use crate::core::{Core, LinkCall};
+use crate::flow::{Finding, Held};
 use crate::neighbour::{Errand, Tier};
 use crate::piece::NO_SHARE;
 
@@ -24,12 +26,19 @@ impl Core {
             self.sweep(id);
         }
         let wake_at = if id.destination == self.me { self.plan_arrivals(id) } else { self.plan_departures(id) };
+        self.review_dealings(id);
+        self.set_alarm(id, wake_at);
+    }
+
+    /// Forgets the dealings that are over, and has the link watch each neighbour that the flow relies on.
+    fn review_dealings(&mut self, id: FlowId) {
+        let now = self.now();
         let is_live = id.destination != self.me && self.router.route(id.destination).is_some();
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        if flow.held.is_empty() && flow.lingers_until.get_or_insert(now + LINGER) <= &mut { now } {
-            flow.dealings.iter_mut().for_each(|dealing| dealing.forget(&Ranges::from(0..u64::MAX)));
-        } else if !flow.held.is_empty() {
+        if !flow.held.is_empty() {
             flow.lingers_until = None;
+        } else if *flow.lingers_until.get_or_insert(now + LINGER) <= now {
+            flow.dealings.iter_mut().for_each(|dealing| dealing.forget(&Ranges::from(0..u64::MAX)));
         }
         flow.dealings.retain_mut(|dealing| {
             // On a live route, a neighbour that has silently gone must be noticed in seconds.
@@ -39,13 +48,20 @@ impl Core {
                 && let Some(neighbour) = self.neighbours.get_mut(&dealing.peer)
             {
                 dealing.watched = relied_on;
+                let was_watched = neighbour.watchers > 0;
                 neighbour.watchers = if relied_on { neighbour.watchers + 1 } else { neighbour.watchers - 1 };
-                if neighbour.watchers == usize::from(relied_on) {
+                if was_watched != (neighbour.watchers > 0) {
                     self.link_calls.push(LinkCall::Watch(dealing.peer, relied_on));
                 }
             }
             relied_on || !dealing.is_idle(now)
         });
+    }
+
+    /// Has the flow planned again by `wake_at`, or removes it if nothing is left of it.
+    fn set_alarm(&mut self, id: FlowId, wake_at: Option<Instant>) {
+        let now = self.now();
+        let Some(flow) = self.flows.get_mut(&id) else { return };
         let is_over = flow.held.is_empty() && flow.dealings.is_empty();
         let lingering = flow.lingers_until.map(|until| until.max(now + LINGER / 30));
         let alarm = [wake_at, flow.sweep_at, lingering].into_iter().flatten().min().filter(|_| !is_over);
@@ -95,16 +111,15 @@ impl Core {
         if let Some(seq) = stale.map(|held| held.seq) {
             flow.fresh.remove(0..seq + 1);
         }
-        if now >= flow.spent.1 + SHARES_REVIEWED_EVERY {
-            let waiting = flow.spent.0.without(&flow.shareless);
-            let may_split =
-                |held: &&crate::flow::Held| may_split(self.tuning.policy, id.class, held.depth, age(held.stamp));
+        if now >= flow.spent.at + SHARES_REVIEWED_EVERY {
+            let waiting = flow.spent.pieces.without(&flow.shareless);
+            let may_split = |held: &&Held| may_split(self.tuning.policy, id.class, held.depth, age(held.stamp));
             let freed: Ranges = flow.among(&waiting).filter(may_split).map(|held| held.seq).collect();
-            flow.spent = (flow.spent.0.without(&freed), now);
+            flow.spent = Finding { pieces: flow.spent.pieces.without(&freed), at: now };
         }
     }
 }
 
-pub fn may_split(policy: embermesh_routing::Policy, class: Class, depth: u8, age_ms: u64) -> bool {
+pub fn may_split(policy: Policy, class: Class, depth: u8, age_ms: u64) -> bool {
     depth != NO_SHARE && policy.depth_limit(class, Duration::from_millis(age_ms)).is_none_or(|limit| depth < limit)
 }

@@ -1,16 +1,14 @@
-//! The taking side: offers are answered, runs are stored, and custody is signalled once they are synced.
+//! The taking side: offers are answered, runs are stored, and the promise that the giver asks for is made.
 
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Role};
-use embermesh_link::Lane;
 use embermesh_store::Full;
 
 use super::plan::may_split;
 use super::summary::Key;
 use crate::clock::Age;
-use crate::config::Custody;
-use crate::core::{Core, LinkCall};
+use crate::core::Core;
 use crate::flow::Held;
 use crate::neighbour::lane_of;
 use crate::notes::{Origin, StoredPiece};
@@ -20,10 +18,6 @@ use crate::wire::{Answer, MOST_RANGES, Offer, Purpose, Reason, Record, RunHeader
 /// How long pieces that were asked of one neighbour are not asked of another.
 const EXPECTED_FOR: Duration = Duration::from_secs(4);
 const PUT_OFF_FOR: Duration = Duration::from_secs(20);
-/// How long a relay on a live path waits for a notice before it syncs and takes custody.
-const NOTICE_MAY_COME_WITHIN: Duration = Duration::from_secs(1);
-const FAIR_TRANSIT: Duration = Duration::from_millis(700);
-const HELLOS_APART: Duration = Duration::from_secs(2);
 
 impl From<Full> for Reason {
     fn from(full: Full) -> Self {
@@ -148,32 +142,6 @@ impl Core {
         self.flows.len() as u64 > empty_flows + self.vault.store().used_bytes() / 256
     }
 
-    /// Sends the custody signals whose pieces are now synced.
-    pub fn send_custody_signals(&mut self) {
-        while let Some(entry) = self.relay.signals.first_entry().filter(|entry| self.vault.is_synced(entry.key().0)) {
-            let ((_, peer, terms), pieces) = entry.remove_entry();
-            let taken = self.still_unsettled(peer, terms.flow, &pieces);
-            if !taken.is_empty() {
-                self.send_answer(peer, Answer { taken, ..Answer::new(terms) });
-            }
-        }
-    }
-
-    pub(super) fn sync_for_signals(&mut self) {
-        let mut signals = std::mem::take(&mut self.relay.signals);
-        signals.retain(|&(_, peer, terms), pieces| !self.still_unsettled(peer, terms.flow, pieces).is_empty());
-        if let Some((&(ticket, ..), _)) = signals.last_key_value() {
-            self.vault.demand(ticket);
-        }
-        self.relay.signals = signals;
-    }
-
-    /// A signal is needless for pieces whose notice has gone to that neighbour meanwhile.
-    fn still_unsettled(&self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
-        let dealing = self.flows.get(&id).and_then(|flow| flow.dealing(peer));
-        dealing.map(|dealing| dealing.has.intersection(pieces)).unwrap_or_default()
-    }
-
     pub(super) fn already_here(&self, id: FlowId) -> Ranges {
         let held = self.flows.get(&id).map(|flow| flow.held.without(&flow.damaged)).unwrap_or_default();
         match self.inbox.ledgers.get(&id) {
@@ -230,7 +198,7 @@ impl Core {
 
     /// Makes the promise that `answer`'s terms ask for about `pieces`, of which `new` have only just arrived.
     fn take(&mut self, from: NodeId, pieces: &Ranges, new: &Ranges, mirrors: Option<u8>, answer: &mut Answer) {
-        let (Terms { flow: id, purpose, .. }, me, now) = (answer.terms, self.me, self.now());
+        let (Terms { flow: id, purpose, .. }, me) = (answer.terms, self.me);
         if pieces.is_empty() {
             return;
         }
@@ -268,19 +236,15 @@ impl Core {
             flow.deal(from, self.relay.rounds).shadows.add(&resting);
         }
         flow.deal(from, self.relay.rounds).has.add(pieces);
-        if self.vault.is_synced(flow.written) {
-            return answer.taken.add(pieces);
-        }
-        self.relay.signals.entry((flow.written, from, answer.terms)).or_default().add(pieces);
-        let can_wait = purpose == Purpose::Forward && self.tuning.custody == Custody::AtBreaks;
-        if can_wait && self.router.route(id.destination).is_some() {
-            self.relay.signals_at.get_or_insert(now + NOTICE_MAY_COME_WITHIN);
+        let written = flow.written;
+        if self.vault.is_synced(written) {
+            answer.taken.add(pieces);
         } else {
-            self.vault.demand(flow.written);
+            self.signal_after_sync(written, from, answer.terms, pieces);
         }
     }
 
-    fn send_answer(&mut self, peer: NodeId, mut answer: Answer) {
+    pub(super) fn send_answer(&mut self, peer: NodeId, mut answer: Answer) {
         // What is only in memory stays in the giver's custody until its notice.
         answer.taken.subtract(&self.vault.lobby.pieces_of(answer.terms.flow));
         let refused_for_room = matches!(answer.refused, Some((Reason::StoreFull | Reason::DiskFull, _)));
@@ -303,22 +267,5 @@ impl Core {
                 return;
             }
         }
-    }
-
-    /// The longest that a run can have been on its way. If that is implausibly long, the sender's idea of this
-    /// node's clock is out of date, and a new hello corrects it.
-    pub(super) fn bound_transit(&mut self, from: NodeId, takers_ms: u64) -> u64 {
-        let now = self.now();
-        let transit_ms = now.as_millis().saturating_sub(takers_ms);
-        if let Some(neighbour) = self.neighbours.get_mut(&from) {
-            let run_airtime = Duration::from_micros(4 * u64::from(neighbour.cost));
-            let fair = FAIR_TRANSIT + 2 * neighbour.round_trip + run_airtime;
-            let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair;
-            if is_off && now - neighbour.greeted.0 > HELLOS_APART {
-                neighbour.hello_due = true;
-                self.link_calls.push(LinkCall::Wake(from, Lane::Urgent));
-            }
-        }
-        transit_ms
     }
 }

@@ -1,4 +1,4 @@
-//! The giving side: offers and runs go out, and answers come back.
+//! The giving side: the link asks for bytes, and gets a record, an offer or a run.
 
 use std::time::Duration;
 
@@ -7,11 +7,11 @@ use embermesh_link::{Lane, Outbound};
 
 use super::outlook::{Outlook, Step};
 use super::plan::may_split;
-use crate::core::{Core, LinkCall};
+use crate::core::Core;
 use crate::flow::Flow;
-use crate::neighbour::{Errand, Tier, lane_of};
+use crate::neighbour::{Errand, Tier};
 use crate::piece::{NO_SHARE, Travel};
-use crate::wire::{Answer, MOST_RANGES, Offer, Purpose, Reason, Record, RunHeader, RunWriter, Terms};
+use crate::wire::{MOST_RANGES, Offer, Purpose, Record, RunHeader, RunWriter, Terms};
 
 /// A turn is short, so that flows share a link finely and a break loses little.
 const RUN_AIRTIME: Duration = Duration::from_millis(40);
@@ -21,8 +21,6 @@ const MOST_RUN_BYTES: u64 = 12 << 10;
 const OFFER_AIRTIME: Duration = Duration::from_millis(150);
 const LEAST_OFFER_BYTES: u64 = 4 << 10;
 const MOST_OFFER_BYTES: u64 = 256 << 10;
-
-const FULL_FOR: Duration = Duration::from_secs(60);
 
 impl Outbound for Core {
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
@@ -97,7 +95,6 @@ impl Core {
 
     fn write_run(&mut self, peer: NodeId, terms: Terms, pieces: &Ranges, out: &mut Vec<u8>) -> Option<()> {
         let (id, now) = (terms.flow, self.now());
-
         let flow = self.flows.get_mut(&id)?;
         let greeting = self.neighbours.get(&peer)?.greeting.as_ref()?;
         let header = RunHeader {
@@ -157,127 +154,9 @@ impl Core {
         self.lose_to_damage(id, &unreadable);
         Some(withheld.union(&unreadable))
     }
-
-    pub(super) fn hear_answer(&mut self, from: NodeId, answer: Answer) -> Option<()> {
-        let (Terms { flow: id, purpose, round }, now) = (answer.terms, self.now());
-        let (neighbour, lane) = (self.neighbours.get_mut(&from)?, lane_of(id.class));
-        let offered_bytes = &mut neighbour.offered_bytes[lane as usize];
-        *offered_bytes = offered_bytes.saturating_sub(answer.offered_bytes.into());
-        self.link_calls.push(LinkCall::Wake(from, lane));
-        let flow = self.flows.get_mut(&id)?;
-        let dealing = flow.dealings.iter_mut().find(|dealing| dealing.peer == from)?;
-        if purpose.moves_custody() && round != dealing.round {
-            return None;
-        }
-        self.dirty.insert(id);
-        let stale_below = if matches!(purpose, Purpose::Forward | Purpose::Mirror) { 0 } else { answer.stale_below };
-        dealing.stale_below = dealing.stale_below.max(stale_below);
-        let transfer = dealing.transfer(purpose);
-        transfer.open.remove(0..stale_below);
-        transfer.wanted.add(&answer.wanted.intersection(&transfer.open));
-        let taken = transfer.open.extract(&answer.taken);
-        let refused = answer.refused.map(|(reason, pieces)| (reason, transfer.open.extract(&pieces)));
-        let refused = refused.filter(|(_, pieces)| !pieces.is_empty());
-        transfer.wanted = transfer.wanted.intersection(&transfer.open);
-        if let Some((reason, _)) = refused {
-            dealing.refusals = dealing.refusals.saturating_add(1);
-            dealing.retry_at[purpose as usize] = now + backoff(purpose, reason, dealing.refusals);
-            let is_full = matches!(reason, Reason::StoreFull | Reason::DiskFull);
-            self.counters.custody_refused_by_neighbours += u64::from(is_full);
-            if is_full && purpose == Purpose::Copy && id.class == Class::Reading {
-                neighbour.full_until = now + FULL_FOR;
-            }
-        }
-        if !taken.is_empty() {
-            (dealing.refusals, neighbour.last_progress) = (0, Some(now));
-            self.note_taken(from, answer.terms, &taken);
-        }
-        if let Some((Reason::Invalid, pieces)) = refused {
-            self.dispute(id, from, &pieces);
-        }
-        Some(())
-    }
-
-    fn note_taken(&mut self, from: NodeId, Terms { flow: id, purpose, .. }: Terms, taken: &Ranges) -> Option<()> {
-        let flow = self.flows.get_mut(&id)?;
-        let dealing = flow.dealings.iter_mut().find(|dealing| dealing.peer == from)?;
-        dealing.has.add(taken);
-        match purpose {
-            Purpose::Forward | Purpose::Lift => dealing.succeeds.add(taken),
-            Purpose::Move => dealing.shadows.add(taken),
-            Purpose::Mirror | Purpose::Copy => {}
-        }
-        // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
-        flow.unshared.subtract(taken);
-        if purpose.moves_custody() {
-            flow.custody.subtract(taken);
-        } else if purpose == Purpose::Mirror {
-            self.gain_mirror(id, from, taken);
-        }
-        Some(())
-    }
-
-    /// The successor for `pieces` is gone. Those that were evicted since go back to whoever handed them over.
-    pub(super) fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
-        flow.take_custody(&pieces.intersection(&flow.held), || self.relay.new_round());
-        flow.vetted.subtract(pieces);
-        flow.cleared.subtract(pieces);
-        let evicted = pieces.without(&flow.held);
-        self.dirty.insert(id);
-        self.give_back(id, &evicted);
-    }
-
-    pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
-        let dealing = self.flows.get_mut(&id)?.dealings.iter_mut().find(|dealing| dealing.peer == from)?;
-        let (succeeded, mirrored) = (dealing.succeeds.intersection(pieces), dealing.mirrors.intersection(pieces));
-        let shadowed = dealing.shadows.intersection(pieces);
-        dealing.forget(pieces);
-        self.mend_chain(id, &succeeded, &shadowed);
-        self.miss_partner(id, from, mirrored);
-        Some(())
-    }
-
-    /// Tells every neighbour that counts on this node for `pieces` that it does not have them.
-    fn give_back(&mut self, id: FlowId, pieces: &Ranges) {
-        let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
-        let mut returns = Vec::new();
-        for dealing in &mut flow.dealings {
-            let mut lost = dealing.has.intersection(pieces);
-            while !lost.is_empty() {
-                returns.push((dealing.peer, Record::Returned { flow: id, pieces: lost.split_lowest(MOST_RANGES) }));
-            }
-            dealing.forget(pieces);
-        }
-        for (peer, record) in returns {
-            self.tell(peer, lane_of(id.class), record);
-        }
-    }
-
-    /// These records cannot be read. A keeper leaves their place open for its partner to fill.
-    pub fn lose_to_damage(&mut self, id: FlowId, pieces: &Ranges) {
-        let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
-        tracing::warn!(?id, count = pieces.count(), "stored pieces are damaged; asking the neighbours for them");
-        flow.damaged.add(&pieces.intersection(&flow.kept));
-        flow.discard(&pieces.without(&flow.kept), &mut self.vault);
-        self.dirty.insert(id);
-        self.give_back(id, pieces);
-    }
 }
 
 /// Schemes without a bound never reach the value that means no share.
 fn deeper(depth: u8) -> u8 {
     (depth + 1).min(NO_SHARE - 1)
-}
-
-/// A live route is retried within seconds, since a relay that is full is also draining.
-fn backoff(purpose: Purpose, reason: Reason, refusals: u8) -> Duration {
-    let (first_ms, longest_ms): (u64, u64) = match (purpose, reason) {
-        (_, Reason::Invalid) => (5000, 60_000),
-        (Purpose::Forward, _) => (100, 4000),
-        (_, Reason::Needless) => (1000, 8000),
-        (Purpose::Mirror, _) => (5000, 15_000),
-        _ => (15_000, 120_000),
-    };
-    Duration::from_millis((first_ms << refusals.saturating_sub(1).min(10)).min(longest_ms))
 }

@@ -1,4 +1,4 @@
-//! Short summaries of what a hub has. They may be a little wrong, which costs a copy too many or too few.
+//! Short summaries of what a hub or a post has. They may be a little wrong, which costs a copy too many or too few.
 
 use embermesh_bundle::{FlowId, Malformed, Reader, Seq, Wire, wire_struct};
 

@@ -126,8 +126,10 @@ impl Core {
                 }
                 swap.abandon();
             }
-            if self.relay.partners.get(&peer).is_some_and(|one| !one.is_silent || self.router.route(peer).is_some()) {
-                self.next_page(peer).and_then(|manifest| self.send_manifest(peer, place, manifest));
+            if self.relay.partners.get(&peer).is_some_and(|one| !one.is_silent || self.router.route(peer).is_some())
+                && let Some(manifest) = self.next_page(peer)
+            {
+                self.send_manifest(peer, place, manifest);
             }
         }
     }
@@ -200,8 +202,10 @@ impl Core {
         for (&id, flow) in self.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
             // What else a sensor holds drains toward any carrier, flow by flow.
             let mut pieces = if self.role == Role::Sensor { flow.idle() } else { flow.sendable() };
-            offered.and_then(|offered| offered.get(&id)).inspect(|offered| pieces.subtract(offered));
-            pieces.subtract(&flow.spent.0);
+            if let Some(offered) = offered.and_then(|offered| offered.get(&id)) {
+                pieces.subtract(offered);
+            }
+            pieces.subtract(&flow.spent.pieces);
             if !pieces.is_empty() {
                 pieces.remove(0..self.relay.bulletins.mark(&id));
             }

@@ -53,8 +53,10 @@ pub(super) struct Standing {
 
 impl Standing {
     fn lacks(&self, id: FlowId, flow: &Flow) -> Ranges {
-        let mut pieces = flow.sendable().without(&flow.spent.0);
-        self.granted.get(&id).inspect(|granted| pieces.subtract(granted));
+        let mut pieces = flow.sendable().without(&flow.spent.pieces);
+        if let Some(granted) = self.granted.get(&id) {
+            pieces.subtract(granted);
+        }
         pieces.iter().flatten().filter(|&seq| !self.seen.has(Key::new(&id, seq))).collect()
     }
 }
@@ -100,26 +102,26 @@ impl Core {
         let wishing = &mut self.relay.wishing;
         let is_due = |hub: NodeId, via: NodeId| {
             let is_first_hub = via == hub || self.neighbours.get(&via).is_some_and(|one| one.role == Role::Sensor);
-            let pause = |old: NodeId| match () {
-                () if old == via => RENEW_AFTER,
-                () if via == hub => Duration::ZERO,
-                () => SOONEST_AGAIN,
+            let pause = |old: NodeId| match (old == via, via == hub) {
+                (true, _) => RENEW_AFTER,
+                (false, true) => Duration::ZERO,
+                (false, false) => SOONEST_AGAIN,
             };
             is_first_hub && wishing.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
         };
         let due = self.router.hubs().filter(|&(hub, hop)| is_due(hub, hop.via));
         let Some((to, hop)) = due.min_by_key(|(_, hop)| hop.cost) else { return };
         let allowed_at = wishing.last_sent.map_or(now, |last| last + APART);
-        wishing.next_at = Some(if allowed_at > now { allowed_at } else { now + APART });
         if allowed_at > now {
+            wishing.next_at = Some(allowed_at);
             return;
         }
-        wishing.last_sent = Some(now);
+        (wishing.last_sent, wishing.next_at) = (Some(now), Some(now + APART));
         wishing.sent.insert(to, (now, hop.via));
         let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent());
         let held = urgent.flat_map(|(id, flow)| flow.all().map(move |held| Key::new(id, held.seq))).take(MOST_SEEN);
-        let seen =
-            Bloom::of(BTreeSet::from_iter(wishing.seen.keys().copied().chain(held)).into_iter(), now.as_millis() as u8);
+        let keys: BTreeSet<Key> = wishing.seen.keys().copied().chain(held).collect();
+        let seen = Bloom::of(keys.into_iter(), now.as_millis() as u8);
         let wish = Wish { to, way: Vec::new(), role: self.role, card: self.card_for(Role::Post), seen };
         self.tell(hop.via, Lane::Normal, Record::Wish(wish));
     }

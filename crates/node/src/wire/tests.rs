@@ -1,9 +1,10 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::clock::Age;
 use crate::control::Control;
 use crate::notes::{Note, StoredPiece};
-use crate::piece::{SealKind, TAG_BYTES};
+use crate::piece::{Head, Piece, SealKind, TAG_BYTES, Travel};
 
 proptest! {
     #[test]

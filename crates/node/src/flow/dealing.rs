@@ -1,0 +1,116 @@
+//! Where one flow stands with one neighbour.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
+use smallvec::SmallVec;
+
+use crate::fleeting::Fleeting;
+use crate::wire::Purpose;
+
+/// Pieces on their way to a neighbour for one purpose.
+#[derive(Debug)]
+pub struct Transfer {
+    pub purpose: Purpose,
+    /// Offered or sent, and not yet taken or refused.
+    pub open: Ranges,
+    /// The part of `open` that has been asked for and not yet sent.
+    pub wanted: Ranges,
+}
+
+/// It lasts no longer than the meeting.
+#[derive(Debug)]
+pub struct Dealing {
+    pub peer: NodeId,
+    pub round: u32,
+    pub transfers: SmallVec<[Transfer; 1]>,
+    /// It holds these or has held them, so it needs no copy and does need their notice.
+    pub has: Ranges,
+    /// It took custody of these from this node, which takes them up again if it goes.
+    pub succeeds: Ranges,
+    /// It answers for these, of which this node has only a copy.
+    pub shadows: Ranges,
+    /// It and this node are each other's second disk for these.
+    pub mirrors: Ranges,
+    /// It gave this node custody of these.
+    pub precedes: Ranges,
+    /// It has been asked for these, so nobody else is.
+    pub expected: Fleeting,
+    /// It has asked whether these are still wanted, and waits for their notice.
+    pub curious: Fleeting,
+    /// The part of `curious` that it asked for first, and so gets the go-ahead for.
+    pub enquired: Fleeting,
+    /// It will not carry anything below this, which it believes delivered.
+    pub stale_below: Seq,
+    pub retry_at: [Instant; Purpose::COUNT],
+    pub refusals: u8,
+    pub watched: bool,
+}
+
+impl Dealing {
+    pub(super) fn new(peer: NodeId, round: u32) -> Self {
+        Self {
+            peer,
+            round,
+            transfers: SmallVec::new(),
+            has: Ranges::default(),
+            succeeds: Ranges::default(),
+            shadows: Ranges::default(),
+            mirrors: Ranges::default(),
+            precedes: Ranges::default(),
+            expected: Fleeting::default(),
+            curious: Fleeting::default(),
+            enquired: Fleeting::default(),
+            stale_below: 0,
+            retry_at: Default::default(),
+            refusals: 0,
+            watched: false,
+        }
+    }
+
+    pub fn transfer(&mut self, purpose: Purpose) -> &mut Transfer {
+        let index = self.transfers.iter().position(|one| one.purpose == purpose).unwrap_or_else(|| {
+            self.transfers.push(Transfer { purpose, open: Ranges::default(), wanted: Ranges::default() });
+            self.transfers.len() - 1
+        });
+        &mut self.transfers[index]
+    }
+
+    pub fn open(&self, matters: impl Fn(Purpose) -> bool) -> Ranges {
+        let open = self.transfers.iter().filter(|one| matters(one.purpose));
+        open.fold(Ranges::default(), |all, one| all.union(&one.open))
+    }
+
+    /// The pieces whose custody it has taken from this node, or has been asked to take.
+    pub fn handed_on(&self) -> Ranges {
+        self.open(Purpose::moves_custody).union(&self.succeeds)
+    }
+
+    /// Ends whatever transfers `pieces` are in.
+    pub(super) fn withdraw(&mut self, pieces: &Ranges) {
+        self.transfers.retain(|transfer| {
+            transfer.open.subtract(pieces);
+            transfer.wanted.subtract(pieces);
+            !transfer.open.is_empty()
+        });
+    }
+
+    pub fn forget(&mut self, pieces: &Ranges) {
+        self.withdraw(pieces);
+        if pieces.contains(self.stale_below.wrapping_sub(1)) {
+            self.stale_below = 0;
+        }
+        let sets = [&mut self.has, &mut self.succeeds, &mut self.shadows, &mut self.mirrors, &mut self.precedes];
+        sets.into_iter().for_each(|set| set.subtract(pieces));
+        [&mut self.expected, &mut self.curious, &mut self.enquired].into_iter().for_each(|set| set.subtract(pieces));
+    }
+
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.has.is_empty()
+            && self.stale_below == 0
+            && self.transfers.iter().all(|transfer| transfer.open.is_empty())
+            // The count of refusals must outlast each wait, or the waits would never grow.
+            && self.retry_at.iter().all(|&at| at + Duration::from_secs(self.refusals.min(1).into()) <= now)
+            && [&self.expected, &self.curious].iter().all(|set| set.is_over(now))
+    }
+}

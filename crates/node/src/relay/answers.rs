@@ -1,0 +1,84 @@
+//! What a giver makes of the answers to its offers and runs.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, NodeId, Ranges};
+
+use crate::core::{Core, LinkCall};
+use crate::neighbour::lane_of;
+use crate::wire::{Answer, Purpose, Reason, Terms};
+
+const FULL_FOR: Duration = Duration::from_secs(60);
+
+impl Core {
+    pub(super) fn hear_answer(&mut self, from: NodeId, answer: Answer) -> Option<()> {
+        let (Terms { flow: id, purpose, round }, now) = (answer.terms, self.now());
+        let (neighbour, lane) = (self.neighbours.get_mut(&from)?, lane_of(id.class));
+        let offered_bytes = &mut neighbour.offered_bytes[lane as usize];
+        *offered_bytes = offered_bytes.saturating_sub(answer.offered_bytes.into());
+        self.link_calls.push(LinkCall::Wake(from, lane));
+        let flow = self.flows.get_mut(&id)?;
+        let dealing = flow.dealing_mut(from)?;
+        if purpose.moves_custody() && round != dealing.round {
+            return None;
+        }
+        self.dirty.insert(id);
+        let stale_below = if matches!(purpose, Purpose::Forward | Purpose::Mirror) { 0 } else { answer.stale_below };
+        dealing.stale_below = dealing.stale_below.max(stale_below);
+        let transfer = dealing.transfer(purpose);
+        transfer.open.remove(0..stale_below);
+        transfer.wanted.add(&answer.wanted.intersection(&transfer.open));
+        let taken = transfer.open.extract(&answer.taken);
+        let refused = answer.refused.map(|(reason, pieces)| (reason, transfer.open.extract(&pieces)));
+        let refused = refused.filter(|(_, pieces)| !pieces.is_empty());
+        transfer.wanted = transfer.wanted.intersection(&transfer.open);
+        if let Some((reason, _)) = refused {
+            dealing.refusals = dealing.refusals.saturating_add(1);
+            dealing.retry_at[purpose as usize] = now + backoff(purpose, reason, dealing.refusals);
+            let is_full = matches!(reason, Reason::StoreFull | Reason::DiskFull);
+            self.counters.custody_refused_by_neighbours += u64::from(is_full);
+            if is_full && purpose == Purpose::Copy && id.class == Class::Reading {
+                neighbour.full_until = now + FULL_FOR;
+            }
+        }
+        if !taken.is_empty() {
+            (dealing.refusals, neighbour.last_progress) = (0, Some(now));
+            self.note_taken(from, answer.terms, &taken);
+        }
+        if let Some((Reason::Invalid, pieces)) = refused {
+            self.dispute(id, from, &pieces);
+        }
+        Some(())
+    }
+
+    fn note_taken(&mut self, from: NodeId, Terms { flow: id, purpose, .. }: Terms, taken: &Ranges) -> Option<()> {
+        let flow = self.flows.get_mut(&id)?;
+        let dealing = flow.dealing_mut(from)?;
+        dealing.has.add(taken);
+        match purpose {
+            Purpose::Forward | Purpose::Lift => dealing.succeeds.add(taken),
+            Purpose::Move => dealing.shadows.add(taken),
+            Purpose::Mirror | Purpose::Copy => {}
+        }
+        // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
+        flow.unshared.subtract(taken);
+        if purpose.moves_custody() {
+            flow.custody.subtract(taken);
+        } else if purpose == Purpose::Mirror {
+            self.gain_mirror(id, from, taken);
+        }
+        Some(())
+    }
+}
+
+/// A live route is retried within seconds, since a relay that is full is also draining.
+fn backoff(purpose: Purpose, reason: Reason, refusals: u8) -> Duration {
+    let (first_ms, longest_ms): (u64, u64) = match (purpose, reason) {
+        (_, Reason::Invalid) => (5000, 60_000),
+        (Purpose::Forward, _) => (100, 4000),
+        (_, Reason::Needless) => (1000, 8000),
+        (Purpose::Mirror, _) => (5000, 15_000),
+        _ => (15_000, 120_000),
+    };
+    Duration::from_millis((first_ms << refusals.saturating_sub(1).min(10)).min(longest_ms))
+}

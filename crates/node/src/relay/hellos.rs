@@ -1,0 +1,88 @@
+//! A hello opens a meeting with the sender's clocks and prospects, and is said again when those are out of date.
+
+use std::time::Duration;
+
+use embermesh_bundle::{NodeId, Role};
+use embermesh_link::Lane;
+
+use crate::core::{Core, LinkCall};
+use crate::neighbour::Greeting;
+use crate::wire::{Hello, Record};
+
+const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
+const FAIR_TRANSIT: Duration = Duration::from_millis(700);
+const HELLOS_APART: Duration = Duration::from_secs(2);
+
+impl Core {
+    pub fn hello_for(&mut self, peer: NodeId) -> Option<Hello> {
+        let now = self.now();
+        let card = self.card_for(self.neighbours.get(&peer).filter(|neighbour| neighbour.hello_due)?.role);
+        let neighbour = self.neighbours.get_mut(&peer)?;
+        neighbour.hello_due = false;
+        (neighbour.greeted_at, neighbour.told_roaming) = (now, card.profile.roaming);
+        let (time, decrees) = (self.clock.testify(), self.keyring.decrees_digest());
+        Some(Hello { time, monotonic_ms: now.as_millis(), card, decrees })
+    }
+
+    /// Keeps long meetings up to date with this node's prospects.
+    pub fn refresh_hellos(&mut self) {
+        let now = self.now();
+        let roaming = self.scheme.profile(Role::Sensor, now).roaming;
+        for (&peer, neighbour) in &mut self.neighbours {
+            let both_hubs = self.role != Role::Sensor && neighbour.role != Role::Sensor;
+            let has_news = neighbour.role == Role::Sensor && self.scheme.has_news_since(neighbour.greeted_at);
+            let is_due = roaming && both_hubs && now - neighbour.greeted_at >= HUBS_GREET_EVERY;
+            if has_news || is_due || roaming != neighbour.told_roaming {
+                neighbour.hello_due = true;
+                self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
+            }
+        }
+    }
+
+    pub(super) fn hear_hello(&mut self, from: NodeId, hello: Hello) {
+        let now = self.now();
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        let greeting =
+            Greeting { profile: hello.card.profile.clone(), monotonic_ms: hello.monotonic_ms, heard_at: now };
+        // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
+        let lateness = neighbour.greeting.as_ref().map_or(now - neighbour.met_at, |last| {
+            let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
+            (now - last.heard_at).saturating_sub(written_apart)
+        });
+        let is_first = neighbour.greeting.replace(greeting).is_none();
+        if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
+            self.scheme.meet(encounter, now);
+        }
+        let may_want_copies = neighbour.encounter().is_some_and(|other| self.scheme.is_candidate(other));
+        neighbour.may_want_copies = may_want_copies;
+        self.clock.hear(hello.time, lateness + neighbour.round_trip);
+        let role = neighbour.role;
+        self.hear_card(vec![self.me, from], role, hello.card);
+        if is_first && hello.decrees != self.keyring.decrees_digest() {
+            for decree in self.keyring.decrees().cloned().collect::<Vec<_>>() {
+                self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));
+            }
+        }
+        // A carrier meets sensors all the time and holds many flows, so it plans only those that one could matter to.
+        let concerns_all = may_want_copies || !self.role.is_carrier();
+        let concerned = self.flows.iter().filter(|(_, flow)| concerns_all || !flow.kept.is_empty());
+        self.dirty.extend(concerned.map(|(&id, _)| id));
+    }
+
+    /// The longest that a run can have been on its way. If that is implausibly long, the sender's idea of this
+    /// node's clock is out of date, and a new hello corrects it.
+    pub(super) fn bound_transit(&mut self, from: NodeId, takers_ms: u64) -> u64 {
+        let now = self.now();
+        let transit_ms = now.as_millis().saturating_sub(takers_ms);
+        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+            let run_airtime = Duration::from_micros(4 * u64::from(neighbour.cost));
+            let fair = FAIR_TRANSIT + 2 * neighbour.round_trip + run_airtime;
+            let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair;
+            if is_off && now - neighbour.greeted_at > HELLOS_APART {
+                neighbour.hello_due = true;
+                self.link_calls.push(LinkCall::Wake(from, Lane::Urgent));
+            }
+        }
+        transit_ms
+    }
+}
