@@ -23,8 +23,7 @@ impl Fleeting {
 
     /// Adds pieces for `span`, and renews the rest if they still hold.
     pub fn add(&mut self, pieces: &Ranges, now: Instant, span: Duration) {
-        // A neighbour must not be able to fill the memory with scraps.
-        if self.is_over(now) || self.pieces.iter().len() > 4 * MOST_RANGES {
+        if self.is_over(now) || self.is_in_scraps() {
             self.pieces = Ranges::default();
         }
         self.pieces.add(pieces);
@@ -33,5 +32,26 @@ impl Fleeting {
 
     pub fn subtract(&mut self, pieces: &Ranges) {
         self.pieces.subtract(pieces);
+        if self.is_in_scraps() {
+            self.pieces = Ranges::default();
+        }
+    }
+
+    /// A neighbour must not be able to fill the memory with scraps.
+    fn is_in_scraps(&self) -> bool {
+        self.pieces.iter().len() > 4 * MOST_RANGES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holes_cannot_be_cut_without_end() {
+        let mut set = Fleeting::default();
+        set.add(&(0..u64::MAX).into(), Instant::ZERO, Duration::from_secs(1));
+        (0..10_000).step_by(2).for_each(|seq| set.subtract(&(seq..seq + 1).into()));
+        assert!(set.at(Instant::ZERO).iter().len() <= 4 * MOST_RANGES);
     }
 }

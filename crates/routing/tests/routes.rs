@@ -213,3 +213,13 @@ fn a_roll_call_enters_an_island_by_another_sensor_if_the_first_has_silently_gone
     mesh.run_for(1);
     assert!(mesh.leads(0, 4));
 }
+
+#[test]
+fn a_refresh_for_an_unknown_destination_leaves_nothing_to_remember() {
+    let (peer, mut router) = (NodeId(2), Router::new(NodeId(1), Role::Sensor, 0));
+    router.meet(peer, Role::Sensor, 8000);
+    router.take_talkative();
+    let refresh = Gossip::Refresh { destination: NodeId(3), serial: Default::default(), hops_left: 1 };
+    router.hear(peer, refresh, Instant::ZERO);
+    assert!(router.take_talkative().is_empty());
+}

@@ -49,6 +49,8 @@ impl Router {
             {
                 self.say(selected.via, Gossip::Refresh { destination, serial, hops_left });
             }
+        } else {
+            return;
         }
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
             neighbour.stale.insert(destination);
