@@ -41,6 +41,8 @@ pub struct Greeting {
     tries: u32,
     sent_at: Instant,
     prompted_at: Instant,
+    /// This node's own crowd, when it last sent.
+    own_crowd: u32,
     handshake_airtime: Duration,
 }
 
@@ -56,6 +58,7 @@ impl Greeting {
             tries: 0,
             sent_at: now,
             prompted_at: now,
+            own_crowd: 0,
             handshake_airtime: Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)),
         }
     }
@@ -77,7 +80,8 @@ impl Greeting {
         self.tries > 0 && now - self.began > PATIENCE
     }
 
-    pub fn sent(&mut self, now: Instant) {
+    pub fn sent(&mut self, now: Instant, own_crowd: u32) {
+        self.own_crowd = own_crowd;
         (self.sent_at, self.tries, self.send_due) = (now, self.tries.saturating_add(1), false);
     }
 
@@ -100,8 +104,18 @@ impl Greeting {
         // The call that led to a first greeting was made before the peer could know of its crowd.
         let fewest = if matches!(self.step, Step::Calling) { 9 } else { 2 };
         let crowd = self.last_call.map_or(0, |call| call.crowd()).max(fewest);
+        let round = 3 * self.own_crowd * self.handshake_airtime;
+        if self.seems_deaf() && round > LONGEST_PAUSE {
+            // Greetings go before data, so calls to a crowd that cannot answer must leave room for it.
+            return self.sent_at + 3 * round;
+        }
         let first = SHORTEST_PAUSE + 3 * crowd * self.handshake_airtime;
         self.sent_at + (first * (self.tries.min(100) + 1) / 2).min(LONGEST_PAUSE).max(first)
+    }
+
+    /// The peer has been called more than once, and still says that it hears nobody.
+    fn seems_deaf(&self) -> bool {
+        self.tries >= 2 && self.prompted_at > self.began && self.last_call.is_some_and(|call| call.crowd() == 0)
     }
 
     fn expires(&self) -> Instant {

@@ -37,6 +37,11 @@ impl Link {
         if !restarted {
             let radio = &mut self.radios[route.radio];
             radio.beacons.heard(now, &call, &radio.channel, radio.crowd);
+            radio.airtime.heard_call(now);
+            let hears_only_this_stranger = !in_meeting && radio.crowd <= 1;
+            if hears_only_this_stranger {
+                radio.beacons.defer(now, &call, &radio.channel, &mut self.dice);
+            }
             if let Some(path) = self.locate(id, route) {
                 path.called(now, &call);
             }

@@ -50,6 +50,9 @@ impl Link {
     pub fn new(credentials: Credentials, radios: &[RadioSpec], now: Instant, seed: [u8; 32]) -> Self {
         let role = credentials.certificate().role;
         let mut dice = ChaCha20Rng::from_seed(blake3::derive_key("embermesh link seed", &seed));
+        let spread = f32::from(blake3::derive_key("embermesh link first beacon", &seed)[0]) / 255.0;
+        let mut radios: Vec<_> = radios.iter().map(|spec| Radio::new(*spec, role, now)).collect();
+        radios.iter_mut().for_each(|radio| radio.beacons.stagger(&radio.channel, spread));
         Self {
             seal: CallSeal::new(&credentials.fleet_key()),
             identity: Identity::new(credentials, ChaCha20Rng::from_rng(&mut dice)),
@@ -57,7 +60,7 @@ impl Link {
             calls_made: 0,
             dice,
             now,
-            radios: radios.iter().map(|spec| Radio::new(*spec, role, now)).collect(),
+            radios,
             peers: FxHashMap::default(),
             routes: FxHashMap::default(),
             timers: BTreeSet::new(),
@@ -221,9 +224,10 @@ impl Link {
         let now = self.now;
         let Some(path) = self.locate(id, route) else { return };
         path.heard = now;
-        let meeting = Box::new(Meeting::new(route.radio, path.crowd));
+        let mut meeting = Box::new(Meeting::new(route.radio, path.crowd));
         self.end_greeting(id);
         if let Some(peer) = self.peers.get_mut(&id) {
+            meeting.follows_handshake = peer.session.as_ref().is_some_and(|session| session.meeting == 0);
             peer.meeting = Some(meeting);
         }
     }

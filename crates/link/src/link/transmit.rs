@@ -73,7 +73,7 @@ impl Link {
         let peer = self.peers.get_mut(&id)?;
         let greeting = peer.greeting.as_mut().filter(|greeting| greeting.send_due && greeting.route.radio == index)?;
         let radio = &mut self.radios[index];
-        greeting.sent(self.now);
+        greeting.sent(self.now, radio.crowd);
         let (address, incarnation) = (greeting.route.address, greeting.incarnation);
         // The reply is booked too, or a crowd's replies would all be on their way before the first was counted.
         radio.airtime.book(self.now, radio.channel.airtime(HANDSHAKE_BYTES));

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use embermesh_bundle::{Instant, NodeId, Wire};
 
-use super::Meeting;
 use super::receipts::{LEISURE, milliseconds};
 use super::recovery::Sent;
 use super::vigil::Pace;
+use super::{Meeting, OPENING_SPACING};
 use crate::radio::{Channel, Radio, order, streak_after};
 use crate::session::Session;
 use crate::wire::{Ack, AckForm, Detail, Flags, Level, Reply, Segment, TAG_BYTES, Truncated};
@@ -160,7 +160,10 @@ impl Meeting {
             Reply::Never => {}
             Reply::Now if probing => {
                 let (backlog, lossy) = (self.has_backlog(channel), self.is_lossy());
-                let spacing = channel.probe_spacing(self.credit.crowd.max(radio.crowd));
+                let mut spacing = channel.probe_spacing(self.credit.crowd.max(radio.crowd));
+                if self.follows_handshake && !self.is_up() {
+                    spacing = spacing.min(OPENING_SPACING);
+                }
                 self.vigil.probed(
                     now,
                     Pace { timeout, spacing, backlog, lossy, untimed: self.recovery.round_trip.is_none() },

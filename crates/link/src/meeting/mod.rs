@@ -32,6 +32,8 @@ use crate::{Event, Lane};
 
 /// The first answer may take the longest round trip that the link supports, and be lost a few times.
 const FIRST_PATIENCE: Duration = Duration::from_secs(4);
+/// A hub lets only a few of its crowd shake hands at a time, so their first probes need not leave room for all.
+const OPENING_SPACING: Duration = Duration::from_secs(1);
 
 pub struct Meeting {
     /// The cost last reported. `None` until the first acknowledgement, which is when the caller learns of the meeting.
@@ -57,6 +59,7 @@ pub struct Meeting {
     pub vigil: Vigil,
     /// An idle meeting has only beacons to judge loss by.
     pub loses_beacons: bool,
+    pub follows_handshake: bool,
 }
 
 impl Meeting {
@@ -83,6 +86,7 @@ impl Meeting {
             grant: Grant::default(),
             vigil,
             loses_beacons: false,
+            follows_handshake: false,
         }
     }
 

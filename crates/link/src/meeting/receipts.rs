@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::Instant;
 
+use super::OPENING_SPACING;
 use crate::radio::Radio;
 use crate::wire::{Ack, Detail, Level, Reply, Runs, Truncated};
 
@@ -13,6 +14,8 @@ pub const LEISURE: Duration = Duration::from_millis(450);
 const REPEATS: usize = 4;
 /// Bare acknowledgements need no answer, but naming one now and then keeps their numbers short.
 const MOST_UNNAMED: u64 = 32;
+/// After this many frames a peer has either come up or given up.
+const OPENING_FRAMES: u64 = 16;
 
 #[derive(Default)]
 pub struct Receipts {
@@ -71,10 +74,15 @@ impl Receipts {
                 now + channel.ack_delay()
             }
             // Probes that were held up arrive in a bunch, and one answer does for them all.
-            Reply::Now => self.reported_at.map_or(now, |at| at + channel.probe_spacing(radio.crowd)),
+            Reply::Now => self.reported_at.map_or(now, |at| at + self.answer_spacing(radio)),
             _ => now,
         };
         self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
+    }
+
+    fn answer_spacing(&self, radio: &Radio) -> Duration {
+        let spacing = radio.channel.probe_spacing(radio.crowd);
+        if self.largest <= OPENING_FRAMES { spacing.min(OPENING_SPACING) } else { spacing }
     }
 
     /// Whether an acknowledgement should ride on a frame that is going anyway.

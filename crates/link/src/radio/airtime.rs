@@ -16,6 +16,7 @@ use super::ledger::Ledger;
 use super::recent::RecentMax;
 use super::tide::Tide;
 use crate::Lane;
+use crate::wire::CALL_BYTES;
 
 /// No radio may be busy for more than 90% of any such span.
 const WINDOW: Duration = Duration::from_secs(10);
@@ -31,6 +32,9 @@ const URGENT_OVERDRAFT: Nanos = 30 * MILLISECOND;
 const CONTROL_OVERDRAFT: Nanos = 60 * MILLISECOND;
 /// A socket can hand over at once what took long to arrive, as after a pause. That is no reason to fall silent.
 const MOST_DEBT: Nanos = 1000 * MILLISECOND;
+/// Calls that take over a quarter of the radio, by more than this burst, come from a crowd that is not paced yet.
+const CALL_STRETCH: u64 = 4;
+const CALL_BURST: Nanos = 300 * MILLISECOND;
 
 /// While sending comes first, a relay sends this many batches for each that it grants.
 const EBB_TURNS: u64 = 36;
@@ -42,6 +46,9 @@ pub struct Airtime {
     queue: Nanos,
     used: Nanos,
     booked: Nanos,
+    /// Counts the calls that were heard against their own share.
+    calls: Nanos,
+    calls_paced_at: Instant,
     ledger: Ledger,
     savings: Nanos,
     /// The inverses of the shares that `used` and `booked` count against, in 1,024ths.
@@ -63,6 +70,8 @@ impl Airtime {
             queue: 0,
             used: nanos(now),
             booked: nanos(now),
+            calls: 0,
+            calls_paced_at: now,
             ledger: Ledger::new(),
             savings: 0,
             stretch: 0,
@@ -102,6 +111,18 @@ impl Airtime {
         }
         self.spend(now, airtime);
         self.book(now, airtime);
+    }
+
+    /// No gate holds back a crowd that is not paced yet, so each of its calls books room for two more. That stops
+    /// after a while, or a crowd that cannot hear this node would keep it from ever sending.
+    pub fn heard_call(&mut self, now: Instant) {
+        let airtime = self.channel.airtime(CALL_BYTES);
+        self.calls = charge(self.calls, now, CALL_BURST * CALL_STRETCH, airtime * CALL_STRETCH);
+        if self.calls <= nanos(now) {
+            self.calls_paced_at = now;
+        } else if now < self.calls_paced_at + WINDOW {
+            self.book(now, 2 * airtime);
+        }
     }
 
     pub fn spend(&mut self, now: Instant, airtime: Nanos) {

@@ -8,7 +8,7 @@ use crate::mesh::*;
 
 const HUB: [Role; 2] = [Role::Truck, Role::Sensor];
 
-fn busiest(usage: &[Usage]) -> f64 {
+pub fn busiest(usage: &[Usage]) -> f64 {
     usage.iter().map(|window| window.busy.as_secs_f64() / 10.0).fold(0.0, f64::max)
 }
 

@@ -1,6 +1,7 @@
 //! The link layer's promises, on the radio model. Add `-- --nocapture` to see the figures.
 
 mod airtime;
+mod crowds;
 mod cuts;
 mod discovery;
 mod lanes;

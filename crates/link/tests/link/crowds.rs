@@ -1,0 +1,73 @@
+//! Crowds of strangers that appear at once around a hub, and cannot hear each other.
+
+use embermesh_bundle::Role;
+use embermesh_link::Lane;
+use embermesh_radio::{Contact, Profile};
+
+use crate::airtime::busiest;
+use crate::mesh::*;
+
+const SLOWEST: Profile = profile(20_000, 20, 240);
+const CROWDS: [(Profile, Role, usize); 4] =
+    [(SLOWEST, Role::Sensor, 200), (SLOWEST, Role::Drone, 100), (SLOWEST, Role::Drone, 200), (SLOW, Role::Drone, 200)];
+
+/// Node 0 is the hub, and node 1 a neighbour that it has had from the start.
+fn hub_and_neighbour(seed: u64, profile: Profile) -> Mesh {
+    let mut mesh = Mesh::new(seed);
+    let [hub, neighbour] = [Role::Post, Role::Truck].map(|role| mesh.add(role, &[profile]));
+    mesh.connect(hub, neighbour, 0.0..FOREVER, 0.02);
+    mesh
+}
+
+fn add_crowd(mesh: &mut Mesh, (profile, role, count): (Profile, Role, usize), from: f64, loss: f64) {
+    for _ in 0..count {
+        let stranger = mesh.add(role, &[profile]);
+        mesh.connect(0, stranger, from..FOREVER, loss);
+    }
+}
+
+#[test]
+fn a_crowd_neither_saturates_nor_silences_a_quiet_hub() {
+    for (seed, crowd @ (profile, role, count)) in (0..).zip(CROWDS) {
+        // At 0 s the whole crowd is switched on together.
+        for (from, loss) in [(0.0, 0.02), (0.0, 0.3), (43.0, 0.02), (43.0, 0.3)] {
+            let mut mesh = hub_and_neighbour(seed, profile);
+            add_crowd(&mut mesh, crowd, from, loss);
+            mesh.run_until(from + 400.0);
+            let case = format!("{count} of {role:?} at {} bit/s from {from} s, loss {loss}", profile.rate_bps);
+            assert!(mesh.nodes.iter().all(|node| !node.ups.is_empty()), "{case}");
+            within(&format!("{case}, busiest"), busiest(&mesh.usage()), ..0.9);
+        }
+    }
+}
+
+#[test]
+fn a_loaded_hub_recovers_from_a_crowd_within_twenty_seconds() {
+    for (seed, crowd @ (profile, role, count)) in (0..).zip(CROWDS) {
+        let mut mesh = hub_and_neighbour(seed, profile);
+        mesh.flood(0, 1, Lane::Normal);
+        mesh.flood(1, 0, Lane::Normal);
+        add_crowd(&mut mesh, crowd, 40.0, 0.3);
+        mesh.run_until(60.0);
+        mesh.usage();
+        mesh.run_until(440.0);
+        let case = format!("{count} of {role:?} at {} bit/s", profile.rate_bps);
+        assert!(mesh.nodes.iter().all(|node| !node.ups.is_empty()), "{case}");
+        within(&format!("{case}, busiest"), busiest(&mesh.usage()), ..0.9);
+        let bits = 8.0 * mesh.nodes[0].bytes_from(1, 340.0..440.0) as f64;
+        within(&format!("{case}, the neighbour's share"), bits / 100.0 / profile.rate_bps as f64, 0.2..);
+    }
+}
+
+#[test]
+fn a_crowd_that_cannot_hear_a_hub_does_not_stop_it_sending() {
+    let mut mesh = hub_and_neighbour(1, SLOW);
+    for _ in 0..100 {
+        let deaf = mesh.add(Role::Drone, &[SLOW]);
+        mesh.air.add_contact(Contact { one_way: true, ..mesh.contact(deaf, 0, 0, 20.0..FOREVER, 0.0) });
+    }
+    mesh.run_until(60.0);
+    mesh.send(0, 1, Lane::Normal, 315, 10);
+    mesh.run_until(90.0);
+    assert_eq!(mesh.nodes[1].received.len(), 10);
+}
