@@ -10,7 +10,7 @@ use crate::clock::Stamp;
 use crate::core::{Core, Effect};
 use crate::outbox::Draft;
 use crate::piece::{Marked, Span};
-use crate::wire::SharedNotice;
+use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A question that has had no answer by now is asked again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
@@ -80,7 +80,12 @@ impl Core {
             Ok(Control::Settled { flow, pieces }) if between(&flow, sender, self.me) => {
                 self.stop_awaiting(flow, &pieces)
             }
-            Ok(Control::Outcomes(notice)) if between(&notice.0.flow, self.me, sender) => self.hear_outcomes(notice),
+            // The notice goes on to the mirrors, so it must fit in a record.
+            Ok(Control::Outcomes(notice))
+                if between(&notice.0.flow, self.me, sender) && notice.0.tally.most_ranges() <= MOST_RANGES =>
+            {
+                self.hear_outcomes(notice)
+            }
             Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
                 self.report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
             }

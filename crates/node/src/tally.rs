@@ -46,6 +46,11 @@ impl Tally {
         }
     }
 
+    /// The number of ranges in its most fragmented set.
+    pub fn most_ranges(&self) -> usize {
+        self.delivered.iter().len().max(self.expired.iter().len()).max(self.in_doubt.iter().len())
+    }
+
     /// Keeps the lowest ranges.
     #[must_use]
     pub fn truncated(mut self, most_ranges: usize) -> Self {

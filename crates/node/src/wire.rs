@@ -86,21 +86,16 @@ wire_enum!(Record {
 impl Record {
     /// Refuses what no honest node sends, and what would be costly to keep or too long to pass on.
     pub fn check_size(&self, encoded_bytes: usize) -> Result<(), Malformed> {
-        let is_small = |set: &Ranges| set.iter().len() <= MOST_RANGES;
-        let is_small_notice = |notice: &SharedNotice| {
-            let tally = &notice.0.tally;
-            [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().all(is_small)
-        };
-        let has_small_sets = match self {
-            Self::Notice(notice) | Self::Arrived(notice) => is_small_notice(notice),
-            Self::Parcel(parcel) => parcel.notice().is_none_or(is_small_notice),
+        let ranges = match self {
+            Self::Notice(notice) | Self::Arrived(notice) => notice.0.tally.most_ranges(),
+            Self::Parcel(parcel) => parcel.notice().map_or(0, |notice| notice.0.tally.most_ranges()),
             Self::Offer(Offer { pieces, .. })
             | Self::Question { pieces, .. }
             | Self::GoAhead { pieces, .. }
-            | Self::Probe(Probe { pieces, .. }) => is_small(pieces),
-            _ => true,
+            | Self::Probe(Probe { pieces, .. }) => pieces.iter().len(),
+            _ => 0,
         };
-        let fits = has_small_sets && encoded_bytes <= LONGEST_RECORD_BYTES;
+        let fits = ranges <= MOST_RANGES && encoded_bytes <= LONGEST_RECORD_BYTES;
         fits.then_some(()).ok_or(Malformed("a record is too large"))
     }
 

@@ -10,6 +10,7 @@ use proptest::test_runner::RngSeed;
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::silent;
 use crate::clock::Age;
+use crate::control::Control;
 use crate::fuzzing::{converse, decode};
 use crate::piece::{Head, Order, Piece, SealKind, Span, TAG_BYTES, Travel};
 use crate::relay::{Parcel, Probe};
@@ -163,4 +164,18 @@ fn no_news_is_kept_of_posts_that_a_neighbour_has_made_up() {
     let sensor = mesh.core(2);
     let prospects = sensor.scheme.profile(Sensor, sensor.now()).prospects;
     assert_eq!(prospects.iter().map(|&(post, _)| post).collect::<Vec<_>>(), [NodeId(1)]);
+}
+
+#[test]
+fn outcomes_too_long_to_pass_on_are_refused() {
+    let mut mesh = beside_a_rogue();
+    mesh.rogue().voice.claim_route(NodeId(2), NodeId(ROGUE), Sensor);
+    let task = mesh.send(1, ROGUE, Class::Task, b"move");
+    mesh.run_for(30);
+    let tally = Tally { delivered: (0..20_000).step_by(2).collect(), ..Tally::default() };
+    let notice = mesh.rogue().voice.keyring.sign_notice(task.flow, tally);
+    let (outcomes, post) = (Control::Outcomes(SharedNotice(notice.into())), mesh.core(1));
+    post.obey_control(NodeId(ROGUE), &outcomes.to_bytes(), post.clock.stamp(Age::default()));
+    mesh.run_for(30);
+    assert_eq!((mesh.status(1).counters.rejected, mesh.neighbours(1)), (1, vec![2]));
 }
