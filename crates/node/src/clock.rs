@@ -224,6 +224,10 @@ impl Clock {
         self.age_at(stamp, self.steady_ms())
     }
 
+    pub fn least_age(&self, stamp: Stamp) -> Duration {
+        Duration::from_millis(self.age(stamp).least)
+    }
+
     /// The part of an age that this node has measured itself, and so rests on no relay's word.
     pub fn held_for_ms(&self, stamp: Stamp) -> u64 {
         self.age(Stamp { least: 0, slack: 0, ..stamp }).least

@@ -59,18 +59,23 @@ impl Core {
     }
 
     fn vet_plan(&self, carrier: NodeId, visits: &[Visit]) -> Result<(), Refusal> {
-        let fault_of = |&Visit { post, from_s, until_s }: &Visit| match () {
-            () if !self.keyring.is_post(post) => Some(format!("node {post} is not a post")),
-            () if until_s <= from_s => Some(format!("a visit to post {post} does not end after it begins")),
-            () if u64::from(until_s) > MAX_PLAN_SPAN.as_secs() => {
+        let fault_of = |&Visit { post, from_s, until_s }: &Visit| {
+            if !self.keyring.is_post(post) {
+                Some(format!("node {post} is not a post"))
+            } else if until_s <= from_s {
+                Some(format!("a visit to post {post} does not end after it begins"))
+            } else if u64::from(until_s) > MAX_PLAN_SPAN.as_secs() {
                 Some(format!("a visit to post {post} ends more than {} hours ahead", MAX_PLAN_SPAN.as_secs() / 3600))
+            } else {
+                None
             }
-            () => None,
         };
-        let fault = match () {
-            () if self.keyring.is_post(carrier) => Some(format!("node {carrier} is a post, not a carrier")),
-            () if visits.len() > MAX_PLAN_VISITS => Some(format!("it has more than {MAX_PLAN_VISITS} visits")),
-            () => visits.iter().find_map(fault_of),
+        let fault = if self.keyring.is_post(carrier) {
+            Some(format!("node {carrier} is a post, not a carrier"))
+        } else if visits.len() > MAX_PLAN_VISITS {
+            Some(format!("it has more than {MAX_PLAN_VISITS} visits"))
+        } else {
+            visits.iter().find_map(fault_of)
         };
         fault.map_or(Ok(()), |fault| Err(Refusal::BadPlan { fault }))
     }

@@ -125,10 +125,12 @@ impl Core {
         // After a restart the node no longer knows which pieces left, and does not claim that any did.
         let has_gone_on = flow.dealings.iter().any(|dealing| dealing.has.contains(seq))
             || (id.flow.source == self.me && id.flow.epoch == self.epoch && !flow.unshared.contains(seq));
-        let state = match () {
-            () if flow.overdue.contains(seq) => State::Overdue,
-            () if has_gone_on => State::HandedOn,
-            () => State::Accepted,
+        let state = if flow.overdue.contains(seq) {
+            State::Overdue
+        } else if has_gone_on {
+            State::HandedOn
+        } else {
+            State::Accepted
         };
         (state, Some(reason))
     }

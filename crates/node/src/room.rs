@@ -73,8 +73,6 @@ impl Core {
 
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
     pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
-        let flow = self.flows.get(&id);
-        let flow_bytes = flow.map_or(0, |flow| flow.bytes);
         let ends_here = id.destination == self.me;
         if ends_here && self.vault.lobby.pieces_of(id).contains(first) {
             return if self.vault.can_note(0) { Ok(()) } else { Err(self.vault.store().limit()) };
@@ -82,40 +80,17 @@ impl Core {
         if ends_here && self.is_arriving(id, first) {
             return self.admit_rest(bytes);
         }
-        let level = match purpose {
-            Purpose::Copy if !ends_here => COPIES,
-            Purpose::Mirror if !ends_here && id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => OWN,
-            _ if id.class.is_urgent() && (ends_here || flow_bytes < self.share(ONE_FLOW_SHARE)) => URGENT,
-            _ if ends_here => PASSING,
-            Purpose::Mirror if id.class == Class::Bulk => FILE_MIRRORS,
-            _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
-            Purpose::Mirror if flow_bytes < self.share(SMALL_MIRRORS - FILE_MIRRORS) => SMALL_MIRRORS,
-            Purpose::Mirror => MIRRORS,
-            _ => IN_TRANSIT,
-        };
+        let level = self.level_for(id, purpose);
         self.fits(level, bytes).or_else(|full| {
             let is_on_its_way = purpose == Purpose::Forward && self.router.route(id.destination).is_some();
-            // What fills the store may be waiting for exactly this: later tasks, or another full node's messages.
-            let unblocks = match flow {
-                Some(flow) if ends_here => {
-                    flow.held.last().is_none_or(|last| first < last) || is_mid_message(flow, first)
-                }
-                Some(flow) => {
-                    let is_lowest = |pieces: Ranges| pieces.first().map(|lowest| first < lowest);
-                    // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.
-                    let completes = is_mid_message(flow, first) && is_lowest(flow.active()) != Some(false);
-                    is_on_its_way && (completes || is_lowest(self.unsent(flow)) == Some(true))
-                }
-                None => ends_here,
-            };
-            match () {
-                () if unblocks || (id.class == Class::Control && (ends_here || is_on_its_way)) => {
-                    self.fits(FILLS_A_GAP, bytes)
-                }
-                () if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&self.unsent(flow))) => {
-                    self.fits(level.max(PASSING), bytes)
-                }
-                () => Err(full),
+            if self.may_unblock(id, first, is_on_its_way)
+                || (id.class == Class::Control && (ends_here || is_on_its_way))
+            {
+                self.fits(FILLS_A_GAP, bytes)
+            } else if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&self.unsent(flow))) {
+                self.fits(level.max(PASSING), bytes)
+            } else {
+                Err(full)
             }
         })
     }
@@ -168,6 +143,36 @@ impl Core {
     /// Checks that an acknowledgement fits. It asks for less than any other step leaves, since it is what frees room.
     pub fn room_to_acknowledge(&self, bytes: usize) -> Result<(), Refusal> {
         if self.vault.has_room_for(bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
+    }
+
+    /// How full the store may be for a neighbour's pieces.
+    fn level_for(&self, id: FlowId, purpose: Purpose) -> u64 {
+        let flow_bytes = self.flows.get(&id).map_or(0, |flow| flow.bytes);
+        let ends_here = id.destination == self.me;
+        match purpose {
+            Purpose::Copy if !ends_here => COPIES,
+            Purpose::Mirror if !ends_here && id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => OWN,
+            _ if id.class.is_urgent() && (ends_here || flow_bytes < self.share(ONE_FLOW_SHARE)) => URGENT,
+            _ if ends_here => PASSING,
+            Purpose::Mirror if id.class == Class::Bulk => FILE_MIRRORS,
+            _ if flow_bytes > self.share(ONE_FLOW_SHARE) && id.class != Class::Bulk => 0,
+            Purpose::Mirror if flow_bytes < self.share(SMALL_MIRRORS - FILE_MIRRORS) => SMALL_MIRRORS,
+            Purpose::Mirror => MIRRORS,
+            _ => IN_TRANSIT,
+        }
+    }
+
+    /// Whether what fills the store may be waiting for exactly piece `first`: later tasks, or another full node's
+    /// messages.
+    fn may_unblock(&self, id: FlowId, first: u64, is_on_its_way: bool) -> bool {
+        let ends_here = id.destination == self.me;
+        let Some(flow) = self.flows.get(&id) else { return ends_here };
+        if ends_here {
+            return flow.held.last().is_none_or(|last| first < last) || is_mid_message(flow, first);
+        }
+        // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.
+        let completes = is_mid_message(flow, first) && flow.active().first().is_none_or(|lowest| first < lowest);
+        is_on_its_way && (completes || self.unsent(flow).first().is_some_and(|lowest| first < lowest))
     }
 
     /// What waits here to be passed on. An offer to a neighbour that keeps refusing does not mean that it is going.

@@ -2,51 +2,15 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq, Wire};
-use embermesh_store::Full;
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 
 use super::{Run, largest_of};
 use crate::clock::Age;
-use crate::core::{Core, STALL, every_epoch_of};
+use crate::core::{Core, STALL};
 use crate::flow::Held;
-use crate::piece::{Piece, messages_of};
+use crate::piece::Piece;
 use crate::room::Arrival;
-use crate::status::PIECE_BYTES;
 use crate::wire::Reason;
-
-/// What storing a piece adds to its head and its sealed body.
-const RECORD_BYTES: u64 = 64;
-const MOST_TURNED_AWAY: usize = 16;
-
-/// A message of several pieces that has begun to arrive. The room for the rest is kept for it.
-#[derive(Clone, Copy, Debug)]
-pub struct Arriving {
-    pieces: u64,
-    bytes_each: u64,
-    arrival: Arrival,
-}
-
-/// Pieces that were refused for what only their contents showed. Later offers of them need not be tried out.
-#[derive(Debug)]
-pub struct TurnedAway {
-    pieces: Range<Seq>,
-    need: Need,
-}
-
-/// What a message needs in order to be taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Need {
-    arrival: Arrival,
-    bytes: u64,
-    /// It will have an entry as soon as it is whole.
-    is_in_turn: bool,
-}
-
-/// Where there is room for a message.
-enum Place {
-    Store,
-    Lobby,
-}
 
 impl Core {
     /// Checks a piece that has reached its destination, before it is stored.
@@ -79,118 +43,6 @@ impl Core {
         }
         self.inbox.marks.extend(piece.head.mark.map(|mark| (MessageId { flow: id, seq: piece.seq }, mark)));
         Ok(())
-    }
-
-    pub fn is_arriving(&self, id: FlowId, seq: Seq) -> bool {
-        let latest = self.inbox.arriving.range(..=MessageId { flow: id, seq }).next_back();
-        latest.is_some_and(|(first, arriving)| first.flow == id && seq < first.seq + arriving.pieces)
-    }
-
-    pub fn bytes_still_to_come(&self) -> u64 {
-        let missing =
-            |(id, one): (&MessageId, &Arriving)| (one.pieces - self.pieces_here(*id, one.pieces)) * one.bytes_each;
-        self.inbox.arriving.iter().map(missing).sum()
-    }
-
-    /// The pieces that would be refused again if they were sent.
-    pub fn turned_away(&self, id: FlowId) -> impl Iterator<Item = (Full, Ranges)> {
-        let refused = |one: &TurnedAway| Some((self.place_for(one.need).err()?, one.pieces.clone().into()));
-        self.inbox.turned_away.get(&id).into_iter().flatten().filter_map(refused)
-    }
-
-    /// Something has moved in this flow, so what was turned away may now be in turn.
-    pub(super) fn reconsider(&mut self, id: FlowId) {
-        self.inbox
-            .turned_away
-            .extract_if(every_epoch_of(id), |_, refused| id.class == Class::Task || refused.len() == MOST_TURNED_AWAY)
-            .for_each(drop);
-    }
-
-    /// A message gets room whole or not at all, and a task leaves room for those that it waits for. Otherwise the
-    /// store could fill with things that all wait for something that does not fit.
-    fn begin_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Full> {
-        let message = piece.head.message(piece.seq);
-        let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
-        let is_doubtful = self.may_predate_loss(self.clock.stamp(age), 0);
-        let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
-        let awaited = predecessors.clone().filter(|span| !self.has_placed(span.flow(id), span));
-        let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
-        if pieces == 1 && largest_awaited == 0 && !is_doubtful {
-            return Ok(());
-        }
-        let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
-        let bytes_each = piece.head.len.div_ceil(pieces) + extra;
-        let bytes =
-            (pieces - self.pieces_here(key, pieces)) * bytes_each + largest_awaited * (PIECE_BYTES as u64 + extra);
-        let arrival = match () {
-            () if is_doubtful => Arrival::InDoubt,
-            () if id.class.is_urgent() => Arrival::Urgent,
-            () => Arrival::Ordinary,
-        };
-        let is_in_turn = !is_doubtful && predecessors.all(|span| self.is_past(span.flow(id), span));
-        let need = Need { arrival, bytes, is_in_turn };
-        if let Some(refused) = self.inbox.turned_away.get_mut(&id) {
-            refused.retain(|one| !one.pieces.contains(&message.start));
-        }
-        match self.place_for(need).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
-            Place::Store if pieces > 1 => _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival }),
-            Place::Store => {}
-            Place::Lobby => self.let_into_lobby(key, pieces, bytes),
-        }
-        Ok(())
-    }
-
-    fn place_for(&self, need: Need) -> Result<Place, Full> {
-        self.admit_whole(need.arrival, need.bytes)
-            .map(|()| Place::Store)
-            .or_else(|full| (need.is_in_turn && self.lobby_can_take(need.bytes)).then_some(Place::Lobby).ok_or(full))
-    }
-
-    fn turn_away(&mut self, id: FlowId, message: Range<Seq>, need: Need) {
-        let refused = self.inbox.turned_away.entry(id).or_default();
-        if let Some(alike) = refused.iter_mut().find(|one| (one.pieces.end, one.need) == (message.start, need)) {
-            alike.pieces.end = message.end;
-        } else if refused.len() < MOST_TURNED_AWAY {
-            refused.push(TurnedAway { pieces: message, need });
-        }
-    }
-
-    fn let_into_lobby(&mut self, id: MessageId, pieces: u64, bytes: u64) {
-        let stored = self.flows.get(&id.flow).map(|flow| flow.held.clone()).unwrap_or_default();
-        self.vault.lobby.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
-    }
-
-    /// Frees the room that was kept for messages which are whole or gone, and finds other room if that has been taken.
-    fn review_arrivals(&mut self, id: FlowId) {
-        let arriving: Vec<_> = self.inbox.arriving.range(messages_of(id)).map(|(&first, &one)| (first, one)).collect();
-        for (first, Arriving { pieces, bytes_each, arrival }) in arriving {
-            let here = self.pieces_here(first, pieces);
-            let bytes = (pieces - here) * bytes_each;
-            if [0, pieces].contains(&here) {
-                self.inbox.arriving.remove(&first);
-            } else if arrival != Arrival::InDoubt && self.admit_rest(bytes).is_err() && self.lobby_can_take(bytes) {
-                self.inbox.arriving.remove(&first);
-                self.let_into_lobby(first, pieces, bytes);
-            }
-        }
-    }
-
-    fn lobby_can_take(&self, bytes: u64) -> bool {
-        self.inbox.log.waiter.is_some() && self.vault.lobby.has_room_for(bytes)
-    }
-
-    /// Sees out what has been delivered, and what nobody is sending any more.
-    fn review_lobby(&mut self, id: FlowId) {
-        for (first, pieces) in self.vault.lobby.guests_of(id).collect::<Vec<_>>() {
-            let has_entry = self.ledger_mut(id).queued.contains(first.seq);
-            let flow = self.flows.entry(id).or_default();
-            let is_begun = flow.held.contains(first.seq) || !flow.held.intersection(&pieces).is_empty();
-            let is_attended = flow.dealings.iter().any(|dealing| !dealing.has.is_empty());
-            if !(is_begun && (is_attended || has_entry)) {
-                flow.discard(&pieces, &mut self.vault);
-                self.vault.lobby.see_out(first);
-            }
-        }
     }
 
     /// Moves a flow that ends here as far on as it can go, and returns when to try again.
@@ -257,11 +109,12 @@ impl Core {
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
         let (mut waiting, mut done) = (self.waiting(id, usize::MAX), true);
         waiting.retain(|held| {
-            let double = self.double_of(id, held.seq, held.stamp);
-            double.inspect(|&double| done &= self.share_fate(id, held.onward(), double)).is_none()
+            let Some(double) = self.double_of(id, held.seq, held.stamp) else { return true };
+            done &= self.share_fate(id, held.onward(), double);
+            false
         });
-        let waiting = waiting.into_iter();
-        let (old, new): (Vec<Held>, Vec<Held>) = waiting.partition(|held| self.may_predate_loss(held.stamp, 0));
+        let (old, new): (Vec<Held>, Vec<Held>) =
+            waiting.into_iter().partition(|held| self.may_predate_loss(held.stamp, 0));
         let old = old.iter().fold(Ranges::default(), |mut all, held| {
             all.insert(held.onward());
             all
@@ -282,9 +135,5 @@ impl Core {
             }
         }
         self.unless_done(done)
-    }
-
-    fn pieces_here(&self, id: MessageId, pieces: u64) -> u64 {
-        self.flows.get(&id.flow).map_or(0, |flow| flow.held.intersection(&(id.seq..id.seq + pieces).into()).count())
     }
 }

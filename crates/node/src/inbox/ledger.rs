@@ -67,14 +67,13 @@ impl Ledger {
     }
 
     fn publish_from(&mut self, first: Seq, synced: Tally) {
-        let fits =
-            [&synced.delivered, &synced.expired, &synced.in_doubt].iter().all(|set| set.iter().len() <= MOST_RANGES);
-        (self.published, self.uncut, self.notice) = match fits {
-            true => (synced, None, None),
-            false => {
-                (synced.about(&(first..Seq::MAX).into()).truncated(MOST_RANGES), Some(Box::new((synced, first))), None)
-            }
-        };
+        self.notice = None;
+        if synced.most_ranges() <= MOST_RANGES {
+            (self.published, self.uncut) = (synced, None);
+        } else {
+            self.published = synced.about(&(first..Seq::MAX).into()).truncated(MOST_RANGES);
+            self.uncut = Some(Box::new((synced, first)));
+        }
     }
 
     /// Moves the published part on to the lowest piece that a neighbour has still to hear of, if there is one.
@@ -187,7 +186,7 @@ impl Core {
     }
 
     pub fn retire_ledgers(&mut self) {
-        let is_old = |stamp| Duration::from_millis(self.clock.age(stamp).least) > RETIRE_AFTER;
+        let is_old = |stamp| self.clock.least_age(stamp) > RETIRE_AFTER;
         for (_, ledger) in
             self.inbox.ledgers.extract_if(.., |id, ledger| is_old(ledger.touched) && !self.flows.contains_key(id))
         {

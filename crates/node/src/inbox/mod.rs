@@ -10,6 +10,7 @@ mod doubt;
 mod ledger;
 mod order;
 mod quota;
+mod reserve;
 mod retries;
 mod serve;
 mod withdraw;
@@ -25,10 +26,10 @@ use crate::log::{Batch, Log, Marks};
 use crate::notes::Note;
 use crate::piece::Mark;
 use crate::vault::Twins;
-use admit::{Arriving, TurnedAway};
 pub use ledger::Ledger;
 pub use order::{Issuer, SKIP_MARGIN_MS};
 pub use quota::largest_of;
+use reserve::{Arriving, TurnedAway};
 pub use retries::Fate;
 
 /// Consecutive inbox entries for consecutive messages of one size.

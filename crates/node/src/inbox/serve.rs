@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
@@ -134,7 +133,7 @@ impl Core {
         else {
             return Standing::Damaged;
         };
-        let age = Duration::from_millis(self.clock.age(first.stamp).least);
+        let age = self.clock.least_age(first.stamp);
         Standing::Ready(Entry::Message(Delivery { id: message, len, body: is_inline.then_some(body), hops, age }))
     }
 

@@ -46,7 +46,9 @@ impl Core {
     }
 
     fn void(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>) -> Option<()> {
-        self.can_amend(id, 32).then_some(())?;
+        if !self.can_amend(id, 32) {
+            return None;
+        }
         self.inbox.log.void(indexes, &mut self.vault, Run::slice);
         let (now, ledger) = (self.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());

@@ -181,7 +181,7 @@ impl Core {
                 used < FRESH_BYTES
             });
         let (written, splits) = (self.vault.ticket(), may_split(self.tuning.policy, id.class, 0, 0));
-        let age = Duration::from_millis(self.clock.age(draft.stamp).least);
+        let age = self.clock.least_age(draft.stamp);
         let flow = self.flow_mut(id);
         flow.insert(Held::new(&stored, record, bytes));
         flow.note_share(seq, 0, splits);

@@ -30,12 +30,16 @@ impl Core {
         if id.class == Class::Control {
             return true;
         }
-        let outcome_of = |seq, wants_receipt: bool, is_overdue: bool| match () {
-            () if tally.delivered.contains(seq) => wants_receipt.then_some(Outcome::Delivered),
-            () if tally.expired.contains(seq) => Some(Outcome::Expired),
-            // Below the floor, a former self of this node has reported the outcome, and nobody remembers it now.
-            // That needs saying only if `overdue` would otherwise be the last word.
-            () => (tally.in_doubt.contains(seq) || is_overdue).then_some(Outcome::InDoubt),
+        let outcome_of = |seq, wants_receipt: bool, is_overdue: bool| {
+            if tally.delivered.contains(seq) {
+                wants_receipt.then_some(Outcome::Delivered)
+            } else if tally.expired.contains(seq) {
+                Some(Outcome::Expired)
+            } else {
+                // Below the floor, a former self of this node has reported the outcome, and nobody remembers it now.
+                // That needs saying only if `overdue` would otherwise be the last word.
+                (tally.in_doubt.contains(seq) || is_overdue).then_some(Outcome::InDoubt)
+            }
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
         let (mut reports, mut doubted) = (Vec::new(), Vec::new());

@@ -65,7 +65,9 @@ impl Core {
             }
         }
         for (flow, mut settled) in listed {
-            self.flows.get(&flow).inspect(|open| settled.subtract(&open.held));
+            if let Some(open) = self.flows.get(&flow) {
+                settled.subtract(&open.held);
+            }
             self.outbox.awaited_in(flow).for_each(|one| settled.remove(one.id.seq..one.id.seq + u64::from(one.pieces)));
             if !settled.is_empty() {
                 _ = self.send_control(

@@ -148,7 +148,7 @@ impl Core {
     fn own_marks(&self) -> Watermarks {
         let readings = self.inbox.ledgers.iter().filter(|(id, _)| id.class == Class::Reading);
         let mut recent: Vec<_> = readings
-            .map(|(&id, ledger)| (Duration::from_millis(self.clock.age(ledger.touched).least), id, ledger))
+            .map(|(&id, ledger)| (self.clock.least_age(ledger.touched), id, ledger))
             .filter(|&(idle_for, ..)| idle_for < LISTED_FOR)
             .collect();
         recent.sort_unstable_by_key(|&(idle_for, id, _)| (idle_for, id));

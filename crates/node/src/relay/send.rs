@@ -82,7 +82,7 @@ impl Core {
         let newest_first = step.purpose == Purpose::Lift && step.errand == Errand::Offer;
         let mut candidates = flow.among(&step.pieces);
         while let Some(held) = if newest_first { candidates.next_back() } else { candidates.next() } {
-            let too_young = || Duration::from_millis(self.clock.age(held.stamp).least) < step.min_age;
+            let too_young = || self.clock.least_age(held.stamp) < step.min_age;
             let is_full = bytes + u64::from(held.bytes) > most_bytes || pieces.iter().len() == MOST_RANGES;
             if bytes > 0 && (is_full || (!step.min_age.is_zero() && too_young())) {
                 break;

@@ -197,7 +197,7 @@ impl Core {
         min_age: Duration,
         offered: Option<&BTreeMap<FlowId, Ranges>>,
     ) -> Option<Manifest> {
-        let is_old_enough = |held: &&Held| Duration::from_millis(self.clock.age(held.stamp).least) >= min_age;
+        let is_old_enough = |held: &&Held| self.clock.least_age(held.stamp) >= min_age;
         let mut page = Vec::new();
         for (&id, flow) in self.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
             // What else a sensor holds drains toward any carrier, flow by flow.

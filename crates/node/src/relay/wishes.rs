@@ -164,7 +164,7 @@ impl Core {
         let standing = self.relay.partners.get_mut(&wisher)?.wish.as_mut().filter(|wish| wish.until > now)?;
         let (mut granted, mut ripe_at) = (Ranges::default(), None);
         for held in flow.among(&standing.lacks(id, flow)) {
-            let (age, bytes) = (Duration::from_millis(self.clock.age(held.stamp).least), u64::from(held.bytes));
+            let (age, bytes) = (self.clock.least_age(held.stamp), u64::from(held.bytes));
             if age < SEARCH_TAKES || standing.bytes_left < bytes {
                 ripe_at = (age < SEARCH_TAKES).then(|| now + (SEARCH_TAKES - age));
                 break;

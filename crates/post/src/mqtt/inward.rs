@@ -62,14 +62,15 @@ async fn answer(post: &Post, publication: &Publish, may_send: bool) -> Value {
         group: Option<String>,
     }
     let Heading { key, group } = serde_json::from_slice(&publication.payload).unwrap_or_default();
-    let objection = match () {
+    let objection = if !may_send {
         // The broker remembers a subscription from when it was allowed.
-        () if !may_send => Some("this post does not take messages from MQTT; see `may_send`".into()),
-        () if publication.retain => Some("a retained message would be sent again at every connection".into()),
-        () if publication.payload.len() > MAX_PAYLOAD_BYTES => {
-            Some(format!("a payload may have {MAX_PAYLOAD_BYTES} bytes"))
-        }
-        () => None::<String>,
+        Some("this post does not take messages from MQTT; see `may_send`".into())
+    } else if publication.retain {
+        Some("a retained message would be sent again at every connection".into())
+    } else if publication.payload.len() > MAX_PAYLOAD_BYTES {
+        Some(format!("a payload may have {MAX_PAYLOAD_BYTES} bytes"))
+    } else {
+        None::<String>
     };
     loop {
         let outcome = match &objection {

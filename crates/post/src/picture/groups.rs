@@ -105,13 +105,14 @@ impl Order {
 }
 
 pub fn combine(counts: &Counts) -> OrderState {
-    match () {
-        () if counts.keys().any(|&state| state <= TaskState::Overdue) => OrderState::Waiting,
-        () if counts.keys().all(|&state| state == TaskState::Done) => OrderState::Done,
-        () if counts.keys().all(|state| matches!(state, TaskState::Done | TaskState::Delivered)) => {
-            OrderState::Delivered
-        }
-        () => OrderState::Incomplete,
+    if counts.keys().any(|&state| state <= TaskState::Overdue) {
+        OrderState::Waiting
+    } else if counts.keys().all(|&state| state == TaskState::Done) {
+        OrderState::Done
+    } else if counts.keys().all(|state| matches!(state, TaskState::Done | TaskState::Delivered)) {
+        OrderState::Delivered
+    } else {
+        OrderState::Incomplete
     }
 }
 
