@@ -145,6 +145,17 @@ fn a_cancelled_message_is_overdue_only_when_it_can_no_longer_start() {
 }
 
 #[test]
+fn a_cancelled_message_is_overdue_as_its_lifetime_ends() {
+    let mut mesh = pair();
+    let id = mesh.task(1, 2, 12.0);
+    mesh.call(1, Request::Cancel(id));
+    mesh.run_for(11.0);
+    assert_eq!(mesh.outcomes(id), []);
+    mesh.run_for(2.0);
+    assert_eq!(mesh.outcomes(id), [Overdue]);
+}
+
+#[test]
 fn a_report_waits_through_a_power_cut_for_its_application() {
     let mut mesh = pair();
     let id = mesh.reading(2, 1, 5.0);

@@ -14,6 +14,8 @@ use crate::notes::Note;
 use crate::piece::{Mark, Marked, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
+/// A review reads all that is awaited in its flow.
+const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
 /// A question that arrived and brought no answer is repeated ever more slowly, since each leaves an answer queued.
 const MOST_DOUBLINGS: u32 = 6;
 /// Room for a report and the note that stands in for its message.
@@ -110,9 +112,16 @@ impl Core {
                 inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
                 (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
             }
-            self.outbox.inquiries.insert(id, Inquiry { due: now + REVIEW_EVERY, ..inquiry });
+            self.outbox.inquiries.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
         }
         self.outbox.close_at = self.outbox.inquiries.values().map(|inquiry| inquiry.due).min();
+    }
+
+    fn next_review_in(&self, id: FlowId) -> Duration {
+        let cancelled = self.outbox.awaited_in(id).filter(|one| one.told == Told::Nothing);
+        let waits_ms = cancelled.map(|one| self.clock.until_overdue_ms(one.stamp, one.lifetime_ms));
+        let soonest = waits_ms.filter(|&ms| ms > 0).min().map_or(REVIEW_EVERY, Duration::from_millis);
+        soonest.clamp(REVIEW_AT_MOST_EVERY, REVIEW_EVERY)
     }
 
     /// A cancelled message that has had no answer is `overdue` when its lifetime would have ended.
