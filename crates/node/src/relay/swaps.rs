@@ -119,6 +119,8 @@ impl Core {
                 swap.in_reach_at = now;
                 let has_left = swap.awaited.is_some_and(|awaited| !self.relay.partners.contains_key(&awaited));
                 if swap.idle_at > now && !has_left {
+                    let idle_in = swap.idle_at - now;
+                    self.review_swaps_within(idle_in);
                     continue;
                 }
                 if let Some(silent) = swap.awaited.and_then(|awaited| self.relay.partners.get_mut(&awaited)) {
