@@ -167,12 +167,13 @@ def reports_are_true(history: History) -> Findings:
 
 def _lapsed_in_doubt(history: History, story: Story) -> bool:
     """A device must write `skipped` before it passes a task that it forgot having run."""
+    settled = history.settled(story)
+    was_reminded = settled + SLACK_S < story.earliest_end
+    last_knew = max(story.delivered, settled) if was_reminded else story.delivered
     return (
         story.is_task
         and story.earliest_end <= story.skipped
-        and history.destination_forgot(
-            story.destination, story.delivered, story.skipped
-        )
+        and history.destination_forgot(story.destination, last_knew, story.skipped)
     )
 
 
@@ -186,11 +187,10 @@ def reports_come(history: History) -> Findings:
             # A doubt that outlasts its message's lifetime is never settled.
             final = min(final, story.reported("in_doubt"))
         if story.delivered == inf:
-            if story.earliest_end < history.ended and final == inf:
+            if min(story.earliest_end, story.skipped) < history.ended and final == inf:
                 yield "no final expiry report", story
         elif final == inf and (story.is_task or story.offer["receipt"]):
-            if not history.faults.losses(story.source, story.tried):
-                yield "no receipt", story
+            yield "no receipt", story
         elif final == inf and story.reported("overdue") < inf:
             yield "overdue never settled", story
         due = story.latest_end + 2 * SLACK_S

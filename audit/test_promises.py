@@ -160,3 +160,29 @@ class Checks(unittest.TestCase):
         before, after = fault("wipe", POST, 3.2, 3.8), fault("wipe", POST, 5, 6)
         self.assertEqual(findings([*closed, before], [FIRST, RECEIPT]), set())
         self.assertIn("expired early", findings([*closed, after], [FIRST, RECEIPT]))
+
+    def test_a_device_may_call_a_task_skipped_only_while_it_has_forgotten_it(
+        self,
+    ) -> None:
+        ran = [delivered(3, "short"), report(4, "short", "delivered")]
+        forgot = [*ran, fault("wipe", SENSOR, 5, 6)]
+        self.assertEqual(findings(forgot, [OVERDUE, EXPIRED]), set())
+        told = event(7, "settled", SENSOR, had=["short"], lacks=[])
+        self.assertEqual(
+            findings([*forgot, told], [OVERDUE, EXPIRED]), {"delivered, and skipped"}
+        )
+
+    def test_the_retry_of_a_skipped_task_is_reported_expired(self) -> None:
+        retry = [
+            fault("wipe", POST, 3.2, 3.8),
+            event(16, "skipped", SENSOR, id="first"),
+            event(42, "accepted", POST, key="first", id="retry", tried=42),
+        ]
+        expired = report(43, "retry", "expired")
+        self.assertEqual(findings([*retry, expired], [FIRST, RECEIPT]), set())
+        self.assertEqual(findings(retry, [FIRST, RECEIPT]), {"no final expiry report"})
+
+    def test_an_old_disk_that_still_has_the_task_excuses_no_receipt(self) -> None:
+        rollback = fault("rollback", POST, 40, 41)
+        self.assertEqual(findings([rollback | {"since": 2.5}], [RECEIPT]), set())
+        self.assertEqual(findings([rollback | {"since": 5}], [RECEIPT]), {"no receipt"})
