@@ -19,7 +19,7 @@ The verdict prints how often each promise was put to the test, which is how that
 
 ## What it found
 
-No run is known to have lost an accepted message without a stated excuse. None delivered one id twice or gave a false final report.
+No run is known to have lost an accepted message without a stated excuse. None delivered one id twice or gave a false `delivered` or `expired`.
 
 | finding | outcome |
 | --- | --- |
@@ -32,14 +32,38 @@ No run is known to have lost an accepted message without a stated excuse. None d
 | Three readings stalled on a mesh that was whole from 68 s. One arrived at 201 s, and two had not by 255 s (`--seed 6`, `3dc495f`). | Fixed: [a chain of holders ended in one that did not act](chains-and-probes.md). |
 | After a post's outage of 130 s, receipts stopped for good on an idle mesh: 1,128 were missing, and five sensors each kept about 1,500 delivered readings (`--seed 2 --outage-s 130`, `ca44284`). | Fixed. Five of five such runs failed before, and none of five after. |
 | A sensor with a 128 kB store forgot a key in 5.4 s, and an alert was delivered twice with no disk lost (`--seed 12 --rounds 3`). | Fixed: every key is kept for a minute. |
-| A post that had been replaced twice kept 31 kB of a delivered file, and the relay that held all of it never sent the rest (`--seed 6 --rounds 3`, `5d82318`). | **Open**. It costs space until the lifetime ends, and the audit fails on it, in two runs of two. |
-| An issuer was rolled back to a copy taken as it accepted a task. It reported `overdue`, then `in_doubt`, although it had reported `delivered` and the device had lost nothing (3 runs of 51). | **Open**. It is a stated limit, but the design has `overdue` settle as `delivered` or `expired`, so the audit does not excuse it. |
+| A post that had been replaced twice kept 31 kB of a delivered file, and the relay that held all of it never sent the rest (`--seed 6 --rounds 3`, `5d82318`). | **Open**. It costs space until the lifetime ends, and the audit fails on it: in two runs of two then, and in one of three from `f67ae31` to `ae7e237` (21 kB). |
+| An issuer was rolled back to a copy taken as it accepted a task. It reported `overdue`, then `in_doubt`, although it had reported `delivered` and the device had lost nothing (3 runs of 51). | [Narrowed, and still **open**](#in-doubt-after-a-final-report). |
+| A source that had only crashed reported `in_doubt` for a file, 57 s after `delivered` (`--seed 6 --rounds 3`, `ae7e237`). | **Open**, and not traced. It was seen once in twelve runs. No check looks at what follows a final report. |
+| Three tasks that were cancelled with no path were `overdue` 5.9 to 8.6 s late (separate machines, `5e9c99b`). | Fixed in `9afa0f3`. They had been looked at only every 10 s. |
 
 The receipts stopped after 128 runs of delivered readings in each flow, which is all that a notice holds. A fifth of the
 readings had expired in between. The rest were to be told once the floor rose, but only a new message raised it.
 
 Seed 6 shows the stalled chain only on some runs, so the old code was run as a control. At `140609f` a file accepted at
 59 s stalled in two of four runs. From `ca44284` on, nothing stalled in its 22 runs.
+
+The last audit was of `ae7e237`. Seeds 1 to 8, seeds 2 and 3 with `--outage-s 130`, and seed 12 with `--rounds 3` exited 0.
+Seed 6 with `--rounds 3` failed on the part of a file.
+
+## In doubt after a final report
+
+Since `fc486e2` a destination remembers four runs of each outcome below its floor. Passing runs say little about a failure
+that showed in 3 of 51, so two real nodes were driven straight at it. The issuer's disk is copied with a task outstanding. The
+task is delivered, some later ones expire between delivered ones, and the issuer returns on the copy.
+
+| later tasks that expired | last report at `a31057b` | at `f67ae31` |
+| --- | --- | --- |
+| 0 or 3 | `in_doubt` | `delivered` |
+| 4, 5 or 8 | `in_doubt` | `in_doubt` |
+
+It was never as rare as 3 in 51. The check excuses `in_doubt` if the destination loses a disk at any time after the message
+was sent, even after the report, and each round ends with both posts having lost one. At `ae7e237`, a rolled-back sensor reported
+`overdue` and `in_doubt` after a final report in 6 of 12 runs, for 1 to 35 messages each, and for 24 on seed 1, of which 6 had been `delivered`.
+
+[guarantees.md](../docs/guarantees.md) states this limit, but the design has `overdue` settle as `delivered` or `expired`. The check
+should end its search for a loss at `story.reported("in_doubt")`. That fails five of the twelve runs, seed 1 among them, so it is not yet
+made, and the verdict only counts the cases.
 
 ## A retry is one message
 
@@ -66,13 +90,23 @@ The audit's first author widened its checks after failures. A second held each a
 | A task in doubt may be passed, and then skipped within its lifetime. | Looser than the brief. | Gone. The old code fails on it in four runs of four. |
 | Any task lost with its issuer's disk may be skipped or passed. | Too wide. | Only once a task from after the loss runs. |
 | `in_doubt` is final once the lifetime is over. | True, but too wide. | Not if the application settled it in time. |
-| A cancelled message has 10 s to be `overdue`. | Looser than the design. | Gone; no run needed it. |
+| A cancelled message has 10 s to be `overdue`. | Looser than the design. | Gone. Partitions on separate machines then showed the delay, and the node was fixed. |
 | Doubt may take in what was accepted 60 s after a loss. | Too wide for these links. | 10 s. |
 | Newer keys may push a key out. | Looser than the design, and stated. | Only once it is a minute old. |
 | A mirror of what was in doubt, or part of a burnt file, may linger. | Nothing promises otherwise. | Kept. |
 
 One excuse is new: a task that ran before its device lost its disk may be served as `skipped` once its lifetime is over.
 The design wants that entry before any task is passed.
+
+A third auditor checked the second's own changes. The narrower checks changed no verdict on 62 earlier records.
+
+| change | verdict | now |
+| --- | --- | --- |
+| A retry shares the delivery or the skip of its first try. | Right, but the retry of a skipped task needed no report. | It must be reported. |
+| `skipped` for a task that ran before its device lost its disk. | Too wide: it covered a device that had since been told. | Not once the doubt was settled in time. |
+| A result may be that of the try that ran. | Right. The tries are one message. | |
+| Part of a burnt file may linger, even once its retry has arrived. | Right. Its custodian cannot know. | |
+| Older: any loss of the source's disk excused a missing receipt. | Too wide. | Only a loss that took the message. |
 
 The largest gap was in the faults. They come so thickly that no path was ever 60 s old while the load ran, so no fresh
 message was held to the 30 s. `--outage-s 130` holds 3,800 to 6,800 to it, and found the stalled receipts on its first run.
@@ -89,6 +123,18 @@ and a machine destroyed behind a partition and replaced.
 | `9eb5c88` | 38,680 | 36,734 | 810: 290, 810 | kept |
 
 The others expired, or went with the destroyed machine before a second copy was due.
+
+Two later runs had the same network, and kept the load on for 100 s past the last fault. The first had six power cuts of one
+machine and one of all twelve, three partitions, two pauses, two full disks, two clock steps, and a machine destroyed behind a partition
+and replaced. The second repeated its first 215 s of faults on the fixed node, without the destroyed machine or the last power cut.
+
+| commit | load | accepted | delivered | sent along a path 60 s old | stranded: promised, arrived | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `5e9c99b` | 430 s | 55,542 | 53,651 | 20,818 | 959: 394, 959 | three late `overdue`; all else kept |
+| `9afa0f3` | 320 s | 41,781 | 39,968 | 8,250 | none | kept |
+
+The others had expired or been cancelled, or were retries of what had arrived. Of the messages accepted from 60 s after the last
+fault, 99% arrived within 0.35 s and all within 2.4 s. In the second run, six cancelled tasks were `overdue` within 0.01 s of their end.
 
 `scenarios/fleet-heal.toml` ran at `0a8b5be` as 4,162 real processes on four machines of eight AMD EPYC cores, with the
 emulator on a fifth. It was run once, and the reference judge found nothing broken.
@@ -150,3 +196,15 @@ It covers every change to a test or checker from `140609f` to `a31057b`, and the
 | The link's wire tests and fuzzers follow the new format. | As strict, for that format. They no longer draw stale acknowledgements, which are dropped unread, or a frame overtaken by more than 64. | |
 | A lone record's sizes; chaos with both radios; the 270 s flap test no longer ignored. | Stricter. | |
 | The roster's file; redb on a simulated disk; a test of floods that moved; new fields in literals. | As strict. | |
+
+### A third review
+
+It covers the changes from `4af3163` to `ae7e237`, and the tightenings that the second review asked for. No existing assertion,
+limit, timing, workload or seed was loosened.
+
+| change | verdict |
+| --- | --- |
+| The exhaustive check's ids and skips, `orphan_duty`, the full nodes' test, and the search's first end. | Tightened as asked. |
+| Two tests of bulletins build their marks with a salt of 0. | As strict. |
+| New tests of oversized records, routing and an old disk; two more kept seeds. | Stricter. The old disk's test has no expired task in between, so it misses the case above. |
+| A new test of a crowd at a loaded hub holds it to 90% only from 20 s after the crowd arrives. | Looser than the design's "any 10 s". [link.md](../docs/link.md) states the miss. |
