@@ -77,3 +77,16 @@ floor on the drain is 586 s instead of 39, so the links cannot keep the promise 
 `capacity_bound`, so the judge calls it broken. Under `run`, the drain and the bytes were within 1% of `sim`'s.
 
 The longest wait on seed 11 is about the length of the outage. That task was not traced.
+
+## Against 5e9c99b, on real processes
+
+Heal-storm seeds 41, 42 and 43 each had a machine of 8 cores, on which the baseline ran three times with 5e9c99b between.
+
+| seeds 41; 42; 43 | baseline | 5e9c99b |
+| --- | --- | --- |
+| drain, s (floors 40.3; 35.9; 37.0) | 50.4, 50.7, never; 41.3, 42.1, 41.4; never, never, 42.0 | 48.2, 50.1; 41.5, 40.6; 40.5, 36.8 |
+| task p99, s | 1.74, 1.48, 1.27; 2.10, 2.69, 1.77; 1.64, 1.23, 1.66 | 0.74, 0.65; 0.67, 0.62; 0.99, 0.62 |
+| MB on air | 845; 785; 765 | 831; 773; 752 |
+
+In three runs the baseline left 244 or 488 readings undelivered, which the simulator had never shown. The drains that finished
+differ by little, since both fill the bottleneck.

@@ -70,3 +70,12 @@ Seed 2 under `run`, at 6947834, for 63 minutes on a busy machine. The reference 
 reading and file arrived, and 5 of 667 tasks were missed. The p99 over the floor was 473 s for readings and 357 s for
 tasks, and the ratios were 1.14 and 1.07. It took 0.40 cores, and a node's peak PSS was 1.06 MB at the median and 5.0 MB
 at most.
+
+## After files were let down a gentler slope
+
+The cause of the growing disks was the rule for moving a file's last copy ([routing-downhill.md](routing-downhill.md)). At 5e9c99b the mesh
+of 846 nodes has a sensor's mean disk at 97, 103, 159, 151, 95 and 100 kB every 3,200 s, and a drone's between 1.5 and 3.3 MB, with no
+trend. The whole day was not run again.
+
+`fleet-x10` seed 41 at e879072 played its patrols in 5 minutes on 8 cores, and the first 50 s of its join in the next 45. By then
+1,763,720 of 1,767,067 messages had arrived. It was stopped there.

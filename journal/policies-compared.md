@@ -79,3 +79,10 @@ is a few minutes old, so false history delays a copy and never withholds it.
 **Full stores.** A full drone refuses, the sensors keep what they owe, and the rising bound leaves a share for the slow
 truck. Waits are 586, 603, 735 and 624 s, and the last message arrives at 3,155 s. The floor ignores storage, so
 much of the 460 s cannot be had. Tasks still find room. This is ember's dearest case, at 1.6 times the bytes.
+
+## With readings running downhill
+
+The table was made again at 5e9c99b, all rows at one commit. The guess above was right: leaving readings on sensors, with swaps through
+them, took ember from 32.5 s to 15.0 s, against 35.7 s for `spray-plus`. That meets the half, but at 107 MB against 89. `ember-lean`
+has the bytes (91 MB) and not the half (33.7 s). The worst p99 is still 442 s, on one seed, for everything but epidemic routing.
+Busybodies went from 183 s to 31 s.
