@@ -44,7 +44,9 @@ pub struct Transmit {
 
 /// Supplies records at the last moment, so that the caller never has to take one back.
 pub trait Outbound {
-    /// Appends one record of at most [`MAX_RECORD_BYTES`] to `out`, or nothing: then the lane sleeps until woken.
+    /// Appends one record to `out`, or nothing: then the lane sleeps until woken.
+    ///
+    /// One that is longer than [`MAX_RECORD_BYTES`] is logged as an error and left out. The meeting goes on.
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>);
 }
 

@@ -46,9 +46,11 @@ impl SendLane {
             record.clear();
             pull(record);
             let len = record.len();
-            assert!(len <= MAX_RECORD_BYTES, "a record of {len} bytes exceeds the limit of {MAX_RECORD_BYTES}");
             self.awake = len > 0;
-            if self.awake {
+            if len > MAX_RECORD_BYTES {
+                // The peer would end the meeting over it, and again each time that it was offered anew.
+                tracing::error!(len, "a record is too long for a lane, and is left out");
+            } else if self.awake {
                 len.encode(record);
                 self.buffer.extend(&record[len..]);
                 self.buffer.extend(&record[..len]);

@@ -30,6 +30,18 @@ fn records_of_every_size_survive_loss_reordering_and_duplicates() {
 }
 
 #[test]
+fn a_record_that_is_too_long_is_left_out_and_the_rest_arrive() {
+    let mut mesh = Mesh::pair(FIELD, 0.0);
+    mesh.run_until(5.0);
+    for bytes in [100, MAX_RECORD_BYTES + 1, 200, 1 << 20, 300] {
+        mesh.send(0, 1, Lane::Normal, bytes, 1);
+    }
+    mesh.run_until(10.0);
+    assert_eq!(mesh.nodes[1].received.iter().map(|one| one.bytes).collect::<Vec<_>>(), [100, 200, 300]);
+    assert!(mesh.nodes.iter().all(|node| node.downs.is_empty()));
+}
+
+#[test]
 fn reordering_is_not_mistaken_for_loss() {
     let mut mesh = Mesh::pair(TRUNK, 0.0);
     mesh.air.set_mischief(Mischief { duplicate: 0.0, reorder: 0.2, most_lateness: Duration::from_millis(5) });

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_link::{Event, Lane, Link, Outbound, RadioSpec};
+use embermesh_link::{Event, Lane, Link, MAX_RECORD_BYTES, Outbound, RadioSpec};
 use embermesh_radio::{Air, Contact, Profile, RadioId, Usage};
 use embermesh_trust::{Authority, Credentials, Roster};
 
@@ -79,7 +79,7 @@ impl Outbound for Outbox {
         out.extend(number.to_le_bytes());
         out.extend(since.as_micros().to_le_bytes());
         out.resize(*bytes, *number as u8);
-        *number += 1;
+        *number += u32::from(*bytes <= MAX_RECORD_BYTES);
         *count -= 1;
         if *count == 0 {
             queue.pop_front();
