@@ -15,6 +15,7 @@ pub struct Airspace {
     air: Air,
     radios: Arc<FxHashMap<(NodeId, usize), RadioId>>,
     owners: Arc<[(NodeId, usize)]>,
+    least_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,13 +32,16 @@ impl Airspace {
         let (mut air, mut radios, mut owners) = (Air::new(workload.seed), FxHashMap::default(), Vec::new());
         for node in &workload.nodes {
             for &channel in &node.radios {
-                let workload::Radio { rate_bps, delay_ms, mtu, .. } = workload.radios[channel];
-                let profile = Profile { rate_bps, delay: Duration::from_secs_f64(delay_ms / 1000.0), mtu };
+                let radio = &workload.radios[channel];
+                let profile = Profile { rate_bps: radio.rate_bps, delay: delay(radio), mtu: radio.mtu };
                 radios.insert((node.id, channel), air.add_radio(profile));
                 owners.push((node.id, channel));
             }
         }
-        let mut airspace = Self { air, radios: Arc::new(radios), owners: owners.into() };
+        let least_delay = workload.radios.iter().map(delay).min().unwrap_or_default();
+        // The hosts' clock counts whole microseconds.
+        let least_delay = Duration::from_micros(least_delay.as_micros() as u64);
+        let mut airspace = Self { air, radios: Arc::new(radios), owners: owners.into(), least_delay };
         workload.contacts.iter().for_each(|contact| airspace.add_contact(contact, false));
         airspace
     }
@@ -85,7 +89,22 @@ impl Airspace {
 
     /// The next datagram that has arrived by `now`. Its bytes replace `datagram`.
     pub fn poll_landing(&mut self, now: Instant, datagram: &mut Vec<u8>) -> Option<Landing> {
-        let arrival = self.air.poll_arrival(now, datagram)?;
+        self.poll_landing_ahead(now, Duration::ZERO, datagram)
+    }
+
+    /// Nothing lands sooner than this after it was sent.
+    pub(crate) fn least_delay(&self) -> Duration {
+        self.least_delay
+    }
+
+    /// See [`Air::poll_arrival_ahead`].
+    pub(crate) fn poll_landing_ahead(
+        &mut self,
+        now: Instant,
+        ahead: Duration,
+        datagram: &mut Vec<u8>,
+    ) -> Option<Landing> {
+        let arrival = self.air.poll_arrival_ahead(now, ahead, datagram)?;
         let ((from, channel), (to, _)) = (self.owners[arrival.from.index()], self.owners[arrival.to.index()]);
         Some(Landing { at: arrival.at, channel, from, to })
     }
@@ -105,7 +124,7 @@ impl Airspace {
         let parts = self.air.split(until, parts, |radio| part_of(self.owners[radio.index()].0));
         parts
             .into_iter()
-            .map(|air| Self { air, radios: Arc::clone(&self.radios), owners: Arc::clone(&self.owners) })
+            .map(|air| Self { air, radios: Arc::clone(&self.radios), owners: Arc::clone(&self.owners), ..*self })
             .collect()
     }
 
@@ -117,6 +136,10 @@ impl Airspace {
     pub fn finish(self, now: Instant) -> Vec<AirRow> {
         rows(&self.owners, self.air.finish(now))
     }
+}
+
+fn delay(radio: &workload::Radio) -> Duration {
+    Duration::from_secs_f64(radio.delay_ms / 1000.0)
 }
 
 fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {

@@ -65,6 +65,25 @@ fn a_mesh_that_is_run_in_parts_gives_the_same_record_on_any_number_of_threads() 
         workload.contacts.push(Contact { start_s, end_s: start_s + 25.0, a: id, ..workload.contacts[0] });
         workload.traffic.push(Traffic { from: id, count: 2, ..workload.traffic[0] });
     }
+    play_on_one_thread_and_three(&workload);
+}
+
+#[test]
+fn a_large_connected_mesh_gives_the_same_record_on_any_number_of_threads() {
+    let mut workload = line(1);
+    let (contact, reading) = (workload.contacts[0], workload.traffic[0]);
+    (workload.duration_s, workload.traffic) = (12.0, Vec::new());
+    workload.contacts = vec![contact, Contact { a: POST, ..contact }];
+    for index in 4..2100 {
+        let id = NodeId(index);
+        workload.nodes.push(embermesh_workload::Node { id, ..workload.nodes[2].clone() });
+        workload.contacts.push(Contact { a: id, b: NodeId(index / 2), loss: 0.0, ..contact });
+        workload.traffic.extend((index % 50 == 0).then_some(Traffic { at_s: 0.0, from: id, count: 1, ..reading }));
+    }
+    play_on_one_thread_and_three(&workload);
+}
+
+fn play_on_one_thread_and_three(workload: &Workload) {
     let on = |threads| {
         rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| play(workload.clone(), |_| {}))
     };

@@ -146,8 +146,13 @@ impl Air {
 
     /// The next datagram that has arrived by `now`. Its bytes replace `datagram`.
     pub fn poll_arrival(&mut self, now: Instant, datagram: &mut Vec<u8>) -> Option<Arrival> {
+        self.poll_arrival_ahead(now, Duration::ZERO, datagram)
+    }
+
+    /// The same, looking `ahead` of `now`. Within the radios' least delay, nothing that is yet to be sent can come first.
+    pub fn poll_arrival_ahead(&mut self, now: Instant, ahead: Duration, datagram: &mut Vec<u8>) -> Option<Arrival> {
         self.take_turns(nanos(now));
-        self.flights.land(nanos(now), datagram)
+        self.flights.land(nanos(now + ahead), datagram)
     }
 
     /// The windows that were over by `now` and have not been taken yet, by start and radio. Visits every radio.

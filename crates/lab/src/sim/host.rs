@@ -12,10 +12,11 @@ use embermesh_store::{Commit, LogStore, SimDisk};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::datagrams::Datagrams;
 use super::footprint::Use;
 use super::{Options, Spotlight, Stuck};
 use crate::faults::Action;
-use crate::{Airspace, Application, Failure, Log};
+use crate::{Application, Failure, Log};
 
 /// Some day in 2027.
 const WALL_AT_START_MS: i64 = 1_800_000_000_000;
@@ -32,19 +33,34 @@ pub struct World {
     /// The workload's time 0. Until it is set, the backlog is being loaded and there is no air.
     pub zero: Option<Instant>,
     pub options: Options,
-    pub airspace: Airspace,
     pub log: Log,
     pub dice: SmallRng,
     /// `None` if the node stopped before it answered.
     pub direct_replies: BTreeMap<RequestId, Option<Reply>>,
     pub outgoing: Vec<u8>,
+    pub sent: Datagrams<Sent>,
     pub reopenings: Vec<Spotlight>,
+}
+
+/// A datagram that the air has yet to take.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    /// Since the clock started.
+    pub at: Instant,
+    pub channel: usize,
+    pub from: NodeId,
+    pub to: Option<NodeId>,
 }
 
 impl World {
     /// The time since the clock started.
     pub fn elapsed(&self) -> Instant {
         Instant::ZERO + (self.now - self.zero.unwrap_or(self.now))
+    }
+
+    /// The moment at which this much will have elapsed, once the clock has started.
+    pub fn moment(&self, elapsed: Instant) -> Option<Instant> {
+        Some(self.zero? + (elapsed - Instant::ZERO))
     }
 
     pub fn elapsed_s(&self) -> f64 {
@@ -331,11 +347,8 @@ impl Host {
             });
             tracing::trace!(to = to.map(|to| to.0), len = world.outgoing.len(), "sent");
             if world.zero.is_some() {
-                let channel = self.channels[transmit.radio];
-                world
-                    .airspace
-                    .send(world.elapsed(), channel, self.id, to, &world.outgoing)
-                    .map_err(Spotlight::stuck)?;
+                let sent = Sent { at: world.elapsed(), channel: self.channels[transmit.radio], from: self.id, to };
+                world.sent.push(sent, &world.outgoing);
             }
         }
         if let Some(commit) = process.run(|node| node.poll_commit(now)) {

@@ -13,6 +13,8 @@ use embermesh_trust::{Authority, Roster};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::crew::Crew;
+use super::datagrams::Datagrams;
 use super::host::{FIRST_DIRECT_REQUEST, Host, World};
 use super::inspector::Inspector;
 use super::island::Island;
@@ -46,15 +48,15 @@ impl Mesh {
 
     /// Seconds since the clock started.
     pub fn now_s(&self) -> f64 {
-        self.whole.world.elapsed_s()
+        self.whole.crew.world.elapsed_s()
     }
 
     /// A large mesh uses rayon's threads.
     pub fn run_until(&mut self, t_s: f64) -> Result<(), Stuck> {
         loop {
             let pause = self.next_pause(t_s);
-            while self.whole.hosts.len() >= NODES_WORTH_SPLITTING && self.whole.world.now < pause {
-                self.whole.run_in_parts(pause.min(after(self.whole.world.now, SPLIT_FOR_S)))?;
+            while self.whole.crew.hosts.len() >= NODES_WORTH_SPLITTING && self.whole.crew.world.now < pause {
+                self.whole.run_in_parts(pause.min(after(self.whole.crew.world.now, SPLIT_FOR_S)))?;
             }
             if !self.step(t_s)? {
                 return Ok(());
@@ -70,7 +72,7 @@ impl Mesh {
         } else if let Some(step) = self.faults.pop_front_if(|step| step.at_s <= limit_s.min(inspection_s)) {
             self.act(step.node, step.action)?;
         } else if inspection_s <= limit_s {
-            self.inspector.round(self.now_s(), &mut self.whole.hosts, &self.whole.world.log)?;
+            self.inspector.round(self.now_s(), &mut self.whole.crew.hosts, &self.whole.crew.world.log)?;
         } else {
             return Ok(false);
         }
@@ -96,62 +98,63 @@ impl Mesh {
 
     /// `Some(None)` if the node stopped before it answered.
     pub fn take_reply(&mut self, id: RequestId) -> Option<Option<Reply>> {
-        self.whole.world.direct_replies.remove(&id)
+        self.whole.crew.world.direct_replies.remove(&id)
     }
 
     /// Asks the source to end the lifetime of one of the workload's messages, if it has been accepted.
     pub fn cancel(&mut self, msg: Msg) -> Result<(), Stuck> {
-        let Some(id): Option<MessageId> = self.whole.world.log.ids().find_map(|(id, of)| (of == msg).then_some(id))
+        let Some(id): Option<MessageId> =
+            self.whole.crew.world.log.ids().find_map(|(id, of)| (of == msg).then_some(id))
         else {
             return Ok(());
         };
-        self.whole.world.log.note(self.whole.world.now, EventKind::Cancelled, id.flow.source, msg);
+        self.whole.crew.world.log.note(self.whole.crew.world.now, EventKind::Cancelled, id.flow.source, msg);
         self.request(id.flow.source, Request::Cancel(id)).map(drop)
     }
 
     /// `None` while it is stopped.
     pub fn node(&self, node: NodeId) -> Option<&Node> {
-        self.whole.host(node).node()
+        self.whole.crew.host(node).node()
     }
 
     pub fn disk(&self, node: NodeId) -> &SimDisk {
-        &self.whole.host(node).disk
+        &self.whole.crew.host(node).disk
     }
 
     /// Its times count from the workload's time 0.
     pub fn airspace(&mut self) -> &mut Airspace {
-        &mut self.whole.world.airspace
+        &mut self.whole.airspace
     }
 
     pub fn log(&self) -> &Log {
-        &self.whole.world.log
+        &self.whole.crew.world.log
     }
 
     /// Each time that a node was restarted because a commit had failed.
     pub fn reopenings(&self) -> &[Spotlight] {
-        &self.whole.world.reopenings
+        &self.whole.crew.world.reopenings
     }
 
     /// How many times a host has been run.
     pub fn events(&self) -> u64 {
-        self.whole.events
+        self.whole.crew.events
     }
 
     /// Adds what the running nodes use now. The process's heap must be metered.
     pub fn measure(&self, footprint: &mut Footprint) -> io::Result<()> {
-        footprint.add(self.now_s(), self.whole.hosts.iter().filter_map(Host::usage))
+        footprint.add(self.now_s(), self.whole.crew.hosts.iter().filter_map(Host::usage))
     }
 
     /// Stops every node, and reads their disks.
     pub fn finish(mut self) -> Result<(Record, Inside), Stuck> {
-        self.inspector.round(self.now_s(), &mut self.whole.hosts, &self.whole.world.log)?;
-        let (now, elapsed) = (self.whole.world.now, self.whole.world.elapsed());
-        let World { mut log, airspace, .. } = self.whole.world;
-        for host in self.whole.hosts {
+        self.inspector.round(self.now_s(), &mut self.whole.crew.hosts, &self.whole.crew.world.log)?;
+        let (now, elapsed) = (self.whole.crew.world.now, self.whole.crew.world.elapsed());
+        let mut log = self.whole.crew.world.log;
+        for host in self.whole.crew.hosts {
             log.note_holdings(now, host.id, &host.synced_holdings()?);
             log.note_disk(now, host.id, host.peak_disk_bytes());
         }
-        Ok((log.into_record(&self.script, airspace.finish(elapsed)), self.inspector.finish()))
+        Ok((log.into_record(&self.script, self.whole.airspace.finish(elapsed)), self.inspector.finish()))
     }
 
     /// A node is told its own role, radios, cap and credentials, and nothing else of the workload.
@@ -180,15 +183,16 @@ impl Mesh {
             now: Instant::ZERO,
             zero: None,
             options,
-            airspace: Airspace::new(workload),
             log: Log::default(),
             dice,
             direct_replies: BTreeMap::new(),
             outgoing: Vec::new(),
+            sent: Datagrams::default(),
             reopenings: Vec::new(),
         };
         let (faults, inspector) = (faults::steps(&workload.faults).into(), Inspector::new(&script, options.tuning));
-        Ok(Self { script, whole: Island::new(world, hosts), faults, inspector, direct_requests: 0 })
+        let whole = Island::new(Crew::new(world, hosts), Airspace::new(workload));
+        Ok(Self { script, whole, faults, inspector, direct_requests: 0 })
     }
 
     pub(super) fn start(&mut self) -> Result<(), Stuck> {
@@ -196,8 +200,8 @@ impl Mesh {
         let mut nodes = self.script.workload.nodes.iter().map(|node| node.id);
         nodes.clone().try_for_each(|node| whole.on_host(node, Host::start))?;
         for node in nodes.clone() {
-            let give_up_at = after(whole.world.now, MOST_BACKLOG_S);
-            while !whole.host(node).application.backlog_is_loaded() {
+            let give_up_at = after(whole.crew.world.now, MOST_BACKLOG_S);
+            while !whole.crew.host(node).application.backlog_is_loaded() {
                 if !whole.step(give_up_at)? {
                     return Err(Stuck {
                         node,
@@ -208,9 +212,9 @@ impl Mesh {
             }
         }
 
-        let zero = whole.world.now + whole.world.options.call_time;
-        (whole.world.now, whole.world.zero) = (zero, Some(zero));
-        whole.world.log.start_clock(zero);
+        let zero = whole.crew.world.now + whole.crew.world.options.call_time;
+        (whole.crew.world.now, whole.crew.world.zero) = (zero, Some(zero));
+        whole.crew.world.log.start_clock(zero);
         nodes.try_for_each(|node| {
             whole.on_host(node, |host, _| {
                 host.application.start_clock(zero);
@@ -223,11 +227,11 @@ impl Mesh {
     /// The hosts must stop for the next fault, the next round of inspection, or the limit.
     fn next_pause(&self, limit_s: f64) -> Instant {
         let fault_s = self.faults.front().map_or(f64::INFINITY, |step| step.at_s);
-        after(self.whole.world.zero.unwrap_or_default(), limit_s.min(fault_s).min(self.inspector.next_round_s()))
+        after(self.whole.crew.world.zero.unwrap_or_default(), limit_s.min(fault_s).min(self.inspector.next_round_s()))
     }
 
     fn look_inside(&mut self) -> Result<(), Stuck> {
-        let Island { hosts, world, .. } = &mut self.whole;
+        let Crew { hosts, world, .. } = &mut self.whole.crew;
         if self.inspector.wants_a_look(hosts, &world.log) {
             self.inspector.step(world.elapsed_s(), hosts, &world.log)?;
         }

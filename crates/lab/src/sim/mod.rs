@@ -2,11 +2,14 @@
 //!
 //! [`Mesh`] plays a workload. [`Harness`] scripts a few nodes directly, for tests.
 
+mod crew;
+mod datagrams;
 mod footprint;
 mod harness;
 mod host;
 mod inspector;
 mod island;
+mod lockstep;
 mod mesh;
 mod timers;
 
@@ -19,6 +22,9 @@ use embermesh_node::Tuning;
 pub use self::footprint::Footprint;
 pub use self::harness::Harness;
 pub use self::mesh::Mesh;
+
+/// The least step of the clock.
+const TICK: Duration = Duration::from_micros(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
