@@ -1,6 +1,6 @@
 //! What the node keeps on disk: pieces, and notes of everything else.
 
-use embermesh_bundle::{FlowId, Malformed, MessageId, NodeId, Reader, Wire, wire_enum};
+use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Wire, wire_enum};
 use embermesh_trust::Decree;
 
 use crate::api::Report;
@@ -51,6 +51,13 @@ pub enum Note {
     FlightPlan(FlightPlan),
     /// Stands for a piece in the [lobby](crate::lobby).
     Placeholder,
+    /// The application has read reports that this disk has lost, perhaps of messages from these starts.
+    Outdated(Vec<Epoch>),
+    /// The application has been told that these are in doubt.
+    Doubted {
+        flow: FlowId,
+        pieces: Ranges,
+    },
 }
 wire_enum!(Note {
     1 => Mark { version, lost_at },
@@ -70,6 +77,8 @@ wire_enum!(Note {
     15 => FlightPlan(plan),
     16 => Placeholder,
     17 => Fates(batch),
+    18 => Outdated(epochs),
+    19 => Doubted { flow, pieces },
 });
 
 impl Note {

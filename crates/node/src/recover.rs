@@ -236,6 +236,15 @@ impl Core {
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
             Note::FlightPlan(plan) => self.follow_plan(&plan, twins),
+            Note::Outdated(mut epochs) => {
+                epochs.append(&mut self.outbox.outdated.0);
+                self.vault.erase(std::mem::replace(&mut self.outbox.outdated, (epochs, twins)).1);
+            }
+            Note::Doubted { flow, pieces } => {
+                let (known, kept) = self.outbox.doubted.entry(flow).or_default();
+                known.add(&pieces);
+                self.vault.erase(std::mem::replace(kept, twins));
+            }
             Note::Placeholder => self.vault.erase(twins),
             Note::Decree(decree) => self.obey(*decree, true),
         }

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{Ranges, Seq, wire_struct};
 
-/// A source that returns on an old disk asks again about what it once knew.
+/// A source that returns on an old disk may have lost its latest reports unread.
 const RANGES_KEPT_BELOW_THE_FLOOR: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

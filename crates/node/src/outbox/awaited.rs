@@ -52,8 +52,10 @@ pub enum Told {
     Expired,
     /// It came back after a lost disk, and only a relay says that its lifetime is over. No question is asked yet.
     Hearsay,
+    /// It came back, and its lifetime is over. It may have had its final report long ago.
+    Unknown,
 }
-wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay });
+wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown });
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Inquiry {

@@ -49,6 +49,10 @@ pub struct Outbox {
     /// How recent messages ended, for [`crate::api::Request::Trace`].
     pub remembered: BTreeMap<FlowId, Tally>,
     pub reports: Log<Vec<Report>>,
+    /// The starts whose messages a lost disk may already have reported.
+    pub outdated: (Vec<Epoch>, Twins),
+    /// The pieces still held whose messages have been reported `in_doubt`.
+    pub doubted: BTreeMap<FlowId, (Ranges, Twins)>,
     /// When the alerts sent so far would have been, at the highest steady rate.
     alerts_paid_until: Instant,
 }
@@ -67,6 +71,8 @@ impl Outbox {
             close_at: None,
             remembered: BTreeMap::new(),
             reports: Log::new(epoch),
+            outdated: Default::default(),
+            doubted: BTreeMap::new(),
             alerts_paid_until: Instant::ZERO,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
 use super::awaited::{AWAITED_BYTES, Told};
 use super::reports::PER_BATCH;
@@ -13,7 +13,7 @@ use crate::api::{Outcome, Refusal, Report};
 use crate::core::Core;
 use crate::flow::Held;
 use crate::log::MARKS_BYTES;
-use crate::notes::Origin;
+use crate::notes::{Note, Origin};
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
 
@@ -30,34 +30,36 @@ impl Core {
         if id.class == Class::Control {
             return true;
         }
-        let outcome_of = |seq, wants_receipt: bool, is_overdue: bool| {
+        // Below the floor, a former self of this node has reported the outcome, and nobody need remember it now.
+        let outcome_of = |seq, wants_receipt: bool, tells_doubt: bool| {
             if tally.delivered.contains(seq) {
                 wants_receipt.then_some(Outcome::Delivered)
             } else if tally.expired.contains(seq) {
                 Some(Outcome::Expired)
             } else {
-                // Below the floor, a former self of this node has reported the outcome, and nobody remembers it now.
-                // That needs saying only if `overdue` would otherwise be the last word.
-                (tally.in_doubt.contains(seq) || is_overdue).then_some(Outcome::InDoubt)
+                (tells_doubt && tally.in_doubt.contains(seq)).then_some(Outcome::InDoubt)
             }
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
+        let told_in_doubt = self.outbox.doubted.get(&id).map(|(pieces, _)| pieces.clone()).unwrap_or_default();
         let (mut reports, mut doubted) = (Vec::new(), Vec::new());
         if let Some(flow) = self.flows.get(&id) {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
             let is_awaited = |seq| self.outbox.awaited.contains_key(&MessageId { flow: id, seq });
             for held in flow.among(&news).filter(|held| held.is_first && !is_awaited(held.seq)) {
                 // Whoever was told `overdue` or `in doubt` is owed the end of the story, receipts or not.
-                let was_warned = flow.overdue.contains(held.seq) || flow.in_doubt.contains(held.seq);
+                let was_warned = flow.overdue.contains(held.seq) || told_in_doubt.contains(held.seq);
                 let asked = held.origin == Origin::AcceptedWithReceipt || id.class == Class::Task;
-                let outcome = outcome_of(held.seq, asked || was_warned, flow.overdue.contains(held.seq));
+                // A copy that has come back may be of a message that has had its final report.
+                let tells_doubt = held.origin != Origin::Received && !told_in_doubt.contains(held.seq);
+                let outcome = outcome_of(held.seq, asked || was_warned, tells_doubt);
                 reports.extend(outcome.map(|outcome| Report { id: MessageId { flow: id, seq: held.seq }, outcome }));
                 doubted.extend((id.class == Class::Task && !closed.contains(held.seq)).then_some(*held));
             }
         }
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(|one| arrived.contains(one.id.seq)).cloned().collect();
         for awaited in answered.iter().filter(|awaited| awaited.told != Told::Expired) {
-            let outcome = outcome_of(awaited.id.seq, true, true);
+            let outcome = outcome_of(awaited.id.seq, true, matches!(awaited.told, Told::Nothing | Told::Overdue));
             // Nothing more will be heard of it, and its lifetime was ended by the application.
             if outcome == Some(Outcome::InDoubt) && awaited.told == Told::Nothing {
                 reports.push(Report { id: awaited.id, outcome: Outcome::Overdue });
@@ -65,12 +67,15 @@ impl Core {
             reports.extend(outcome.map(|outcome| Report { id: awaited.id, outcome }));
         }
         // In a tight store each batch makes room for the next, so progress is kept batch by batch.
-        for batch in reports.chunks(PER_BATCH) {
-            if !self.report(batch.to_vec()) {
-                return false;
-            }
-            let outcomes = batch.iter().filter(|report| report.outcome != Outcome::Overdue);
+        let is_reported = reports.chunks(PER_BATCH).all(|batch| {
+            let fits = self.report(batch.to_vec());
+            let outcomes = batch.iter().filter(|report| fits && report.outcome != Outcome::Overdue);
             outcomes.for_each(|report| self.retire(report.id, report.outcome == Outcome::InDoubt));
+            fits
+        });
+        self.save_doubted(id, &told_in_doubt);
+        if !is_reported {
+            return false;
         }
         answered.iter().for_each(|awaited| self.retire(awaited.id, false));
         self.remember(id, tally);
@@ -110,8 +115,12 @@ impl Core {
             && self.for_each_batch(id, &pieces.without(&never_left), |core, batch| {
                 let fits = core.vault.can_note(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
                 for held in batch.iter().filter(|_| fits) {
-                    let is_sure = held.origin != Origin::Received || core.is_surely_ending(id.class, held);
-                    core.await_outcome(id, held, if is_sure { Told::Overdue } else { Told::Hearsay }, ASK_AFTER);
+                    let told = match held.origin {
+                        Origin::Received if core.is_surely_ending(id.class, held) => Told::Unknown,
+                        Origin::Received => Told::Hearsay,
+                        Origin::Accepted | Origin::AcceptedWithReceipt => Told::Overdue,
+                    };
+                    core.await_outcome(id, held, told, ASK_AFTER);
                 }
                 fits
             });
@@ -186,10 +195,23 @@ impl Core {
         let pieces = flow.get(id.seq).map(|held| Ranges::from(held.onward())).unwrap_or_default();
         if in_doubt {
             flow.in_doubt.add(&pieces.intersection(&flow.held));
+            self.outbox.doubted.entry(id.flow).or_default().0.add(&pieces);
         } else {
             flow.discard(&pieces, &mut self.vault);
         }
         self.dirty.insert(id.flow);
+    }
+
+    /// If there is no room to write it down, a restart repeats some `in_doubt` reports.
+    fn save_doubted(&mut self, id: FlowId, before: &Ranges) {
+        let Some((pieces, twins)) = self.outbox.doubted.get_mut(&id) else { return };
+        *pieces = self.flows.get(&id).map(|flow| flow.held.intersection(pieces)).unwrap_or_default();
+        if pieces.is_empty() {
+            self.vault.erase(std::mem::take(twins));
+            self.outbox.doubted.remove(&id);
+        } else if pieces != before && self.vault.can_note(pieces.to_bytes().len()) {
+            self.vault.rewrite(twins, &Note::Doubted { flow: id, pieces: pieces.clone() });
+        }
     }
 
     fn remember(&mut self, id: FlowId, tally: &Tally) {

@@ -1,8 +1,10 @@
 //! The log of reports that the application reads.
 
-use embermesh_bundle::Wire;
+use std::collections::BTreeSet;
 
-use crate::api::{Page, Read, Refusal, Reply, Report, RequestId};
+use embermesh_bundle::{Epoch, Wire};
+
+use crate::api::{Outcome, Page, Read, Refusal, Reply, Report, RequestId};
 use crate::core::Core;
 use crate::log::{Batch, MARKS_BYTES, Marks};
 use crate::notes::Note;
@@ -38,6 +40,9 @@ impl Core {
 
     pub fn read_reports(&mut self, request: RequestId, read: &Read) -> Result<(), Refusal> {
         self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
+        if read.from.is_some_and(|position| self.outbox.reports.is_foreign(position)) {
+            self.note_outdated();
+        }
         let log = &mut self.outbox.reports;
         let index = log.present(read, &mut self.vault);
         log.acknowledge(index, &mut self.vault);
@@ -50,13 +55,47 @@ impl Core {
     }
 
     pub fn serve_reports(&mut self) -> Option<()> {
+        self.outbox.reports.waiter.as_ref()?;
+        self.drop_withheld();
         let log = &self.outbox.reports;
         let waiter = log.waiter.as_ref()?;
-        let items = log.readable(&self.vault)?.flat_map(|(stored, items)| {
-            items.map(|item| (stored.batch[item as usize].clone(), log.position(stored.index + item + 1)))
-        });
+        let items = self.readable_reports()?.filter(|(report, _)| !self.is_withheld(report));
+        let items = items.map(|(report, after)| (report.clone(), log.position(after)));
         let page: Page<Report> = log.page(items.take(waiter.max_entries).collect(), self.clock.now())?;
         self.replies.push_back((self.outbox.reports.waiter.take()?.request, Reply::Reports(page)));
         Some(())
+    }
+
+    /// Each with the index that acknowledges it.
+    fn readable_reports(&self) -> Option<impl Iterator<Item = (&Report, u64)>> {
+        let batches = self.outbox.reports.readable(&self.vault)?;
+        Some(batches.flat_map(|(stored, items)| items.map(|at| (&stored.batch[at as usize], stored.index + at + 1))))
+    }
+
+    /// `overdue` would take back a final report, if the application has had one.
+    fn is_withheld(&self, report: &Report) -> bool {
+        report.outcome == Outcome::Overdue && self.outbox.outdated.0.contains(&report.id.flow.epoch)
+    }
+
+    /// The application will never acknowledge what it is not shown, unless something follows it.
+    fn drop_withheld(&mut self) -> Option<()> {
+        let (_, after) = self.readable_reports()?.take_while(|(report, _)| self.is_withheld(report)).last()?;
+        self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes()).ok()?;
+        self.outbox.reports.acknowledge(after, &mut self.vault);
+        Some(())
+    }
+
+    /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.
+    fn note_outdated(&mut self) {
+        let held = self.flows.keys().filter(|id| id.source == self.me).copied();
+        let awaited = self.outbox.awaited.keys().map(|id| id.flow);
+        let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id.flow);
+        let epochs: BTreeSet<Epoch> = held.chain(awaited).chain(unread).map(|flow| flow.epoch).collect();
+        let (outdated, twins) = &mut self.outbox.outdated;
+        *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch).collect();
+        // Reading is what frees a full store, so it cannot wait for this.
+        if self.vault.can_note(outdated.to_bytes().len() + MARKS_BYTES) {
+            self.vault.rewrite(twins, &Note::Outdated(outdated.clone()));
+        }
     }
 }
