@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from dataclasses import dataclass
+from itertools import dropwhile
 
 from .client import Json
 from .faults import Fault, Faults
@@ -64,6 +65,12 @@ class Story:
     def reported(self, *outcomes: str) -> float:
         times = (each["t"] for each in self.events if each.get("outcome") in outcomes)
         return next(times, math.inf)
+
+    def after_final_report(self) -> list[Json]:
+        finals = ("delivered", "expired")
+        return list(
+            dropwhile(lambda each: each.get("outcome") not in finals, self.events)
+        )[1:]
 
 
 class History:

@@ -154,15 +154,32 @@ def reports_are_true(history: History) -> Findings:
         # The read that got it began after its lifetime, so no delay explains it.
         if any(each.get("asked", 0) > story.latest_end for each in story.events):
             yield "handed over after its lifetime", story
-        if story.reported("in_doubt") < inf and not history.faults.losses(
-            story.destination, story.tried - DOUBT_MARGIN_S
+        doubted = story.reported("in_doubt")
+        if doubted < inf and not history.faults.losses(
+            story.destination, story.tried - DOUBT_MARGIN_S, doubted
         ):
             yield "in doubt, with no disk lost", story
+        yield from _retractions(history, story)
         for event in story.events:
             if event.get("outcome") == "finished" and event["text"] not in {
                 f"did {each['id']}" for each in story.arrivals
             }:
                 yield "wrong result", story
+
+
+def _retractions(history: History, story: Story) -> Findings:
+    """Only the loss of both disks can bring doubt on a final report."""
+    final = story.reported("delivered", "expired")
+    for event in story.after_final_report():
+        if event.get("outcome") == "overdue":
+            yield "overdue after a final report", story
+        elif event.get("outcome") == "in_doubt" and not (
+            history.faults.losses(story.source, final, event["t"])
+            and history.faults.losses(
+                story.destination, story.tried - DOUBT_MARGIN_S, event["t"]
+            )
+        ):
+            yield "in doubt after a final report", story
 
 
 def _lapsed_in_doubt(history: History, story: Story) -> bool:

@@ -89,6 +89,8 @@ class Checks(unittest.TestCase):
             "overdue early": ([OVERDUE | {"t": 9}], [OVERDUE]),
             "overdue raised late": ([], [OVERDUE]),
             "in doubt, with no disk lost": ([report(9, "first", "in_doubt")], []),
+            "overdue after a final report": ([OVERDUE | {"t": 25}], []),
+            "in doubt after a final report": ([report(35, "first", "in_doubt")], []),
             "no final expiry report": ([], [EXPIRED]),
             "no receipt": ([], [RECEIPT]),
             "result never reported": ([event(18, "finished", SENSOR, id="first")], []),
@@ -117,6 +119,22 @@ class Checks(unittest.TestCase):
         self.assertEqual(findings([fault("wipe", SENSOR, 32, 33)], [READING]), set())
         late_wipe = findings([fault("wipe", SENSOR, 34, 35)], [READING])
         self.assertIn("never delivered", late_wipe)
+
+    def test_only_a_loss_before_the_report_excuses_a_doubt(self) -> None:
+        doubt = report(9, "first", "in_doubt")
+        self.assertEqual(findings([doubt, fault("wipe", SENSOR, 5, 6)], []), set())
+        later = findings([doubt, fault("wipe", SENSOR, 40, 41)], [])
+        self.assertEqual(later, {"in doubt, with no disk lost"})
+
+    def test_only_a_loss_at_each_end_excuses_a_doubt_after_a_final_report(self) -> None:
+        doubt = report(50, "first", "in_doubt")
+        losses = [
+            fault("rollback", POST, 40, 41) | {"since": 5},
+            fault("wipe", SENSOR, 40, 41),
+        ]
+        self.assertEqual(findings([doubt, *losses], []), set())
+        for loss in losses:
+            self.assertIn("in doubt after a final report", findings([doubt, loss], []))
 
     def test_only_an_outage_that_cuts_every_path_excuses_a_delay(self) -> None:
         late = READING | {"t": 92}

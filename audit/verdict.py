@@ -56,12 +56,6 @@ def _describe(history: History) -> None:
             "promised": sum(not may_be_lost(history, story) for story in orphans),
             "arrived": sum(story.delivered < inf for story in orphans),
         },
-        "in doubt after a final report": Counter(
-            final
-            for story in history.stories
-            for final in ("delivered", "expired")
-            if _ends_in_doubt_after(story, final)
-        ),
         "retries under a new id": Counter(story.offer["class"] for story in retries),
         "of those, treated as a second message": Counter(
             excuse_for_two_fates(history, story) or "with no excuse"
@@ -77,8 +71,3 @@ def _describe(history: History) -> None:
     }
     for name, tally in tallies.items():
         print(f"{name}:", ", ".join(f"{each} {n}" for each, n in tally.items()))
-
-
-def _ends_in_doubt_after(story: Story, final: str) -> bool:
-    outcomes = [each["outcome"] for each in story.events if "outcome" in each]
-    return final in outcomes and outcomes[-1] == "in_doubt"
