@@ -123,9 +123,6 @@ class History:
         """When the application last said whether it had this."""
         return self._settled.get(story.id, math.inf)
 
-    def was_in_doubt(self, story: Story) -> bool:
-        return min(self.settled(story), story.reported("in_doubt")) < math.inf
-
     def superseded(self, story: Story) -> float:
         """When a task first ran that was issued after this one went with its issuer's disk."""
         return min(

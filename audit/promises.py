@@ -289,16 +289,16 @@ def nothing_is_left(history: History) -> Findings:
     for node in NODES:
         if node not in statuses:
             yield "no status at the end", node
-        elif left := _leftovers(history, node, statuses[node]):
+        elif left := _leftovers(history, statuses[node]):
             yield "left over at the end", (node, left)
 
 
-def _leftovers(history: History, node: int, status: Json) -> Json:
+def _leftovers(history: History, status: Json) -> Json:
     waiting = ("in_doubt", "tasks_behind_a_gap", "inbox_unread", "reports_unread")
     left = {name: status[name] for name in waiting if status[name]}
     for owed in status["owed"]:
         allowed = owed["messages"] and sum(
-            story.offer["class"] == owed["class"] and _may_linger(history, node, story)
+            story.offer["class"] == owed["class"] and _may_linger(history, story)
             for story in history.stories
         )
         if owed["messages"] > allowed:
@@ -306,12 +306,9 @@ def _leftovers(history: History, node: int, status: Json) -> Json:
     return left
 
 
-def _may_linger(history: History, node: int, story: Story) -> bool:
+def _may_linger(history: History, story: Story) -> bool:
     if story.latest_end < history.ended:
         return False
-    # A mirror need not hear how a doubt was settled.
-    if story.source in neighbours(node) and history.was_in_doubt(story):
-        return True
     # Nobody can know that the rest of a file burnt with its source, even if a retry came.
     is_missing_file = story.offer["class"] == "bulk" and story.when("delivered") == inf
     return is_missing_file and may_be_lost(history, story)

@@ -177,9 +177,9 @@ impl Core {
         }
         if is_due(self.router.deadline()) {
             let is_wanted = |&sought: &NodeId| {
-                self.flows
-                    .range(flows_to(sought))
-                    .any(|(&id, flow)| !flow.active().is_empty() || self.doubts_route(id, flow))
+                self.flows.range(flows_to(sought)).any(|(&id, flow)| {
+                    !flow.active().is_empty() || !flow.in_doubt.is_empty() || self.doubts_route(id, flow)
+                })
             };
             let wanted: BTreeSet<NodeId> = self.router.sought(now).filter(is_wanted).collect();
             self.router.handle_timeout(now, |destination| wanted.contains(&destination));

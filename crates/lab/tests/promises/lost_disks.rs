@@ -67,6 +67,74 @@ fn a_replaced_post_gets_what_waited_for_it_and_its_application_settles_the_doubt
 }
 
 #[test]
+fn what_was_in_doubt_is_sent_again_when_its_destination_loses_a_second_disk() {
+    for (class, role) in [(Class::Reading, Post), (Class::Task, Drone), (Class::Task, Sensor)] {
+        let mut mesh = Harness::new(&[Post, Drone, Sensor, role]);
+        let id = mesh.send(1, 4, class, &[7; 9000], DAY_S).unwrap();
+        mesh.act(4, WIPE);
+        (1..4).for_each(|node| mesh.connect(node, node + 1));
+        mesh.run_for(100.0);
+        assert_eq!(mesh.in_doubt(4), [id]);
+        mesh.act(4, [Kill, Erase]);
+        mesh.run_for(30.0);
+        mesh.act(4, [Start]);
+        mesh.run_for(90.0);
+        assert_eq!(mesh.in_doubt(4), [id], "{class} to a {role}");
+        mesh.call(4, Request::SettleDoubt { had: Vec::new(), lacks: vec![id] });
+        mesh.run_for(30.0);
+        assert_eq!((mesh.delivered(4), mesh.outcomes(id)), (vec![id], vec![InDoubt, Delivered]));
+    }
+}
+
+#[test]
+fn a_carrier_brings_what_was_in_doubt_again_when_its_destination_loses_a_second_disk() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let id = mesh.reading(2, 1, DAY_S);
+    let shuttle = |mesh: &mut Harness, hours: u32| {
+        for end in [1, 2].into_iter().cycle().take(12 * hours as usize) {
+            mesh.meet(end, 3, 60.0);
+            mesh.run_for(240.0);
+        }
+    };
+    mesh.act(1, WIPE);
+    shuttle(&mut mesh, 1);
+    assert_eq!((mesh.in_doubt(1), mesh.outcomes(id)), (vec![id], vec![InDoubt]));
+    mesh.act(1, WIPE);
+    shuttle(&mut mesh, 4);
+    assert_eq!((mesh.in_doubt(1), mesh.outcomes(id)), (vec![id], vec![InDoubt]));
+}
+
+#[test]
+fn a_mirror_hears_how_a_doubt_was_settled() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let id = mesh.reading(2, 1, DAY_S);
+    mesh.connect(2, 3);
+    mesh.run_for(30.0);
+    mesh.act(1, WIPE);
+    mesh.connect(1, 2);
+    mesh.run_for(30.0);
+    assert!(mesh.holds(3, id));
+    mesh.call(1, Request::SettleDoubt { had: vec![id], lacks: Vec::new() });
+    mesh.run_for(60.0);
+    assert_eq!((mesh.holdings(2), mesh.holdings(3)), (vec![], vec![]));
+}
+
+#[test]
+fn a_destination_drops_the_start_of_a_file_that_its_lost_disk_had_delivered() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let id = mesh.send(2, 1, Class::Bulk, &[7; 1_000_000], DAY_S).unwrap();
+    mesh.meet(2, 3, 60.0);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+    mesh.act(1, WIPE);
+    mesh.connect(1, 3);
+    assert!(mesh.run_until(120.0, |mesh| mesh.holds(1, id)));
+    mesh.connect(2, 3);
+    mesh.run_for(60.0);
+    assert_eq!((mesh.holdings(1), mesh.holdings(3)), (vec![], vec![]));
+}
+
+#[test]
 fn messages_in_doubt_leave_their_destination_room_for_its_own() {
     let mut mesh = with_small_stores(&[Post, Sensor], &[1]);
     let waiting = mesh.readings(2, 1, 600);

@@ -12,7 +12,7 @@ use crate::core::{Core, flows_to};
 use crate::flow::Held;
 use crate::notes::{FORMAT_VERSION, Note};
 use crate::piece::Span;
-use crate::wire::MOST_RANGES;
+use crate::wire::{MOST_RANGES, Notice};
 
 impl Core {
     /// Whether a former self may have seen what was accepted `earlier_s` before the message with this stamp.
@@ -29,6 +29,17 @@ impl Core {
         self.inbox.lost_at = Some(self.clock.start_stamp());
         let mark = Note::Mark { version: FORMAT_VERSION, lost_at: self.inbox.lost_at };
         self.vault.rewrite(&mut self.inbox.mark_twins, &mark);
+    }
+
+    /// Nobody will send the rest of a message that a lost disk has signed for, so its beginning is dropped.
+    pub fn hear_former_self(&mut self, notice: &Notice) {
+        let id = notice.flow;
+        let Some(flow) = self.flows.get(&id).filter(|_| self.inbox.lost_at.is_some()) else { return };
+        let mut parts = flow.held.intersection(&notice.tally.closed());
+        flow.whole_messages(&flow.held).for_each(|whole| parts.remove(whole.onward()));
+        if !parts.is_empty() && self.keyring.is_genuine_notice(notice) {
+            self.release(id, &parts);
+        }
     }
 
     pub(super) fn cast_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {

@@ -75,6 +75,7 @@ impl Core {
     }
 
     pub(super) fn hear_go_ahead(&mut self, id: FlowId, pieces: &Ranges) -> Option<()> {
+        self.hear_doubts_are_wanted(id, pieces);
         let (now, flow) = (self.now(), self.flows.get_mut(&id)?);
         let mut cleared = flow.asked.as_mut().map(|(asked, _)| asked.extract(pieces)).unwrap_or_default();
         flow.vetted.add(&cleared);
@@ -99,7 +100,7 @@ impl Core {
         pieces
     }
 
-    fn send_question(&mut self, peer: NodeId, flow: FlowId, mut pieces: Ranges) {
+    pub(super) fn send_question(&mut self, peer: NodeId, flow: FlowId, mut pieces: Ranges) {
         if !pieces.is_empty() {
             self.tell(peer, lane_of(flow.class), Record::Question { flow, pieces: pieces.split_lowest(MOST_RANGES) });
         }

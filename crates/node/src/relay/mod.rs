@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | deciding what to send | [`plan`], [`outlook`], [`mirror`], [`asking`], [`backpressure`] |
 //! | one exchange, in order | [`meeting`], [`hellos`], [`send`], [`receive`], [`signals`], [`answers`], [`notices`] |
-//! | when a holder fails or lies | [`chain`], [`probes`], [`suspicion`], [`arrivals`], [`dispute`] |
+//! | when a holder fails or lies | [`chain`], [`probes`], [`suspicion`], [`arrivals`], [`dispute`], [`rechecks`] |
 //! | wholesale copies | [`partners`], [`parcels`], [`wishes`], [`swaps`], [`manifests`], [`bulletins`], [`summary`] |
 
 mod answers;
@@ -29,6 +29,7 @@ mod partners;
 mod plan;
 mod probes;
 mod receive;
+mod rechecks;
 mod send;
 mod signals;
 mod summary;
@@ -39,7 +40,7 @@ mod wishes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use crate::core::Core;
 use crate::vault::Ticket;
@@ -71,6 +72,7 @@ pub struct Relay {
     /// When to sync for signals that a notice has not made needless by then.
     signals_at: Option<Instant>,
     board: NoticeBoard,
+    rechecks: BTreeMap<FlowId, rechecks::Recheck>,
     pub wishing: Wishing,
     partners: BTreeMap<NodeId, Partner>,
     swaps: Swaps,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 
 use super::wishes::CHASE_FOR;
 use crate::core::{Core, LinkCall, STALL};
@@ -12,29 +12,40 @@ use crate::wire::{Purpose, SharedNotice};
 
 /// A task that is younger has not been copied to other hubs.
 const SPREAD_AFTER_MS: u64 = 3000;
+/// A doubt is not final, so word of one goes stale.
+pub(super) const DOUBT_BELIEVED_FOR: Duration = Duration::from_secs(3600);
 
 /// The latest notice heard for each of the flows most recently heard of.
 #[derive(Default)]
 pub struct NoticeBoard {
     by_flow: BTreeMap<FlowId, SharedNotice>,
+    /// When each notice that has doubts was pinned.
+    doubts_heard_at: BTreeMap<FlowId, Instant>,
     oldest_first: VecDeque<FlowId>,
 }
 
 impl NoticeBoard {
-    fn pin(&mut self, notice: &SharedNotice, limit: usize) {
-        let id = notice.0.flow;
+    fn pin(&mut self, notice: &SharedNotice, from: NodeId, now: Instant, limit: usize) {
+        let (id, tally) = (notice.0.flow, &notice.0.tally);
+        let is_fresh_doubt = from == id.destination && !tally.in_doubt.is_empty();
         match self.by_flow.get_mut(&id) {
-            Some(old) if notice.0.tally.tells_more_than(&old.0.tally) => *old = notice.clone(),
-            Some(_) => {}
+            Some(old) if tally.tells_more_than(&old.0.tally) => *old = notice.clone(),
+            Some(old) if is_fresh_doubt && !old.0.tally.tells_more_than(tally) => *old = notice.clone(),
+            Some(_) => return,
             None => {
                 self.by_flow.insert(id, notice.clone());
                 self.oldest_first.push_back(id);
             }
         }
+        match tally.in_doubt.is_empty() {
+            true => self.doubts_heard_at.remove(&id),
+            false => self.doubts_heard_at.insert(id, now),
+        };
         if self.oldest_first.len() > limit
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.by_flow.remove(&oldest);
+            self.doubts_heard_at.remove(&oldest);
         }
     }
 }
@@ -42,9 +53,15 @@ impl NoticeBoard {
 impl Core {
     /// The pieces of a flow that this node can prove need go no further.
     pub(super) fn known_outcomes(&self, id: FlowId) -> Ranges {
-        let own = self.inbox.ledgers.get(&id).map(|ledger| &ledger.published);
-        let tally = own.or_else(|| self.relay.board.by_flow.get(&id).map(|notice| &notice.0.tally));
-        tally.map(|tally| tally.arrived()).unwrap_or_default()
+        if let Some(ledger) = self.inbox.ledgers.get(&id) {
+            return ledger.published.arrived();
+        }
+        let Some(notice) = self.relay.board.by_flow.get(&id) else { return Ranges::default() };
+        // A destination that can be reached speaks for itself about its doubts.
+        let heard_at = self.relay.board.doubts_heard_at.get(&id);
+        let believes_doubts = heard_at.is_some_and(|&at| self.now() - at < DOUBT_BELIEVED_FOR)
+            && self.router.route(id.destination).is_none();
+        if believes_doubts { notice.0.tally.arrived() } else { notice.0.tally.closed() }
     }
 
     /// Sends `peer` a notice if one settles any of `pieces`, and returns those that it settles.
@@ -62,7 +79,7 @@ impl Core {
     pub fn hear_notice(&mut self, from: NodeId, notice: SharedNotice, chase_for: Option<Duration>) {
         let (id, tally, now) = (notice.0.flow, &notice.0.tally, self.now());
         if id.destination == self.me {
-            return;
+            return self.hear_former_self(&notice.0);
         }
         let is_pinned = self.relay.board.by_flow.get(&id) == Some(&notice);
         if !is_pinned && !self.keyring.is_genuine_notice(&notice.0) {
@@ -70,7 +87,7 @@ impl Core {
             return;
         }
         if self.tuning.notices {
-            self.relay.board.pin(&notice, if self.role == Role::Sensor { 128 } else { 16_384 });
+            self.relay.board.pin(&notice, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
         }
         let mut settled = tally.arrived();
         if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(CHASE_FOR)) {
@@ -115,15 +132,18 @@ impl Core {
     ) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let (now, mut concerned) = (self.clock.now(), Vec::new());
+        // A destination that has lost its disk may be left with part of what its old notice now stops.
+        let splits_a_message = except != Some(id.destination)
+            && flow.dealing(id.destination).is_some()
+            && flow.among(settled).any(|held| !held.is_first);
         for dealing in &mut flow.dealings {
             let theirs = match self.tuning.notices {
                 true => dealing.has.union(&dealing.open(|_| true)).union(&dealing.curious.at(now)),
                 false => dealing.precedes.union(&dealing.mirrors).union(&dealing.curious.at(now)),
             };
-            if Some(dealing.peer) != except
-                && dealing.peer != id.destination
-                && !theirs.intersection(settled).is_empty()
-            {
+            let theirs = theirs.intersection(settled);
+            let is_concerned = !theirs.is_empty() && (dealing.peer != id.destination || splits_a_message);
+            if Some(dealing.peer) != except && is_concerned {
                 concerned.push(dealing.peer);
             }
             dealing.forget(settled);
