@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Seq, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
@@ -30,6 +30,10 @@ pub enum Control {
     Plan(Vec<Visit>),
     /// From an issuer, to a device that has lost its disk: the outcomes of these tasks are known, so wait for none.
     Settled { flow: FlowId, pieces: Ranges },
+    /// From a device that has tasks in doubt: does their issuer still have them?
+    Vouch { flow: FlowId, asker: Epoch },
+    /// From that issuer: it has lost none below this.
+    Vouched { flow: FlowId, asker: Epoch, below: Seq },
 }
 wire_enum!(Control {
     0 => Close { flow, spans, marked },
@@ -37,6 +41,8 @@ wire_enum!(Control {
     2 => Finished { task, result },
     3 => Plan(visits),
     4 => Settled { flow, pieces },
+    5 => Vouch { flow, asker },
+    6 => Vouched { flow, asker, below },
 });
 
 impl Core {
@@ -60,7 +66,7 @@ impl Core {
         let (lifetime, mirrors) = match control {
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
-            Control::Close { .. } | Control::Outcomes { .. } | Control::Settled { .. } => (QUESTION_LIFETIME, 0),
+            _ => (QUESTION_LIFETIME, 0),
         };
         let body = control.to_bytes();
         let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
@@ -68,6 +74,11 @@ impl Core {
         self.write_whole(&mut draft, &body)?;
         self.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
         Ok(draft.id)
+    }
+
+    /// Whether a message of this node's has still to reach its destination.
+    pub fn is_holding(&self, id: MessageId) -> bool {
+        self.flows.get(&id.flow).is_some_and(|flow| flow.held.contains(id.seq))
     }
 
     /// Acts on a control message from `sender`. Returns false if it must be tried again later.
@@ -79,6 +90,11 @@ impl Core {
             }
             Ok(Control::Settled { flow, pieces }) if between(&flow, sender, self.me) => {
                 self.stop_awaiting(flow, &pieces)
+            }
+            Ok(Control::Vouch { flow, asker }) if between(&flow, self.me, sender) => self.vouch(flow, asker),
+            Ok(Control::Vouched { flow, asker, below }) if between(&flow, sender, self.me) => {
+                self.hear_voucher(flow, asker, below);
+                true
             }
             // The notice goes on to the mirrors, so it must fit in a record.
             Ok(Control::Outcomes(notice))

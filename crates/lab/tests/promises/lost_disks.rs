@@ -240,6 +240,58 @@ fn no_task_from_before_its_issuers_loss_runs_after_one_from_after_it() {
 }
 
 #[test]
+fn no_task_from_before_its_issuers_loss_runs_after_one_that_the_device_has_forgotten() {
+    for copy_returns in [false, true] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let old = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 40.0);
+        mesh.act(1, WIPE);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        mesh.act(2, WIPE);
+        if copy_returns {
+            mesh.meet(1, 3, 120.0);
+            assert!(mesh.holds(1, old));
+        }
+        mesh.meet(2, 3, 90.0);
+        assert_eq!(mesh.in_doubt(2), [old]);
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+        mesh.meet(1, 2, 30.0);
+        let last = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        assert!(mesh.delivered(2) == [new, last] && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
+    }
+}
+
+#[test]
+fn a_task_in_doubt_runs_once_its_issuer_says_that_it_still_has_it() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let id = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, POWER_CUT);
+    mesh.act(2, WIPE);
+    mesh.meet(2, 3, 90.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![id] });
+    mesh.run_for(3.0 * HOUR_S);
+    assert_eq!(mesh.inbox(2), []);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [id]);
+}
+
+#[test]
+fn the_retry_of_a_task_runs_in_its_place_when_both_ends_have_lost_their_disks() {
+    let mut mesh = with_a_reply_lost(Class::Task);
+    mesh.act(1, WIPE);
+    mesh.act(2, WIPE);
+    mesh.meet(2, 3, 90.0);
+    let retry = accepted(mesh.call(1, submit(envelope(2, Class::Task, Some("k")))));
+    let lacks = mesh.in_doubt(2);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.inbox(2).len(), mesh.outcomes(retry), mesh.holdings(2)), (1, vec![Delivered], vec![]));
+}
+
+#[test]
 fn an_old_disk_at_the_issuer_reruns_nothing_and_stalls_nothing() {
     let mut mesh = pair();
     let first = mesh.task(1, 2, DAY_S);

@@ -54,7 +54,7 @@ impl Core {
             _ if self.inbox.lost_at.is_some() && self.clock.is_guessing_alone() => None,
             Class::Control => self.obey_waiting_controls(id),
             _ if !self.inbox.log.is_open() => None,
-            Class::Task => self.admit_tasks(id),
+            Class::Task => self.admit_tasks(id).into_iter().chain(self.seek_voucher(id)).min(),
             Class::Alert | Class::Reading | Class::Bulk => self.admit_unordered(id),
         };
         retry_at.into_iter().chain(self.announce(id)).min()

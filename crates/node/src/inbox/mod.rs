@@ -13,6 +13,7 @@ mod quota;
 mod reserve;
 mod retries;
 mod serve;
+mod vouching;
 mod withdraw;
 
 use std::collections::BTreeMap;

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Seq, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Ranges, Seq, wire_struct};
 
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, STALL, every_epoch_of};
@@ -76,9 +76,10 @@ impl Core {
 
     /// Whether none of `span` can still take its turn.
     pub(super) fn is_past(&self, id: FlowId, span: &Span) -> bool {
-        let is_doubted =
-            self.flows.get(&id).is_some_and(|flow| !flow.in_doubt.intersection(&span.pieces().into()).is_empty());
-        self.has_placed(id, span) && !is_doubted
+        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.intersection(&span.pieces().into()));
+        let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
+        let open = Ranges::from(span.pieces()).without(&placed).union(&doubted.unwrap_or_default());
+        open.without(&self.forsaken(id)).is_empty()
     }
 
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
@@ -101,6 +102,9 @@ impl Core {
             // A later task has run, on a disk that this node lost or after its issuer lost one.
             return taken_if(self.skip(id, [task.onward()]));
         }
+        if is_lacked && !self.is_vouched_for(id, task.seq) {
+            return Turn::Waits(None);
+        }
         for span in &order.after {
             if let Turn::Waits(until) = self.pass_predecessors(id, task, &order, span) {
                 return Turn::Waits(until);
@@ -109,7 +113,7 @@ impl Core {
         if self.epoch_is_newest(id, &order, task.stamp).is_none() {
             return Turn::Waits(Some(now + UNCLEAR_RETRY));
         }
-        if !self.can_amend(id, 64) {
+        if !(order.after.iter().all(|span| self.skip_forsaken(span.flow(id), span)) && self.can_amend(id, 64)) {
             return taken_if(false);
         }
         self.note_issuer(id, task, &order);
@@ -134,6 +138,11 @@ impl Core {
             && self.end_doubt(flow, &span.pieces().into())
             && if may_have_run { self.pass_in_doubt(flow, span) } else { self.skip(flow, span.each_message()) };
         if passed { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
+    }
+
+    fn skip_forsaken(&mut self, id: FlowId, span: &Span) -> bool {
+        let forsaken = self.forsaken(id).intersection(&span.pieces().into());
+        forsaken.is_empty() || self.skip(id, self.messages_among(id, &forsaken))
     }
 
     pub(super) fn is_issuers_latest(&self, id: FlowId) -> bool {

@@ -116,7 +116,8 @@ impl Core {
                 let flow = self.flows.get(&other)?;
                 flow.get(first.seq).filter(|held| is_retry(other.epoch, held.stamp))?;
                 let queued = ledger.queued.contains(first.seq).then_some(Double::Queued);
-                queued.or(flow.in_doubt.contains(first.seq).then_some(Double::InDoubt))
+                let is_doubted = flow.in_doubt.contains(first.seq) && !self.forsaken(other).contains(first.seq);
+                queued.or(is_doubted.then_some(Double::InDoubt))
             })
         });
         let fate = self.inbox.fates.get(&key_of(id, mark)).filter(|fate| is_retry(fate.epoch, fate.accepted));

@@ -106,8 +106,7 @@ impl Core {
                 continue;
             }
             self.warn_of_cancelled(id);
-            let is_held = |one: &MessageId| self.flows.get(&one.flow).is_some_and(|flow| flow.held.contains(one.seq));
-            let is_time = inquiry.repeat_at <= now && !inquiry.question.as_ref().is_some_and(is_held);
+            let is_time = inquiry.repeat_at <= now && !inquiry.question.is_some_and(|one| self.is_holding(one));
             // A question with guessed ages would put in doubt what one with true ages settles.
             let close = (is_time && !self.clock.is_guessing_alone()).then(|| self.question_about(id));
             if let Some(Ok(question)) = close.flatten().map(|close| self.send_control(id.destination, &close)) {
