@@ -72,8 +72,13 @@ impl Meeting {
             // The radio works. It is only slower than the one that was probed meanwhile.
             self.vigil.restart(FIRST_PATIENCE);
         }
+        if frame.flags.reply != Reply::Never && number > self.addressed_by {
+            // Even if an acknowledgement on a quicker radio has overtaken it. Answers there would overtake in turn.
+            self.addressed_by = number;
+            self.answer_on(radio, radios);
+        }
         if newest {
-            self.account(now, radio, number, bytes, &frame, radios);
+            self.account(now, number, bytes, &frame, radios);
         } else if frame.flags.reply == Reply::Now && radio != self.receive_radio {
             self.late_probe_radio = Some(radio);
         }
@@ -89,11 +94,14 @@ impl Meeting {
         Ok(true)
     }
 
-    fn account(&mut self, now: Instant, radio: usize, number: u64, bytes: usize, frame: &Frame, radios: &mut [Radio]) {
-        if radio != self.receive_radio && frame.flags.reply != Reply::Never {
+    fn answer_on(&mut self, radio: usize, radios: &mut [Radio]) {
+        if radio != self.receive_radio {
             self.grant.cancel(&mut radios[self.receive_radio]);
             self.receive_radio = radio;
         }
+    }
+
+    fn account(&mut self, now: Instant, number: u64, bytes: usize, frame: &Frame, radios: &mut [Radio]) {
         let radio = &mut radios[self.receive_radio];
         self.grant.redeem(now, number - self.receipts.largest - 1, bytes, !frame.segments.is_empty(), radio);
         self.grant.wanted = frame.flags.wants;

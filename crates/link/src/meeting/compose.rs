@@ -48,7 +48,7 @@ impl Meeting {
         let header_bytes = out.len();
         let ack = has_ack.then(|| self.acknowledge(now, radio));
         ack.iter().for_each(|ack| ack.encode(out));
-        let carried = self.load(session.certificate.node, sendable, supply, out);
+        let carried = self.load(session.certificate.node, sendable, self.echoes(&channel), supply, out);
         let has_segment = [0, 1].map(|lane| !carried[lane].is_empty());
         let has_data = has_segment != [false, false];
         if !(has_data || probing || asking || has_ack) {
@@ -93,7 +93,7 @@ impl Meeting {
     fn acknowledge(&mut self, now: Instant, radio: &Radio) -> Ack {
         self.late_probe_radio = None;
         let terms = Detail {
-            credit: u32::try_from(self.grant.outstanding).unwrap_or(u32::MAX),
+            credit: self.grant.tell(),
             wait_ms: milliseconds(radio.grant_wait(now)),
             crowd: Level::at_least(radio.crowd),
             open: self.grant.wanted.is_none() && radio.is_open(now),
@@ -107,6 +107,7 @@ impl Meeting {
         &mut self,
         peer: NodeId,
         sendable: [Option<(Lane, usize)>; 2],
+        echo: bool,
         Supply { source, record }: Supply<impl Outbound>,
         out: &mut Vec<u8>,
     ) -> [Range<u64>; 2] {
@@ -120,7 +121,7 @@ impl Meeting {
             if room == 0 || second && sending.has_lost() {
                 continue;
             }
-            let range = sending.take(room as u64, record, |record| source.pull(peer, lane, record));
+            let range = sending.take(room as u64, echo, record, |record| source.pull(peer, lane, record));
             if !range.is_empty() {
                 used += head + (range.end - range.start) as usize;
                 self.urgent_streak = streak_after(lane, self.urgent_streak);

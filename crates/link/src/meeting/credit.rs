@@ -14,6 +14,8 @@ use crate::wire::{Ack, Detail, FRAME_OVERHEAD, Level};
 use crate::{Lane, MAX_PEERS};
 
 const ALLOWANCE_REFILL: Duration = Duration::from_secs(3);
+/// The airtime of credit that may be named at once. The sender's radio must be able to queue it.
+const LARGEST_LUMP: Duration = Duration::from_millis(16);
 /// Less than this is not worth a frame.
 const SMALLEST_ROOM: usize = FRAME_OVERHEAD + 45;
 /// A record or two may span this many frames without being a backlog.
@@ -132,7 +134,9 @@ impl Credit {
 #[derive(Default)]
 pub struct Grant {
     /// Frames granted past the largest received.
-    pub outstanding: u64,
+    outstanding: u64,
+    /// The part of them that no acknowledgement has named yet.
+    untold: u64,
     pub wanted: Option<Lane>,
     /// The length of the last frame with data. Lost frames are taken to be as long.
     data_bytes: usize,
@@ -150,7 +154,19 @@ impl Grant {
     pub fn extend(&mut self, now: Instant, round_trip: Duration, radio: &mut Radio) {
         radio.airtime.allow_for(now, round_trip);
         self.outstanding += radio.channel.batch;
+        self.untold += radio.channel.batch;
         radio.airtime.granted(now, radio.channel.batch_airtime());
+    }
+
+    /// A fast radio with a long delay grants thousands of batches before the first frame can come.
+    pub fn is_worth_a_frame(&self, channel: &Channel) -> bool {
+        8 * self.untold >= self.outstanding || self.untold * channel.frame >= LARGEST_LUMP.as_nanos() as u64
+    }
+
+    /// The credit to name in an acknowledgement.
+    pub fn tell(&mut self) -> u32 {
+        self.untold = 0;
+        u32::try_from(self.outstanding).unwrap_or(u32::MAX)
     }
 
     /// Accounts for the newest frame, and for the `missing` ones before it, which were on air too.

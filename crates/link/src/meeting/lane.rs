@@ -16,32 +16,41 @@ pub struct SendLane {
     base: u64,
     unsent: u64,
     lost: Ranges,
+    /// To be sent once more in case it was lost, when nothing else waits.
+    echoes: Ranges,
     /// Acknowledged beyond `base`.
     acked: Ranges,
 }
 
 impl SendLane {
     pub fn has_work(&self, window: u64) -> bool {
-        self.has_lost() || (self.awake || self.unsent < self.end()) && self.unsent - self.base < window
+        let has_more = self.awake || self.unsent < self.end() || !self.echoes.is_empty();
+        self.has_lost() || has_more && self.unsent - self.base < window
     }
 
     pub fn has_lost(&self) -> bool {
         !self.lost.is_empty()
     }
 
-    /// Where the next segment starts.
+    /// Where the next segment starts, at the latest.
     pub fn next_offset(&self) -> u64 {
         self.lost.first().unwrap_or(self.unsent)
     }
 
-    /// Chooses at most `room` bytes to send. It pulls one byte more than that, so as to know whether more waits.
-    pub fn take(&mut self, room: u64, record: &mut Vec<u8>, mut pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
-        let oldest_lost = self.lost.iter().next();
-        if let Some(lost) = oldest_lost {
-            let again = lost.start..lost.end.min(lost.start + room);
-            self.lost.remove(again.clone());
-            return again;
+    /// Chooses at most `room` bytes to send. With `echo`, they go a second time unless they are acknowledged first.
+    pub fn take(&mut self, room: u64, echo: bool, record: &mut Vec<u8>, pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
+        let range = take_first(&mut self.lost, room).unwrap_or_else(|| self.take_unsent(room, record, pull));
+        if range.is_empty() {
+            return take_first(&mut self.echoes, room).unwrap_or(range);
         }
+        if echo {
+            self.echoes.insert(range.clone());
+        }
+        range
+    }
+
+    /// It pulls one byte more than `room`, so as to know whether more waits.
+    fn take_unsent(&mut self, room: u64, record: &mut Vec<u8>, mut pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
         while self.awake && self.end() - self.unsent <= room {
             record.clear();
             pull(record);
@@ -69,18 +78,18 @@ impl SendLane {
     }
 
     pub fn lose(&mut self, range: Range<u64>) {
-        self.lost.insert(range);
+        self.lost.add(&Ranges::from(self.beyond_base(range)).without(&self.acked));
     }
 
     pub fn acknowledge(&mut self, range: Range<u64>) {
-        if range.start != self.base {
-            return self.acked.insert(range);
-        }
-        let joined = self.acked.iter().next().filter(|next| next.start == range.end);
-        let end = joined.map_or(range.end, |next| next.end);
-        if end > range.end {
-            self.acked.remove(range.end..end);
-        }
+        let range = self.beyond_base(range);
+        self.lost.remove(range.clone());
+        self.echoes.remove(range.clone());
+        self.acked.insert(range);
+        let Some(end) = self.acked.iter().next().filter(|first| first.start == self.base).map(|first| first.end) else {
+            return;
+        };
+        self.acked.remove(self.base..end);
         self.buffer.drain(..(end - self.base) as usize);
         self.base = end;
         if self.buffer.is_empty() {
@@ -89,9 +98,21 @@ impl SendLane {
         }
     }
 
+    /// The rest of a frame's bytes have arrived in their echo.
+    fn beyond_base(&self, range: Range<u64>) -> Range<u64> {
+        range.start.max(self.base)..range.end.max(self.base)
+    }
+
     fn end(&self) -> u64 {
         self.base + self.buffer.len() as u64
     }
+}
+
+fn take_first(set: &mut Ranges, room: u64) -> Option<Range<u64>> {
+    let first = set.iter().next()?;
+    let taken = first.start..first.end.min(first.start + room);
+    set.remove(taken.clone());
+    Some(taken)
 }
 
 /// The memory that a stored segment takes beyond its bytes.

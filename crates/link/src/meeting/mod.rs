@@ -47,6 +47,8 @@ pub struct Meeting {
     last_number: u64,
     /// The peer's frame that carried the latest acknowledgement.
     acked_by: u64,
+    /// The peer's latest frame that called for an answer.
+    addressed_by: u64,
     sending: [SendLane; 2],
     receiving: [ReceiveLane; 2],
     /// See [`Channel::lane_window`]. It is for the fastest radio, and holds for both directions.
@@ -76,6 +78,7 @@ impl Meeting {
             late_probe_radio: None,
             last_number: 0,
             acked_by: 0,
+            addressed_by: 0,
             sending: Default::default(),
             receiving: Default::default(),
             window: 0,
@@ -107,7 +110,9 @@ impl Meeting {
     pub fn grant(&mut self, now: Instant, index: usize, radio: &mut Radio) {
         if index == self.receive_radio && self.grant.is_due(&radio.channel, self.recovery.min_round_trip()).is_some() {
             self.grant.extend(now, self.recovery.min_round_trip(), radio);
-            self.receipts.ack_due = Some(now);
+            if self.receipts.has_unreported() || self.grant.is_worth_a_frame(&radio.channel) {
+                self.receipts.ack_due = Some(now);
+            }
         }
     }
 
@@ -166,6 +171,11 @@ impl Meeting {
             None if self.recovery.is_at_leisure() => LEISURE,
             None => channel.ack_delay(),
         }
+    }
+
+    /// Whether a loss is likely, and waiting to hear of it costs far more than a second copy of the frame.
+    fn echoes(&self, channel: &Channel) -> bool {
+        self.is_lossy() && self.recovery.min_round_trip() >= channel.long_round_trip()
     }
 
     /// The most urgent lane that has something to send.

@@ -85,6 +85,10 @@ impl Receipts {
         if self.largest <= OPENING_FRAMES { spacing.min(OPENING_SPACING) } else { spacing }
     }
 
+    pub fn has_unreported(&self) -> bool {
+        self.unreported > 0
+    }
+
     /// Whether an acknowledgement should ride on a frame that is going anyway.
     pub fn has_news(&self) -> bool {
         self.ack_due.is_some() || self.unnamed() >= MOST_UNNAMED

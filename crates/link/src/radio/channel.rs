@@ -90,6 +90,11 @@ impl Channel {
         Duration::from_nanos((self.batch_airtime()).clamp(MILLISECOND, 400 * MILLISECOND))
     }
 
+    /// A round trip from which a sender spends nearly all its time waiting.
+    pub fn long_round_trip(&self) -> Duration {
+        Duration::from_nanos((64 * self.frame).max(200 * MILLISECOND))
+    }
+
     /// The least time between probes, such that a whole crowd of them leaves most of the air free.
     pub fn probe_spacing(&self, crowd: u32) -> Duration {
         Duration::from_nanos(self.airtime(FRAME_OVERHEAD) * 4 * Nanos::from(crowd.max(3)))

@@ -165,3 +165,27 @@ fn the_same_seed_gives_the_same_bytes() {
     assert!(chaos(7, false).tape == chaos(7, false).tape);
     assert!(chaos(7, false).tape != chaos(8, false).tape);
 }
+
+#[test]
+fn a_burst_on_a_fast_radio_with_a_long_delay_draws_few_grants() {
+    let mut mesh = Mesh::pair(profile(20_000_000, 1000, 240), 0.0);
+    mesh.run_until(30.0);
+    let sent_datagrams = mesh.sent_datagrams;
+    mesh.send(0, 1, Lane::Normal, 8000, 1);
+    mesh.run_until(40.0);
+    assert_eq!(mesh.nodes[1].received.len(), 1);
+    within("datagrams", (mesh.sent_datagrams - sent_datagrams) as f64, ..200.0);
+}
+
+#[test]
+fn losses_on_an_idle_radio_with_a_long_delay_cost_few_round_trips() {
+    let mut mesh = Mesh::pair(profile(20_000_000, 300, 240), 0.29);
+    for step in 3..100 {
+        mesh.run_until(f64::from(step) * 10.0);
+        mesh.send(0, 1, Lane::Normal, 2000, 5);
+    }
+    let waits = mesh.nodes[1].waits(Lane::Normal);
+    // The way there, a round trip for credit and one for repairs come to 1.5 s.
+    within("median wait", quantile(&waits, 0.5), ..1.8);
+    within("p90 wait", quantile(&waits, 0.9), ..3.0);
+}
