@@ -63,16 +63,19 @@ wire_struct!(Stamp { at, least, slack });
 struct Gap {
     at: u64,
     length: Age,
+    /// Its length is counted in the next gap's, since only their sum is known.
+    pooled: bool,
 }
 
 impl Wire for Gap {
     fn encode(&self, out: &mut Vec<u8>) {
         ((self.at, self.length.least), (self.length.most, self.length.guessed)).encode(out);
+        self.pooled.encode(out);
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let ((at, least), (most, guessed)): (_, (u64, _)) = input.get()?;
-        Ok(Self { at, length: Age { least, most: most.max(least), guessed } })
+        Ok(Self { at, length: Age { least, most: most.max(least), guessed }, pooled: input.get()? })
     }
 }
 
@@ -92,8 +95,10 @@ pub struct Calendar {
     muddled: bool,
     /// It has jumped away from the reading that those were guessed from, and not back.
     strayed: bool,
+    /// The steady time at which this was written. The node ran at least that long, so it is no part of a gap.
+    saved_at: u64,
 }
-wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed, muddled, strayed });
+wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed, muddled, strayed, saved_at });
 
 /// The time as one node tells it to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,9 +132,10 @@ pub struct Clock {
     saved_offset_ms: i64,
     needs_saving: bool,
     witness: Option<Witness>,
-    /// The wall clock less steady time, as it was after its last jump.
+    /// The wall clock less steady time, as it was after its last jump, and at this start.
     wall_offset_ms: i64,
-    /// The part of the guess at the last gap that only a neighbour's clock supports.
+    first_wall_offset_ms: i64,
+    /// The part of the guess at the last gap that only the less likely clock supports.
     caution_ms: u64,
     news: News,
 }
@@ -137,8 +143,7 @@ pub struct Clock {
 impl Clock {
     /// `latest_stamp` is the latest steady time in anything that was recovered.
     pub fn start(saved: Option<Calendar>, latest_stamp: u64, now: Now) -> Self {
-        let last_gap = saved.as_ref().and_then(|calendar| calendar.gaps.last());
-        let steady_at_start = latest_stamp.max(last_gap.map_or(0, |gap| gap.at)) + 1;
+        let steady_at_start = latest_stamp.max(saved.as_ref().map_or(0, |calendar| calendar.saved_at)) + 1;
         let restarted = saved.is_some();
         let offset_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
         let calendar = saved.unwrap_or(Calendar { offset_ms, ..Calendar::default() });
@@ -151,6 +156,7 @@ impl Clock {
             needs_saving: true,
             witness: None,
             wall_offset_ms: offset_ms,
+            first_wall_offset_ms: offset_ms,
             caution_ms: 0,
             news: News::default(),
         };
@@ -173,7 +179,7 @@ impl Clock {
             self.wall_offset_ms = wall_offset_ms;
             self.news.testimony = true;
             if self.is_guessing() {
-                let strayed = drift.saturating_sub_unsigned(self.guessed_ms()).unsigned_abs() > TOLERANCE_MS;
+                let strayed = wall_offset_ms.abs_diff(self.first_wall_offset_ms) > TOLERANCE_MS;
                 (self.calendar.strayed, self.needs_saving) = (strayed, true);
             } else {
                 (self.calendar.jump_ms, self.needs_saving) = (drift, true);
@@ -268,7 +274,7 @@ impl Clock {
 
     /// The calendar, if it has changed since [`Clock::mark_saved`].
     pub fn unsaved(&self) -> Option<Calendar> {
-        self.needs_saving.then(|| self.calendar.clone())
+        self.needs_saving.then(|| Calendar { saved_at: self.steady_ms(), ..self.calendar.clone() })
     }
 
     pub fn mark_saved(&mut self) {
@@ -297,6 +303,11 @@ impl Clock {
             age.least = age.least.saturating_add(gap.length.least);
             age.most = age.most.saturating_add(gap.length.most);
             age.guessed |= gap.length.guessed;
+        }
+        let (before, after) = self.calendar.gaps.split_at(self.calendar.gaps.partition_point(|gap| gap.at <= at));
+        if before.last().is_some_and(|gap| gap.pooled && gap.at > stamp.at) {
+            let pool = after.iter().find(|gap| !gap.pooled);
+            age.most = age.most.saturating_add(pool.map_or(0, |gap| gap.length.most));
         }
         age
     }
@@ -338,8 +349,12 @@ impl Clock {
             let standing = Some(self.guessed_ms()).filter(is_credible);
             let likeliest = own.filter(is_credible).or(own.into_iter().chain(theirs).min()).or(standing).unwrap_or(0);
             // Either clock may be the one that is behind, and must not make stale tasks look fresh.
-            self.caution_ms = theirs.filter(is_credible).unwrap_or(0).saturating_sub(likeliest);
-            self.guess_gaps(likeliest + self.caution_ms);
+            let guess_ms = theirs.filter(is_credible).unwrap_or(0).max(likeliest);
+            // A wild jump since this start is less likely to be right than what the clock said before it.
+            let before_jump = Some(self.guessed_ms().saturating_sub(self.caution_ms)).filter(is_credible);
+            let warn_by = before_jump.filter(|_| self.calendar.strayed && !is_credible(&likeliest));
+            self.caution_ms = guess_ms - warn_by.unwrap_or(likeliest);
+            self.guess_gaps(guess_ms);
         }
     }
 
@@ -371,7 +386,7 @@ impl Clock {
 
     fn open_gap(&mut self) {
         let gaps = &mut self.calendar.gaps;
-        gaps.push(Gap { at: self.steady_at_start, length: Age { guessed: true, ..Age::default() } });
+        gaps.push(Gap { at: self.steady_at_start, length: Age { guessed: true, ..Age::default() }, pooled: false });
         if gaps.len() > MOST_GAPS {
             // Moving the oldest gap later overstates some ages, which only the upper bound may do.
             let oldest = gaps.remove(0).length;
@@ -409,10 +424,11 @@ impl Clock {
             }
         } else {
             // It is not known which gap was long, so each stamp gets the widest bounds that could apply to it.
-            gaps.iter_mut().for_each(|gap| gap.length = Age { guessed: total.guessed, ..Age::default() });
+            let nothing = Age { guessed: total.guessed, ..Age::default() };
+            gaps.iter_mut().for_each(|gap| (gap.length, gap.pooled) = (nothing, true));
             let alone = gaps.len() == 1;
             if let Some(last) = gaps.last_mut() {
-                last.length = Age { least: if alone { total.least } else { 0 }, ..total };
+                (last.length, last.pooled) = (Age { least: if alone { total.least } else { 0 }, ..total }, false);
             }
         }
         (self.calendar.unconfirmed, self.calendar.strayed, self.needs_saving) = (0, false, true);

@@ -52,4 +52,12 @@ seeds! {
     a_retry_whose_key_was_lost_with_the_disk_is_not_delivered_again: [26759, 47324, 69819, 76045, 80901],
     a_large_message_passes_through_a_store_that_cannot_hold_it: [3265, 9395, 19011, 25458, 52610, 69705, 81560],
     a_source_full_of_doubt_still_sends: [6404, 7800, 13467, 31928, 53908, 80938],
+    a_meeting_that_moves_to_a_slower_radio_does_not_stall: [1_000_072_945],
+    a_long_lossy_path_keeps_up_through_small_stores: [22767, 127_469, 247_519, 314_889],
+    one_request_for_credit_does_not_flood_a_long_link: [200_098],
+    a_gap_that_was_confirmed_in_a_sum_does_not_make_a_new_task_look_old: [292_604],
+    a_copy_whose_age_is_a_useless_guess_is_replaced: [255_107, 312_639],
+    time_that_ran_before_a_restart_keeps_a_new_message_from_doubt: [231_595, 449_752],
+    two_wild_clocks_raise_no_overdue: [330_595],
+    a_destination_full_of_doubt_is_not_sent_the_same_pieces_for_ever: [361_488, 411_198, 458_545],
 }

@@ -31,7 +31,8 @@ impl Bench {
 
     fn restart(&mut self, off_ms: u64, wrong_by_ms: i64) {
         (self.true_ms, self.wrong_by_ms) = (self.true_ms + off_ms, wrong_by_ms);
-        let saved = Calendar::from_bytes(&self.clock.calendar.to_bytes()).unwrap();
+        let saved = Calendar { saved_at: self.clock.steady_at_start, ..self.clock.calendar.clone() };
+        let saved = Calendar::from_bytes(&saved.to_bytes()).unwrap();
         self.clock = Clock::start(Some(saved), self.latest_stamp, self.now());
     }
 
@@ -96,6 +97,43 @@ fn more_restarts_than_there_is_room_for_keep_the_bounds_true() {
     }
     let age = bench.clock.age(stamp);
     assert!(age.least <= bench.true_ms && bench.true_ms <= age.most && bench.clock.calendar.gaps.len() == MOST_GAPS);
+}
+
+#[test]
+fn the_time_between_two_stamps_allows_for_a_gap_that_was_only_confirmed_in_a_sum() {
+    let mut bench = Bench::new(0);
+    bench.meet(0, true);
+    let first = bench.stamp();
+    bench.restart(25_000, -DAY_MS);
+    bench.run(5000, 0);
+    let second = bench.stamp();
+    bench.restart(20_000, 0);
+    bench.meet(0, true);
+    let (apart, _) = bench.clock.ages_together(first, second);
+    assert!(apart.least <= 30_000 && 30_000 <= apart.most, "{apart:?}");
+}
+
+#[test]
+fn two_wild_clocks_do_not_raise_overdue_after_a_short_restart() {
+    let mut bench = Bench::new(0);
+    bench.meet(0, true);
+    let stamp = bench.stamp();
+    bench.restart(3000, 0);
+    bench.run(1000, 3_600_000);
+    for _ in 0..2 {
+        bench.meet(-40 * DAY_MS, false);
+        assert!(bench.clock.until_overdue_ms(stamp, 3_000_000) > 2_900_000);
+        assert!(bench.clock.age(stamp).most >= 3_600_000);
+    }
+}
+
+#[test]
+fn time_that_ran_before_the_calendar_was_saved_needs_no_witness() {
+    let mut bench = Bench::new(0);
+    let stamp = bench.stamp();
+    bench.run(50_000, DAY_MS);
+    let clock = Clock::start(bench.clock.unsaved(), bench.latest_stamp, bench.now());
+    assert!(clock.age(stamp).least >= 50_000);
 }
 
 proptest! {

@@ -19,6 +19,10 @@ impl Core {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
         }
+        if id.class != Class::Control && self.is_guessed_beyond_use(id, &piece.head, age) {
+            // That has the chain filled afresh from its head, whose clock may have been confirmed by then.
+            return Err(Reason::Invalid);
+        }
         if !self.may_keep_ledger(id) {
             return Err(Reason::StoreFull);
         }

@@ -10,7 +10,7 @@ use crate::clock::{Age, Stamp};
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
 use crate::notes::Note;
-use crate::piece::{Order, Span};
+use crate::piece::{Head, Order, Span};
 
 /// By this long after a deadline, the issuer has raised `overdue`.
 pub const SKIP_MARGIN_MS: u64 = 1500;
@@ -166,6 +166,12 @@ impl Core {
                 self.vault.erase(replaced);
             }
         }
+    }
+
+    /// Whether a piece that is this old could never have its turn, though a copy with a confirmed age might.
+    pub(super) fn is_guessed_beyond_use(&self, id: FlowId, head: &Head, age: Age) -> bool {
+        let is_unclear = |order| self.epoch_is_newest(id, order, self.clock.stamp(age)).is_none();
+        age.guessed && (age.most >= head.lifetime_ms.into() || head.order.as_deref().is_some_and(is_unclear))
     }
 
     /// Whether no task has run here from a later start of the issuer than this task's. `None` if that is unclear.

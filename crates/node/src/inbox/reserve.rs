@@ -14,6 +14,9 @@ use crate::status::PIECE_BYTES;
 /// What storing a piece adds to its head and its sealed body.
 const RECORD_BYTES: u64 = 64;
 const MOST_TURNED_AWAY: usize = 16;
+const MOST_RANGES_TURNED_AWAY: usize = 128;
+/// Messages of one size differ by a few bytes of head.
+const NEEDS_ALIKE_WITHIN: u64 = 32;
 
 /// A message of several pieces that has begun to arrive. The room for the rest is kept for it.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +29,7 @@ pub struct Arriving {
 /// Pieces that were refused for what only their contents showed. Later offers of them need not be tried out.
 #[derive(Debug)]
 pub struct TurnedAway {
-    pieces: Range<Seq>,
+    pieces: Ranges,
     need: Need,
 }
 
@@ -59,7 +62,7 @@ impl Core {
 
     /// The pieces that would be refused again if they were sent.
     pub fn turned_away(&self, id: FlowId) -> impl Iterator<Item = (Full, Ranges)> {
-        let refused = |one: &TurnedAway| Some((self.place_for(one.need).err()?, one.pieces.clone().into()));
+        let refused = |one: &TurnedAway| Some((self.place_for(one.need).err()?, one.pieces.clone()));
         self.inbox.turned_away.get(&id).into_iter().flatten().filter_map(refused)
     }
 
@@ -97,7 +100,10 @@ impl Core {
         let is_in_turn = !is_doubtful && predecessors.all(|span| self.is_past(span.flow(id), span));
         let need = Need { arrival, bytes, is_in_turn };
         if let Some(refused) = self.inbox.turned_away.get_mut(&id) {
-            refused.retain(|one| !one.pieces.contains(&message.start));
+            refused.retain_mut(|one| {
+                one.pieces.remove(message.clone());
+                !one.pieces.is_empty()
+            });
         }
         match self.place_for(need).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
             Place::Store if pieces > 1 => _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival }),
@@ -115,10 +121,16 @@ impl Core {
 
     fn turn_away(&mut self, id: FlowId, message: Range<Seq>, need: Need) {
         let refused = self.inbox.turned_away.entry(id).or_default();
-        if let Some(alike) = refused.iter_mut().find(|one| (one.pieces.end, one.need) == (message.start, need)) {
-            alike.pieces.end = message.end;
+        let is_alike = |one: &&mut TurnedAway| {
+            Need { bytes: need.bytes, ..one.need } == need
+                && one.need.bytes.abs_diff(need.bytes) <= NEEDS_ALIKE_WITHIN
+                && one.pieces.iter().len() < MOST_RANGES_TURNED_AWAY
+        };
+        if let Some(alike) = refused.iter_mut().find(is_alike) {
+            alike.pieces.insert(message);
+            alike.need.bytes = alike.need.bytes.max(need.bytes);
         } else if refused.len() < MOST_TURNED_AWAY {
-            refused.push(TurnedAway { pieces: message, need });
+            refused.push(TurnedAway { pieces: message.into(), need });
         }
     }
 
