@@ -1,14 +1,13 @@
 //! What an application asks of its node, and what it gets back.
 
-use std::fmt;
-use std::str::FromStr;
 use std::time::Duration;
 
-use embermesh_bundle::{BadName, Class, Epoch, MessageId, NodeId, wire_enum, wire_struct};
+use embermesh_bundle::{Class, MessageId, NodeId, wire_enum, wire_struct};
 pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
 
+pub use crate::position::Position;
 use crate::status::{Status, Trace};
 
 /// The largest task, alert or submitted-in-one-call body that an inbox entry carries inline.
@@ -149,51 +148,6 @@ pub struct Page<T> {
     pub items: Vec<(T, Position)>,
     /// Where to read from next, even if the page is empty.
     pub next: Position,
-}
-
-/// A place in the inbox or the reports. It names the start that wrote it, which is how an old disk shows.
-///
-/// Applications treat its text form as opaque.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
-pub struct Position {
-    pub(crate) epoch: Epoch,
-    pub(crate) index: u64,
-    /// How many times the log had been changed when this position was handed out.
-    pub(crate) revision: u64,
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}.{}.{}", self.epoch, self.revision, self.index)
-    }
-}
-
-impl FromStr for Position {
-    type Err = BadName;
-
-    fn from_str(text: &str) -> Result<Self, BadName> {
-        let parse = || {
-            let mut parts = text.splitn(3, '.');
-            let epoch = parts.next()?.parse().ok()?;
-            Some(Self { epoch, revision: parts.next()?.parse().ok()?, index: parts.next()?.parse().ok()? })
-        };
-        parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
-    }
-}
-
-impl From<Position> for String {
-    fn from(position: Position) -> Self {
-        position.to_string()
-    }
-}
-
-impl TryFrom<String> for Position {
-    type Error = BadName;
-
-    fn try_from(text: String) -> Result<Self, BadName> {
-        text.parse()
-    }
 }
 
 /// One item of the inbox.

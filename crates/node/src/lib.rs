@@ -32,6 +32,7 @@ mod node;
 mod notes;
 mod outbox;
 mod piece;
+mod position;
 mod recover;
 mod relay;
 mod room;

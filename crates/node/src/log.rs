@@ -7,6 +7,7 @@ use embermesh_bundle::{Epoch, Instant, Wire, wire_struct};
 
 use crate::api::{Page, Position, Read, RequestId};
 use crate::notes::Note;
+use crate::position::{LastTask, Place};
 use crate::vault::{Ticket, Twins, Vault};
 
 const MOST_STARTS: usize = 24;
@@ -21,19 +22,17 @@ pub trait Batch: Clone {
     fn marks_note(marks: Marks) -> Note;
 }
 
-wire_struct!(Position { epoch, index, revision });
-
 #[derive(Clone, Debug, Default)]
 pub struct Marks {
     acknowledged: u64,
     end: u64,
     revision: u64,
     /// For each start that has served a reader, the furthest position that it can have handed out.
-    starts: Vec<Position>,
+    starts: Vec<Place>,
     /// The last of those is over too, so the log's present end says nothing about it.
     is_sealed: bool,
     /// A position from a lost disk, which has been dealt with and now only means "from the beginning".
-    forgiven: Option<Position>,
+    forgiven: Option<Place>,
 }
 wire_struct!(Marks { acknowledged, end, revision, starts, is_sealed, forgiven });
 
@@ -69,12 +68,14 @@ pub struct Log<B> {
     /// No position is handed out before this is synced.
     ready: Ticket,
     pub waiter: Option<Waiter>,
+    /// From the position that was last presented, to go in those that follow it.
+    last_task: Option<LastTask>,
 }
 
 impl<B: Batch> Log<B> {
     pub fn new(epoch: Epoch) -> Self {
         let (marks, marks_twins, batches, ready) = Default::default();
-        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None }
+        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None, last_task: None }
     }
 
     /// Damage can bring older marks back, and batches that were acknowledged.
@@ -117,13 +118,15 @@ impl<B: Batch> Log<B> {
 
     /// Whether `position` is one that this disk cannot have handed out, and that has not been seen before.
     pub fn is_foreign(&self, position: Position) -> bool {
-        self.marks.forgiven != Some(position) && !self.recognises(position)
+        self.marks.forgiven != Some(position.place) && !self.recognises(position.place)
     }
 
     /// Starts a read, and returns the index before which everything is acknowledged by it.
     pub fn present(&mut self, read: &Read, vault: &mut Vault) -> u64 {
-        let foreign = read.from.filter(|&position| self.is_foreign(position));
-        let own = read.from.filter(|&position| foreign.is_none() && self.marks.forgiven != Some(position));
+        self.last_task = read.from.and_then(|position| position.last_task);
+        let place = read.from.map(|position| position.place);
+        let foreign = place.filter(|_| read.from.is_some_and(|position| self.is_foreign(position)));
+        let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != place);
         if foreign.is_some() || !self.is_open() {
             self.marks.forgiven = foreign.or(self.marks.forgiven);
             if !self.is_open() {
@@ -161,8 +164,16 @@ impl<B: Batch> Log<B> {
         self.waiter.as_ref().filter(|_| vault.is_synced(self.ready)).map(|waiter| waiter.until)
     }
 
+    pub fn last_task(&self) -> Option<LastTask> {
+        self.last_task
+    }
+
     pub fn position(&self, index: u64) -> Position {
-        Position { epoch: self.epoch, index, revision: self.marks.revision }
+        Position { place: self.place(index), last_task: self.last_task }
+    }
+
+    fn place(&self, index: u64) -> Place {
+        Place { epoch: self.epoch, index, revision: self.marks.revision }
     }
 
     /// The waiting reader's page, unless it is empty and the reader would rather wait.
@@ -223,14 +234,14 @@ impl<B: Batch> Log<B> {
         self.revise(vault);
     }
 
-    fn recognises(&self, position: Position) -> bool {
+    fn recognises(&self, position: Place) -> bool {
         let Some(at) = self.marks.starts.iter().position(|start| start.epoch == position.epoch) else { return false };
-        let furthest = if position.epoch == self.epoch { self.position(self.marks.end) } else { self.marks.starts[at] };
+        let furthest = if position.epoch == self.epoch { self.place(self.marks.end) } else { self.marks.starts[at] };
         position.index <= furthest.index && position.revision <= furthest.revision
     }
 
-    fn begin_start(&mut self, presented: Option<Position>) {
-        let furthest = self.position(self.marks.end);
+    fn begin_start(&mut self, presented: Option<Place>) {
+        let furthest = self.place(self.marks.end);
         self.marks.is_sealed = false;
         let starts = &mut self.marks.starts;
         starts.push(furthest);

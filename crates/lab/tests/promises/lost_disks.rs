@@ -176,6 +176,25 @@ fn a_retry_after_the_key_was_lost_is_delivered_once_whichever_arrives_first() {
 }
 
 #[test]
+fn a_retry_of_the_last_task_that_ran_is_known_though_both_ends_have_lost_their_disks() {
+    for (after_s, runs) in [(0.0, 1), (HOUR_S, 2)] {
+        let mut mesh = with_a_reply_lost(Class::Task);
+        mesh.meet(2, 3, 40.0);
+        mesh.reading(3, 2, DAY_S);
+        mesh.meet(2, 3, 40.0);
+        for node in [2, 2, 1] {
+            mesh.act(node, WIPE);
+            mesh.run_for(90.0);
+        }
+        mesh.run_for(after_s);
+        let retry = accepted(mesh.call(1, submit(envelope(2, Class::Task, Some("k")))));
+        mesh.meet(1, 2, 40.0);
+        let tasks = mesh.delivered(2).into_iter().filter(|id| id.flow.class == Class::Task);
+        assert_eq!((tasks.count(), mesh.outcomes(retry)), (runs, vec![Delivered]));
+    }
+}
+
+#[test]
 fn a_retry_that_never_leaves_is_not_reported_expired_if_the_first_try_was_delivered() {
     let mut mesh = with_a_reply_lost(Class::Reading);
     mesh.meet(2, 3, 40.0);

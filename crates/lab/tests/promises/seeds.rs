@@ -47,6 +47,7 @@ seeds! {
     readings_that_were_turned_away_are_not_tried_again_and_again: [94135],
     a_cancelled_task_that_comes_back_in_doubt_does_not_run: [1_000_031_203, 1_000_031_863, 1_000_033_908],
     a_task_that_its_issuer_has_lost_does_not_run_from_doubt: [1_000_080_310, 1_000_235_893, 1_000_295_506],
+    a_retry_does_not_run_again_when_both_ends_have_lost_their_disks: [1_000_030_521, 1_000_246_282],
     half_a_reading_is_not_demanded: [72186],
     a_link_carries_both_ways_after_a_pause: [1_000_025_479, 1_000_012_169],
     a_retry_whose_key_was_lost_with_the_disk_is_not_delivered_again: [26759, 47324, 69819, 76045, 80901],

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, FlowId, MessageId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq, wire_struct};
 
 use super::ledger::RETIRE_AFTER;
 use crate::clock::{Age, Stamp};
@@ -11,6 +11,7 @@ use crate::core::{Core, every_epoch_of};
 use crate::keys::{Digest, KEY_BYTES, KeyBatch, Keyed};
 use crate::notes::Note;
 use crate::piece::{Mark, Marked, messages_of};
+use crate::position::LastTask;
 
 /// A key is free for another message after an hour. The margin is for the error in two ages.
 const RETRIED_WITHIN_MS: u64 = 3_300_000;
@@ -103,6 +104,23 @@ impl Core {
     pub(super) fn forget_old_marks(&mut self) {
         self.inbox.marks.retain(|id, _| self.flows.get(&id.flow).is_some_and(|flow| flow.held.contains(id.seq)));
         self.inbox.fates.forget_old(&self.clock, &mut self.vault);
+    }
+
+    /// What the application's position is to say of a message that it is being handed, if that is a marked task.
+    pub(super) fn describe_task(&self, id: MessageId) -> Option<LastTask> {
+        let mark = *self.inbox.marks.get(&id).filter(|_| id.flow.class == Class::Task)?;
+        let age_ms = self.clock.age(self.flows.get(&id.flow)?.get(id.seq)?.stamp).most;
+        let accepted_s = u32::try_from(self.clock.date_ms().start().saturating_sub_unsigned(age_ms) / 1000).ok()?;
+        Some(LastTask { issuer: id.flow.source, epoch: id.flow.epoch, mark, accepted_s })
+    }
+
+    /// The disk that knew of this task is lost. Only the date says how old it is, so a wrong clock lets a retry run.
+    pub(super) fn recall_last_task(&mut self, task: &LastTask) {
+        let id = FlowId { destination: self.me, source: task.issuer, class: Class::Task, epoch: task.epoch };
+        let age_ms = u64::try_from(self.clock.date_ms().end().saturating_sub(i64::from(task.accepted_s) * 1000)).ok();
+        if let Some(age_ms) = age_ms.filter(|_| self.can_amend(id, 8)) {
+            self.note_fates(id, [(task.mark, self.clock.stamp(Age::default().plus(age_ms)))], true);
+        }
     }
 
     fn find_double(&self, id: FlowId, mark: Mark, accepted: Stamp) -> Option<Double> {

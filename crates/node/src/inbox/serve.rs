@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
-use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Read, Refusal, Reply, RequestId};
+use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Refusal, Reply, RequestId};
 use crate::core::{Core, flows_to};
 use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
@@ -26,10 +26,11 @@ impl Core {
     pub fn read_inbox(&mut self, request: RequestId, read: &Read) -> Result<(), Refusal> {
         self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
         let was_open = self.inbox.log.is_open();
-        if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
+        if let Some(position) = read.from.filter(|&position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
+            position.last_task.inspect(|task| self.recall_last_task(task));
         }
         let index = self.inbox.log.present(read, &mut self.vault);
         self.pass_entries(index, Self::mark_delivered)?;
@@ -56,14 +57,16 @@ impl Core {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
         let (mut items, mut bytes) = (Vec::new(), 0);
+        let mut last_task = log.last_task();
         for (index, id, pieces) in entries.take(most).collect::<Vec<_>>() {
             match self.standing(id, pieces.clone()) {
                 Standing::Ready(entry) => {
                     if let Entry::Message(delivery) = &entry {
                         self.inbox.handed_out.entry(id).or_default().insert(pieces);
                         bytes += delivery.len.min(MAX_INLINE_BYTES);
+                        last_task = self.describe_task(delivery.id).or(last_task);
                     }
-                    items.push((entry, self.inbox.log.position(index + 1)));
+                    items.push((entry, Position { last_task, ..self.inbox.log.position(index + 1) }));
                 }
                 Standing::Passed => {}
                 Standing::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
