@@ -140,6 +140,18 @@ fn the_floor_carries_messages_across_contacts_that_never_overlap() {
 }
 
 #[test]
+fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
+    let doubted = |at_s| faultless().add(at_s, ReportInDoubt, TASK);
+    assert_eq!(doubted(103.0).fault(50.0, SENSOR, FaultKind::Wipe, 1.0).broken(), NOTHING);
+    assert_eq!(doubted(103.0).fault(200.0, SENSOR, FaultKind::Wipe, 1.0).broken(), ["in doubt with no disk lost"]);
+    let late = || doubted(300.0).fault(200.0, SENSOR, FaultKind::Wipe, 1.0);
+    assert_eq!(late().broken(), ["in doubt after a final report"]);
+    assert_eq!(late().fault(200.0, POST, FaultKind::Rollback, 1.0).broken(), NOTHING);
+    let again = faultless().add(300.0, ReportOverdue, SHORT_TASK).fault(200.0, POST, FaultKind::Rollback, 1.0);
+    assert_eq!(again.broken(), ["overdue after a final report"]);
+}
+
+#[test]
 fn wrong_deliveries_are_caught() {
     assert_eq!(faultless().add(110.0, Delivered, READING).broken(), ["delivered twice"]);
     let astray = faultless().edit(Delivered, Some(READING), |event| event.node = RELAY);

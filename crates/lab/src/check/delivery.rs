@@ -23,10 +23,32 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
             findings.add(Promise::AtMostOnce, "delivered twice", example);
         }
     }
+    check_warnings(case, findings);
     for story in case.stories() {
         for (what, _) in untruths(case, &story).into_iter().filter(|&(_, happened)| happened) {
             findings.add(Promise::TrueReports, what, || story.describe());
         }
+    }
+}
+
+/// `in_doubt` needs a disk that the destination has lost by then, and no warning takes back a final report.
+fn check_warnings(case: &Case, findings: &mut Findings) {
+    let mut is_final = vec![false; case.lives.len()];
+    for (event, msg) in case.record.events.iter().filter_map(|event| Some((event, event.msg?))) {
+        let has_lost = |node| case.troubles.disk_losses.iter().any(|&(at_s, one)| one == node && at_s <= event.t_s);
+        let what = match event.kind {
+            EventKind::ReportDelivered | EventKind::ReportExpired => {
+                is_final[msg as usize] = true;
+                continue;
+            }
+            EventKind::ReportOverdue if is_final[msg as usize] => "overdue after a final report",
+            EventKind::ReportInDoubt if !has_lost(case.story(msg).sent.to) => "in doubt with no disk lost",
+            EventKind::ReportInDoubt if is_final[msg as usize] && !has_lost(event.node) => {
+                "in doubt after a final report"
+            }
+            _ => continue,
+        };
+        findings.add(Promise::TrueReports, what, || format!("at {:.2} s, {}", event.t_s, case.story(msg).describe()));
     }
 }
 
