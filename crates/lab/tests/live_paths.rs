@@ -83,3 +83,23 @@ fn a_reading_passes_a_relay_that_is_full_of_a_file() {
     assert!(mesh.status(relay).counters.custody_refused > 0, "the relay was never full, so this tests nothing");
     assert_eq!(mesh.status(sensor).counters.custody_refused_by_neighbours, 0);
 }
+
+/// The drone's two ways to the post share no relay, so only the post knows what it has.
+#[test]
+fn a_file_goes_on_from_where_it_was_when_its_route_changes() {
+    let (post, drone, first, second) = (1, 2, 3, 4);
+    let mut mesh = Harness::new(&[Role::Post, Role::Drone, Role::Sensor, Role::Sensor]);
+    [(post, first), (post, second), (drone, first)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(20.0);
+    let file = mesh.send(drone, post, Class::Bulk, &vec![7; 200 * 2048], DAY_S).unwrap();
+    assert!(mesh.run_until(20.0, |mesh| mesh.status(post).counters.pieces_received >= 100));
+    mesh.cut(drone, first);
+    mesh.run_for(1.0);
+    let arrived = mesh.status(post).counters.pieces_received;
+    mesh.connect(drone, second);
+    assert!(arrived < 180 && delay_s(&mut mesh, file, 30.0).is_some(), "{arrived}");
+    let resent = mesh.status(second).counters.pieces_received;
+    assert!(resent <= 200 - arrived, "{resent} after {arrived}");
+    mesh.run_for(30.0);
+    assert!([drone, first, second].into_iter().all(|node| mesh.holdings(node).iter().all(|one| one.held.is_empty())));
+}

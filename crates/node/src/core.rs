@@ -42,6 +42,7 @@ pub enum Effect {
     Reply(RequestId, Reply),
     LiftEmbargo(FlowId, Ranges),
     Publish(FlowId, Tally),
+    Attest(FlowId, Ranges),
 }
 
 pub struct Core {
@@ -143,6 +144,7 @@ impl Core {
                     self.flow_mut(id).embargoed.subtract(&pieces);
                     self.note_stock(id);
                 }
+                Effect::Attest(id, pieces) => self.sign_for(id, pieces),
                 Effect::Publish(id, tally) => self.publish(id, tally),
             }
         }

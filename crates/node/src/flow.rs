@@ -16,7 +16,7 @@ use crate::clock::Stamp;
 use crate::fleeting::Fleeting;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::NO_SHARE;
-use crate::relay::{Stall, Vigil};
+use crate::relay::{Enquiry, Stall, Vigil};
 use crate::vault::{Ticket, Twins, Vault};
 use crate::wire::Purpose;
 
@@ -108,14 +108,15 @@ pub struct Flow {
     pub vetted: Ranges,
     /// A go-ahead for these has just passed, so nobody else is sending them.
     pub cleared: Fleeting,
-    /// The destination has been asked about these, and has until the time given to answer.
-    pub asked: Option<(Ranges, Instant)>,
+    pub asked: Option<Enquiry>,
     /// At the depth limit, which rises with age.
     pub spent: Finding,
     /// The part of `spent` that has no share of the copies at all.
     pub shareless: Ranges,
     /// The destination signed for these, unread.
     pub attested: Finding,
+    /// The part of a file that is attested, and so is sent nowhere until that is due to be checked again.
+    pub landed: Ranges,
     pub stall: Option<Stall>,
     pub vigil: Option<Box<Vigil>>,
     /// Since when offers have been put off for another neighbour's, with nothing arriving.
@@ -257,7 +258,7 @@ impl Flow {
     }
 
     pub fn active(&self) -> Ranges {
-        let mut active = self.sendable();
+        let mut active = self.sendable().without(&self.landed);
         for dealing in &self.dealings {
             active.subtract(&dealing.succeeds);
             active.subtract(&dealing.shadows);

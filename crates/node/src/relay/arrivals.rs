@@ -1,18 +1,24 @@
-//! An application that is down brings no notices, which would make every relay [suspect](super::suspicion). Its node
-//! therefore signs for what has arrived unread.
+//! A destination signs for what has arrived and brings no notice yet: an unread message, or part of a file.
+//!
+//! Without that word, an application that is down would make every relay [suspect](super::suspicion), and a file
+//! would start again whenever its route changed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::suspicion::SILENCE;
-use crate::core::{Core, flows_to};
-use crate::flow::{Finding, Flow};
+use crate::core::{Core, Effect, flows_to};
+use crate::flow::{Dealing, Finding, Flow};
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Notice, Record, SharedNotice};
 
 const ATTEST_EVERY: Duration = Duration::from_secs(55);
+/// Word that comes sooner than this after the last goes only to those who asked, so it cannot go round a loop.
+const NEWS_AFTER: Duration = Duration::from_secs(27);
+/// With no route to ask along, the arrived part of a file is kept off carriers for this long.
+const BELIEVED_UNASKED_FOR: Duration = Duration::from_secs(600);
 /// An application that is running has read a message by now.
 const UNREAD_AFTER_MS: u64 = 10_000;
 
@@ -21,6 +27,16 @@ impl Flow {
     pub(super) fn unattested(&self, now: Instant) -> Ranges {
         let Finding { pieces, at } = &self.attested;
         if now - *at < SILENCE + ATTEST_EVERY { self.sendable().without(pieces) } else { self.sendable() }
+    }
+
+    /// These pieces of a file are synced at its destination, which is as good as a custody signal from there.
+    fn land(&mut self, pieces: &Ranges) {
+        self.landed.add(&pieces.intersection(&self.held));
+        self.custody.subtract(pieces);
+        self.unshared.subtract(pieces);
+        if let Some(asked) = &mut self.asked {
+            asked.is_overtaken |= !asked.pieces.extract(pieces).is_empty();
+        }
     }
 }
 
@@ -34,16 +50,28 @@ impl Core {
             is_unread && now - flow.attested.at >= ATTEST_EVERY
         });
         for id in waiting.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let too_old = self.looks_too_old(id);
+            let pieces = self.attestable(id);
             let Some(flow) = self.flows.get_mut(&id) else { continue };
-            // A relay may have lied about the age, so a copy that comes by another way takes the place of these.
-            flow.damaged.add(&too_old);
-            flow.attested = Finding { pieces: flow.held.without(&flow.damaged).split_lowest(MOST_RANGES), at: now };
-            if bringers(flow).next().is_some() {
-                let word = self.keyring.sign_arrival(id, flow.attested.pieces.clone());
-                self.pass_arrival(&SharedNotice(Arc::new(word)), self.me);
+            flow.attested.at = now;
+            if flow.dealings.iter().any(|dealing| has_brought(dealing, &pieces)) {
+                self.after_sync(Effect::Attest(id, pieces));
             }
         }
+    }
+
+    /// Signs for a file if any of `pieces` are here, and returns those.
+    pub(super) fn answer_with_arrival(&mut self, id: FlowId, pieces: &Ranges) -> Ranges {
+        let here = if id.class == Class::Bulk { self.attestable(id) } else { Ranges::default() };
+        let answered = here.intersection(pieces);
+        if !answered.is_empty() {
+            self.after_sync(Effect::Attest(id, here));
+        }
+        answered
+    }
+
+    pub fn sign_for(&mut self, id: FlowId, pieces: Ranges) {
+        let word = self.keyring.sign_arrival(id, pieces);
+        self.pass_arrival(&SharedNotice(Arc::new(word)), self.me, true);
     }
 
     pub(super) fn hear_arrival(&mut self, from: NodeId, word: &SharedNotice) {
@@ -53,20 +81,56 @@ impl Core {
             self.counters.rejected += 1;
             return;
         }
-        if now - flow.attested.at >= ATTEST_EVERY / 2 {
+        let is_news = now - flow.attested.at >= NEWS_AFTER;
+        if is_news {
             flow.attested = Finding { pieces: tally.delivered.clone(), at: now };
-            self.dirty.insert(*id);
-            self.pass_arrival(word, from);
+            flow.landed = Ranges::default();
         }
+        if id.class == Class::Bulk {
+            flow.land(&tally.delivered);
+        }
+        self.dirty.insert(*id);
+        self.pass_arrival(word, from, is_news);
         self.acquit(from);
     }
 
-    fn pass_arrival(&mut self, word: &SharedNotice, except: NodeId) {
-        let id = word.0.flow;
-        let peers: Vec<NodeId> = self.flows.get(&id).into_iter().flat_map(|flow| bringers(flow)).collect();
-        for peer in peers.into_iter().filter(|&peer| peer != except) {
-            self.tell(peer, lane_of(id.class), Record::Arrived(word.clone()));
+    /// Has a file's pieces asked about again, in case their destination has lost them. Returns when that is due.
+    pub(super) fn review_landed(&mut self, id: FlowId) -> Option<Instant> {
+        let (now, flow) = (self.now(), self.flows.get_mut(&id).filter(|flow| !flow.landed.is_empty())?);
+        let due = flow.attested.at + self.router.route(id.destination).map_or(BELIEVED_UNASKED_FOR, |_| NEWS_AFTER);
+        if due <= now {
+            flow.vetted.subtract(&std::mem::take(&mut flow.landed));
         }
+        (due > now).then_some(due)
+    }
+
+    /// Gives the word to those who asked for it, and to those who brought the pieces if it `is_news`.
+    fn pass_arrival(&mut self, word: &SharedNotice, except: NodeId, is_news: bool) {
+        let (id, pieces, now) = (word.0.flow, &word.0.tally.delivered, self.now());
+        let mut peers = Vec::new();
+        for dealing in self.flows.get_mut(&id).into_iter().flat_map(|flow| &mut flow.dealings) {
+            let has_asked = id.class == Class::Bulk && !dealing.curious.at(now).intersection(pieces).is_empty();
+            if has_asked {
+                dealing.curious.subtract(pieces);
+            }
+            if dealing.peer != except && (has_asked || (is_news && has_brought(dealing, pieces))) {
+                peers.push(dealing.peer);
+            }
+        }
+        peers.into_iter().for_each(|peer| self.tell(peer, lane_of(id.class), Record::Arrived(word.clone())));
+    }
+
+    fn attestable(&mut self, id: FlowId) -> Ranges {
+        let too_old = self.looks_too_old(id);
+        let Some(flow) = self.flows.get_mut(&id) else { return Ranges::default() };
+        // A relay may have lied about the age, so a copy that comes by another way takes the place of these.
+        flow.damaged.add(&too_old);
+        let mut pieces = flow.held.without(&flow.damaged);
+        if id.class == Class::Bulk {
+            // Word of a file ends custody, so it must be on the disk.
+            pieces.subtract(&self.vault.lobby.pieces_of(id));
+        }
+        pieces.split_lowest(MOST_RANGES)
     }
 
     /// The pieces for this node that can never be delivered, though their lifetimes may not be over.
@@ -78,6 +142,6 @@ impl Core {
     }
 }
 
-fn bringers(flow: &Flow) -> impl Iterator<Item = NodeId> {
-    flow.dealings.iter().filter(|one| !one.precedes.intersection(&flow.attested.pieces).is_empty()).map(|one| one.peer)
+fn has_brought(dealing: &Dealing, pieces: &Ranges) -> bool {
+    !dealing.precedes.intersection(pieces).is_empty()
 }

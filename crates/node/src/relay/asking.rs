@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::plan::FRESH_FOR_MS;
 use crate::core::Core;
@@ -17,6 +17,15 @@ use crate::wire::{MOST_RANGES, Record};
 /// After this long without an answer, the pieces go anyway.
 const PATIENCE: Duration = Duration::from_millis(2500);
 
+/// A question that waits for its answer.
+#[derive(Debug)]
+pub struct Enquiry {
+    pub pieces: Ranges,
+    until: Instant,
+    /// Some of a file has [arrived](super::arrivals) by another way. The rest may be following, and is asked about again.
+    pub is_overtaken: bool,
+}
+
 impl Core {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
@@ -26,25 +35,27 @@ impl Core {
             (flow.vetted, flow.asked, flow.cleared) = Default::default();
             return None;
         };
-        if let Some((asked, _)) = flow.asked.take_if(|(asked, until)| *until <= now || asked.is_empty()) {
-            flow.vetted.add(&asked);
+        let ended = flow.asked.take_if(|asked| asked.until <= now || asked.pieces.is_empty());
+        if let Some(unanswered) = ended.filter(|asked| !asked.is_overtaken) {
+            flow.vetted.add(&unanswered.pieces);
         }
         let mut doubtful = flow.active().without(&flow.vetted).without(&flow.unshared);
-        if let Some((asked, _)) = &flow.asked {
-            doubtful.subtract(asked);
+        if let Some(asked) = &flow.asked {
+            doubtful.subtract(&asked.pieces);
         }
-        // Few copies of a young piece are abroad, and on a path that keeps changing its custodian has no time to spare.
-        let owed = doubtful.intersection(&flow.custody);
+        // Few copies of a young reading are abroad, and on a path that keeps changing its custodian has no time to spare.
+        let owed = if id.class == Class::Bulk { Ranges::default() } else { doubtful.intersection(&flow.custody) };
         let young = flow.among(&owed).rev().take_while(|held| self.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
         flow.vetted.add(&doubtful.extract(&young.union(&flow.fresh)));
         if hop.via == id.destination {
             flow.vetted.add(&doubtful);
         } else if !doubtful.is_empty() {
-            flow.asked.get_or_insert((Ranges::default(), now + PATIENCE)).0.add(&doubtful);
+            let first = Enquiry { pieces: Ranges::default(), until: now + PATIENCE, is_overtaken: false };
+            flow.asked.get_or_insert(first).pieces.add(&doubtful);
             self.send_question(hop.via, id, doubtful);
         }
-        self.flows.get(&id)?.asked.as_ref().map(|&(_, until)| until)
+        self.flows.get(&id)?.asked.as_ref().map(|asked| asked.until)
     }
 
     pub(super) fn hear_question(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
@@ -60,8 +71,9 @@ impl Core {
         }
         let mut theirs = open.without(&self.spoken_for(id, from));
         if ends_here {
-            // Offering what has arrived is what makes the asker's chain of holders end here.
+            // Offering a reading that has arrived is what makes the asker's chain of holders end here.
             theirs.add(&open.intersection(&self.already_here(id)));
+            theirs.subtract(&self.answer_with_arrival(id, &open));
         }
         let dealing = self.flow_mut(id).deal(from, round);
         dealing.curious.add(&open, now, 2 * PATIENCE);
@@ -69,7 +81,8 @@ impl Core {
             dealing.enquired.add(&theirs, now, PATIENCE);
         }
         match onward {
-            Some(via) => self.send_question(via, id, theirs),
+            // No notice will come for part of a file, so only its destination can say what is there.
+            Some(via) => self.send_question(via, id, if id.class == Class::Bulk { open } else { theirs }),
             None => self.send_go_ahead(from, id, theirs),
         }
     }
@@ -77,7 +90,7 @@ impl Core {
     pub(super) fn hear_go_ahead(&mut self, id: FlowId, pieces: &Ranges) -> Option<()> {
         self.hear_doubts_are_wanted(id, pieces);
         let (now, flow) = (self.now(), self.flows.get_mut(&id)?);
-        let mut cleared = flow.asked.as_mut().map(|(asked, _)| asked.extract(pieces)).unwrap_or_default();
+        let mut cleared = flow.asked.as_mut().map(|asked| asked.pieces.extract(pieces)).unwrap_or_default();
         flow.vetted.add(&cleared);
         let share = |dealing: &Dealing| (dealing.peer, dealing.enquired.at(now).intersection(pieces).without(&cleared));
         let shares: Vec<(NodeId, Ranges)> = flow.dealings.iter().map(share).collect();

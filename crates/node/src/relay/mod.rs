@@ -46,6 +46,7 @@ use crate::core::Core;
 use crate::vault::Ticket;
 use crate::wire::Terms;
 
+pub use asking::Enquiry;
 pub use bulletins::Bulletin;
 use bulletins::Bulletins;
 use manifests::Claims;

@@ -235,9 +235,10 @@ impl<'a> Outlook<'a> {
         }
     }
 
-    /// Leaves out what only waits here for a better placed carrier, and what `peer` believes delivered.
+    /// Leaves out what only waits here for a better placed carrier, and what has arrived or `peer` believes has.
     fn worth_carrying(&self, peer: NodeId, mut pieces: Ranges) -> Ranges {
         pieces.subtract(&self.flow.idle());
+        pieces.subtract(&self.flow.landed);
         pieces.remove(0..self.flow.dealing(peer).map_or(0, |dealing| dealing.stale_below));
         pieces
     }

@@ -78,7 +78,7 @@ impl Core {
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
         self.review_ages(id);
-        let recheck_at = self.recheck_doubts(id);
+        let (recheck_at, lapse_at) = (self.recheck_doubts(id), self.review_landed(id));
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
         let ripe_at = self.grant_wishes(id);
         let probe_at = self.check_chains(id);
@@ -100,7 +100,7 @@ impl Core {
         if let Some(zeal) = search {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), zeal, self.clock.now());
         }
-        [wake_at, suspicion_at, answer_by, ripe_at, probe_at, recheck_at].into_iter().flatten().min()
+        [wake_at, suspicion_at, answer_by, ripe_at, probe_at, recheck_at, lapse_at].into_iter().flatten().min()
     }
 
     /// Updates what depends on age: which pieces are still fresh, and which may be split again.
