@@ -81,6 +81,8 @@ impl Meeting {
             self.account(now, number, bytes, &frame, radios);
         } else if frame.flags.reply == Reply::Now && radio != self.receive_radio {
             self.late_probe_radio = Some(radio);
+        } else if self.receipts.is_reordered_on(radio) {
+            radios[radio].airtime.came_late(radios[radio].channel.airtime(bytes));
         }
         if frame.flags.reply == Reply::Now && self.vigil.suspects_cut() {
             self.vigil.stir();

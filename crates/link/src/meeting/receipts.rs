@@ -85,6 +85,10 @@ impl Receipts {
         if self.largest <= OPENING_FRAMES { spacing.min(OPENING_SPACING) } else { spacing }
     }
 
+    pub fn is_reordered_on(&self, radio: usize) -> bool {
+        self.reordering && radio == self.largest_radio
+    }
+
     pub fn has_unreported(&self) -> bool {
         self.unreported > 0
     }

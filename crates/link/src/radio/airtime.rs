@@ -144,6 +144,13 @@ impl Airtime {
         self.booked = self.booked.saturating_sub(airtime * self.booking_stretch / 1024);
     }
 
+    /// A frame that was counted as missing has been heard after all, and so counted twice.
+    pub fn came_late(&mut self, airtime: Nanos) {
+        self.refund(airtime);
+        self.ledger.take_back(airtime);
+        self.used = self.used.saturating_sub(self.stretched(airtime));
+    }
+
     pub fn granted(&mut self, now: Instant, airtime: Nanos) {
         self.book(now, airtime);
         self.sent_since_grant = 0;

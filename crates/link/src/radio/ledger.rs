@@ -39,6 +39,14 @@ impl Ledger {
         self.total_us += added;
     }
 
+    /// As far as the present slot allows.
+    pub fn take_back(&mut self, airtime: Nanos) {
+        let slot = &mut self.slots[self.current as usize % SLOTS];
+        let taken = (airtime / 1000).min(Nanos::from(*slot)) as u32;
+        *slot -= taken;
+        self.total_us -= taken;
+    }
+
     /// The most airtime that any window which includes the present slot is already bound to hold.
     pub fn committed(&self) -> Nanos {
         let (newer, older) = self.slots.split_at(self.current as usize % SLOTS);

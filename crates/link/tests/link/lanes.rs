@@ -189,3 +189,14 @@ fn losses_on_an_idle_radio_with_a_long_delay_cost_few_round_trips() {
     within("median wait", quantile(&waits, 0.5), ..1.8);
     within("p90 wait", quantile(&waits, 0.9), ..3.0);
 }
+
+#[test]
+fn frames_that_come_late_are_not_charged_to_the_radio_twice() {
+    let mut mesh = Mesh::pair(profile(20_000, 1000, 1400), 0.0);
+    mesh.run_until(60.0);
+    mesh.air.set_mischief(Mischief { duplicate: 0.0, reorder: 0.3, most_lateness: Duration::from_secs(20) });
+    mesh.send(0, 1, Lane::Normal, 2000, usize::MAX);
+    mesh.run_until(1060.0);
+    within("bytes a second", mesh.nodes[1].bytes_from(0, 60.0..1060.0) as f64 / 1000.0, 820.0..);
+    within("busiest", crate::airtime::busiest(&mesh.usage()), ..0.9);
+}
