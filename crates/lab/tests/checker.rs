@@ -283,6 +283,23 @@ fn missing_outcomes_on_a_connected_path_are_caught() {
 }
 
 #[test]
+fn a_source_may_refuse_only_what_cannot_fit_beside_all_that_it_must_keep() {
+    let never_accepted = |kept_bytes, is_delivered: bool| {
+        let run = faultless().without(Accepted, READING).without(Delivered, READING).with(|run| {
+            run.workload.nodes[2].storage_bytes = 100_000;
+            let file = Traffic { kind: Class::Bulk, bytes: kept_bytes, ..run.workload.traffic[READING as usize] };
+            run.workload.traffic.push(file);
+        });
+        let run = run.add(10.0, Accepted, 4);
+        let run = if is_delivered { run.add(110.0, Delivered, 4) } else { run };
+        run.broken().contains(&"never accepted on a connected path")
+    };
+    assert!(never_accepted(79_700, false));
+    assert!(!never_accepted(79_701, false));
+    assert!(never_accepted(79_701, true));
+}
+
+#[test]
 fn a_record_reads_back_as_it_was_saved() {
     let (Run { workload, record, .. }, folder) = (faultless(), tempfile::tempdir().unwrap());
     let script = Script::new(workload);

@@ -1,14 +1,21 @@
 //! Stores stay under their caps and take what they have room for; radios are not saturated.
 
-use embermesh_bundle::Class;
+use std::collections::BTreeMap;
+
+use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_radio::WINDOW;
 use embermesh_workload::Message;
+use rustc_hash::FxHashSet;
 
+use super::history::Story;
 use super::{Case, Findings, Promise};
+use crate::Msg;
 
 const MOST_BUSY: f64 = 0.9;
 const PATIENCE_S: f64 = 30.0;
+/// The rest of a store's cap is for compacting its log.
+const RECORDS_PERCENT: u64 = 80;
 
 pub(super) fn check(case: &Case, findings: &mut Findings) {
     let workload = &case.script.workload;
@@ -44,6 +51,34 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
             findings.add(Promise::Storage, "kept waiting by a source with room", || story.describe());
         }
     }
+}
+
+/// The messages that a source could have accepted only by dropping one that it had to keep for the whole run.
+///
+/// An application submits in order, so those behind such a message, to the same node and of the same kind, are among them.
+pub(super) fn cannot_fit(case: &Case) -> FxHashSet<Msg> {
+    let mut kept_bytes: BTreeMap<NodeId, u64> = BTreeMap::new();
+    for story in case.accepted().filter(|story| is_kept_throughout(case, story)) {
+        *kept_bytes.entry(story.sent.from).or_default() += story.sent.bytes;
+    }
+    let mut waiting: Vec<Story> = case.stories().filter(|story| story.life.accepted_s.is_infinite()).collect();
+    waiting.sort_by(|one, other| one.sent.at_s.total_cmp(&other.sent.at_s));
+    let mut queues = BTreeMap::new();
+    waiting.retain(|Story { sent, .. }| {
+        let room_bytes = case.script.node(sent.from).map_or(0, |node| node.storage_bytes) * RECORDS_PERCENT / 100;
+        let is_stuck = queues.entry((sent.from, sent.to, sent.kind)).or_insert(false);
+        // One that is too large for an empty store is refused for good, and holds nothing up.
+        let kept_bytes = kept_bytes.get(&sent.from).copied().unwrap_or(0);
+        *is_stuck |= must_be_taken(sent) && sent.bytes <= room_bytes && kept_bytes + sent.bytes > room_bytes;
+        *is_stuck
+    });
+    waiting.iter().map(|story| story.msg).collect()
+}
+
+fn is_kept_throughout(case: &Case, story: &Story) -> bool {
+    let has_outcome = story.delivered() || story.life.expired_s.min(story.life.skipped_s).is_finite();
+    let outlasts_the_run = story.earliest_end_s() > case.script.workload.duration_s;
+    !has_outcome && outlasts_the_run && case.troubles.source_lost_s(story).is_infinite()
 }
 
 /// Whether lack of room is the only reason to refuse it. Alerts are also limited by rate.
