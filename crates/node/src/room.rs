@@ -32,8 +32,12 @@ const FILLS_A_GAP: u64 = 94;
 const PASSING_SHARE: u64 = 3;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
+/// What a trickle leaves for a question to its destination.
+const QUESTION_BYTES: u64 = 256;
 const RECENT_MS: u64 = 30_000;
 const ANSWERED_WITHIN: Duration = Duration::from_secs(5);
+/// Each frame that is lost on the way there or back costs one or two.
+const ROUND_TRIPS_TO_ANSWER: u32 = 12;
 
 /// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +71,7 @@ impl Core {
         // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
         self.fits(level, bytes).or_else(|_| self.fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
             self.evict_spares(bytes);
-            self.fits(level.max(self.level_for_own_trickle(id)), bytes)
+            self.fits(level, bytes).or_else(|_| self.fits(self.level_for_own_trickle(id), bytes + QUESTION_BYTES))
         })
     }
 
@@ -177,8 +181,12 @@ impl Core {
 
     /// What waits here to be passed on. An offer to a neighbour that keeps refusing does not mean that it is going.
     fn unsent(&self, flow: &Flow) -> Ranges {
-        let is_refusing =
-            |one: &&Dealing| one.refusals > 0 && self.now() < one.retry_at[Purpose::Forward as usize] + ANSWERED_WITHIN;
+        let is_refusing = |one: &&Dealing| {
+            let round_trip = self.neighbours.get(&one.peer).map_or(Duration::ZERO, |neighbour| neighbour.round_trip);
+            let answered_by =
+                one.retry_at[Purpose::Forward as usize] + ANSWERED_WITHIN + ROUND_TRIPS_TO_ANSWER * round_trip;
+            one.refusals > 0 && self.now() < answered_by
+        };
         flow.dealings
             .iter()
             .filter(is_refusing)
@@ -191,9 +199,13 @@ impl Core {
 
     /// How full the store may be for a few bytes of this node's own, if they will soon be gone again.
     fn level_for_own_trickle(&self, id: FlowId) -> u64 {
-        // The keys of all that passes stay for an hour, and in a small store they would fill the margin.
-        let keys_percent = self.outbox.keys.most_bytes() / self.share(1).max(1);
-        if self.is_passing(id, |flow| self.own_bytes_waiting(flow)) { URGENT.min(PASSING + keys_percent) } else { 0 }
+        if !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) {
+            return 0;
+        }
+        // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.
+        let urgent_bytes: u64 =
+            self.flows.iter().filter(|(one, _)| one.class.is_urgent()).map(|(_, flow)| flow.bytes).sum();
+        FILLS_A_GAP.min(PASSING + (self.outbox.keys.most_bytes() + urgent_bytes) / self.share(1).max(1))
     }
 
     /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,

@@ -137,3 +137,15 @@ fn a_node_whose_disk_another_program_has_filled_records_releases_and_recovers() 
     assert_eq!(mesh.holdings(2), []);
     mesh.reading(2, 1, DAY_S);
 }
+
+#[test]
+fn a_source_full_of_tasks_for_an_unreachable_device_still_sends_readings() {
+    let mut mesh = with_small_stores(&[Post, Post, Sensor], &[1]);
+    let tasks = (0..1000).map_while(|_| mesh.send(1, 3, Class::Task, &READING, DAY_S).ok()).count();
+    assert!(tasks < 1000, "the node never filled");
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    let reading = mesh.reading(1, 2, DAY_S);
+    mesh.run_for(10.0);
+    assert_eq!(mesh.received(2), [reading]);
+}

@@ -61,4 +61,8 @@ seeds! {
     time_that_ran_before_a_restart_keeps_a_new_message_from_doubt: [231_595, 449_752],
     two_wild_clocks_raise_no_overdue: [330_595],
     a_destination_full_of_doubt_is_not_sent_the_same_pieces_for_ever: [361_488, 411_198, 458_545],
+    a_mirror_does_not_ask_for_a_piece_that_only_the_mean_makes_fit: [418_870],
+    a_mirror_reads_the_notice_that_it_passes_on: [451_122],
+    keys_leave_room_for_a_trickle: [359_571],
+    a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701],
 }

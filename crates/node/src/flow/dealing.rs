@@ -8,6 +8,9 @@ use smallvec::SmallVec;
 use crate::fleeting::Fleeting;
 use crate::wire::Purpose;
 
+/// The count of refusals must outlast each wait and the offer after it, or the waits would never grow.
+const REFUSALS_OUTLAST: Duration = Duration::from_secs(10);
+
 /// Pieces on their way to a neighbour for one purpose.
 #[derive(Debug)]
 pub struct Transfer {
@@ -109,8 +112,7 @@ impl Dealing {
         self.has.is_empty()
             && self.stale_below == 0
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
-            // The count of refusals must outlast each wait, or the waits would never grow.
-            && self.retry_at.iter().all(|&at| at + Duration::from_secs(self.refusals.min(1).into()) <= now)
+            && self.retry_at.iter().all(|&at| at + REFUSALS_OUTLAST * self.refusals.min(1).into() <= now)
             && [&self.expected, &self.curious].iter().all(|set| set.is_over(now))
     }
 }

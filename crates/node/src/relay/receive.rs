@@ -13,11 +13,14 @@ use crate::flow::Held;
 use crate::neighbour::lane_of;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{NO_SHARE, Piece};
+use crate::status::PIECE_BYTES;
 use crate::wire::{Answer, MOST_RANGES, Offer, Purpose, Reason, Record, RunHeader, RunReader, Terms};
 
 /// How long pieces that were asked of one neighbour are not asked of another.
 const EXPECTED_FOR: Duration = Duration::from_secs(4);
 const PUT_OFF_FOR: Duration = Duration::from_secs(20);
+/// More than a piece adds to its body, unless it carries a certificate.
+const HEAD_BYTES: u64 = 128;
 
 impl From<Full> for Reason {
     fn from(full: Full) -> Self {
@@ -34,6 +37,15 @@ impl Answer {
             let earlier = self.refused.take().map(|(_, earlier)| earlier).unwrap_or_default();
             self.refused = Some((reason, earlier.union(pieces)));
         }
+    }
+}
+
+impl Offer {
+    /// Where pieces are large, the short last one of a message must not make the others look as if they fit.
+    fn bytes_each(&self) -> u64 {
+        let (bytes, full) = (u64::from(self.bytes), PIECE_BYTES as u64);
+        let mean = bytes / self.pieces.count();
+        if (full / 2..full).contains(&mean) { bytes.min(full + HEAD_BYTES) } else { mean }
     }
 }
 
@@ -55,7 +67,7 @@ impl Core {
         answer.refuse(Reason::Needless, &self.put_off(from, id, &mut missing));
         if let Some(first) = missing.first() {
             // Room for the first piece is enough: the run is refused from wherever the room ends.
-            let bytes_each = u64::from(offer.bytes) / offer.pieces.count();
+            let bytes_each = offer.bytes_each();
             match self.admit(id, purpose, first, bytes_each) {
                 Ok(()) => {
                     let (affordable, rest) = self.affordable(offer.terms, missing, bytes_each);
