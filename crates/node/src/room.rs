@@ -71,7 +71,7 @@ impl Core {
         // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
         self.fits(level, bytes).or_else(|_| self.fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
             self.evict_spares(bytes);
-            self.fits(level, bytes).or_else(|_| self.fits(self.level_for_own_trickle(id), bytes + QUESTION_BYTES))
+            self.fits(self.level_for_own_trickle(id), bytes + QUESTION_BYTES).or_else(|_| self.fits(level, bytes))
         })
     }
 
