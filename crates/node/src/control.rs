@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Seq, Wire, wire_enum};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
 use crate::core::{Core, Effect};
+use crate::inbox::Voucher;
 use crate::outbox::Draft;
 use crate::piece::{Marked, Span};
 use crate::wire::{MOST_RANGES, SharedNotice};
@@ -32,8 +33,8 @@ pub enum Control {
     Settled { flow: FlowId, pieces: Ranges },
     /// From a device that has tasks in doubt: does their issuer still have them?
     Vouch { flow: FlowId, asker: Epoch },
-    /// From that issuer: it has lost none below this.
-    Vouched { flow: FlowId, asker: Epoch, below: Seq },
+    /// From that issuer, to that start of the device.
+    Vouched { flow: FlowId, asker: Epoch, voucher: Voucher },
 }
 wire_enum!(Control {
     0 => Close { flow, spans, marked },
@@ -42,7 +43,7 @@ wire_enum!(Control {
     3 => Plan(visits),
     4 => Settled { flow, pieces },
     5 => Vouch { flow, asker },
-    6 => Vouched { flow, asker, below },
+    6 => Vouched { flow, asker, voucher },
 });
 
 impl Core {
@@ -92,8 +93,8 @@ impl Core {
                 self.stop_awaiting(flow, &pieces)
             }
             Ok(Control::Vouch { flow, asker }) if between(&flow, self.me, sender) => self.vouch(flow, asker),
-            Ok(Control::Vouched { flow, asker, below }) if between(&flow, sender, self.me) => {
-                self.hear_voucher(flow, asker, below);
+            Ok(Control::Vouched { flow, asker, voucher }) if between(&flow, sender, self.me) => {
+                self.hear_voucher(flow, asker, voucher);
                 true
             }
             // The notice goes on to the mirrors, so it must fit in a record.

@@ -1,7 +1,7 @@
 //! An empty or old disk costs time, and never causes a wrong answer.
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start};
+use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
 use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::Request;
@@ -295,6 +295,42 @@ fn a_task_in_doubt_runs_once_its_issuer_says_that_it_still_has_it() {
     assert_eq!(mesh.inbox(2), []);
     mesh.meet(1, 2, 30.0);
     assert_eq!(mesh.delivered(2), [id]);
+}
+
+#[test]
+fn a_task_reported_expired_does_not_run_though_its_device_lost_the_cancellation_unread() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let cancelled = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.call(1, Request::Cancel(cancelled));
+    mesh.act(2, [StopApplication]);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.outcomes(cancelled), mesh.inbox(2).len()), (vec![Expired], 0));
+    mesh.act(2, [Kill, Erase, Start, StartApplication]);
+    mesh.meet(2, 3, 90.0);
+    assert_eq!(mesh.in_doubt(2), [cancelled]);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
+    mesh.meet(1, 2, 30.0);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.holdings(2)), (vec![next], vec![]));
+}
+
+#[test]
+fn a_task_in_doubt_does_not_run_while_a_lost_disks_word_that_it_expired_is_on_its_way() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Drone]);
+    let cancelled = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.call(1, Request::Cancel(cancelled));
+    mesh.act(2, [StopApplication]);
+    mesh.meet(1, 4, 30.0);
+    mesh.meet(2, 4, 30.0);
+    mesh.act(2, [Kill, Erase, Start, StartApplication]);
+    mesh.meet(2, 3, 90.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(1, 4, 30.0);
+    assert!(mesh.delivered(2).is_empty() && mesh.was_skipped(cancelled));
 }
 
 #[test]

@@ -66,12 +66,16 @@ impl Core {
         let unknown = pieces.without(&self.ledger_mut(id).placed());
         let done = self.inbox.log.is_open() && self.cast_doubt(id, &unknown);
         if done {
-            self.ledger_mut(id).lacked.subtract(pieces);
-            let doubted = self.flow_mut(id).in_doubt.intersection(pieces);
-            self.release(id, &doubted);
-            self.wake_other_epochs(id);
+            self.drop_from_doubt(id, pieces);
         }
         done
+    }
+
+    pub(super) fn drop_from_doubt(&mut self, id: FlowId, pieces: &Ranges) {
+        self.ledger_mut(id).lacked.subtract(pieces);
+        let doubted = self.flow_mut(id).in_doubt.intersection(pieces);
+        self.release(id, &doubted);
+        self.wake_other_epochs(id);
     }
 
     /// The messages of `span` are over, and a former self may have delivered those that this disk knows nothing of.

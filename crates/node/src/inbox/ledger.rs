@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 
-use super::vouching::Voucher;
+use super::vouching::Vouching;
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
@@ -41,7 +41,7 @@ pub struct Ledger {
     pub(super) lacked: Ranges,
     /// Pieces whose entries were taken back. The application is told of those that then expire.
     pub(super) withdrawn: Ranges,
-    pub(super) voucher: Voucher,
+    pub(super) vouching: Vouching,
     pub touched: Stamp,
     twins: Twins,
     notice: Option<SharedNotice>,
@@ -59,7 +59,7 @@ impl Ledger {
             once_in_doubt,
             lacked,
             withdrawn,
-            voucher: Voucher::default(),
+            vouching: Vouching::default(),
             touched,
             twins,
             notice,

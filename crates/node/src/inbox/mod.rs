@@ -32,6 +32,7 @@ pub use order::{Issuer, SKIP_MARGIN_MS};
 pub use quota::largest_of;
 use reserve::{Arriving, TurnedAway};
 pub use retries::Fate;
+pub use vouching::Voucher;
 
 /// Consecutive inbox entries for consecutive messages of one size.
 #[derive(Clone, Copy, Debug)]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Ranges, Seq, wire_struct};
 
+use super::vouching::Word;
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
@@ -96,13 +97,18 @@ impl Core {
             self.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Turn::Taken;
         };
+        let word = if is_lacked { self.issuers_word(id, task.seq) } else { Word::Open };
+        if word == Word::Settled {
+            self.drop_from_doubt(id, &task.onward().into());
+            return Turn::Taken;
+        }
         let ledger = self.ledger_mut(id);
         let is_overtaken = is_lacked && ledger.tally.delivered.union(&ledger.queued).last() > Some(task.seq);
-        if is_overtaken || self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
-            // A later task has run, on a disk that this node lost or after its issuer lost one.
+        if is_overtaken || word == Word::GivenUp || self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
+            // It is cancelled, or a later task has run: on a disk that this node lost, or after its issuer lost one.
             return taken_if(self.skip(id, [task.onward()]));
         }
-        if is_lacked && !self.is_vouched_for(id, task.seq) {
+        if word == Word::None {
             return Turn::Waits(None);
         }
         for span in &order.after {

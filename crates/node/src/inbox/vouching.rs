@@ -1,21 +1,44 @@
-//! A device that has lost its disk cannot tell whether it had run a task from a later start of the issuer than one in
-//! doubt. That is possible only if the issuer has lost the task too, since otherwise its later tasks list it. So a task
-//! in doubt runs only once its issuer *vouches* that it still has it.
+//! A device that has lost its disk cannot tell whether it had called a task in doubt expired, or had run one from a
+//! later start of its issuer. The second is possible only if the issuer has lost the task too, since otherwise its later
+//! tasks list it. So a task in doubt runs only once its issuer *vouches* that it still has it.
 
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq};
+use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
 
 use crate::control::Control;
 use crate::core::Core;
 use crate::notes::Origin;
+use crate::wire::MOST_RANGES;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 6;
 
-/// The issuer's word on one of its flows. Only a word given to this start counts.
-#[derive(Clone, Copy, Debug, Default)]
-pub enum Voucher {
+/// An issuer's word on one of its flows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Voucher {
+    /// It may have lost the tasks from here on.
+    lost_from: Seq,
+    /// It knows the outcomes of these.
+    settled: Ranges,
+    /// These are cancelled or overdue. A lost disk's answer may be on its way to it.
+    given_up: Ranges,
+}
+wire_struct!(Voucher { lost_from, settled, given_up });
+
+/// Where a task in doubt stands with its issuer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Word {
+    Open,
+    Settled,
+    GivenUp,
+    /// The issuer has not answered, or has lost the task.
+    None,
+}
+
+/// Only a word given to this start counts, so none is kept on disk.
+#[derive(Debug, Default)]
+pub enum Vouching {
     #[default]
     Unasked,
     Asked {
@@ -23,8 +46,7 @@ pub enum Voucher {
         times: u32,
         repeat_at: Instant,
     },
-    /// It has lost no task below this.
-    Below(Seq),
+    Answered(Voucher),
 }
 
 impl Core {
@@ -32,13 +54,24 @@ impl Core {
     pub fn vouch(&mut self, id: FlowId, asker: Epoch) -> bool {
         let flow = self.flows.get(&id);
         let last_own = flow.and_then(|flow| flow.all().rfind(|held| held.origin != Origin::Received));
-        let below = if id.epoch == self.epoch { Seq::MAX } else { last_own.map_or(0, |held| held.seq + 1) };
-        self.send_control(id.destination, &Control::Vouched { flow: id, asker, below }).is_ok()
+        let known =
+            if id.epoch == self.epoch { self.outbox.next_seq(id) } else { last_own.map_or(0, |held| held.seq + 1) };
+        let mut settled = self.settled_among(id, (0..known).into());
+        let mut given_up = Ranges::default();
+        self.outbox.awaited_in(id).filter(|one| self.is_given_up(one.id)).for_each(|one| given_up.insert(one.pieces()));
+        let voucher = Voucher {
+            lost_from: if id.epoch == self.epoch { Seq::MAX } else { known },
+            settled: settled.split_lowest(MOST_RANGES),
+            given_up: given_up.split_lowest(MOST_RANGES),
+        };
+        self.send_control(id.destination, &Control::Vouched { flow: id, asker, voucher }).is_ok()
     }
 
-    pub fn hear_voucher(&mut self, id: FlowId, asker: Epoch, below: Seq) {
-        if let Some(ledger) = self.inbox.ledgers.get_mut(&id).filter(|_| asker == self.epoch) {
-            ledger.voucher = Voucher::Below(below);
+    pub fn hear_voucher(&mut self, id: FlowId, asker: Epoch, voucher: Voucher) {
+        let counts =
+            asker == self.epoch && voucher.settled.iter().len().max(voucher.given_up.iter().len()) <= MOST_RANGES;
+        if let Some(ledger) = self.inbox.ledgers.get_mut(&id).filter(|_| counts) {
+            ledger.vouching = Vouching::Answered(voucher);
             self.dirty.insert(id);
             self.wake_other_epochs(id);
             self.reconsider(id);
@@ -48,39 +81,39 @@ impl Core {
     /// Asks as soon as a task is in doubt, while the way by which it came is likely still open. Returns when to ask again.
     pub(super) fn seek_voucher(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
-        self.flows.get(&id).filter(|flow| !flow.in_doubt.is_empty() && self.vouched_below(id).is_none())?;
+        self.flows.get(&id).filter(|flow| !flow.in_doubt.is_empty())?;
         let ledger = self.inbox.ledgers.get(&id)?;
-        let times = match ledger.voucher {
-            Voucher::Asked { .. } if ledger.lacked.is_empty() => return None,
-            Voucher::Asked { repeat_at, .. } if now < repeat_at => return Some(repeat_at),
-            Voucher::Asked { question, .. } if self.is_holding(question) => return Some(now + ASK_AGAIN_AFTER),
-            Voucher::Asked { times, .. } => times,
-            _ => 0,
+        let times = match ledger.vouching {
+            Vouching::Answered(_) => return None,
+            Vouching::Asked { .. } if ledger.lacked.is_empty() => return None,
+            Vouching::Asked { repeat_at, .. } if now < repeat_at => return Some(repeat_at),
+            Vouching::Asked { question, .. } if self.is_holding(question) => return Some(now + ASK_AGAIN_AFTER),
+            Vouching::Asked { times, .. } => times,
+            Vouching::Unasked => 0,
         };
         let repeat_at = now + ASK_AGAIN_AFTER * (1 << times.min(MOST_DOUBLINGS));
         if let Ok(question) = self.send_control(id.source, &Control::Vouch { flow: id, asker: self.epoch }) {
-            self.ledger_mut(id).voucher = Voucher::Asked { question, times: times + 1, repeat_at };
+            self.ledger_mut(id).vouching = Vouching::Asked { question, times: times + 1, repeat_at };
         }
         Some(repeat_at)
     }
 
-    pub(super) fn is_vouched_for(&self, id: FlowId, seq: Seq) -> bool {
-        self.vouched_below(id).is_some_and(|below| seq < below)
+    pub(super) fn issuers_word(&self, id: FlowId, seq: Seq) -> Word {
+        match self.voucher(id) {
+            Some(voucher) if voucher.settled.contains(seq) => Word::Settled,
+            Some(voucher) if voucher.given_up.contains(seq) => Word::GivenUp,
+            Some(voucher) if seq < voucher.lost_from => Word::Open,
+            _ => Word::None,
+        }
     }
 
     /// The tasks that the application lacks and that their issuer has lost. They never run, so nothing waits for them.
     pub(super) fn forsaken(&self, id: FlowId) -> Ranges {
-        let lacked = self.inbox.ledgers.get(&id).map(|ledger| &ledger.lacked).filter(|lacked| !lacked.is_empty());
-        let forsaken = |lacked: &Ranges| Some(lacked.without(&(0..self.vouched_below(id)?).into()));
-        lacked.and_then(forsaken).unwrap_or_default()
+        let lost = |voucher: &Voucher| self.inbox.ledgers[&id].lacked.without(&(0..voucher.lost_from).into());
+        self.voucher(id).map(lost).unwrap_or_default()
     }
 
-    fn vouched_below(&self, id: FlowId) -> Option<Seq> {
-        // A start that outlived this node's loss had no successor before it.
-        let latest = self.flows.get(&id)?.all().next_back();
-        if latest.is_some_and(|held| !self.may_predate_loss(held.stamp, 0)) {
-            return Some(Seq::MAX);
-        }
-        if let Voucher::Below(below) = self.inbox.ledgers.get(&id)?.voucher { Some(below) } else { None }
+    fn voucher(&self, id: FlowId) -> Option<&Voucher> {
+        if let Vouching::Answered(voucher) = &self.inbox.ledgers.get(&id)?.vouching { Some(voucher) } else { None }
     }
 }

@@ -1,8 +1,9 @@
 //! Messages whose lifetime is over and whose outcome is open, and the questions that ask for it.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, MessageId, wire_enum, wire_struct};
+use embermesh_bundle::{FlowId, Instant, MessageId, Seq, wire_enum, wire_struct};
 
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
@@ -37,6 +38,10 @@ pub struct Awaited {
 wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, mark, told });
 
 impl Awaited {
+    pub fn pieces(&self) -> Range<Seq> {
+        self.id.seq..self.id.seq + u64::from(self.pieces)
+    }
+
     pub(super) fn marked(&self, clock: &Clock) -> Option<Marked> {
         Some(Marked { first: self.id.seq, pieces: self.pieces, mark: self.mark?, age_ms: clock.age(self.stamp).least })
     }
@@ -80,7 +85,7 @@ impl Core {
         self.inquire_within(flow, ask_after);
     }
 
-    pub(super) fn is_given_up(&self, id: MessageId) -> bool {
+    pub fn is_given_up(&self, id: MessageId) -> bool {
         self.outbox.awaited.get(&id).is_some_and(|(one, _)| one.told != Told::Hearsay)
     }
 

@@ -85,11 +85,14 @@ impl Outbox {
         self.awaited.range(messages_of(flow)).map(|(_, (one, _))| one)
     }
 
+    pub fn next_seq(&self, flow: FlowId) -> Seq {
+        self.outflows.get(&flow).map_or(0, |outflow| outflow.next_seq)
+    }
+
     /// The lowest piece of a flow whose outcome is still open, given the pieces that are `held`.
     fn floor(&self, flow: FlowId, held: Option<&Ranges>) -> Seq {
         let uploading = self.uploads.keys().find(|id| id.flow == flow).map(|id| id.seq);
         let awaited = self.awaited_in(flow).next().map(|awaited| awaited.id.seq);
-        let next = self.outflows.get(&flow).map_or(0, |outflow| outflow.next_seq);
-        [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(next, Seq::min)
+        [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(self.next_seq(flow), Seq::min)
     }
 }

@@ -64,11 +64,8 @@ impl Core {
                 listed.entry(span.flow(id)).or_default().insert(span.pieces());
             }
         }
-        for (flow, mut settled) in listed {
-            if let Some(open) = self.flows.get(&flow) {
-                settled.subtract(&open.held);
-            }
-            self.outbox.awaited_in(flow).for_each(|one| settled.remove(one.id.seq..one.id.seq + u64::from(one.pieces)));
+        for (flow, pieces) in listed {
+            let mut settled = self.settled_among(flow, pieces);
             if !settled.is_empty() {
                 _ = self.send_control(
                     id.destination,
@@ -76,6 +73,15 @@ impl Core {
                 );
             }
         }
+    }
+
+    /// Those of this node's own `pieces` whose outcome is no longer open.
+    pub fn settled_among(&self, id: FlowId, mut pieces: Ranges) -> Ranges {
+        if let Some(open) = self.flows.get(&id) {
+            pieces.subtract(&open.held);
+        }
+        self.outbox.awaited_in(id).for_each(|one| pieces.remove(one.pieces()));
+        pieces
     }
 
     pub(super) fn span_of(
