@@ -103,3 +103,36 @@ fn a_file_goes_on_from_where_it_was_when_its_route_changes() {
     mesh.run_for(30.0);
     assert!([drone, first, second].into_iter().all(|node| mesh.holdings(node).iter().all(|one| one.held.is_empty())));
 }
+
+/// Each link is made before the last one breaks, so there is a path at every moment.
+#[test]
+fn a_carrier_drains_its_backlog_while_flying_along_a_chain_of_sensors() {
+    let (post, drone, last_sensor) = (1, 2, 12);
+    let mut mesh = Harness::new(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 10]].concat());
+    mesh.connect(post, 3);
+    (3..last_sensor).for_each(|sensor| mesh.connect(sensor, sensor + 1));
+    (0..3000).for_each(|_| _ = mesh.send(drone, post, Class::Reading, &[7; 300], DAY_S).unwrap());
+    mesh.run_for(30.0);
+    mesh.connect(drone, 3);
+    mesh.connect(drone, 4);
+    for sensor in 3..last_sensor - 1 {
+        mesh.run_for(4.0);
+        mesh.cut(drone, sensor);
+        mesh.connect(drone, sensor + 2);
+    }
+    assert_eq!(mesh.inbox(post).len(), 3000);
+}
+
+/// Sensor 41 is too far for any gradient, and a search would wait 0.25 s for the hubs and then go there and back.
+#[test]
+fn one_reading_leaves_a_trail_that_a_task_follows_at_once() {
+    let (post, farthest) = (1, 41);
+    let mut mesh = Harness::new(&[[Role::Post].as_slice(), &[Role::Sensor; 40]].concat());
+    (post..farthest).for_each(|node| mesh.connect(node, node + 1));
+    mesh.run_for(30.0);
+    let reading = mesh.send(farthest, post, Class::Reading, &[7; 300], DAY_S).unwrap();
+    assert!(delay_s(&mut mesh, reading, 5.0).is_some());
+    mesh.run_for(5.0);
+    let task = mesh.send(post, farthest, Class::Task, b"raise the rate", DAY_S).unwrap();
+    assert!(delay_s(&mut mesh, task, 0.6).is_some());
+}

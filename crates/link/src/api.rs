@@ -74,6 +74,10 @@ pub enum Event {
         lane: Lane,
         bytes: Vec<u8>,
     },
+    /// The peer has left several probes unanswered while others were heard. The meeting may yet recover.
+    Stalled {
+        peer: NodeId,
+    },
     Down {
         peer: NodeId,
     },

@@ -34,6 +34,7 @@ const CHORES_EVERY: Duration = Duration::from_secs(30);
 pub enum LinkCall {
     Wake(NodeId, Lane),
     Watch(NodeId, bool),
+    Abandon(NodeId),
     Ban(NodeId, u16),
 }
 

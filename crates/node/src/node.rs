@@ -118,6 +118,7 @@ impl Node {
                 match call {
                     LinkCall::Wake(peer, lane) => self.link.wake(peer, lane),
                     LinkCall::Watch(peer, watched) => self.link.watch(peer, watched),
+                    LinkCall::Abandon(peer) => self.link.abandon(peer),
                     LinkCall::Ban(peer, up_to_generation) => self.link.ban(peer, up_to_generation),
                 }
             }

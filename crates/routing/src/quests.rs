@@ -11,7 +11,8 @@ use embermesh_bundle::{Instant, NodeId};
 /// A path that is 60 s old has 30 s more to deliver, so a call crosses it in time and leaves room for the answer.
 const ROLL_CALL_EVERY_MS: u64 = 60_000;
 /// A copy that comes to a node on such a path has only the 30 s, and so has a message whose search was lost.
-const FIRST_CALL_WITHIN_MS: u64 = ROLL_CALL_EVERY_MS / 3;
+/// Calls that were any closer together would be taken for one.
+const FIRST_CALL_WITHIN_MS: u64 = ROLL_CALL_EVERY_MS / 4;
 /// How long the hubs have to answer before the sensors are asked too.
 const HUBS_ANSWER_WITHIN: Duration = Duration::from_millis(250);
 /// Searches that fall due this close together go out as one.

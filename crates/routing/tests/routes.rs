@@ -170,6 +170,17 @@ fn a_roll_call_finds_every_connected_node_for_every_caller() {
 }
 
 #[test]
+fn a_copy_is_called_for_with_half_of_its_thirty_seconds_left() {
+    for offset_s in 0..60 {
+        let mut mesh = convoy(6);
+        mesh.run_for(offset_s);
+        mesh.routers[0].seek(NodeId(11), false, Zeal::Patient, mesh.now);
+        mesh.run_for(16);
+        assert!(mesh.leads(0, 11), "from {offset_s} s");
+    }
+}
+
+#[test]
 fn a_roll_call_costs_no_more_for_being_made_by_many() {
     let mut mesh = convoy(100);
     let (absent, before) = (NodeId(200), mesh.heard);

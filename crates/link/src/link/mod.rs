@@ -33,6 +33,8 @@ pub struct Link {
     dice: ChaCha20Rng,
     /// The latest time that the caller has given.
     now: Instant,
+    /// When any radio last received anything.
+    heard_at: Instant,
     radios: Vec<Radio>,
     // The hash maps are never iterated, so their order cannot show.
     peers: FxHashMap<NodeId, Box<Peer>>,
@@ -60,6 +62,7 @@ impl Link {
             calls_made: 0,
             dice,
             now,
+            heard_at: now,
             radios,
             peers: FxHashMap::default(),
             routes: FxHashMap::default(),
@@ -95,6 +98,12 @@ impl Link {
         }
     }
 
+    /// Ends a meeting without waiting any longer for the peer. They meet again as soon as they hear each other.
+    pub fn abandon(&mut self, peer: NodeId) {
+        self.end_meeting(peer);
+        self.plan(peer);
+    }
+
     /// Ends any meeting with a revoked node, and refuses its certificates up to this generation from now on.
     pub fn ban(&mut self, node: NodeId, up_to_generation: u16) {
         let banned = self.banned.entry(node).or_default();
@@ -121,6 +130,11 @@ impl Link {
         let greeting_is_over = peer.greeting.as_mut().is_some_and(|greeting| greeting.tick(now));
         let meeting_is_over = peer.meeting.as_mut().is_some_and(|meeting| meeting.vigil.tick(now));
         peer.spread_probes(now);
+        let stall = peer.meeting.as_mut().and_then(|meeting| meeting.vigil.take_stall(now).filter(|_| meeting.is_up()));
+        // A node that hears nobody is jammed, and a peer with another radio is being tried there.
+        if stall.is_some_and(|since| since < self.heard_at) && peer.paths.len() == 1 {
+            self.events.push_back(Event::Stalled { peer: id });
+        }
         if meeting_is_over {
             for path in peer.paths.iter().filter(|_| peer.is_sensor()) {
                 let radio = &mut self.radios[path.route.radio];

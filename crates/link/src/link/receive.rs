@@ -20,6 +20,7 @@ impl Link {
         let Some(receiver) = self.radios.get_mut(radio).filter(|_| datagram.len() <= LONGEST_DATAGRAM) else { return };
         let airtime = receiver.channel.airtime(datagram.len());
         receiver.airtime.heard(self.now, airtime);
+        self.heard_at = self.now;
 
         let route = Route { radio, address: from };
         let Some((&mut kind, rest)) = datagram.split_first_mut() else { return };

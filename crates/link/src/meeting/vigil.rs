@@ -9,6 +9,10 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(2200);
 /// However slow the radio, the peer gets this many chances, or twice as many where much may be lost.
 const FEWEST_PROBES: u32 = 6;
+/// A peer has stalled once this many probes are overdue, or thrice as many where much may be lost.
+const STALL_PROBES: u32 = 4;
+/// A backlog's probes are so close together that a busy radio can hold them all up.
+const SHORTEST_STALL: Duration = Duration::from_millis(400);
 /// A backlog resumes this soon after a cut.
 const EAGER_INTERVAL: Duration = Duration::from_millis(30);
 /// Where much is lost, and as the unit of backing off.
@@ -35,6 +39,8 @@ pub struct Vigil {
     /// A frame that asked for a prompt answer. Later frames do not put off the probe for it.
     awaited: Option<u64>,
     give_up_at: Option<Instant>,
+    /// When the silence will have lasted too long to be chance loss.
+    stalls_at: Option<Instant>,
     /// How long to go on for, once probing starts.
     patience: Option<Duration>,
     /// Probes sent since the last answer.
@@ -49,7 +55,7 @@ pub struct Vigil {
 
 impl Vigil {
     pub fn deadline(&self) -> Option<Instant> {
-        self.probe_at.into_iter().chain(self.give_up_at).min()
+        [self.probe_at, self.stalls_at, self.give_up_at].into_iter().flatten().min()
     }
 
     pub fn is_calm(&self) -> bool {
@@ -88,7 +94,7 @@ impl Vigil {
 
     /// The peer has answered on another radio, so it is there, but this radio may be cut.
     pub fn reprieve(&mut self) {
-        self.give_up_at = None;
+        (self.stalls_at, self.give_up_at) = (None, None);
     }
 
     /// Probes at once, and gives up after `patience`.
@@ -130,9 +136,17 @@ impl Vigil {
             self.overdue_at = now + if pace.untimed { LONGEST_ROUND_TRIP } else { pace.timeout };
         }
         self.probes += 1;
+        if self.probes == STALL_PROBES * if pace.lossy { 3 } else { 1 } && !pace.untimed {
+            self.stalls_at = Some((now + pace.timeout).max(self.overdue_at + SHORTEST_STALL));
+        }
         // One unanswered probe is ordinary loss, and so are a few where much is lost.
         self.suspects_cut = self.probes >= 2 << u8::from(pace.lossy) && now >= self.overdue_at;
         (self.probe_due, self.trial_radio) = (false, None);
+    }
+
+    /// Once in each long silence, returns when it began.
+    pub fn take_stall(&mut self, now: Instant) -> Option<Instant> {
+        self.stalls_at.take_if(|at| *at <= now).map(|_| self.overdue_at)
     }
 
     /// Returns whether to give up.

@@ -88,6 +88,51 @@ fn unanswered_traffic_ends_a_meeting_in_about_three_seconds() {
     within("bytes", (mesh.sent_bytes - before) as f64, ..400.0);
 }
 
+/// Node 0 sends to node 1 from 20 s, when their contact ends, and hears a third node until `third_until`.
+fn sending_into_a_cut(third_until: f64) -> Mesh {
+    let mut mesh = apart([Role::Drone, Role::Sensor]);
+    let third = mesh.add(Role::Sensor, &[FIELD]);
+    mesh.connect(0, 1, 0.0..20.0, 0.0);
+    mesh.connect(0, third, 0.0..third_until, 0.0);
+    mesh.run_until(19.0);
+    mesh.flood(third, 0, Lane::Normal);
+    mesh.run_until(20.0);
+    mesh.send(0, 1, Lane::Urgent, 100, 1);
+    mesh.run_until(22.0);
+    mesh
+}
+
+#[test]
+fn a_stall_is_reported_once_within_a_second_unless_nobody_at_all_is_heard() {
+    let mesh = sending_into_a_cut(FOREVER);
+    assert_eq!((mesh.nodes[0].stalls.len(), mesh.nodes[0].downs.len()), (1, 0));
+    within("seconds", mesh.nodes[0].stalls[0] - 20.0, 0.4..1.0);
+    assert!(sending_into_a_cut(20.0).nodes[0].stalls.is_empty());
+}
+
+#[test]
+fn loss_is_not_taken_for_a_stall() {
+    for loss in [0.02, 0.3] {
+        let mut mesh = Mesh::star(FIELD, [Role::Truck; 2], 4, loss);
+        for second in 10..300 {
+            mesh.run_until(second.into());
+            (1..=4).for_each(|other| mesh.send(0, other, Lane::Urgent, 100, 1));
+        }
+        within(&format!("stalls in 1,160 records at {loss}"), mesh.nodes[0].stalls.len() as f64, ..=10.0 * loss);
+    }
+}
+
+#[test]
+fn an_abandoned_meeting_starts_again_when_the_cut_ends() {
+    let mut mesh = sending_into_a_cut(FOREVER);
+    mesh.nodes[0].link.abandon(id(1));
+    mesh.serve(0);
+    mesh.connect(0, 1, 22.0..FOREVER, 0.0);
+    mesh.run_until(26.0);
+    assert!(mesh.nodes[0].met.contains(&1) && mesh.nodes[1].met.contains(&0));
+    assert_eq!((mesh.nodes[0].downs.len(), mesh.nodes[1].downs.len()), (1, 1));
+}
+
 #[test]
 fn silence_ends_a_meeting() {
     for (roles, watched, longest) in [

@@ -93,6 +93,7 @@ pub struct Node {
     pub met: BTreeSet<usize>,
     pub ups: Vec<(f64, usize)>,
     pub downs: Vec<(f64, usize)>,
+    pub stalls: Vec<f64>,
     pub costs: Vec<u32>,
     pub received: Vec<Received>,
     /// Passes on what comes from the key to the value.
@@ -184,6 +185,7 @@ impl Mesh {
             met: BTreeSet::new(),
             ups: Vec::new(),
             downs: Vec::new(),
+            stalls: Vec::new(),
             costs: Vec::new(),
             received: Vec::new(),
             relays: BTreeMap::new(),
@@ -343,6 +345,10 @@ impl Node {
                         self.link.wake(peer, lane);
                     }
                 }
+            }
+            Event::Stalled { peer } => {
+                assert!(self.met.contains(&index(peer)), "Stalled outside a meeting");
+                self.stalls.push(now);
             }
             Event::Down { peer } => {
                 assert!(self.met.remove(&index(peer)), "Down without Up");

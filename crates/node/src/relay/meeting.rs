@@ -31,6 +31,7 @@ impl Core {
                     self.counters.rejected += 1;
                 }
             }
+            Event::Stalled { peer } => self.consider_abandoning(peer),
             Event::Down { peer } => self.part(peer),
         }
     }
@@ -101,6 +102,14 @@ impl Core {
             Record::Decree(decree) => return self.hear_decree(*decree),
         }
         Ok(())
+    }
+
+    /// Waiting out a cut pays only if there is no other way, or if neither end can have moved out of earshot.
+    fn consider_abandoning(&mut self, peer: NodeId) {
+        let can_move = self.role.is_carrier() || self.neighbours.get(&peer).is_some_and(|one| one.role.is_carrier());
+        if can_move && self.router.can_do_without(peer) {
+            self.link_calls.push(LinkCall::Abandon(peer));
+        }
     }
 
     fn part(&mut self, peer: NodeId) {

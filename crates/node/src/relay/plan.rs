@@ -11,6 +11,7 @@ use crate::core::{Core, LinkCall};
 use crate::flow::{Finding, Held};
 use crate::neighbour::{Errand, Tier};
 use crate::piece::NO_SHARE;
+use crate::wire::Purpose;
 
 pub(super) const FRESH_FOR_MS: u64 = 28_000;
 /// Depth limits rise with age, and are looked at again this often.
@@ -84,15 +85,21 @@ impl Core {
         let probe_at = self.check_chains(id);
         let flow = self.flows.get(&id).filter(|flow| !flow.held.is_empty())?;
         let outlook = Outlook::new(self, id, flow);
-        let mut turns: SmallVec<[(NodeId, Tier, Errand); 4]> = SmallVec::new();
+        let mut turns: SmallVec<[(NodeId, Tier, Errand, Purpose); 4]> = SmallVec::new();
         for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
             for &tier in Tier::of(id.class) {
-                turns.extend(outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand)));
+                turns.extend(
+                    outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand, step.purpose)),
+                );
             }
         }
         let (wake_at, search) = (outlook.wake_at(), outlook.search());
         drop(outlook);
-        for (peer, tier, errand) in turns {
+        for (peer, tier, errand, purpose) in turns {
+            if purpose == Purpose::Forward {
+                // It must be ahead of the pieces, or the next hop passes them on before it has a trail to leave.
+                self.router.leave_trail(id.source, peer);
+            }
             if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id)) {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }

@@ -15,6 +15,8 @@ use crate::wire::{MOST_RANGES, Offer, Purpose, Record, RunHeader, RunWriter, Ter
 
 /// A turn is short, so that flows share a link finely and a break loses little.
 const RUN_AIRTIME: Duration = Duration::from_millis(40);
+/// A file's pieces are so large that a usual turn would have a header and a custody signal for every two.
+const FILE_RUN_AIRTIME: Duration = Duration::from_millis(100);
 /// On a slow radio a header and an answer for every reading would take a fifth of the air.
 const LEAST_RUN_BYTES: u64 = 1400;
 const MOST_RUN_BYTES: u64 = 12 << 10;
@@ -54,6 +56,9 @@ impl Core {
         self.dirty.insert(id);
         let step = Outlook::new(self, id, flow).step(neighbour, tier)?;
         let most_bytes = match step.errand {
+            Errand::Send if tier == Tier::Bulk => {
+                neighbour.bytes_in(FILE_RUN_AIRTIME).clamp(LEAST_RUN_BYTES, MOST_RUN_BYTES)
+            }
             Errand::Send => neighbour.bytes_in(RUN_AIRTIME).clamp(LEAST_RUN_BYTES, MOST_RUN_BYTES),
             Errand::Offer => neighbour.bytes_in(OFFER_AIRTIME).clamp(LEAST_OFFER_BYTES, MOST_OFFER_BYTES),
         };
@@ -62,9 +67,6 @@ impl Core {
         let dealing = self.flows.get_mut(&id)?.deal(peer, self.relay.rounds);
         dealing.transfer(step.purpose).open.add(&pieces);
         let terms = Terms { flow: id, purpose: step.purpose, round: dealing.round };
-        if step.purpose == Purpose::Forward {
-            self.router.leave_trail(id.source, peer);
-        }
         if step.errand == Errand::Offer {
             self.neighbours.get_mut(&peer)?.note_offered(tier, bytes);
             Record::Offer(Offer { terms, pieces, bytes: bytes as u32, mirrors }).encode(out);

@@ -49,7 +49,7 @@ impl Rogue {
                     let pieces: Vec<_> = std::iter::from_fn(|| Some(run.next_piece().unwrap()?.0)).collect();
                     (self.conduct)(&mut self.voice, peer, &record, &pieces);
                 }
-                Event::Cost { .. } | Event::Down { .. } => {}
+                Event::Cost { .. } | Event::Stalled { .. } | Event::Down { .. } => {}
             }
         }
         for (&peer, _) in self.voice.queues.iter().filter(|(_, queue)| !queue.is_empty()) {

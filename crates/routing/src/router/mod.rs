@@ -142,6 +142,13 @@ impl Router {
         self.gradients.reachable(Kind::Post).map(|(post, _)| post)
     }
 
+    /// Whether another neighbour leads to `peer`, or to a post that is now reached through it.
+    pub fn can_do_without(&self, peer: NodeId) -> bool {
+        let posts = self.gradients.reachable(Kind::Post).filter(|(_, selected)| selected.via == peer);
+        let gradients = posts.map(|(post, _)| post).chain([peer]).filter_map(|node| self.gradients.get(node));
+        gradients.flat_map(|gradient| &gradient.candidates).any(|one| one.via != peer)
+    }
+
     /// Adds a neighbour or changes its cost, given in µs of airtime for 1,000 bytes.
     pub fn meet(&mut self, peer: NodeId, role: Role, airtime_us: u32) {
         // Even the fastest hop has a price, since every hop costs bytes on air.
