@@ -26,15 +26,15 @@ No run is known to have lost an accepted message without a stated excuse. None d
 | Settling `lacks` handed over one issuer's tasks in the order of their epochs' random names, not as issued. | Fixed. |
 | A `lacks` task ran after a later task that had passed it while it was in doubt. | Fixed: [later tasks wait](tasks-in-doubt.md). |
 | A message in doubt whose lifetime is over gets no final report, and cannot be settled. | Stated as a limit. |
-| A rolled-back sensor still owed 74 delivered readings after 220 s. | Within the stated limit on mirrors of what was in doubt. |
+| A rolled-back sensor still owed 74 delivered readings after 220 s. | Fixed: [mirrors ask again](doubt-is-not-final.md). |
 | A relay still owed an overtaken task 378 s after it was accepted (`--seed 5 --rounds 3`). | Not diagnosed. It costs space until the lifetime ends. The same seed passed at `3dc495f`. |
 | A rolled-back source raised `overdue` for readings that had been delivered, and nothing followed (`--seed 6`). | Fixed: it settles as `in_doubt`. |
 | Three readings stalled on a mesh that was whole from 68 s. One arrived at 201 s, and two had not by 255 s (`--seed 6`, `3dc495f`). | Fixed: [a chain of holders ended in one that did not act](chains-and-probes.md). |
 | After a post's outage of 130 s, receipts stopped for good on an idle mesh: 1,128 were missing, and five sensors each kept about 1,500 delivered readings (`--seed 2 --outage-s 130`, `ca44284`). | Fixed. Five of five such runs failed before, and none of five after. |
 | A sensor with a 128 kB store forgot a key in 5.4 s, and an alert was delivered twice with no disk lost (`--seed 12 --rounds 3`). | Fixed: every key is kept for a minute. |
-| A post that had been replaced twice kept 31 kB of a delivered file, and the relay that held all of it never sent the rest (`--seed 6 --rounds 3`, `5d82318`). | **Open**. It costs space until the lifetime ends, and the audit fails on it: in two runs of two then, and in one of three from `f67ae31` to `ae7e237` (21 kB). |
-| An issuer was rolled back to a copy taken as it accepted a task. It reported `overdue`, then `in_doubt`, although it had reported `delivered` and the device had lost nothing (3 runs of 51). | [Narrowed, and still **open**](#in-doubt-after-a-final-report). |
-| A source that had only crashed reported `in_doubt` for a file, 57 s after `delivered` (`--seed 6 --rounds 3`, `ae7e237`). | **Open**, and not traced. It was seen once in twelve runs. No check looks at what follows a final report. |
+| A post that had been replaced twice kept 31 kB of a delivered file, and the relay that held all of it never sent the rest (`--seed 6 --rounds 3`, `5d82318`). | Fixed: [the old disk's notice now reaches its successor](doubt-is-not-final.md#part-of-a-delivered-file). |
+| An issuer was rolled back to a copy taken as it accepted a task. It reported `overdue`, then `in_doubt`, although it had reported `delivered` and the device had lost nothing (3 runs of 51). | [Narrowed](#in-doubt-after-a-final-report), and then [fixed](old-disk-reports.md). |
+| A source that had only crashed reported `in_doubt` for a file, 57 s after `delivered` (`--seed 6 --rounds 3`, `ae7e237`). | A [returning copy](old-disk-reports.md#after-a-plain-crash) does that, and no longer can. The audit now fails on it. |
 | Three tasks that were cancelled with no path were `overdue` 5.9 to 8.6 s late (separate machines, `5e9c99b`). | Fixed in `9afa0f3`. They had been looked at only every 10 s. |
 
 The receipts stopped after 128 runs of delivered readings in each flow, which is all that a notice holds. A fifth of the
@@ -43,7 +43,7 @@ readings had expired in between. The rest were to be told once the floor rose, b
 Seed 6 shows the stalled chain only on some runs, so the old code was run as a control. At `140609f` a file accepted at
 59 s stalled in two of four runs. From `ca44284` on, nothing stalled in its 22 runs.
 
-The last audit was of `ae7e237`. Seeds 1 to 8, seeds 2 and 3 with `--outage-s 130`, and seed 12 with `--rounds 3` exited 0.
+At `ae7e237`, seeds 1 to 8, seeds 2 and 3 with `--outage-s 130`, and seed 12 with `--rounds 3` exited 0.
 Seed 6 with `--rounds 3` failed on the part of a file.
 
 ## In doubt after a final report
@@ -61,9 +61,8 @@ It was never as rare as 3 in 51. The check excuses `in_doubt` if the destination
 was sent, even after the report, and each round ends with both posts having lost one. At `ae7e237`, a rolled-back sensor reported
 `overdue` and `in_doubt` after a final report in 6 of 12 runs, for 1 to 35 messages each, and for 24 on seed 1, of which 6 had been `delivered`.
 
-[guarantees.md](../docs/guarantees.md) states this limit, but the design has `overdue` settle as `delivered` or `expired`. The check
-should end its search for a loss at `story.reported("in_doubt")`. That fails five of the twelve runs, seed 1 among them, so it is not yet
-made, and the verdict only counts the cases.
+The check now ends its search for a loss at the report, and fails on any warning after a final report. On a record of
+`3532528` that had passed (`--seed 6 --rounds 3`), it finds 17 false `in_doubt` and 38 `overdue` after a final report.
 
 ## A retry is one message
 
@@ -93,7 +92,7 @@ The audit's first author widened its checks after failures. A second held each a
 | A cancelled message has 10 s to be `overdue`. | Looser than the design. | Gone. Partitions on separate machines then showed the delay, and the node was fixed. |
 | Doubt may take in what was accepted 60 s after a loss. | Too wide for these links. | 10 s. |
 | Newer keys may push a key out. | Looser than the design, and stated. | Only once it is a minute old. |
-| A mirror of what was in doubt, or part of a burnt file, may linger. | Nothing promises otherwise. | Kept. |
+| A mirror of what was in doubt, or part of a burnt file, may linger. | Nothing promises otherwise. | Kept for the file. The mirror's went when [mirrors began to ask](doubt-is-not-final.md). |
 
 One excuse is new: a task that ran before its device lost its disk may be served as `skipped` once its lifetime is over.
 The design wants that entry before any task is passed.

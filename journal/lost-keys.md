@@ -33,12 +33,28 @@ the retry, and the device skips it at its deadline. Tasks now list the marks of 
 The audit found a duplicate with no disk lost: a busy 128 kB node crowded a key out in 5 s. Keys of the last minute now stay,
 and the store's own levels refuse when they fill it.
 
+## Both disks
+
+I first wrote this down as impossible. Let the first try be delivered, and then both nodes lose their disks. Compare a run
+in which the crash came just before the sync. Both nodes are in the same state in the two runs, and get the same retry. It
+must be delivered in the second, so it is in the first.
+
+The proof forgot the device's application, whose position differs between the runs. The position now carries the mark,
+epoch and date of the last keyed task handed over, about 45 characters, and a node that is shown a position from a lost disk
+writes that down as a fate. An issuer that waits for each answer before it sends more retries only its last task, so one is
+usually enough. Drills 1000030521 and 1000246282 pass.
+
+| other option | fault |
+| --- | --- |
+| Put every possible retry in doubt after a loss | The application settles by id, and has never seen this one. New tasks would stall behind it. |
+| Leave the date out | A key may be used again after an hour, and the second task would be lost silently. With the date, a clock that is ahead only lets the duplicate through. |
+
 ## What cannot be closed
 
-**Both disks.** Let the first try be delivered, and then both nodes lose their disks. Compare a run in which the crash
-came just before the sync. Both nodes are in the same state in the two runs, and get the same retry. It must be
-delivered in the second, so it is in the first. The aimed search fails 4 of 40,000 seeds so, and drill 1000030521 is another.
-The checker does not excuse it.
+**Both disks, for all messages.** The argument above holds once the position is counted in. Any subset of the last 55
+minutes' keyed messages may have been delivered, and each retry must be told apart, so the position would need at least a
+bit for each of them. A position of fixed size can cover only a fixed number. It also fails if the application loses its
+position with the disk.
 
 **Small readings whose reply is lost after the node has sent it.** The node cannot know which those are, so the
 destination would need a mark for every reading of the last hour: 480,000 for the fleet. That is possible, and I did not pay for it.

@@ -24,3 +24,26 @@ fails 28 of 3,000 drills.
 - A cancelled task was reported `expired`, came back in doubt after a rollback, and ran, because the application truthfully
   said that it lacked it (drill 1000033908). Asking the issuer before each release would strand what a burnt source sent.
   Every cancelled message now gets a `skipped` entry, and the application leaves those ids out.
+
+## The issuer vouches
+
+In drill 1000080310 an issuer lost its disk, a new task ran, the device lost its disk, and a copy of an old task arrived in
+doubt. The application truthfully lacked it, and it ran after the new one. A cancelled task could run in the same way if the
+device lost its disk before the `skipped` entry was read.
+
+| option | fault |
+| --- | --- |
+| Carry the issuer's last epoch in the application's position | Epochs are random, so it shows that two differ and not which came first. |
+| Let the application decide | Ids do not show order either. |
+| Skip at once whatever the issuer has lost | It may be skipped within its lifetime with nothing to pass it. |
+| Let an issuer that has sent nothing since its loss allow the task | It may have lost two disks, with a task between them. |
+| **Run a task from doubt only if its issuer still has it open** | It takes a round trip, and a task that both ends have lost never runs. |
+
+An issuer that still has the task listed it in every later one, so none can have passed it unknown to the application. The
+device asks as soon as the task is in doubt, so the answer is usually there before the application's. The answer names the
+start that asked, since one given to a lost disk proves nothing. Only tasks are asked about: readings from a burnt source
+must not be stranded, and have no order to keep.
+
+A task that the issuer has lost holds nothing up. My first draft let it wait like any other, which would have stalled its own
+retry, and every new task once a copy had returned to the issuer and was listed. I also took a newer task from the same start as
+proof enough, which saved the round trip but let a cancelled task run.
