@@ -1,0 +1,115 @@
+//! A retry whose key was lost with the disk is still one message.
+
+use embermesh_bundle::Role::{Drone, Post};
+use embermesh_lab::sim::Harness;
+use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_node::api::Request;
+
+use crate::*;
+
+/// Node 1 has synced a message for node 2 under the key "k", and died before it could reply. Node 3 has a copy.
+fn with_a_reply_lost(class: Class) -> Harness {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    mesh.call(1, submit(envelope(2, class, Some("k"))));
+    mesh.act(1, POWER_CUT);
+    mesh.meet(1, 3, 40.0);
+    mesh
+}
+
+#[test]
+fn a_retry_after_the_key_was_lost_is_delivered_once_whichever_arrives_first() {
+    for (class, order) in [Class::Reading, Class::Task].into_iter().flat_map(|class| [(class, [1, 3]), (class, [3, 1])])
+    {
+        let mut mesh = with_a_reply_lost(class);
+        mesh.act(1, WIPE);
+        let retry = accepted(mesh.call(1, submit(envelope(2, class, Some("k")))));
+        for neighbour in order {
+            mesh.meet(2, neighbour, 40.0);
+            mesh.act(2, POWER_CUT);
+        }
+        assert_eq!((mesh.inbox(2).len(), mesh.delivered(2).len()), (1, 1), "{class} {order:?}");
+        assert_eq!((mesh.outcomes(retry), mesh.holdings(3)), (vec![Delivered], vec![]), "{class} {order:?}");
+    }
+}
+
+#[test]
+fn a_retry_of_the_last_task_that_ran_is_known_though_both_ends_have_lost_their_disks() {
+    for (after_s, runs) in [(0.0, 1), (HOUR_S, 2)] {
+        let mut mesh = with_a_reply_lost(Class::Task);
+        mesh.meet(2, 3, 40.0);
+        mesh.reading(3, 2, DAY_S);
+        mesh.meet(2, 3, 40.0);
+        for node in [2, 2, 1] {
+            mesh.act(node, WIPE);
+            mesh.run_for(90.0);
+        }
+        mesh.run_for(after_s);
+        let retry = accepted(mesh.call(1, submit(envelope(2, Class::Task, Some("k")))));
+        mesh.meet(1, 2, 40.0);
+        let tasks = mesh.delivered(2).into_iter().filter(|id| id.flow.class == Class::Task);
+        assert_eq!((tasks.count(), mesh.outcomes(retry)), (runs, vec![Delivered]));
+    }
+}
+
+#[test]
+fn a_retry_that_never_leaves_is_not_reported_expired_if_the_first_try_was_delivered() {
+    let mut mesh = with_a_reply_lost(Class::Reading);
+    mesh.meet(2, 3, 40.0);
+    mesh.act(1, WIPE);
+    let brief = Envelope { lifetime: Duration::from_secs(5), ..envelope(2, Class::Reading, Some("k")) };
+    let retry = accepted(mesh.call(1, submit(brief)));
+    mesh.run_for(10.0);
+    mesh.meet(1, 2, 40.0);
+    assert_eq!((mesh.delivered(2).len(), mesh.outcomes(retry)), (1, vec![Overdue, Delivered]));
+}
+
+#[test]
+fn a_retry_that_never_arrives_is_not_skipped_if_the_first_try_has_run() {
+    let mut mesh = with_a_reply_lost(Class::Task);
+    mesh.meet(2, 3, 40.0);
+    mesh.act(1, WIPE);
+    let brief = Envelope { lifetime: Duration::from_secs(5), ..envelope(2, Class::Task, Some("k")) };
+    let retry = accepted(mesh.call(1, submit(brief)));
+    mesh.run_for(6.0);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 40.0);
+    assert_eq!((mesh.inbox(2).len(), mesh.delivered(2)[1]), (2, next));
+    assert_eq!(mesh.outcomes(retry), [Overdue, Delivered]);
+}
+
+#[test]
+fn cancelling_a_retry_cancels_the_first_try_too() {
+    let mut mesh = with_a_reply_lost(Class::Reading);
+    mesh.act(1, WIPE);
+    let retry = accepted(mesh.call(1, submit(envelope(2, Class::Reading, Some("k")))));
+    mesh.call(1, Request::Cancel(retry));
+    mesh.meet(1, 2, 40.0);
+    mesh.meet(2, 3, 40.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(retry)), (vec![], vec![Expired]));
+}
+
+#[test]
+fn a_key_that_is_used_again_for_other_bytes_or_an_hour_later_is_a_new_message() {
+    for (body, after_s) in [(vec![8; 300], 0.0), (READING.to_vec(), HOUR_S)] {
+        let mut mesh = with_a_reply_lost(Class::Reading);
+        mesh.meet(2, 3, 40.0);
+        mesh.run_for(after_s);
+        mesh.act(1, WIPE);
+        mesh.call(1, Request::Submit(vec![Submission { envelope: envelope(2, Class::Reading, Some("k")), body }]));
+        mesh.meet(1, 2, 40.0);
+        assert_eq!(mesh.delivered(2).len(), 2);
+    }
+}
+
+#[test]
+fn the_retry_of_a_task_runs_in_its_place_when_both_ends_have_lost_their_disks() {
+    let mut mesh = with_a_reply_lost(Class::Task);
+    mesh.act(1, WIPE);
+    mesh.act(2, WIPE);
+    mesh.meet(2, 3, 90.0);
+    let retry = accepted(mesh.call(1, submit(envelope(2, Class::Task, Some("k")))));
+    let lacks = mesh.in_doubt(2);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.inbox(2).len(), mesh.outcomes(retry), mesh.holdings(2)), (1, vec![Delivered], vec![]));
+}

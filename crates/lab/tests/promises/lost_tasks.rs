@@ -1,0 +1,214 @@
+//! Tasks keep their order when the issuer, the device or both lose a disk.
+
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
+use embermesh_lab::sim::Harness;
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_node::api::Request;
+
+use crate::*;
+
+#[test]
+fn no_task_from_before_its_issuers_loss_runs_after_one_from_after_it() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let old = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    assert!(mesh.holds(3, old));
+    mesh.act(1, WIPE);
+    mesh.run_for(10.0);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(2, 3, 60.0);
+    assert!(mesh.delivered(2) == [new] && mesh.was_skipped(old));
+}
+
+#[test]
+fn no_task_from_before_its_issuers_loss_runs_after_one_that_the_device_has_forgotten() {
+    for copy_returns in [false, true] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let old = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 40.0);
+        mesh.act(1, WIPE);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        mesh.act(2, WIPE);
+        if copy_returns {
+            mesh.meet(1, 3, 120.0);
+            assert!(mesh.holds(1, old));
+        }
+        mesh.meet(2, 3, 90.0);
+        assert_eq!(mesh.in_doubt(2), [old]);
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+        mesh.meet(1, 2, 30.0);
+        let last = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        assert!(mesh.delivered(2) == [new, last] && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
+    }
+}
+
+#[test]
+fn a_task_in_doubt_runs_once_its_issuer_says_that_it_still_has_it() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let id = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, POWER_CUT);
+    mesh.act(2, WIPE);
+    mesh.meet(2, 3, 90.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![id] });
+    mesh.run_for(3.0 * HOUR_S);
+    assert_eq!(mesh.inbox(2), []);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [id]);
+}
+
+#[test]
+fn a_task_reported_expired_does_not_run_though_its_device_lost_the_cancellation_unread() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let cancelled = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.call(1, Request::Cancel(cancelled));
+    mesh.act(2, [StopApplication]);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.outcomes(cancelled), mesh.inbox(2).len()), (vec![Expired], 0));
+    mesh.act(2, [Kill, Erase, Start, StartApplication]);
+    mesh.meet(2, 3, 90.0);
+    assert_eq!(mesh.in_doubt(2), [cancelled]);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
+    mesh.meet(1, 2, 30.0);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.holdings(2)), (vec![next], vec![]));
+}
+
+#[test]
+fn a_task_in_doubt_does_not_run_while_a_lost_disks_word_that_it_expired_is_on_its_way() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Drone]);
+    let cancelled = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.call(1, Request::Cancel(cancelled));
+    mesh.act(2, [StopApplication]);
+    mesh.meet(1, 4, 30.0);
+    mesh.meet(2, 4, 30.0);
+    mesh.act(2, [Kill, Erase, Start, StartApplication]);
+    mesh.meet(2, 3, 90.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(1, 4, 30.0);
+    assert!(mesh.delivered(2).is_empty() && mesh.was_skipped(cancelled));
+}
+
+#[test]
+fn an_old_disk_at_the_issuer_reruns_nothing_and_stalls_nothing() {
+    let mut mesh = pair();
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.act(1, [Snapshot(0)]);
+    let forgotten = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    let last = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [first, forgotten, last]);
+}
+
+#[test]
+fn tasks_that_were_in_doubt_run_in_the_order_issued() {
+    let mut mesh = pair();
+    let mut tasks = Vec::new();
+    for _ in 0..6 {
+        tasks.extend([mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)]);
+        mesh.act(1, POWER_CUT);
+    }
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    let lacks = mesh.in_doubt(2);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
+    mesh.run_for(1.0);
+    assert_eq!(mesh.delivered(2), tasks);
+}
+
+/// Device 2 has lost its disk between two tasks, and has been sent both.
+fn with_the_first_in_doubt(lifetime_s: f64, issuer_restarts: bool) -> (Harness, [MessageId; 2]) {
+    let mut mesh = pair();
+    let old = mesh.task(1, 2, lifetime_s);
+    mesh.act(2, WIPE);
+    mesh.act(1, POWER_CUT.into_iter().filter(|_| issuer_restarts));
+    mesh.meet(1, 2, 30.0);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.in_doubt(2), mesh.inbox(2).len(), mesh.status(2).tasks_behind_a_gap), (vec![old], 0, 1));
+    (mesh, [old, new])
+}
+
+#[test]
+fn later_tasks_wait_for_one_in_doubt_until_it_is_settled() {
+    for (was_had, issuer_restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut mesh, [old, new]) = with_the_first_in_doubt(DAY_S, issuer_restarts);
+        let (had, lacks) = if was_had { (vec![old], vec![]) } else { (vec![], vec![old]) };
+        mesh.call(2, Request::SettleDoubt { had, lacks: lacks.clone() });
+        mesh.meet(1, 2, 30.0);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(old)), ([lacks, vec![new]].concat(), vec![InDoubt, Delivered]));
+    }
+}
+
+#[test]
+fn later_tasks_pass_one_in_doubt_when_its_lifetime_is_over_with_no_word_from_the_issuer() {
+    let (mut mesh, [old, new]) = with_the_first_in_doubt(300.0, false);
+    mesh.run_for(240.0);
+    assert_eq!(mesh.delivered(2), []);
+    mesh.run_for(5.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+    mesh.run_for(1.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![InDoubt, Overdue]));
+    assert_eq!(mesh.inbox(2)[0], Entry::Skipped(old));
+}
+
+#[test]
+fn cancelling_a_task_in_doubt_frees_those_behind_it_and_it_never_runs() {
+    let (mut mesh, [old, new]) = with_the_first_in_doubt(DAY_S, true);
+    mesh.call(1, Request::Cancel(old));
+    mesh.meet(1, 2, 30.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+    mesh.run_for(1.0);
+    assert_eq!(mesh.delivered(2), [new]);
+}
+
+#[test]
+fn tasks_in_doubt_run_in_the_order_issued_whichever_is_settled_first() {
+    let mut mesh = pair();
+    let tasks = [mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)];
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    for task in tasks.into_iter().rev() {
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![task] });
+        mesh.run_for(10.0);
+    }
+    assert_eq!(mesh.delivered(2), tasks);
+}
+
+#[test]
+fn a_task_in_doubt_is_skipped_if_the_application_had_a_later_one() {
+    let mut mesh = pair();
+    let [old, new] = [mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)];
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    mesh.call(2, Request::SettleDoubt { had: vec![new], lacks: vec![old] });
+    mesh.meet(1, 2, 30.0);
+    assert!(mesh.delivered(2).is_empty() && mesh.was_skipped(old));
+    assert_eq!(mesh.outcomes(old), [InDoubt, Expired]);
+}
+
+#[test]
+fn a_replaced_device_does_not_wait_for_a_task_whose_receipt_has_since_come() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 30.0);
+    let second = mesh.task(1, 2, DAY_S);
+    mesh.meet(2, 3, 30.0);
+    mesh.meet(1, 3, 30.0);
+    assert_eq!(mesh.outcomes(first), [Delivered]);
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![second] });
+    mesh.run_for(1.0);
+    assert_eq!(mesh.delivered(2), [first, second]);
+}

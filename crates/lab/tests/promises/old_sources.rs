@@ -1,0 +1,78 @@
+//! A source that has forgotten a final report never takes it back.
+
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
+use embermesh_lab::sim::Harness;
+use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+
+use crate::*;
+
+#[test]
+fn an_old_disk_at_the_issuer_hears_again_how_a_task_ended() {
+    let mut mesh = pair();
+    let first = mesh.task(1, 2, 60.0);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.meet(1, 2, 30.0);
+    mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 60.0);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.outcomes(first), [Delivered, Delivered]);
+}
+
+#[test]
+fn an_old_disk_at_the_source_takes_back_no_final_report_however_much_has_happened_since() {
+    for (was_delivered, restarts) in [(true, false), (false, false), (true, true)] {
+        let mut mesh = pair();
+        let first = mesh.task(1, 2, 60.0);
+        mesh.act(1, [Snapshot(0)]);
+        mesh.run_for(if was_delivered { 0.0 } else { 70.0 });
+        for _ in 0..12 {
+            mesh.task(1, 2, DAY_S);
+            mesh.meet(1, 2, 30.0);
+            mesh.task(1, 2, 5.0);
+            mesh.run_for(10.0);
+        }
+        let before = mesh.outcomes(first);
+        assert_eq!(before.last(), Some(if was_delivered { &Delivered } else { &Expired }));
+        mesh.act(1, [Kill, Restore(0), Start]);
+        mesh.run_for(1.0);
+        mesh.act(1, POWER_CUT.into_iter().filter(|_| restarts));
+        let brief = Envelope { lifetime: Duration::from_secs(5), ..envelope(2, Class::Task, Some("k")) };
+        let new = accepted(mesh.call(1, submit(brief)));
+        mesh.run_for(60.0);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!((mesh.outcomes(first), mesh.outcomes(new)), (before, vec![Overdue, Expired]));
+        assert_eq!((mesh.status(1).reports_unread, mesh.holdings(1)), (0, vec![]));
+    }
+}
+
+#[test]
+fn an_old_disk_at_the_source_still_reports_what_was_open() {
+    let mut mesh = pair();
+    let open = mesh.reading(2, 1, 100.0);
+    mesh.act(2, [Snapshot(0)]);
+    mesh.reading(2, 1, 5.0);
+    mesh.run_for(10.0);
+    mesh.act(2, [Kill, Restore(0), Start]);
+    mesh.run_for(100.0);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.outcomes(open), [Expired]);
+}
+
+#[test]
+fn a_copy_that_returns_to_its_source_casts_no_doubt_on_a_final_report() {
+    for (lifetime_s, away_s) in [(DAY_S, 0.0), (600.0, 600.0)] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let id = mesh.reading(2, 1, lifetime_s);
+        mesh.meet(2, 3, 30.0);
+        mesh.meet(1, 2, 30.0);
+        mesh.act(2, POWER_CUT);
+        mesh.act(1, WIPE);
+        mesh.meet(2, 3, 120.0);
+        assert!(mesh.holds(2, id));
+        mesh.run_for(away_s);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(mesh.outcomes(id), [Delivered]);
+    }
+}
