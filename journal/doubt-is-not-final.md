@@ -24,6 +24,9 @@ gaps, where no question can go, the pieces are sent again after two.
 My first version asked only when it happened to have a route. Nothing keeps a route to a device that sends nothing, so its
 test failed for a drone. Pieces in doubt now join the roll calls, as spares do.
 
+The exhaustive check with two upsets then found a signal sent before its sync. A relay dropped a piece on word of a doubt, took it
+again, and the signal that had waited for the first copy vouched for the second. Until then a relay never took such a piece twice.
+
 ## Part of a delivered file
 
 I took this for the same fault, but it has a cause of its own, which the simulator shows with three nodes. A holder that

@@ -69,6 +69,14 @@ fn every_schedule_with_one_upset_keeps_every_promise() {
 }
 
 #[test]
+fn a_relay_that_takes_a_task_in_doubt_twice_signals_only_for_what_it_has_synced() {
+    let (cast, wipe) = (Cast::new(&TASKS_AROUND_A_DIAMOND), (0, Upset::Wipe(3)));
+    let freezes: Schedule = play(&cast, &vec![wipe]).into_iter().filter(|&(_, upset)| upset == Upset::Freeze).collect();
+    assert!(freezes.len() > 50);
+    freezes.into_iter().for_each(|freeze| _ = play(&cast, &vec![wipe, freeze]));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn every_schedule_with_two_upsets_keeps_every_promise() {
     for scenario in SCENARIOS {

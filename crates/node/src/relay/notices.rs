@@ -120,6 +120,11 @@ impl Core {
         flow.in_doubt.add(&parked);
         flow.custody.subtract(&parked);
         self.release(id, &settled);
+        if !tally.in_doubt.is_empty() {
+            // These may come again, and a signal that waits for the old copy's sync must not vouch for the new one.
+            let signals = self.relay.signals.iter_mut().filter(|((.., terms), _)| terms.flow == id);
+            signals.for_each(|(_, pieces)| pieces.subtract(&settled));
+        }
     }
 
     /// Gives a notice to each neighbour that has to do with the `settled` pieces, except the one it came from.
