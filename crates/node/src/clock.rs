@@ -352,8 +352,8 @@ impl Clock {
             let guess_ms = theirs.filter(is_credible).unwrap_or(0).max(likeliest);
             // A wild jump since this start is less likely to be right than what the clock said before it.
             let before_jump = Some(self.guessed_ms().saturating_sub(self.caution_ms)).filter(is_credible);
-            let warn_by = before_jump.filter(|_| self.calendar.strayed && !is_credible(&likeliest));
-            self.caution_ms = guess_ms - warn_by.unwrap_or(likeliest);
+            let warn_by = before_jump.filter(|_| self.calendar.strayed && own.filter(is_credible).is_none());
+            self.caution_ms = guess_ms - warn_by.unwrap_or(likeliest).min(likeliest);
             self.guess_gaps(guess_ms);
         }
     }

@@ -226,6 +226,7 @@ impl Mesh {
         let first = (pieces_in(len) > 1).then(|| seq.saturating_sub(dice.number()));
         let order = (dice.below(2) == 0).then(|| {
             Box::new(Order {
+                follows: Vec::new(),
                 uptime_s: dice.number() as u32,
                 issued_s: dice.number() as u32,
                 after: spans(dice),

@@ -58,6 +58,8 @@ pub enum Note {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// The latest starts that issued tasks.
+    Lineage(Vec<Epoch>),
 }
 wire_enum!(Note {
     1 => Mark { version, lost_at },
@@ -79,6 +81,7 @@ wire_enum!(Note {
     17 => Fates(batch),
     18 => Outdated(epochs),
     19 => Doubted { flow, pieces },
+    24 => Lineage(starts),
 });
 
 impl Note {

@@ -108,6 +108,8 @@ impl Head {
 pub struct Order {
     /// How long the issuer had been running, which lets a device tell which of two epochs came first.
     pub uptime_s: u32,
+    /// Epochs that the issuer knows came before this one.
+    pub follows: Vec<Epoch>,
     /// The issuer's Unix time. No relay can make the task look older than this and the device's clock allow.
     pub issued_s: u32,
     /// Every earlier task to this device whose outcome the issuer did not know.
@@ -115,7 +117,7 @@ pub struct Order {
     /// Those that may be retries, each with the epoch of its span.
     pub suspects: Vec<(Option<Epoch>, Marked)>,
 }
-wire_struct!(Order { uptime_s, issued_s, after, suspects });
+wire_struct!(Order { uptime_s, follows, issued_s, after, suspects });
 
 /// A marked message, as another message describes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

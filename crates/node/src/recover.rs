@@ -14,7 +14,7 @@ use crate::flow::{Flow, Held};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece};
-use crate::outbox::{Outbox, unanswered};
+use crate::outbox::{Lineage, Outbox, unanswered};
 use crate::piece::{Mark, NO_SHARE};
 use crate::relay::Relay;
 use crate::status::{Counters, Holding};
@@ -223,6 +223,7 @@ impl Core {
                 }
                 None => self.vault.erase(twins),
             },
+            Note::Lineage(starts) => self.outbox.lineage = Lineage::recovered(starts, twins),
             Note::Keys(batch) => self.outbox.keys.recover(batch, twins),
             Note::Fates(batch) => self.inbox.fates.recover(batch, twins),
             Note::Awaited(awaited) => {

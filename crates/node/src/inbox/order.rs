@@ -186,7 +186,8 @@ impl Core {
     /// on monotonic clocks or confirmed gaps are used, so a wrong clock can delay the answer but not change it.
     fn epoch_is_newest(&self, id: FlowId, order: &Order, task: Stamp) -> Option<bool> {
         let Some((last, _)) = self.inbox.issuers.get(&id.source) else { return Some(true) };
-        if last.epoch == id.epoch || order.after.iter().any(|span| span.epoch == Some(last.epoch)) {
+        let mut earlier = order.after.iter().filter_map(|span| span.epoch).chain(order.follows.iter().copied());
+        if last.epoch == id.epoch || earlier.any(|epoch| epoch == last.epoch) {
             return Some(true);
         }
         let (last_age, age) = self.clock.ages_together(last.task, task);

@@ -137,7 +137,9 @@ impl Core {
     pub fn draft(&mut self, to: NodeId, class: Class, lifetime: Duration, len: u64) -> Result<Draft, Refusal> {
         let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
         let order = (class == Class::Task).then(|| self.order_for(flow)).transpose()?.map(Box::new);
-        let extra = order.as_ref().map_or(0, |order| (12 * order.after.len() + 24 * order.suspects.len()) as u64);
+        let extra = order
+            .as_ref()
+            .map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len() + 24 * order.suspects.len()) as u64);
         self.admit_own(flow, len + pieces_in(len) * (PIECE_OVERHEAD + extra))?;
         self.room_to_note(BATCH_BYTES.min(self.outbox.keys.unwritten_bytes() + 64))?;
         let floor = self.outbox.floor(flow, self.flows.get(&flow).map(|flow| &flow.held));

@@ -2,6 +2,7 @@
 
 mod accept;
 mod awaited;
+mod lineage;
 mod outcomes;
 mod predecessors;
 mod reports;
@@ -21,6 +22,7 @@ use crate::vault::Twins;
 pub use accept::Draft;
 pub use awaited::Awaited;
 use awaited::Inquiry;
+pub use lineage::Lineage;
 pub use retries::unanswered;
 use upload::{Gathering, Upload};
 
@@ -39,6 +41,7 @@ pub struct Outbox {
     pub keys: Keys<MessageId>,
     /// There was a start before this one, of which the disk may have lost all or part.
     pub has_a_past: bool,
+    pub lineage: Lineage,
     uploads: BTreeMap<MessageId, Upload>,
     gatherings: BTreeMap<MessageId, Gathering>,
     gatherings_begun: u64,
@@ -63,6 +66,7 @@ impl Outbox {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
             has_a_past: false,
+            lineage: Lineage::default(),
             uploads: BTreeMap::new(),
             gatherings: BTreeMap::new(),
             gatherings_begun: 0,

@@ -52,7 +52,8 @@ impl Core {
             return Err(Refusal::TooManyUnsettled);
         }
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
-        Ok(Order { uptime_s: self.clock.uptime().as_secs() as u32, issued_s, after, suspects })
+        let (uptime_s, follows) = (self.clock.uptime().as_secs() as u32, self.extend_lineage());
+        Ok(Order { uptime_s, follows, issued_s, after, suspects })
     }
 
     /// A device that has lost its disk waits for all that `doubted` tasks list. Some of that has been settled since,
