@@ -33,3 +33,8 @@ I took this for the same fault, but it has a cause of its own, which the simulat
 missed the receipt starts to send a file to the replaced post. It then hears the old disk's notice from behind, and drops
 the rest. Notices were never passed to their own destination, so the post kept the beginning. Such a notice is now passed on
 if it stops a message of several pieces, and the post drops what is not whole.
+
+A new seed (`--seed 24 --rounds 3`) then failed in a third way. The copy of a post's disk had part of a file, the rest arrived, and
+the post returned on the copy. Nobody held the file any more, so no notice moved. The source cannot say what became of a flow of
+which it holds nothing, so a destination that finds its disk old now drops what is unfinished on it. That costs a second transfer at most,
+as an empty disk would.

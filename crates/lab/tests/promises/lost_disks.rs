@@ -135,6 +135,24 @@ fn a_destination_drops_the_start_of_a_file_that_its_lost_disk_had_delivered() {
 }
 
 #[test]
+fn an_old_disk_keeps_no_part_of_a_file_that_was_finished_since_and_gets_one_that_was_not() {
+    for was_finished in [true, false] {
+        let mut mesh = pair();
+        let id = mesh.send(2, 1, Class::Bulk, &[7; 1_000_000], DAY_S).unwrap();
+        mesh.connect(1, 2);
+        assert!(mesh.run_until(60.0, |mesh| mesh.holds(1, id)));
+        mesh.run_for(3.0);
+        mesh.act(1, [Snapshot(0)]);
+        mesh.send(2, 1, Class::Alert, b"fire", DAY_S).unwrap();
+        mesh.run_for(if was_finished { 30.0 } else { 1.0 });
+        mesh.act(1, [Kill, Restore(0), Start]);
+        assert!(mesh.holds(1, id));
+        mesh.run_for(60.0);
+        assert_eq!((mesh.holds(1, id), mesh.in_doubt(1).contains(&id)), (!was_finished, !was_finished));
+    }
+}
+
+#[test]
 fn messages_in_doubt_leave_their_destination_room_for_its_own() {
     let mut mesh = with_small_stores(&[Post, Sensor], &[1]);
     let waiting = mesh.readings(2, 1, 600);

@@ -9,7 +9,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use crate::api::Refusal;
 use crate::clock::Stamp;
 use crate::core::{Core, flows_to};
-use crate::flow::Held;
+use crate::flow::{Flow, Held};
 use crate::notes::{FORMAT_VERSION, Note};
 use crate::piece::Span;
 use crate::wire::{MOST_RANGES, Notice};
@@ -35,10 +35,21 @@ impl Core {
     pub fn hear_former_self(&mut self, notice: &Notice) {
         let id = notice.flow;
         let Some(flow) = self.flows.get(&id).filter(|_| self.inbox.lost_at.is_some()) else { return };
-        let mut parts = flow.held.intersection(&notice.tally.closed());
-        flow.whole_messages(&flow.held).for_each(|whole| parts.remove(whole.onward()));
+        let parts = parts_in(flow).intersection(&notice.tally.closed());
         if !parts.is_empty() && self.keyring.is_genuine_notice(notice) {
             self.release(id, &parts);
+        }
+    }
+
+    /// The same may be true of whatever is unfinished on an old disk. If not, it is sent again, as to an empty one.
+    pub(super) fn drop_old_parts(&mut self) {
+        let started_at = self.clock.start_stamp().at;
+        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+            let flow = self.flows.entry(id).or_default();
+            let is_old = |held: &&Held| held.stamp.at < started_at;
+            let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
+            flow.discard(&parts, &mut self.vault);
+            self.take_up_again(id, &parts);
         }
     }
 
@@ -181,4 +192,11 @@ impl Core {
             true
         })
     }
+}
+
+/// The pieces of messages that are not whole.
+fn parts_in(flow: &Flow) -> Ranges {
+    let mut parts = flow.held.clone();
+    flow.whole_messages(&flow.held).for_each(|whole| parts.remove(whole.onward()));
+    parts
 }

@@ -29,6 +29,7 @@ impl Core {
         if let Some(position) = read.from.filter(|&position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
+            self.drop_old_parts();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
             position.last_task.inspect(|task| self.recall_last_task(task));
         }

@@ -27,7 +27,7 @@ impl Core {
     }
 
     /// The successor for `pieces` is gone. Those that were evicted since go back to whoever handed them over.
-    pub(super) fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
+    pub fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         flow.take_custody(&pieces.intersection(&flow.held), || self.relay.new_round());
         flow.vetted.subtract(pieces);
