@@ -60,6 +60,9 @@ impl Meeting {
         if has_data {
             self.credit.spend(now, number, bytes);
             radio.airtime.sent_data(channel.airtime(bytes), lowest == Some(Lane::Normal));
+            if radio.keeps_queue_short {
+                radio.airtime.space_out(now, channel.airtime(bytes), self.recovery.queueing());
+            }
         }
         let wants = self.ask(now, number, index, &channel);
         if has_data && credited && wants.is_some() {

@@ -77,6 +77,11 @@ impl Recovery {
         self.round_trip.map_or(Duration::ZERO, |round_trip| round_trip.min)
     }
 
+    /// How much longer than the shortest a round trip now takes.
+    pub fn queueing(&self) -> Duration {
+        self.round_trip.map_or(Duration::ZERO, |round_trip| round_trip.smoothed.saturating_sub(round_trip.min))
+    }
+
     /// How long a prompt answer can take.
     pub fn timeout(&self, channel: &Channel) -> Duration {
         let slack = Duration::from_nanos(4 * channel.frame).max(Duration::from_millis(10));

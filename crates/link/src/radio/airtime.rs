@@ -59,6 +59,8 @@ pub struct Airtime {
     /// When this node's backlog will have stalled, unless another frame of it follows.
     stalls_at: Nanos,
     sent_since_grant: Nanos,
+    /// No frame of a backlog goes sooner.
+    spaced_until: Nanos,
     /// Urgent airtime that has gone ahead of its turn since anything else had one.
     rushed: Nanos,
 }
@@ -80,6 +82,7 @@ impl Airtime {
             tide: Tide::default(),
             stalls_at: 0,
             sent_since_grant: 0,
+            spaced_until: 0,
             rushed: 0,
         };
         airtime.allow_for(now, Duration::ZERO);
@@ -162,6 +165,18 @@ impl Airtime {
         self.stalls_at = nanos(now) + self.channel.frame * 3 / 2;
     }
 
+    /// Leaves a gap after a frame that is being passed on, if round trips show `queueing` on the way to its receiver.
+    ///
+    /// Frames that wait for a busy receiver stand ahead of any task. A relay sends for half of the time at most, so gaps
+    /// as long as a frame cost it little.
+    pub fn space_out(&mut self, now: Instant, airtime: Nanos, queueing: Duration) {
+        let frame = self.channel.frame;
+        let excess = (queueing.as_nanos() as Nanos).saturating_sub(frame * 3 / 2).min(3 * frame);
+        if excess > 0 && frame > QUEUE_AHEAD && !self.channel.is_slow() && self.tide.holds_more_than(frame) {
+            self.spaced_until = nanos(now) + airtime + airtime * excess / (3 * frame);
+        }
+    }
+
     /// Whether this node's own data goes before another grant for `lane`.
     pub fn owes_sending(&self, lane: Lane) -> bool {
         let batch = self.channel.batch_airtime();
@@ -190,7 +205,7 @@ impl Airtime {
 
     pub fn normal_gate(&self) -> Instant {
         let booked = if self.tide.is_ebbing() { 0 } else { self.booked };
-        instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.used).max(booked))
+        instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.used).max(booked).max(self.spaced_until))
     }
 
     pub fn grant_gate(&self, lane: Lane) -> Instant {

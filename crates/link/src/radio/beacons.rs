@@ -14,6 +14,10 @@ const QUICK_INTERVAL: Duration = Duration::from_secs(1);
 /// A hub whose radio is filled by beacons can never say so, and its callers cannot tell that from being alone. So each
 /// keeps to a part of the radio that leaves gaps between 200 of them. It slows carriers below 50 kbit/s only.
 const QUICK_STRETCH: u32 = 208;
+/// A larger crowd than that is mended by time: one who hears nobody takes less of the radio in proportion to how many
+/// of these have passed, down to a quarter.
+const SOLITUDE: Duration = Duration::from_secs(90);
+const MOST_SOLITUDES: f32 = 4.0;
 const SENSOR_INTERVAL: Duration = Duration::from_secs(5);
 /// A sensor that hears nobody has the most to gain, and two of its beacons then fall within any 8 s.
 const LONE_SENSOR_INTERVAL: Duration = Duration::from_millis(3600);
@@ -30,6 +34,8 @@ const SENSOR_BYTES_PER_S: u32 = 35;
 pub struct Beacons {
     pub due: Instant,
     sent_at: Instant,
+    /// When the last beacon went out with somebody in earshot.
+    had_company_at: Instant,
     /// What the last beacon promised.
     pub interval: Level,
     is_sensor: bool,
@@ -46,6 +52,7 @@ impl Beacons {
         Self {
             due: now,
             sent_at: now,
+            had_company_at: now,
             interval: tenths(if is_sensor { SENSOR_INTERVAL } else { quick_interval(channel) }),
             is_sensor,
             // Nothing is known of the crowd yet, and all of it may be starting too.
@@ -98,7 +105,10 @@ impl Beacons {
 
     /// Sets the time of the next beacon. `jitter` is from 0 to 1; it keeps neighbours out of step.
     pub fn schedule(&mut self, now: Instant, channel: &Channel, crowd: u32, jitter: f32) {
-        let shortest = self.shortest(now, channel, crowd);
+        if crowd > 0 {
+            self.had_company_at = now;
+        }
+        let shortest = self.shortest(now, channel, crowd).max(self.solitary(now, channel));
         let settled =
             shortest.max(if self.is_sensor { self.thrifty(now, channel, crowd) } else { quick_interval(channel) });
         let hurried = self.hurried.map(|hurried| hurried.max(shortest)).filter(|hurried| *hurried < settled);
@@ -110,6 +120,11 @@ impl Beacons {
 
     fn shortest(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
         bearable_interval(channel, crowd.max(self.any_crowd.get(now)))
+    }
+
+    fn solitary(&self, now: Instant, channel: &Channel) -> Duration {
+        let solitudes = (now - self.had_company_at).div_duration_f32(SOLITUDE).min(MOST_SOLITUDES);
+        (Duration::from_nanos(channel.airtime(CALL_BYTES)) * QUICK_STRETCH).mul_f32(solitudes)
     }
 
     fn thrifty(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {

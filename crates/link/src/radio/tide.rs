@@ -22,6 +22,10 @@ impl Tide {
         self.is_ebbing
     }
 
+    pub fn holds_more_than(&self, airtime: Nanos) -> bool {
+        self.intake > airtime
+    }
+
     pub fn took_in(&mut self, airtime: Nanos) {
         self.intake = (self.intake + airtime).min(MOST_INTAKE);
         self.is_ebbing |= self.intake > STOCK + SWING;

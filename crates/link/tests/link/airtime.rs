@@ -219,3 +219,19 @@ fn a_lone_record_costs_one_frame_and_one_acknowledgement() {
         assert_eq!(unicast.map(|datagram| datagram.bytes.len()).collect::<Vec<_>>(), [112, 11]);
     }
 }
+
+#[test]
+fn an_urgent_record_passes_a_backlog_on_a_chain_of_sensors() {
+    let mut mesh = Mesh::new(1);
+    (0..=10).for_each(|_| _ = mesh.add(Role::Sensor, &[FIELD]));
+    (0..10).for_each(|node| mesh.connect(node, node + 1, 0.0..FOREVER, 0.02));
+    (1..10).for_each(|node| mesh.nodes[node].relays.extend([(node - 1, node + 1), (node + 1, node - 1)]));
+    mesh.run_until(10.0);
+    mesh.flood(0, 1, Lane::Normal);
+    for tenths in (300..900).step_by(3) {
+        mesh.run_until(f64::from(tenths) / 10.0);
+        mesh.send(10, 9, Lane::Urgent, 200, 1);
+    }
+    within("median wait", quantile(&mesh.nodes[0].waits(Lane::Urgent), 0.5), ..0.3);
+    within("share of the rate", 8.0 * mesh.nodes[10].bytes_from(9, 30.0..90.0) as f64 / 60e6, 0.35..);
+}

@@ -71,3 +71,19 @@ fn a_crowd_that_cannot_hear_a_hub_does_not_stop_it_sending() {
     mesh.run_until(90.0);
     assert_eq!(mesh.nodes[1].received.len(), 10);
 }
+
+#[test]
+fn a_hub_gets_through_to_a_crowd_whose_beacons_alone_fill_its_radio() {
+    for (seed, crowd @ (profile, role, count)) in
+        (0..).zip([(SLOWEST, Role::Drone, 260), (SLOW, Role::Drone, 400), (SLOWEST, Role::Sensor, 500)])
+    {
+        let mut mesh = hub_and_neighbour(seed, profile);
+        add_crowd(&mut mesh, crowd, 0.0, 0.02);
+        mesh.run_until(1200.0);
+        mesh.usage();
+        mesh.run_until(1300.0);
+        let case = format!("{count} of {role:?} at {} bit/s", profile.rate_bps);
+        assert_eq!(mesh.nodes[0].met.len(), count + 1, "{case}");
+        within(&format!("{case}, busiest"), busiest(&mesh.usage()), ..0.9);
+    }
+}
