@@ -71,3 +71,23 @@ savings. Halving the link's bytes took it only from 1.68 to 1.63, so the link is
 The link is about 30% of `sim` on fleet-day: 8% AES, 3% BLAKE3 for beacons, some Diffie-Hellman, and the rest spread
 thin, with no function above 2%. The change of cipher is no saving, since full frames cost what small ones gain. Only
 fewer datagrams will make it much faster.
+
+## What is left to cut
+
+A later count, on seed 1 of each, in MB:
+
+| | fire-day | copy-pressure |
+| --- | --- | --- |
+| headers and tags of frames with data | 21.5 | 5.2 |
+| beacons | 14.2 | 1.3 |
+| bare acknowledgements | 12.4 | 2.6 |
+| repeats of lost frames | 9.9 | 1.1 |
+| adverts, searches, roll calls and trails | 8.1 | 1.4 |
+| in flight when a meeting ended | 3.9 | 1.1 |
+| probes | 3.9 | 0.9 |
+| handshakes and greetings | 2.5 | 1.6 |
+| all on air | 585 | 98 |
+
+No kind is more than 5% of the whole. [Abandoning stalled links](stalls-and-trails.md) saved 0.7 MB of probes. Acknowledging gossip at leisure saved
+1.5 MB, but would hold up a route for half a second at each loss, and was dropped. Adverts have no one cause: new routes, new serials and
+retractions each make a quarter to a third.

@@ -47,10 +47,14 @@ How the hub makes room, in runs of 20:
   better, and with 1 s of delay the busiest window rose.
 - *Probing at once on a repeated answer.* The guess was that stragglers had been forgotten by the hub. It helped a little.
   The spacing of probes at both ends was the larger cause.
-- *Slowing a node that has long been alone.* Not built. It would let any crowd recover, but every carrier between
-  two sites is alone, and would find the next one later.
+
+## Crowds beyond 208
+
+250 carriers at 20 kbit/s still silenced the hub in 13 to 19 runs of 20. Now a node's share falls once it has been alone for 90 s, to a quarter after
+six minutes. We had feared for carriers between two sites, but on slow-day seeds 1 to 8 the readings' ratio stayed at 1.615. The hub meets 260 carriers in
+280 s, where it had met none after 1,300.
 
 ## What is left
 
 A hub that is 88% busy has no room for a burst that it cannot foresee. With a backlog both ways, 200 strangers take it
-over 90% in 2 to 10 runs of 20, and in 14 with 1 s of delay. 250 carriers at 20 kbit/s silenced the hub in 13 to 19 runs of 20.
+over 90% in 2 to 10 runs of 20, and in 14 with 1 s of delay.

@@ -86,3 +86,12 @@ flap takes 280 s on average and 285 at worst, so about half of all seeds meet th
 no headers above the link, takes 269 s. With all four links up the middle relay is 80% busy, because each neighbour
 is sometimes in a batch with its other side. Cuts and loss take 4% of the frames. No constant moves the mean by more
 than a second.
+
+## Longer turns for files
+
+A turn of 40 ms held two pieces of a file, each pair with its own header and custody signal. Turns of 100 ms took flap from 280.5 s to 278.1
+on 18 seeds, and the worst from 285 to 283. Three still miss the target.
+
+None of these gained another second: a stock that suits each relay's place in the chain, sending as soon as granted credit goes unused, larger
+batches, faster probes and deeper savings. A table of each link's rate in each combination shows why. The middle relay idles
+while its neighbour takes in, but that neighbour needs nearly all of those spells for its own intake.
