@@ -4,14 +4,12 @@
 //! the rest has been refused. Above the highest level there is room only for bookkeeping, which is what lets a
 //! full node record releases and recover.
 
-use std::time::Duration;
-
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_store::Full;
 
 use crate::api::Refusal;
 use crate::core::{Core, flows_to};
-use crate::flow::{Dealing, Flow};
+use crate::flow::Flow;
 use crate::wire::Purpose;
 
 /// Levels, in percent of the store.
@@ -30,14 +28,12 @@ const URGENT: u64 = 91;
 const FILLS_A_GAP: u64 = 94;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
+const FRONT_SHARE: u64 = 20;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
 /// What a trickle leaves for a question to its destination.
 const QUESTION_BYTES: u64 = 256;
 const RECENT_MS: u64 = 30_000;
-const ANSWERED_WITHIN: Duration = Duration::from_secs(5);
-/// Each frame that is lost on the way there or back costs one or two.
-const ROUND_TRIPS_TO_ANSWER: u32 = 12;
 
 /// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,8 +87,10 @@ impl Core {
                 || (id.class == Class::Control && (ends_here || is_on_its_way))
             {
                 self.fits(FILLS_A_GAP, bytes)
-            } else if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&self.unsent(flow))) {
+            } else if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&unsent(flow))) {
                 self.fits(level.max(PASSING), bytes)
+            } else if is_on_its_way && self.is_near_the_front(id, first) {
+                self.fits(MIRRORS, bytes)
             } else {
                 Err(full)
             }
@@ -151,7 +149,10 @@ impl Core {
 
     /// How full the store may be for a neighbour's pieces.
     fn level_for(&self, id: FlowId, purpose: Purpose) -> u64 {
-        let flow_bytes = self.flows.get(&id).map_or(0, |flow| flow.bytes);
+        // Spares make way, so they do not count against a flow that is at its share.
+        let is_at_its_share = |flow: &Flow| flow.bytes >= self.share(ONE_FLOW_SHARE) && purpose == Purpose::Forward;
+        let counted = |flow: &Flow| if is_at_its_share(flow) { flow.bytes_of(&flow.owed()) } else { flow.bytes };
+        let flow_bytes = self.flows.get(&id).map_or(0, |flow| counted(flow));
         let ends_here = id.destination == self.me;
         match purpose {
             Purpose::Copy if !ends_here => COPIES,
@@ -175,22 +176,21 @@ impl Core {
             return flow.held.last().is_none_or(|last| first < last) || is_mid_message(flow, first);
         }
         // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.
-        let completes = is_mid_message(flow, first) && flow.active().first().is_none_or(|lowest| first < lowest);
-        is_on_its_way && (completes || self.unsent(flow).first().is_some_and(|lowest| first < lowest))
+        let completes = || {
+            let oldest = flow.custody.first().and_then(|seq| flow.get(seq));
+            is_mid_message(flow, first) && oldest.is_none_or(|held| first < held.onward().end)
+        };
+        is_on_its_way && unsent(flow).first().map_or_else(completes, |lowest| first < lowest)
     }
 
-    /// What waits here to be passed on. An offer to a neighbour that keeps refusing does not mean that it is going.
-    fn unsent(&self, flow: &Flow) -> Ranges {
-        let is_refusing = |one: &&Dealing| {
-            let round_trip = self.neighbours.get(&one.peer).map_or(Duration::ZERO, |neighbour| neighbour.round_trip);
-            let answered_by =
-                one.retry_at[Purpose::Forward as usize] + ANSWERED_WITHIN + ROUND_TRIPS_TO_ANSWER * round_trip;
-            one.refusals > 0 && self.now() < answered_by
-        };
-        flow.dealings
-            .iter()
-            .filter(is_refusing)
-            .fold(flow.active(), |all, one| all.union(&one.open(Purpose::moves_custody)))
+    /// Whether `first` would overtake pieces that wait here, with few ahead of it. Otherwise a gap would be filled
+    /// one piece to the round trip, since each piece that comes is the lowest until it has been offered on.
+    fn is_near_the_front(&self, id: FlowId, first: u64) -> bool {
+        self.flows.get(&id).filter(|_| id.class == Class::Task).is_some_and(|flow| {
+            let mut later = unsent(flow);
+            let ahead = later.extract(&(0..first).into());
+            !later.is_empty() && flow.bytes_of(&ahead) < self.share(FRONT_SHARE)
+        })
     }
 
     fn bytes_in_doubt(&self) -> u64 {
@@ -250,6 +250,12 @@ impl Core {
             Ok(())
         }
     }
+}
+
+/// What waits here to be passed on. To offer again what was refused does not mean that it is going.
+fn unsent(flow: &Flow) -> Ranges {
+    let refused_before = flow.dealings.iter().map(|one| one.open(Purpose::moves_custody).intersection(&one.refused));
+    refused_before.fold(flow.active(), |all, pieces| all.union(&pieces))
 }
 
 /// Whether `first` belongs to a message of which part is here, and stays until the whole has been delivered.

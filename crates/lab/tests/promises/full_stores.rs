@@ -149,3 +149,21 @@ fn a_source_full_of_tasks_for_an_unreachable_device_still_sends_readings() {
     mesh.run_for(10.0);
     assert_eq!(mesh.received(2), [reading]);
 }
+
+#[test]
+fn large_tasks_stream_through_a_small_relay_on_a_long_link() {
+    for seed in 1..=10 {
+        let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
+        workload.nodes[1].storage_bytes = 128_000;
+        workload.nodes[2].storage_bytes = 256_000;
+        workload.seed = seed;
+        workload.radios[0].delay_ms = 300.0;
+        let mut mesh = Harness::of(workload, Default::default());
+        let tasks = [(); 6].map(|()| mesh.send(1, 3, Class::Task, &[7; 65_536], DAY_S).unwrap());
+        mesh.meet(1, 2, 30.0);
+        mesh.connect(1, 2);
+        mesh.connect(2, 3);
+        mesh.run_for(90.0);
+        assert_eq!(mesh.delivered(3), tasks, "seed {seed}");
+    }
+}

@@ -45,6 +45,8 @@ pub struct Dealing {
     pub enquired: Fleeting,
     /// It will not carry anything below this, which it believes delivered.
     pub stale_below: Seq,
+    /// It had no room to take custody of these, and has not asked for them since.
+    pub refused: Ranges,
     pub retry_at: [Instant; Purpose::COUNT],
     pub refusals: u8,
     pub watched: bool,
@@ -65,6 +67,7 @@ impl Dealing {
             curious: Fleeting::default(),
             enquired: Fleeting::default(),
             stale_below: 0,
+            refused: Ranges::default(),
             retry_at: Default::default(),
             refusals: 0,
             watched: false,
@@ -87,6 +90,11 @@ impl Dealing {
     /// The pieces whose custody it has taken from this node, or has been asked to take.
     pub fn handed_on(&self) -> Ranges {
         self.open(Purpose::moves_custody).union(&self.succeeds)
+    }
+
+    /// Whether it has refused something for this purpose, and taken nothing since.
+    pub fn has_refused(&self, purpose: Purpose) -> bool {
+        self.refusals > 0 && self.retry_at[purpose as usize] > Instant::ZERO
     }
 
     /// Ends whatever transfers `pieces` are in.

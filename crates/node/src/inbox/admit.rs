@@ -132,7 +132,7 @@ impl Core {
         for first in self.waiting(id, usize::MAX) {
             let Some((body, _)) = self.read_pieces(id, first.onward()) else { continue };
             // The room is checked on both sides, since obeying can use some.
-            if self.can_amend(id, 256) && self.obey_control(id.source, &body, first.stamp) && self.can_amend(id, 1) {
+            if self.can_amend(id, 32) && self.obey_control(id.source, &body, first.stamp) && self.can_amend(id, 1) {
                 self.amend(id, |tally| tally.delivered.insert(first.onward()));
             } else {
                 done = false;

@@ -18,6 +18,7 @@ impl Core {
         *offered_bytes = offered_bytes.saturating_sub(answer.offered_bytes.into());
         self.link_calls.push(LinkCall::Wake(from, lane));
         let flow = self.flows.get_mut(&id)?;
+        let held = answer.refused.as_ref().map(|_| flow.held.clone()).unwrap_or_default();
         let dealing = flow.dealing_mut(from)?;
         if purpose.moves_custody() && round != dealing.round {
             return None;
@@ -32,8 +33,16 @@ impl Core {
         let refused = answer.refused.map(|(reason, pieces)| (reason, transfer.open.extract(&pieces)));
         let refused = refused.filter(|(_, pieces)| !pieces.is_empty());
         transfer.wanted = transfer.wanted.intersection(&transfer.open);
+        if purpose.moves_custody() {
+            dealing.refused.subtract(&answer.wanted);
+            if let Some((Reason::StoreFull | Reason::DiskFull, pieces)) = &refused {
+                dealing.refused = dealing.refused.intersection(&held).union(pieces);
+            }
+        }
         if let Some((reason, _)) = refused {
-            dealing.refusals = dealing.refusals.saturating_add(1);
+            // All that was under way at the first refusal is refused with it, and that says nothing new.
+            dealing.refusals =
+                dealing.refusals.saturating_add(u8::from(now >= dealing.retry_at[purpose as usize])).max(1);
             dealing.retry_at[purpose as usize] = now + backoff(purpose, reason, dealing.refusals);
             let is_full = matches!(reason, Reason::StoreFull | Reason::DiskFull);
             self.counters.custody_refused_by_neighbours += u64::from(is_full);

@@ -132,7 +132,9 @@ impl<'a> Outlook<'a> {
                 return None;
             }
             let unasked = self.needing_no_offer(dealing, tier, purpose, &pieces);
-            let (errand, pieces) = if unasked.is_empty() { (Errand::Offer, pieces) } else { (Errand::Send, unasked) };
+            // A later task that went first could take the room that the earlier one needs.
+            let must_offer = unasked.is_empty() || (tier == Tier::Urgent && unasked.first() > pieces.first());
+            let (errand, pieces) = if must_offer { (Errand::Offer, pieces) } else { (Errand::Send, unasked) };
             Some(Step { errand, purpose, pieces, min_age })
         };
         let custody = || {
@@ -155,6 +157,7 @@ impl<'a> Outlook<'a> {
     fn needing_no_offer(&self, dealing: Option<&Dealing>, tier: Tier, purpose: Purpose, pieces: &Ranges) -> Ranges {
         let flow = self.flow;
         match purpose {
+            _ if dealing.is_some_and(|dealing| dealing.has_refused(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
             Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.unshared),
             Purpose::Forward => {
