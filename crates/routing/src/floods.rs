@@ -18,6 +18,8 @@ const OLDEST: Duration = Duration::from_secs(25);
 const SEARCHES_REMEMBERED_FOR: Duration = Duration::from_secs(30);
 /// Short, because a node whose clock is wrong calls out of step, and is not heard while an earlier call is remembered.
 const CALLS_REMEMBERED_FOR: Duration = Duration::from_secs(12);
+/// An answer may come from as far as a call can go, so the way back is kept for longer than the call.
+const ANSWER_AWAITED_FOR: Duration = Duration::from_secs(30);
 /// A call that is younger by this than one that was answered is no echo of it: the answer has been lost since.
 const NEW_CALL_AFTER: Duration = Duration::from_secs(5);
 /// So that floods are forgotten in batches, and not each on a timer of its own.
@@ -88,6 +90,8 @@ pub(crate) struct Call {
 pub(crate) struct Floods {
     pub searches: BTreeMap<SeekId, Search>,
     pub calls: BTreeMap<NodeId, Call>,
+    /// For each call that was forgotten unanswered: when it was heard, and where it had reached.
+    lapsed: BTreeMap<NodeId, (Instant, SmallVec<[NodeId; 4]>)>,
     forget_at: Option<Instant>,
     last_heard: Option<Instant>,
 }
@@ -129,6 +133,25 @@ impl Floods {
         true
     }
 
+    pub fn is_called(&self, destination: NodeId) -> bool {
+        self.calls.contains_key(&destination) || self.lapsed.contains_key(&destination)
+    }
+
+    /// Ends the calls for `destination`, and returns the neighbours that still wait for their answer.
+    pub fn answer_calls(&mut self, destination: NodeId) -> SmallVec<[NodeId; 4]> {
+        let mut waiting = SmallVec::new();
+        if let Some(call) = self.calls.get_mut(&destination).filter(|call| !call.is_answered) {
+            call.is_answered = true;
+            waiting.clone_from(&call.wave.reached);
+        }
+        for peer in self.lapsed.remove(&destination).into_iter().flat_map(|(_, reached)| reached) {
+            if !waiting.contains(&peer) {
+                waiting.push(peer);
+            }
+        }
+        waiting
+    }
+
     pub fn any_stand(&self, now: Instant) -> bool {
         self.last_heard.is_some_and(|at| now - at < STANDS_FOR)
     }
@@ -148,10 +171,17 @@ impl Floods {
     pub fn forget_old(&mut self, now: Instant) {
         if self.forget_at.is_some_and(|at| at <= now) {
             self.searches.retain(|_, search| now - search.wave.heard_at < SEARCHES_REMEMBERED_FOR);
-            self.calls.retain(|_, call| now - call.wave.heard_at < CALLS_REMEMBERED_FOR);
+            let old = self.calls.extract_if(.., |_, call| now - call.wave.heard_at >= CALLS_REMEMBERED_FOR);
+            for (destination, Call { wave, .. }) in old.filter(|(_, call)| !call.is_answered) {
+                if self.lapsed.len() < MOST_CALLS {
+                    self.lapsed.insert(destination, (wave.heard_at, wave.reached));
+                }
+            }
+            self.lapsed.retain(|_, (heard_at, _)| now - *heard_at < ANSWER_AWAITED_FOR);
             let searches = self.searches.values().map(|search| search.wave.heard_at + SEARCHES_REMEMBERED_FOR);
             let calls = self.calls.values().map(|call| call.wave.heard_at + CALLS_REMEMBERED_FOR);
-            self.forget_at = searches.chain(calls).min().map(|at| at + FORGET_LATE_BY);
+            let lapsed = self.lapsed.values().map(|(heard_at, _)| *heard_at + ANSWER_AWAITED_FOR);
+            self.forget_at = searches.chain(calls).chain(lapsed).min().map(|at| at + FORGET_LATE_BY);
         }
     }
 

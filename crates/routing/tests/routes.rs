@@ -200,6 +200,17 @@ fn the_answer_to_a_roll_call_stops_it_near_its_caller() {
 }
 
 #[test]
+fn the_answer_to_a_roll_call_comes_back_from_as_far_as_the_call_goes() {
+    for trucks in [150, 200, 250, 300] {
+        let mut mesh = convoy(trucks);
+        let furthest = 2 * trucks - 1;
+        mesh.routers[0].seek(NodeId(furthest), false, Zeal::Patient, mesh.now);
+        mesh.run_for(50);
+        assert!(mesh.leads(0, furthest), "{trucks} hops");
+    }
+}
+
+#[test]
 fn a_search_crosses_a_link_that_comes_just_after_it() {
     let mut mesh = convoy(6);
     mesh.toggle(2, 3, 400);

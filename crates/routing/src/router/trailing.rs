@@ -45,7 +45,7 @@ impl Router {
     }
 
     pub(super) fn hear_trail(&mut self, hop: Hop, destination: NodeId, answers: Option<SeekId>, now: Instant) {
-        let was_asked_for = answers.is_some() || self.floods.calls.contains_key(&destination);
+        let was_asked_for = answers.is_some() || self.floods.is_called(destination);
         if destination == self.me || (!was_asked_for && self.trails.is_full()) {
             return;
         }
@@ -63,13 +63,8 @@ impl Router {
             self.answer(back, destination, answers, now);
         }
         // Nobody knows who made a roll call, so its answer goes wherever it went, and overtakes it.
-        let call = self.floods.calls.get_mut(&destination).filter(|call| !call.is_answered);
-        let reached = call.map(|call| {
-            call.is_answered = true;
-            call.wave.reached.clone()
-        });
         let mut told = Vec::new();
-        for peer in reached.into_iter().flatten() {
+        for peer in self.floods.answer_calls(destination) {
             if peer != hop.via && self.ways_into_island(peer).all(|one| !told.contains(&one)) {
                 self.answer(peer, destination, None, now);
                 told.push(peer);
