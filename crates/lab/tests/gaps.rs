@@ -60,6 +60,19 @@ fn a_reading_crosses_sensors_to_a_better_placed_carrier_and_not_back() {
 }
 
 #[test]
+fn the_notice_of_a_file_finds_a_source_that_never_comes_near_its_post() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    let id = mesh.send(STRAY, POST, Class::Bulk, &[7; 20_000], DAY_S).unwrap();
+    meet(&mut mesh, STRAY, COURIER, 10.0);
+    meet(&mut mesh, COURIER, POST, 10.0);
+    assert_eq!(mesh.delivered(POST), [id]);
+    mesh.run_for(3000.0);
+    assert!(holds(&mesh, STRAY, id));
+    bridge(&mut mesh);
+    assert!(!holds(&mesh, STRAY, id));
+}
+
+#[test]
 fn the_lean_policy_copies_only_between_carriers_that_hear_each_other() {
     let mut mesh = after_some_rounds(Policy::EmberLean);
     let id = reading(&mut mesh, STRAY);

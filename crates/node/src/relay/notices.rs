@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 
-use super::wishes::CHASE_FOR;
+use super::wishes::chase_limit;
 use crate::core::{Core, LinkCall, STALL};
 use crate::neighbour::lane_of;
 use crate::wire::{Purpose, SharedNotice};
@@ -90,7 +90,7 @@ impl Core {
             self.relay.board.pin(&notice, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
         }
         let mut settled = tally.arrived();
-        if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(CHASE_FOR)) {
+        if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(chase_limit(id.class))) {
             self.relay.wishing.chase(&notice, now + span);
         }
         let handed_on = self
@@ -158,9 +158,9 @@ impl Core {
         }
     }
 
-    /// Whether this hub holds tasks of `settled` that are old enough to have copies on other hubs.
+    /// Whether this hub holds tasks or files of `settled` that are old enough to have copies on other hubs.
     fn has_spread(&self, id: FlowId, settled: &Ranges) -> bool {
-        let spreads = self.role != Role::Sensor && id.class == Class::Task && self.tuning.notices;
+        let spreads = self.role != Role::Sensor && matches!(id.class, Class::Task | Class::Bulk) && self.tuning.notices;
         let flow = self.flows.get(&id).filter(|_| spreads);
         flow.is_some_and(|flow| flow.among(settled).any(|held| self.clock.age(held.stamp).least > SPREAD_AFTER_MS))
     }

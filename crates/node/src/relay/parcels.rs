@@ -11,7 +11,7 @@ use super::bulletins::Bulletin;
 use super::manifests::{Claim, Manifest};
 use super::summary::Key;
 use super::swaps::PASS_ON_WITHIN;
-use super::wishes::CHASE_FOR;
+use super::wishes::chase_limit;
 use crate::core::Core;
 use crate::wire::{Purpose, Record, RunReader, SharedNotice, Terms};
 
@@ -126,7 +126,8 @@ impl Core {
                 runs.iter().try_for_each(|(id, run)| self.unpack(*id, transit_ms, run))?;
             }
             Contents::Notice { notice, chase_s } => {
-                self.hear_notice(from, notice, Some(Duration::from_secs(chase_s.into()).min(CHASE_FOR)));
+                let chase_for = Duration::from_secs(chase_s.into()).min(chase_limit(notice.0.flow.class));
+                self.hear_notice(from, notice, Some(chase_for));
             }
             Contents::Manifest(manifest) => {
                 let claim = self.claim_from(sender, manifest);
@@ -169,7 +170,7 @@ impl Core {
             piece.travel.mirrors = 0;
             if id.class.is_urgent() {
                 let left = Duration::from_millis(u64::from(piece.head.lifetime_ms).saturating_sub(age.least));
-                self.relay.wishing.note_seen(Key::new(&id, seq), self.clock.now() + left.min(CHASE_FOR));
+                self.relay.wishing.note_seen(Key::new(&id, seq), self.clock.now() + left.min(chase_limit(id.class)));
             }
             if needless.contains(seq) || id.source == self.me {
                 continue;

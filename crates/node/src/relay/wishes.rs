@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, wire_struct};
 use embermesh_link::Lane;
 
 use super::parcels::{Contents, MOST_HOPS};
@@ -27,10 +27,14 @@ const APART: Duration = Duration::from_millis(1500);
 const SEARCH_TAKES: Duration = Duration::from_secs(2);
 /// The airtime that one wish may be granted, which matters on slow radios.
 const ALLOWANCE: Duration = Duration::from_secs(3);
-/// How long a notice chases the copies of an urgent piece from hub to hub, and so also toward its source.
-pub(super) const CHASE_FOR: Duration = Duration::from_secs(1500);
 const NOTICE_BYTES: u64 = 200;
 const MOST_SEEN: usize = 4096;
+
+/// How long a notice chases the copies of a piece from hub to hub, and so also toward its source.
+pub(super) fn chase_limit(class: Class) -> Duration {
+    // A file's keepers may be across the fleet from its post, and one that the notice misses keeps megabytes all day.
+    Duration::from_secs(if class == Class::Bulk { 7200 } else { 1500 })
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wish {
