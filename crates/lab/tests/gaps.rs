@@ -73,6 +73,19 @@ fn the_notice_of_a_file_finds_a_source_that_never_comes_near_its_post() {
 }
 
 #[test]
+fn a_carrier_remembers_a_notice_for_two_hours() {
+    for (later_s, remembers) in [(6000.0, true), (8000.0, false)] {
+        let mut mesh = after_some_rounds(Policy::Ember);
+        let id = reading(&mut mesh, SENSORS[0]);
+        meet(&mut mesh, SENSORS[0], COURIER, 4.0);
+        meet(&mut mesh, COURIER, POST, 4.0);
+        mesh.run_for(later_s);
+        meet(&mut mesh, SENSORS[0], COURIER, 10.0);
+        assert_eq!(holds(&mesh, SENSORS[0], id), !remembers, "after {later_s} s");
+    }
+}
+
+#[test]
 fn the_lean_policy_copies_only_between_carriers_that_hear_each_other() {
     let mut mesh = after_some_rounds(Policy::EmberLean);
     let id = reading(&mut mesh, STRAY);

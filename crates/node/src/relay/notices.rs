@@ -14,38 +14,43 @@ use crate::wire::{Purpose, SharedNotice};
 const SPREAD_AFTER_MS: u64 = 3000;
 /// A doubt is not final, so word of one goes stale.
 pub(super) const DOUBT_BELIEVED_FOR: Duration = Duration::from_secs(3600);
+/// By now few copies are left for a notice to answer. Without an end, a hub's board grows for days.
+const PINNED_FOR: Duration = Duration::from_secs(7200);
 
 /// The latest notice heard for each of the flows most recently heard of.
 #[derive(Default)]
 pub struct NoticeBoard {
-    by_flow: BTreeMap<FlowId, SharedNotice>,
-    /// When each notice that has doubts was pinned.
-    doubts_heard_at: BTreeMap<FlowId, Instant>,
+    /// Each with when it was pinned.
+    by_flow: BTreeMap<FlowId, (SharedNotice, Instant)>,
     oldest_first: VecDeque<FlowId>,
 }
 
 impl NoticeBoard {
+    pub(super) fn forget_old(&mut self, now: Instant) {
+        self.by_flow.retain(|_, (_, pinned_at)| now - *pinned_at < PINNED_FOR);
+        if self.oldest_first.len() > self.by_flow.len() {
+            self.oldest_first.retain(|id| self.by_flow.contains_key(id));
+        }
+    }
+
+    fn get(&self, id: FlowId) -> Option<&SharedNotice> {
+        self.by_flow.get(&id).map(|(notice, _)| notice)
+    }
+
     fn pin(&mut self, notice: &SharedNotice, from: NodeId, now: Instant, limit: usize) {
         let (id, tally) = (notice.0.flow, &notice.0.tally);
         let is_fresh_doubt = from == id.destination && !tally.in_doubt.is_empty();
-        match self.by_flow.get_mut(&id) {
-            Some(old) if tally.tells_more_than(&old.0.tally) => *old = notice.clone(),
-            Some(old) if is_fresh_doubt && !old.0.tally.tells_more_than(tally) => *old = notice.clone(),
+        match self.get(id) {
+            Some(old) if tally.tells_more_than(&old.0.tally) => {}
+            Some(old) if is_fresh_doubt && !old.0.tally.tells_more_than(tally) => {}
             Some(_) => return,
-            None => {
-                self.by_flow.insert(id, notice.clone());
-                self.oldest_first.push_back(id);
-            }
+            None => self.oldest_first.push_back(id),
         }
-        match tally.in_doubt.is_empty() {
-            true => self.doubts_heard_at.remove(&id),
-            false => self.doubts_heard_at.insert(id, now),
-        };
+        self.by_flow.insert(id, (notice.clone(), now));
         if self.oldest_first.len() > limit
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.by_flow.remove(&oldest);
-            self.doubts_heard_at.remove(&oldest);
         }
     }
 }
@@ -56,11 +61,10 @@ impl Core {
         if let Some(ledger) = self.inbox.ledgers.get(&id) {
             return ledger.published.arrived();
         }
-        let Some(notice) = self.relay.board.by_flow.get(&id) else { return Ranges::default() };
+        let Some((notice, pinned_at)) = self.relay.board.by_flow.get(&id) else { return Ranges::default() };
         // A destination that can be reached speaks for itself about its doubts.
-        let heard_at = self.relay.board.doubts_heard_at.get(&id);
-        let believes_doubts = heard_at.is_some_and(|&at| self.now() - at < DOUBT_BELIEVED_FOR)
-            && self.router.route(id.destination).is_none();
+        let believes_doubts =
+            self.now() - *pinned_at < DOUBT_BELIEVED_FOR && self.router.route(id.destination).is_none();
         if believes_doubts { notice.0.tally.arrived() } else { notice.0.tally.closed() }
     }
 
@@ -68,7 +72,7 @@ impl Core {
     pub(super) fn answer_with_notice(&mut self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
         let settled = self.known_outcomes(id).intersection(pieces);
         if !settled.is_empty()
-            && let Some(notice) = self.own_notice(id).or_else(|| self.relay.board.by_flow.get(&id).cloned())
+            && let Some(notice) = self.own_notice(id).or_else(|| self.relay.board.get(id).cloned())
         {
             self.send_notice(peer, notice);
         }
@@ -81,7 +85,7 @@ impl Core {
         if id.destination == self.me {
             return self.hear_former_self(&notice.0);
         }
-        let is_pinned = self.relay.board.by_flow.get(&id) == Some(&notice);
+        let is_pinned = self.relay.board.get(id) == Some(&notice);
         if !is_pinned && !self.keyring.is_genuine_notice(&notice.0) {
             self.counters.rejected += 1;
             return;
