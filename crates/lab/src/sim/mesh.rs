@@ -21,7 +21,7 @@ use super::island::Island;
 use super::{Footprint, Options, SPOTLIGHT, Spotlight, Stuck};
 use crate::check::Inside;
 use crate::faults::{self, Action, Step};
-use crate::{Airspace, Application, EventKind, Log, Msg, Record, Script, after};
+use crate::{AirRow, Airspace, Application, EventKind, Log, Msg, Record, Script, after};
 
 /// Far longer than any backlog takes to load.
 const MOST_BACKLOG_S: f64 = 3600.0;
@@ -35,6 +35,8 @@ pub struct Mesh {
     whole: Island,
     faults: VecDeque<Step>,
     inspector: Inspector,
+    /// The windows that are over. A long run has tens of millions, which are smaller as rows than in the air.
+    air: Vec<AirRow>,
     direct_requests: u64,
 }
 
@@ -57,6 +59,7 @@ impl Mesh {
             let pause = self.next_pause(t_s);
             while self.whole.crew.hosts.len() >= NODES_WORTH_SPLITTING && self.whole.crew.world.now < pause {
                 self.whole.run_in_parts(pause.min(after(self.whole.crew.world.now, SPLIT_FOR_S)))?;
+                self.air.extend(self.whole.airspace.take_rows(self.whole.crew.world.elapsed()));
             }
             if !self.step(t_s)? {
                 return Ok(());
@@ -154,7 +157,8 @@ impl Mesh {
             log.note_holdings(now, host.id, &host.synced_holdings()?);
             log.note_disk(now, host.id, host.peak_disk_bytes());
         }
-        Ok((log.into_record(&self.script, self.whole.airspace.finish(elapsed)), self.inspector.finish()))
+        self.air.extend(self.whole.airspace.finish(elapsed));
+        Ok((log.into_record(&self.script, self.air), self.inspector.finish()))
     }
 
     /// A node is told its own role, radios, cap and credentials, and nothing else of the workload.
@@ -192,7 +196,7 @@ impl Mesh {
         };
         let (faults, inspector) = (faults::steps(&workload.faults).into(), Inspector::new(&script, options.tuning));
         let whole = Island::new(Crew::new(world, hosts), Airspace::new(workload));
-        Ok(Self { script, whole, faults, inspector, direct_requests: 0 })
+        Ok(Self { script, whole, faults, inspector, air: Vec::new(), direct_requests: 0 })
     }
 
     pub(super) fn start(&mut self) -> Result<(), Stuck> {
