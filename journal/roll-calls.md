@@ -67,3 +67,13 @@ Giving floods 7% of a link in place of 2% changed no wait of a task by more than
 
 On heal-storm seed 11 the tasks' p99 is 0.95 to 1.3 s, against a target of 1. The slowest cross ten sensors whose radios are full, at about 60 ms each.
 A task that needs a search crosses them three times, and takes 2 s.
+
+## Answers from far away
+
+The first whole run of fleet-x10 (seed 41) broke a promise: two issuers never got their final expiry reports, in 180 s of a connected mesh.
+Their devices were 174 and 182 hops away. A log of every call and trail for them showed the answer reaching 32,000 nodes and never the issuer.
+A call takes 15 s to go that far and was remembered for 12, so the nodes near the caller had forgotten where the answer should go. Only a caller
+within about 140 hops was ever answered. The 300 in the manual was how far the call went.
+
+Remembering the whole call for longer would swallow the next one, and the calls of nodes with wrong clocks. So a call that is forgotten unanswered
+now leaves only the list of neighbours that it reached, for 30 s. With that the run keeps every promise.

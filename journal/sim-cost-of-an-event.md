@@ -60,8 +60,4 @@ routing and a load average of 30 to 50, it took 13.9 minutes and 2.6 GB.
 An event costs about 4 µs, nearly all in the node and the link, spread over hundreds of functions. What would help
 now is fewer events, which is the protocol's matter.
 
-A connected mesh still uses one core. [sim-islands.md](sim-islands.md) says that lookahead does not apply, and that is
-too strong: a node learns nothing from the air sooner than the radio's delay, so nodes could run side by side for 2 ms at
-a time while the air stays serial. It was not built. `fleet-day` has about 30 events in 2 ms, too few to pay for a
-barrier. The one mesh that could gain, `fleet-x10` joined, was stuck for another reason: its searches
-([fleet-footprint.md](fleet-footprint.md)).
+A connected mesh is the subject of [sim-lockstep.md](sim-lockstep.md).

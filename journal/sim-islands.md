@@ -47,8 +47,8 @@ its log is merged in that order, so the record is the same bytes on one thread a
 The whole of `fleet-day` (seed 1, 149 million events) took 17 minutes on eight threads, 33 minutes of processor time
 and 3.2 GB. [sim-cost-of-an-event.md](sim-cost-of-an-event.md) goes on from there.
 
-Eight threads give 2.9 times, not eight. We think the largest island bounds it, since it has the posts and the
-trunk; that was not measured. A connected mesh, such as a heal storm, is one island and gains nothing.
+Eight threads give 2.9 times, not eight. The largest island bounds it, and a connected mesh is one island:
+see [sim-lockstep.md](sim-lockstep.md).
 
 ## Smaller choices, not measured against their alternatives
 
