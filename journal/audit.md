@@ -46,6 +46,9 @@ Seed 6 shows the stalled chain only on some runs, so the old code was run as a c
 At `ae7e237`, seeds 1 to 8, seeds 2 and 3 with `--outage-s 130`, and seed 12 with `--rounds 3` exited 0.
 Seed 6 with `--rounds 3` failed on the part of a file.
 
+The last audit on one machine was of `375f0d6`, with the stricter checks below. All eleven runs exited 0: seed 1 twice; seeds 6
+(twice) and 24 to 28 with `--rounds 3`; and seeds 6 and 25 with `--rounds 3 --outage-s 130`, after which every store was empty.
+
 ## In doubt after a final report
 
 Since `fc486e2` a destination remembers four runs of each outcome below its floor. Passing runs say little about a failure

@@ -4,8 +4,8 @@
 
 A notice that said `in_doubt` was treated like one that said `delivered`. Keepers stopped sending until they restarted, and
 relays repeated the notice for as long as they had it. So a destination that lost a second disk never got the message, and a
-mirror never heard how a doubt was settled. At the end of `--seed 6 --rounds 3`, four or five of the audit's nodes still
-held files, under an excuse written for that.
+mirror never heard how a doubt was settled. At the end of `--seed 6 --rounds 3`, five or six of the audit's nodes still
+held files, and its check had an excuse for mirrors.
 
 ## Options
 
