@@ -173,3 +173,51 @@ fn a_roaming_carrier_keeps_a_file_off_a_long_route_until_that_has_lasted() {
     assert!(!holds(&mesh, SENSORS[1], file));
     assert!(mesh.run_until(90.0, |mesh| mesh.delivered(POST).contains(&file)));
 }
+
+/// A task for the last sensor, which the stray has left on the island by way of the island's second sensor.
+fn task_left_on_the_island(policy: Policy) -> (Harness, MessageId) {
+    let mut mesh = after_some_rounds(policy);
+    let id = mesh.send(POST, SENSORS[5], Class::Task, b"raise the rate", DAY_S).unwrap();
+    meet(&mut mesh, POST, STRAY, 5.0);
+    meet(&mut mesh, STRAY, SENSORS[2], 4.0);
+    (mesh, id)
+}
+
+#[test]
+fn a_task_crosses_an_island_between_carriers_that_are_never_there_together() {
+    let (mut mesh, id) = task_left_on_the_island(Policy::Ember);
+    assert!(holds(&mesh, SENSORS[1], id) && !holds(&mesh, SENSORS[2], id));
+    meet(&mut mesh, COURIER, SENSORS[2], 4.0);
+    meet(&mut mesh, COURIER, SENSORS[5], 4.0);
+    assert_eq!(mesh.delivered(SENSORS[5]), [id]);
+}
+
+#[test]
+fn the_lean_policy_leaves_no_task_on_an_island() {
+    let (mesh, id) = task_left_on_the_island(Policy::EmberLean);
+    assert!(holds(&mesh, STRAY, id) && !holds(&mesh, SENSORS[1], id));
+}
+
+#[test]
+fn a_depot_drops_a_task_that_a_passing_carrier_knows_to_be_delivered() {
+    let (mut mesh, id) = task_left_on_the_island(Policy::Ember);
+    meet(&mut mesh, STRAY, SENSORS[5], 10.0);
+    mesh.run_for(100.0);
+    assert!(holds(&mesh, SENSORS[1], id));
+    meet(&mut mesh, STRAY, SENSORS[2], 4.0);
+    assert!(!holds(&mesh, SENSORS[1], id));
+}
+
+#[test]
+fn a_task_goes_to_a_depot_once_and_does_not_come_back() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    [(POST, STRAY), (POST, COURIER), (STRAY, SENSORS[1]), (COURIER, SENSORS[1])]
+        .into_iter()
+        .for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(10.0);
+    let id = mesh.send(POST, SENSORS[5], Class::Task, b"raise the rate", DAY_S).unwrap();
+    mesh.run_for(8.0);
+    let nodes = [POST, STRAY, COURIER, SENSORS[1]];
+    assert!(nodes.iter().all(|&node| holds(&mesh, node, id)));
+    assert_eq!(nodes.map(|node| mesh.status(node).counters.pieces_sent).iter().sum::<u64>(), 3);
+}

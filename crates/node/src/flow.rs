@@ -102,7 +102,7 @@ pub struct Flow {
     pub unshared: Ranges,
     /// Young readings, which go ahead of any backlog.
     pub fresh: Ranges,
-    /// A carrier left these on this sensor, for a better placed one to collect.
+    /// A hub left these on this sensor, for another to collect.
     pub stowed: Ranges,
     /// Known to be still wanted since the present route appeared.
     pub vetted: Ranges,

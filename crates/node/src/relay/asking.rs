@@ -30,7 +30,7 @@ impl Core {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
-        let flow = self.flows.get_mut(&id).filter(|_| !id.class.is_urgent())?;
+        let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.stowed.is_empty())?;
         let Some(hop) = self.router.route(id.destination) else {
             (flow.vetted, flow.asked, flow.cleared) = Default::default();
             return None;
@@ -40,6 +40,10 @@ impl Core {
             flow.vetted.add(&unanswered.pieces);
         }
         let mut doubtful = flow.active().without(&flow.vetted).without(&flow.unshared);
+        if id.class.is_urgent() {
+            // Only a depot's copies can afford to wait, and most of those are stale.
+            doubtful = doubtful.intersection(&flow.idle());
+        }
         if let Some(asked) = &flow.asked {
             doubtful.subtract(&asked.pieces);
         }

@@ -1,9 +1,9 @@
-//! A *manifest* lists readings of many flows at once, and the *claim* that answers it says which are wanted.
+//! A *manifest* lists pieces of many flows at once, and the *claim* that answers it says which are wanted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Instant, Malformed, NodeId, Ranges, Reader, Wire, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, Malformed, NodeId, Ranges, Reader, Role, Wire, wire_enum, wire_struct};
 
 use crate::core::Core;
 use crate::wire::Purpose;
@@ -14,59 +14,83 @@ pub(super) const MOST_RANGES_LISTED: usize = 8;
 const EXPECTED_FOR: Duration = Duration::from_secs(5);
 const MOST_GIVERS: usize = 64;
 
-/// Pieces of several flows of readings to one post. It is shortest when sorted by flow.
+/// The two kinds are swapped side by side, so that no task waits for a load of readings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Cargo {
+    Urgent,
+    #[default]
+    Readings,
+}
+wire_enum!(Cargo { 0 => Urgent, 1 => Readings });
+
+impl Cargo {
+    pub const ALL: [Self; 2] = [Self::Urgent, Self::Readings];
+
+    pub fn of(class: Class) -> Self {
+        if class.is_urgent() { Self::Urgent } else { Self::Readings }
+    }
+}
+
+/// Pieces of several flows. It is shortest when sorted by flow.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Listing(pub Vec<(FlowId, Ranges)>);
 
 impl Wire for Listing {
     fn encode(&self, out: &mut Vec<u8>) {
-        self.0.len().encode(out);
-        if let Some((id, _)) = self.0.first() {
-            id.destination.encode(out);
-        }
-        let mut last_source = 0;
-        for (id, pieces) in &self.0 {
-            id.source.0.wrapping_sub(std::mem::replace(&mut last_source, id.source.0)).encode(out);
-            id.epoch.encode(out);
-            pieces.encode(out);
+        let kin: Vec<_> =
+            self.0.chunk_by(|(a, _), (b, _)| (a.destination, a.class) == (b.destination, b.class)).collect();
+        kin.len().encode(out);
+        for flows in kin {
+            let (FlowId { destination, class, .. }, mut last) = (flows[0].0, 0);
+            (destination, (class, flows.len())).encode(out);
+            for (id, pieces) in flows {
+                id.source.0.wrapping_sub(std::mem::replace(&mut last, id.source.0)).encode(out);
+                id.epoch.encode(out);
+                pieces.encode(out);
+            }
         }
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let count: usize = input.get()?;
-        if count > MOST_FLOWS_LISTED {
-            return Err(Malformed("too many flows are listed"));
+        let mut flows = Vec::new();
+        for _ in 0..input.get::<usize>()? {
+            let ((destination, (class, count)), mut source): ((NodeId, (Class, usize)), u32) = (input.get()?, 0);
+            if count > MOST_FLOWS_LISTED - flows.len() {
+                return Err(Malformed("too many flows are listed"));
+            }
+            for _ in 0..count {
+                source = source.wrapping_add(input.get()?);
+                flows.push((FlowId { destination, source: NodeId(source), class, epoch: input.get()? }, input.get()?));
+            }
         }
-        let (destination, mut source) = (if count > 0 { input.get()? } else { NodeId(0) }, 0_u32);
-        let entry = |_| {
-            let (step, (epoch, pieces)): (u32, (Epoch, Ranges)) = input.get()?;
-            source = source.wrapping_add(step);
-            Ok((FlowId { destination, source: NodeId(source), class: Class::Reading, epoch }, pieces))
-        };
-        (0..count).map(entry).collect::<Result<_, _>>().map(Self)
+        Ok(Self(flows))
     }
 }
 
 /// One that lists nothing only asks whether the parcels before it have arrived.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Manifest {
+    pub cargo: Cargo,
     pub pieces: Listing,
     /// Their mean size, so that the partner claims no more than it has room for.
     pub bytes_each: u16,
 }
-wire_struct!(Manifest { pieces, bytes_each });
+wire_struct!(Manifest { cargo, pieces, bytes_each });
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Claim {
+    pub cargo: Cargo,
     pub pieces: Listing,
+    /// For a [depot](super::depots): the places in the manifest of flows whose listed pieces are all settled.
+    pub settled: Vec<u8>,
     /// It would have claimed more if it had the room.
     pub is_full: bool,
 }
-wire_struct!(Claim { pieces, is_full });
+wire_struct!(Claim { cargo, pieces, settled, is_full });
 
 /// What this node has claimed from each partner, and until when it waits for that.
 #[derive(Default)]
-pub(super) struct Claims(BTreeMap<NodeId, (BTreeMap<FlowId, Ranges>, Instant)>);
+pub(super) struct Claims(BTreeMap<(NodeId, Cargo), (BTreeMap<FlowId, Ranges>, Instant)>);
 
 impl Claims {
     pub fn forget_old(&mut self, now: Instant) {
@@ -76,11 +100,14 @@ impl Claims {
 
 impl Core {
     pub(super) fn claim_from(&mut self, giver: NodeId, manifest: Manifest) -> Claim {
-        let now = self.now();
+        let (now, cargo) = (self.now(), manifest.cargo);
         self.relay.claims.forget_old(now);
-        let still_coming = self.relay.claims.0.remove(&giver).filter(|_| manifest.pieces.0.is_empty());
+        let still_coming = self.relay.claims.0.remove(&(giver, cargo)).filter(|_| manifest.pieces.0.is_empty());
         let mut expected = still_coming.map(|(expected, _)| expected).unwrap_or_default();
-        let (mut claim, mut bytes) = (Claim::default(), 0);
+        let (mut claim, mut bytes) = (Claim { cargo, ..Claim::default() }, 0);
+        if cargo == Cargo::Urgent && self.relay.partners.get(&giver).is_some_and(|one| one.role == Role::Sensor) {
+            claim.settled = self.settled_lots(&manifest.pieces);
+        }
         for (id, listed) in manifest.pieces.0 {
             let mut wanted = self.missing_of(id, &listed).split_lowest(MOST_RANGES_LISTED);
             for coming in self.relay.claims.0.values().filter_map(|(all, _)| all.get(&id)) {
@@ -98,7 +125,7 @@ impl Core {
             claim.pieces.0.push((id, wanted));
         }
         if !expected.is_empty() && self.relay.claims.0.len() < MOST_GIVERS {
-            self.relay.claims.0.insert(giver, (expected, now + EXPECTED_FOR));
+            self.relay.claims.0.insert((giver, cargo), (expected, now + EXPECTED_FOR));
         }
         claim
     }

@@ -9,7 +9,7 @@
 //! | deciding what to send | [`plan`], [`outlook`], [`mirror`], [`asking`], [`backpressure`] |
 //! | one exchange, in order | [`meeting`], [`hellos`], [`send`], [`receive`], [`signals`], [`answers`], [`notices`] |
 //! | when a holder fails or lies | [`chain`], [`probes`], [`suspicion`], [`arrivals`], [`dispute`], [`rechecks`] |
-//! | wholesale copies | [`partners`], [`parcels`], [`wishes`], [`swaps`], [`manifests`], [`bulletins`], [`summary`] |
+//! | wholesale copies | [`partners`], [`parcels`], [`wishes`], [`depots`], [`swaps`], [`pages`], [`manifests`], [`bulletins`], [`summary`] |
 
 mod answers;
 mod arrivals;
@@ -17,6 +17,7 @@ mod asking;
 mod backpressure;
 mod bulletins;
 mod chain;
+mod depots;
 mod dispute;
 mod hellos;
 mod manifests;
@@ -24,6 +25,7 @@ mod meeting;
 mod mirror;
 mod notices;
 mod outlook;
+mod pages;
 mod parcels;
 mod partners;
 mod plan;
@@ -49,7 +51,7 @@ use crate::wire::Terms;
 pub use asking::Enquiry;
 pub use bulletins::Bulletin;
 use bulletins::Bulletins;
-use manifests::Claims;
+use manifests::{Cargo, Claims};
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
 pub use parcels::Parcel;
@@ -76,7 +78,8 @@ pub struct Relay {
     rechecks: BTreeMap<FlowId, rechecks::Recheck>,
     pub wishing: Wishing,
     partners: BTreeMap<NodeId, Partner>,
-    swaps: Swaps,
+    /// By [`Cargo`].
+    swaps: [Swaps; 2],
     claims: Claims,
     bulletins: Bulletins,
     /// The neighbours that have been asked to hold back, by destination and class.
@@ -92,7 +95,8 @@ pub struct Relay {
 
 impl Relay {
     pub fn deadline(&self) -> Option<Instant> {
-        [self.signals_at, self.review_holds_at, self.wishing.next_at, self.swaps.review_at].into_iter().flatten().min()
+        let [urgent, readings] = self.swaps.each_ref().map(|swaps| swaps.review_at);
+        [self.signals_at, self.review_holds_at, self.wishing.next_at, urgent, readings].into_iter().flatten().min()
     }
 
     fn new_round(&mut self) -> u32 {
@@ -113,8 +117,10 @@ impl Core {
         if self.relay.wishing.next_at.take_if(|at| *at <= now).is_some() {
             self.send_wish();
         }
-        if self.relay.swaps.review_at.take_if(|at| *at <= now).is_some() {
-            self.review_swaps();
+        for cargo in Cargo::ALL {
+            if self.relay.swaps[cargo as usize].review_at.take_if(|at| *at <= now).is_some() {
+                self.review_swaps(cargo);
+            }
         }
     }
 
@@ -126,7 +132,7 @@ impl Core {
         self.forget_old_partners();
         self.forget_old_swaps();
         // Prospects change even when nothing else does.
-        self.review_swaps();
+        self.review_swaps(Cargo::Readings);
         self.send_wish();
     }
 }

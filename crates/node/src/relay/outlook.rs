@@ -195,7 +195,7 @@ impl<'a> Outlook<'a> {
         };
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
-            true => self.active.clone(),
+            true => self.active.without(&self.flow.idle().without(&self.flow.vetted)),
             false => self.active.intersection(&self.flow.vetted.union(&self.flow.unshared)),
         };
         (neighbour.node == best || is_large || best_is_shut()).then(|| (Purpose::Forward, worth_sending()))

@@ -8,8 +8,8 @@ use embermesh_bundle::{FlowId, Malformed, NodeId, Ranges, Reader, Role, wire_enu
 use embermesh_link::Lane;
 
 use super::bulletins::Bulletin;
-use super::manifests::{Claim, Manifest};
-use super::summary::Key;
+use super::manifests::{Cargo, Claim, Manifest};
+use super::summary::{Bloom, Key};
 use super::swaps::PASS_ON_WITHIN;
 use super::wishes::chase_limit;
 use crate::core::Core;
@@ -51,6 +51,8 @@ pub(super) enum Contents {
         age_s: u16,
     },
     AskForBulletin(NodeId),
+    /// A depot's answer to a wish: what it has seen.
+    Stock(Bloom),
 }
 wire_enum!(Contents {
     0 => Pieces { takers_ms, transit_ms, runs },
@@ -59,7 +61,20 @@ wire_enum!(Contents {
     3 => Claim(claim),
     4 => Bulletin { bulletin, age_s },
     5 => AskForBulletin(post),
+    6 => Stock(seen),
 });
+
+impl Contents {
+    /// All of one swap must take the same lane, since a claim vouches for the parcels before its manifest.
+    fn lane(&self) -> Lane {
+        let cargo = match self {
+            Self::Manifest(Manifest { cargo, .. }) | Self::Claim(Claim { cargo, .. }) => Some(*cargo),
+            Self::Pieces { runs, .. } => runs.first().map(|(id, _)| Cargo::of(id.class)),
+            _ => None,
+        };
+        if cargo == Some(Cargo::Urgent) { Lane::Urgent } else { Lane::Normal }
+    }
+}
 
 impl Core {
     pub(super) fn send_parcel(&mut self, partner: NodeId, contents: Contents) -> Option<()> {
@@ -123,7 +138,7 @@ impl Core {
         }
         match contents {
             Contents::Pieces { transit_ms, runs, .. } => {
-                runs.iter().try_for_each(|(id, run)| self.unpack(*id, transit_ms, run))?;
+                runs.iter().try_for_each(|(id, run)| self.unpack(sender, *id, transit_ms, run))?;
             }
             Contents::Notice { notice, chase_s } => {
                 let chase_for = Duration::from_secs(chase_s.into()).min(chase_limit(notice.0.flow.class));
@@ -133,6 +148,7 @@ impl Core {
                 let claim = self.claim_from(sender, manifest);
                 self.pass_parcel(Parcel { way, contents: Contents::Claim(claim) }, 0);
             }
+            Contents::Stock(seen) => _ = self.let_stand(way, Role::Sensor, seen),
             Contents::Claim(claim) => _ = self.hear_claim(sender, claim),
             Contents::Bulletin { bulletin, age_s } => self.hear_bulletin(bulletin, age_s),
             Contents::AskForBulletin(post) => {
@@ -158,10 +174,10 @@ impl Core {
         if let Contents::Pieces { takers_ms, .. } = &mut parcel.contents {
             *takers_ms = self.neighbours.get(&next)?.greeting.as_ref()?.clock_ms(self.now());
         }
-        (parcel.way.len() <= MOST_HOPS + 1).then(|| self.tell(next, Lane::Normal, Record::Parcel(parcel)))
+        (parcel.way.len() <= MOST_HOPS + 1).then(|| self.tell(next, parcel.contents.lane(), Record::Parcel(parcel)))
     }
 
-    fn unpack(&mut self, id: FlowId, transit_ms: u64, run: &[u8]) -> Result<(), Malformed> {
+    fn unpack(&mut self, giver: NodeId, id: FlowId, transit_ms: u64, run: &[u8]) -> Result<(), Malformed> {
         let mut run = RunReader::new(Reader::new(run));
         let needless = self.known_outcomes(id).union(&self.already_here(id));
         while let Some((mut piece, mut age)) = run.next_piece()? {
@@ -183,8 +199,18 @@ impl Core {
             if is_stored && is_sensor {
                 flow.stowed.insert_one(seq);
             }
+            if is_stored && id.class.is_urgent() {
+                self.relay.swaps[Cargo::Urgent as usize].note_offered(
+                    giver,
+                    id,
+                    &(seq..seq + 1).into(),
+                    self.clock.now(),
+                );
+            }
         }
-        self.review_swaps_within(PASS_ON_WITHIN);
+        if !id.class.is_urgent() {
+            self.review_swaps_within(Cargo::Readings, PASS_ON_WITHIN);
+        }
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! Whom a node swaps copies with. A hub's partners are the sensors that it hears, and the hubs that it reaches
-//! directly or through sensors alone. A sensor's are the hubs that it hears.
+//! directly or through sensors alone. A sensor's are the hubs that it hears. A hub and a [depot](super::depots) are
+//! partners too, for what is urgent.
 
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use embermesh_bundle::{Instant, NodeId, Role, wire_struct};
 use embermesh_routing::{Encounter, Profile};
 
 use super::ROUTES_SETTLE;
+use super::manifests::Cargo;
 use super::wishes::{STANDS_FOR, Standing};
 use crate::core::Core;
 
@@ -25,11 +27,10 @@ pub struct Card {
 wire_struct!(Card { profile, bulletins, island });
 
 pub(super) struct Partner {
-    role: Role,
+    pub role: Role,
     profile: Profile,
     heard_at: Instant,
-    /// A hub itself, or the island of a sensor. An island needs only one copy, whichever of its sensors takes it.
-    pub place: NodeId,
+    pub island: Option<NodeId>,
     /// From this node to the partner, both included.
     pub way: Vec<NodeId>,
     /// The last parcel that called for an answer had none, so the way has probably broken.
@@ -42,13 +43,17 @@ impl Partner {
         Encounter { peer, role: self.role, profile: &self.profile }
     }
 
-    /// Waits drift, so a card that has not been renewed stops being worth acting on.
-    pub fn is_current(&self, now: Instant) -> bool {
-        now - self.heard_at < CARD_LASTS
+    fn new(role: Role, way: Vec<NodeId>, now: Instant) -> Self {
+        Self { role, profile: Profile::default(), heard_at: now, island: None, way, is_silent: false, wish: None }
     }
 
-    pub fn is_direct(&self) -> bool {
-        self.way.len() == 2
+    /// Who needs no second copy once `peer` has one. An island needs one of a reading, whichever sensor takes it.
+    pub fn place(&self, peer: NodeId, cargo: Cargo) -> NodeId {
+        self.island.filter(|_| cargo == Cargo::Readings).unwrap_or(peer)
+    }
+
+    pub fn hops(&self) -> usize {
+        self.way.len() - 1
     }
 
     pub fn follow(&mut self, way: Vec<NodeId>) {
@@ -62,23 +67,44 @@ impl Core {
         if listener == Role::Sensor && self.role == Role::Sensor {
             return Card { profile, ..Card::default() };
         }
-        let island = (self.role == Role::Sensor).then(|| self.router.island().fold(self.me, NodeId::min));
-        Card { bulletins: self.bulletins_at_hand(&profile), profile, island }
+        Card { bulletins: self.bulletins_at_hand(&profile), profile, island: self.own_depot() }
     }
 
     /// A card has come from the node at the end of `way`.
     pub(super) fn hear_card(&mut self, way: Vec<NodeId>, role: Role, card: Card) -> Option<&mut Partner> {
         let (peer, now, Card { profile, bulletins, island }) = (*way.last()?, self.now(), card);
         self.scheme.hear(Encounter { peer, role, profile: &profile }, now);
-        let wish = self.relay.partners.remove(&peer).and_then(|old| old.wish);
-        if (role == Role::Sensor && self.role == Role::Sensor) || self.relay.partners.len() >= MOST_PARTNERS {
+        let partner = self.partner_at(way, role)?;
+        (partner.profile, partner.island, partner.heard_at) = (profile, island, now);
+        self.ask_for_bulletins(peer, &bulletins);
+        self.review_swaps_within(Cargo::Readings, ROUTES_SETTLE);
+        if island.is_some() {
+            self.wish_within(ROUTES_SETTLE);
+        }
+        self.relay.partners.get_mut(&peer)
+    }
+
+    /// The partner at the end of `way`, which is now reached that way.
+    pub(super) fn partner_at(&mut self, way: Vec<NodeId>, role: Role) -> Option<&mut Partner> {
+        let (peer, now, partners) = (*way.last()?, self.clock.now(), &mut self.relay.partners);
+        let is_full = partners.len() >= MOST_PARTNERS && !partners.contains_key(&peer);
+        if is_full || (role == Role::Sensor && self.role == Role::Sensor) {
             return None;
         }
-        let place = island.unwrap_or(peer);
-        self.relay.partners.insert(peer, Partner { role, profile, heard_at: now, place, way, is_silent: false, wish });
-        self.ask_for_bulletins(peer, &bulletins);
-        self.review_swaps_within(ROUTES_SETTLE);
-        self.relay.partners.get_mut(&peer)
+        let partner = partners.entry(peer).or_insert_with(|| Partner::new(role, Vec::new(), now));
+        partner.follow(if self.neighbours.contains_key(&peer) { vec![self.me, peer] } else { way });
+        Some(partner)
+    }
+
+    pub(super) fn trades_in(&self, cargo: Cargo, peer: NodeId) -> bool {
+        let (now, Some(partner)) = (self.now(), self.relay.partners.get(&peer)) else { return false };
+        let among_hubs = self.role != Role::Sensor && partner.role != Role::Sensor;
+        match cargo {
+            Cargo::Urgent => partner.wish.as_ref().is_some_and(|wish| wish.until > now),
+            // Waits drift, so a card that has not been renewed stops being worth acting on.
+            Cargo::Readings if self.neighbours.contains_key(&peer) => now - partner.heard_at < CARD_LASTS,
+            Cargo::Readings => among_hubs && now - partner.heard_at < STANDS_FOR,
+        }
     }
 
     /// The route to a hub has come or changed.
@@ -88,15 +114,16 @@ impl Core {
             // The sensors fill in the rest.
             partner.follow([self.me, via].into_iter().chain((via != hub).then_some(hub)).collect());
         }
-        self.review_swaps_within(ROUTES_SETTLE);
+        Cargo::ALL.into_iter().for_each(|cargo| self.review_swaps_within(cargo, ROUTES_SETTLE));
     }
 
-    /// A hub that is out of earshot stays a partner of other hubs for as long as it keeps wishing.
+    /// One that is out of earshot stays a partner for as long as its wishes keep coming.
     pub(super) fn forget_old_partners(&mut self) {
-        let now = self.now();
-        self.relay.partners.retain(|node, partner| {
-            let among_hubs = self.role != Role::Sensor && partner.role != Role::Sensor;
-            self.neighbours.contains_key(node) || (among_hubs && now - partner.heard_at < STANDS_FOR)
-        });
+        let is_gone = |&peer: &NodeId| {
+            !self.neighbours.contains_key(&peer) && !Cargo::ALL.into_iter().any(|cargo| self.trades_in(cargo, peer))
+        };
+        for peer in self.relay.partners.keys().copied().filter(is_gone).collect::<Vec<_>>() {
+            self.relay.partners.remove(&peer);
+        }
     }
 }

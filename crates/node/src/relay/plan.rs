@@ -81,7 +81,7 @@ impl Core {
         self.review_ages(id);
         let (recheck_at, lapse_at) = (self.recheck_doubts(id), self.review_landed(id));
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
-        let ripe_at = self.grant_wishes(id);
+        let ripe_at = self.heed_wishes(id);
         let probe_at = self.check_chains(id);
         let flow = self.flows.get(&id).filter(|flow| !flow.held.is_empty())?;
         let outlook = Outlook::new(self, id, flow);

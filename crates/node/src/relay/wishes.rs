@@ -1,19 +1,19 @@
 //! Hubs swap the tasks and notices that the other lacks, even when they can reach each other only through sensors.
 //!
-//! A hub sends a *wish*, a summary of what it has seen, toward each other hub nearby. That makes it a
-//! [partner](super::partners) of that hub, which sends back what is missing in [parcels](super::parcels).
+//! A hub sends a *wish*, a summary of what it has seen, toward each hub and [depot](super::depots) nearby. That makes
+//! it a [partner](super::partners) of that node, which [lists](super::pages) what seems to be missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, wire_struct};
 use embermesh_link::Lane;
 
+use super::manifests::Cargo;
 use super::parcels::{Contents, MOST_HOPS};
 use super::partners::Card;
 use super::summary::{Bloom, Key};
 use crate::core::Core;
-use crate::flow::Flow;
 use crate::wire::{Record, SharedNotice};
 
 const RENEW_AFTER: Duration = Duration::from_secs(100);
@@ -21,12 +21,10 @@ const RENEW_AFTER: Duration = Duration::from_secs(100);
 pub(super) const STANDS_FOR: Duration = Duration::from_secs(135);
 /// A wish is sent again sooner if the way has changed, since parcels follow the way that it took.
 const SOONEST_AGAIN: Duration = Duration::from_secs(25);
-/// One wish at a time, so that the next does not ask for what the last is bringing.
+/// One wish at a time among hubs, so that the next does not ask for the notices that the last is bringing.
 const APART: Duration = Duration::from_millis(1500);
-/// A search on a connected mesh takes about this long, and makes copies needless.
-const SEARCH_TAKES: Duration = Duration::from_secs(2);
-/// The airtime that one wish may be granted, which matters on slow radios.
-const ALLOWANCE: Duration = Duration::from_secs(3);
+/// The airtime of the notices that one wish may bring, which matters on slow radios.
+const ALLOWANCE: Duration = Duration::from_millis(1500);
 const NOTICE_BYTES: u64 = 200;
 const MOST_SEEN: usize = 4096;
 
@@ -42,27 +40,16 @@ pub struct Wish {
     /// The nodes that it has passed, starting with the hub that made it.
     way: Vec<NodeId>,
     role: Role,
-    card: Card,
+    /// A depot has no use for one.
+    card: Option<Card>,
     seen: Bloom,
 }
 wire_struct!(Wish { to, way, role, card, seen });
 
 /// A wish that has arrived. It stands for a while, so that a task which turns up later follows at once.
 pub(super) struct Standing {
-    seen: Bloom,
-    until: Instant,
-    bytes_left: u64,
-    granted: BTreeMap<FlowId, Ranges>,
-}
-
-impl Standing {
-    fn lacks(&self, id: FlowId, flow: &Flow) -> Ranges {
-        let mut pieces = flow.sendable().without(&flow.spent.pieces);
-        if let Some(granted) = self.granted.get(&id) {
-            pieces.subtract(granted);
-        }
-        pieces.iter().flatten().filter(|&seq| !self.seen.has(Key::new(&id, seq))).collect()
-    }
+    pub seen: Bloom,
+    pub until: Instant,
 }
 
 #[derive(Default)]
@@ -71,7 +58,7 @@ pub struct Wishing {
     seen: BTreeMap<Key, Instant>,
     /// The notices that are still chasing copies of urgent pieces, and until when.
     chasing: BTreeMap<FlowId, (SharedNotice, Instant)>,
-    /// When each hub was last sent a wish, and through which neighbour.
+    /// When each hub or depot was last sent a wish, and through which neighbour.
     sent: BTreeMap<NodeId, (Instant, NodeId)>,
     last_sent: Option<Instant>,
     pub(super) next_at: Option<Instant>,
@@ -97,11 +84,16 @@ impl Wishing {
 }
 
 impl Core {
-    /// Sends a wish toward the nearest hub that has not had one lately.
+    /// Sends a wish to each depot in reach that has not had one lately, and toward the nearest such hub.
     pub fn send_wish(&mut self) {
         let now = self.now();
         if self.role == Role::Sensor || !self.scheme.makes_wishes(now) {
             return;
+        }
+        for (depot, via) in self.depots_in_reach().collect::<Vec<_>>() {
+            if self.relay.wishing.sent.get(&depot).is_none_or(|&(at, _)| now - at >= RENEW_AFTER) {
+                self.wish_toward(depot, via, None);
+            }
         }
         let wishing = &mut self.relay.wishing;
         let is_due = |hub: NodeId, via: NodeId| {
@@ -121,13 +113,13 @@ impl Core {
             return;
         }
         (wishing.last_sent, wishing.next_at) = (Some(now), Some(now + APART));
-        wishing.sent.insert(to, (now, hop.via));
-        let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent());
-        let held = urgent.flat_map(|(id, flow)| flow.all().map(move |held| Key::new(id, held.seq))).take(MOST_SEEN);
-        let keys: BTreeSet<Key> = wishing.seen.keys().copied().chain(held).collect();
-        let seen = Bloom::of(keys.into_iter(), now.as_millis() as u8);
-        let wish = Wish { to, way: Vec::new(), role: self.role, card: self.card_for(Role::Post), seen };
-        self.tell(hop.via, Lane::Normal, Record::Wish(wish));
+        let card = self.card_for(Role::Post);
+        self.wish_toward(to, hop.via, Some(card));
+    }
+
+    pub(super) fn wish_within(&mut self, span: Duration) {
+        let (at, next_at) = (self.now() + span, &mut self.relay.wishing.next_at);
+        *next_at = Some(next_at.map_or(at, |planned| planned.min(at)));
     }
 
     /// The first hub that a wish reaches takes it, since that hub has its own dealings with the rest.
@@ -136,65 +128,57 @@ impl Core {
         if wish.way.len() > MOST_HOPS || wish.way.contains(&self.me) || wish.role == Role::Sensor {
             return None;
         }
-        if self.role == Role::Sensor {
+        if self.role == Role::Sensor && wish.to != self.me {
             self.tell(self.router.route(wish.to)?.via, Lane::Normal, Record::Wish(wish));
             return Some(());
         }
-        let (wisher, until) = (wish.way[0], self.now() + STANDS_FOR);
-        let bytes_left = self.neighbours.get(&from)?.bytes_in(ALLOWANCE);
-        let standing = Standing { seen: wish.seen, until, bytes_left, granted: BTreeMap::new() };
+        let (wisher, way_back) = (wish.way[0], wish.way.into_iter().chain([self.me]).rev().collect::<Vec<_>>());
+        if let Some(card) = wish.card {
+            self.hear_card(way_back.clone(), wish.role, card);
+        }
+        self.let_stand(way_back, wish.role, wish.seen)?;
+        match self.role {
+            Role::Sensor => self.send_parcel(wisher, Contents::Stock(self.summarise(true))),
+            _ => self.grant_notices(wisher, self.neighbours.get(&from)?.bytes_in(ALLOWANCE)),
+        }
+    }
+
+    /// The node at the end of `way` wants whatever is urgent and not in `seen`.
+    pub(super) fn let_stand(&mut self, way: Vec<NodeId>, role: Role, seen: Bloom) -> Option<()> {
+        let (wisher, until) = (*way.last()?, self.now() + STANDS_FOR);
+        self.partner_at(way, role)?.wish = Some(Standing { seen, until });
+        self.relay.swaps[Cargo::Urgent as usize].forget_offers(wisher);
+        self.review_swaps(Cargo::Urgent);
+        Some(())
+    }
+
+    fn wish_toward(&mut self, to: NodeId, via: NodeId, card: Option<Card>) {
+        self.relay.wishing.sent.insert(to, (self.clock.now(), via));
+        // A depot should list what this hub has had and let go, since the claim tells it to do the same.
+        let seen = self.summarise(card.is_some());
+        let wish = Wish { to, way: Vec::new(), role: self.role, card, seen };
+        self.tell(via, Lane::Normal, Record::Wish(wish));
+    }
+
+    fn summarise(&self, with_gone: bool) -> Bloom {
         let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent());
-        let lacked: Vec<_> =
-            urgent.filter(|(id, flow)| !standing.lacks(**id, flow).is_empty()).map(|(&id, _)| id).collect();
-        let way_back = wish.way.into_iter().chain([self.me]).rev().collect();
-        self.hear_card(way_back, wish.role, wish.card)?.wish = Some(standing);
-        // Tasks first, in case the allowance runs out.
-        lacked.into_iter().for_each(|id| self.plan(id));
-        self.grant_notices(wisher)
+        let held = urgent.flat_map(|(id, flow)| flow.all().map(move |held| Key::new(id, held.seq))).take(MOST_SEEN);
+        let keys: BTreeSet<Key> = self.relay.wishing.seen.keys().copied().filter(|_| with_gone).chain(held).collect();
+        Bloom::of(keys.into_iter(), self.now().as_millis() as u8)
     }
 
-    /// Sends each standing wish what it lacks of a flow that has no route. Returns when more will be old enough.
-    pub(super) fn grant_wishes(&mut self, id: FlowId) -> Option<Instant> {
-        if !id.class.is_urgent() || self.role == Role::Sensor || self.router.route(id.destination).is_some() {
-            return None;
-        }
-        let partners = self.relay.partners.iter().filter(|(_, partner)| partner.wish.is_some());
-        let wishers: Vec<NodeId> = partners.map(|(&wisher, _)| wisher).collect();
-        wishers.into_iter().filter_map(|wisher| self.grant_pieces(id, wisher)).min()
-    }
-
-    fn grant_pieces(&mut self, id: FlowId, wisher: NodeId) -> Option<Instant> {
-        let (now, flow) = (self.now(), self.flows.get(&id)?);
-        let standing = self.relay.partners.get_mut(&wisher)?.wish.as_mut().filter(|wish| wish.until > now)?;
-        let (mut granted, mut ripe_at) = (Ranges::default(), None);
-        for held in flow.among(&standing.lacks(id, flow)) {
-            let (age, bytes) = (self.clock.least_age(held.stamp), u64::from(held.bytes));
-            if age < SEARCH_TAKES || standing.bytes_left < bytes {
-                ripe_at = (age < SEARCH_TAKES).then(|| now + (SEARCH_TAKES - age));
-                break;
-            }
-            standing.bytes_left -= bytes;
-            granted.insert_one(held.seq);
-        }
-        if !granted.is_empty() {
-            standing.granted.entry(id).or_default().add(&granted);
-            self.send_copies(wisher, vec![(id, granted)]);
-        }
-        ripe_at
-    }
-
-    fn grant_notices(&mut self, wisher: NodeId) -> Option<()> {
-        let (now, standing) = (self.now(), self.relay.partners.get_mut(&wisher)?.wish.as_mut()?);
+    fn grant_notices(&mut self, wisher: NodeId, most_bytes: u64) -> Option<()> {
+        let (now, standing) = (self.now(), self.relay.partners.get(&wisher)?.wish.as_ref()?);
         let chasing = self.relay.wishing.chasing.values();
-        let lacked = chasing.filter(|(notice, _)| !standing.seen.has(Key::of_notice(&notice.0)));
-        let affordable = lacked.take((standing.bytes_left / 2 / NOTICE_BYTES) as usize);
-        let parcels: Vec<Contents> = affordable
+        let lacked = chasing
+            .filter(|(notice, _)| notice.0.flow.destination != wisher && !standing.seen.has(Key::of_notice(&notice.0)));
+        let parcels: Vec<Contents> = lacked
+            .take((most_bytes / NOTICE_BYTES) as usize)
             .map(|(notice, until)| Contents::Notice {
                 notice: notice.clone(),
                 chase_s: (*until - now).as_secs() as u16,
             })
             .collect();
-        standing.bytes_left -= parcels.len() as u64 * NOTICE_BYTES;
         parcels.into_iter().try_for_each(|contents| self.send_parcel(wisher, contents))
     }
 }

@@ -143,15 +143,19 @@ impl Scheme for Ember {
         true
     }
 
+    fn uses_depots(&self) -> bool {
+        !matches!(self.breadth, Breadth::Lean)
+    }
+
     fn expected_wait(&self, post: NodeId, now: Instant) -> Option<Duration> {
         self.wait_s(post, now).map(Duration::from_secs_f32)
     }
 
-    fn swaps_from(&self, post: NodeId, other: Encounter, is_direct: bool, now: Instant) -> Option<Duration> {
+    fn swaps_from(&self, post: NodeId, other: Encounter, hops: usize, now: Instant) -> Option<Duration> {
         let (ratio, slack_s) = match (self.role, other.role, self.breadth) {
             (Role::Sensor, ..) => (COLLECTED_UP_TO, 0.0),
             (_, Role::Sensor, _) if !(self.role.is_carrier() && self.is_roaming(now)) => return None,
-            (_, role, Breadth::Lean) if role == Role::Sensor || !is_direct => return None,
+            (_, role, Breadth::Lean) if role == Role::Sensor || hops > 1 => return None,
             (_, Role::Sensor, _) => (LEFT_UP_TO, 0.0),
             (.., Breadth::Wide) => (1.0, WIDE_SLACK_S),
             _ => (1.0, 0.0),

@@ -145,13 +145,18 @@ pub trait Scheme: Send {
         false
     }
 
+    /// Whether this hub leaves tasks on the islands that it passes, and collects them there.
+    fn uses_depots(&self) -> bool {
+        false
+    }
+
     /// How long something for `post` can expect to wait here, if the scheme can tell.
     fn expected_wait(&self, _post: NodeId, _now: Instant) -> Option<Duration> {
         None
     }
 
     /// The age from which readings for `post` are worth copying to `other`, if they are at all.
-    fn swaps_from(&self, _post: NodeId, _other: Encounter, _is_direct: bool, _now: Instant) -> Option<Duration> {
+    fn swaps_from(&self, _post: NodeId, _other: Encounter, _hops: usize, _now: Instant) -> Option<Duration> {
         None
     }
 

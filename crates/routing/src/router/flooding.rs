@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Wire};
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
 
 use super::outlets::Outlet;
 use super::{Neighbour, Router};
@@ -62,8 +62,13 @@ impl Router {
     pub(super) fn ask(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
         let (mut among_hubs, mut everywhere) = (Vec::new(), Vec::new());
         let may_doubt = now >= self.next_doubt_at;
+        // A sensor with no hub in reach has a route to all of a small island, so there is nobody to call.
+        let is_marooned = self.role == Role::Sensor
+            && self.hubs().next().is_none()
+            && (1..Kind::Sensor.places()).contains(&self.island().count());
         for (stage, destination) in self.quests.take_due(now, still_wanted) {
             match stage {
+                Stage::RollCall if is_marooned => {}
                 Stage::AmongHubs => among_hubs.push(destination),
                 Stage::Everywhere => everywhere.push(destination),
                 Stage::RollCall if self.route(destination).is_none() => self.call(destination, self.me, 0, now),

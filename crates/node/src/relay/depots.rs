@@ -1,0 +1,48 @@
+//! The lowest-numbered sensor of an island is its *depot*. Passing hubs leave urgent pieces there and collect what
+//! others have left, so a task crosses from one carrier to another that comes by later.
+//!
+//! A hub sends the depot a [wish](super::wishes), and the depot answers with a summary of its own stock.
+
+use embermesh_bundle::{NodeId, Role};
+
+use super::manifests::Listing;
+use super::swaps::Lot;
+use crate::core::Core;
+
+/// On a slower link, in µs for 1,000 bytes, the copies would cost the readings more than they gain the tasks.
+const DEAREST_LINK: u32 = 40_000;
+
+impl Core {
+    /// For a sensor, the depot of its island.
+    pub(super) fn own_depot(&self) -> Option<NodeId> {
+        (self.role == Role::Sensor).then(|| self.router.island().fold(self.me, NodeId::min))
+    }
+
+    /// For a hub, the depots of the islands that it touches, each with the neighbour that leads there.
+    pub(super) fn depots_in_reach(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        let is_way_in = |peer: &NodeId| {
+            self.neighbours.get(peer).is_some_and(|one| one.role == Role::Sensor && one.cost <= DEAREST_LINK)
+        };
+        let sensors = self.relay.partners.iter().filter(move |(peer, _)| is_way_in(peer) && self.scheme.uses_depots());
+        sensors.filter_map(move |(&peer, partner)| {
+            let depot = partner.island?;
+            Some((depot, self.router.route(depot).map(|hop| hop.via).filter(is_way_in).unwrap_or(peer)))
+        })
+    }
+
+    /// The places in a depot's manifest of the flows that it need not keep.
+    pub(super) fn settled_lots(&self, listing: &Listing) -> Vec<u8> {
+        let is_settled = |(id, pieces): &Lot| pieces.without(&self.known_outcomes(*id)).is_empty();
+        (0..).zip(&listing.0).filter(|(_, lot)| is_settled(lot)).map(|(place, _)| place).collect()
+    }
+
+    /// A hub's bare word is enough for these, since nobody was promised them, and it costs a byte and not a notice.
+    pub(super) fn clear_from_depot(&mut self, settled: &[Lot]) {
+        for (id, pieces) in settled {
+            if let Some(flow) = self.flows.get_mut(id) {
+                flow.discard(&pieces.intersection(&flow.idle()).without(&flow.counted_on()), &mut self.vault);
+                self.dirty.insert(*id);
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What to list next for a partner: readings if it is better placed for their post, and whatever is urgent and
+//! missing from its [wish](super::wishes).
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+
+use super::manifests::{Cargo, Listing, MOST_FLOWS_LISTED, MOST_RANGES_LISTED, Manifest};
+use super::partners::Partner;
+use super::summary::Key;
+use crate::core::{Core, flows_to};
+use crate::flow::{Flow, Held};
+
+/// A search on a connected mesh takes about this long, and makes copies needless.
+const SEARCH_TAKES: Duration = Duration::from_secs(2);
+/// Urgent pieces come in bursts, and the rest of a burst shares the manifest.
+const BURST: Duration = Duration::from_millis(50);
+
+impl Core {
+    pub(super) fn next_page(&self, peer: NodeId, cargo: Cargo) -> Option<Manifest> {
+        let partner = self.relay.partners.get(&peer).filter(|_| self.trades_in(cargo, peer))?;
+        if cargo == Cargo::Urgent {
+            let stranded = self.flows.iter().filter(|(id, _)| self.is_stranded(id));
+            let wished = stranded.map(|(&id, flow)| (id, &**flow, self.wished_for(peer, partner, id, flow)));
+            return self.page_of(cargo, SEARCH_TAKES, wished);
+        }
+        let is_out_of_reach = |&post: &NodeId| {
+            ![self.me, peer].contains(&post) && self.keyring.is_post(post) && self.router.route(post).is_none()
+        };
+        self.destinations().filter(is_out_of_reach).find_map(|post| {
+            let min_age = self.scheme.swaps_from(post, partner.encounter(peer), partner.hops(), self.now())?;
+            let flows = self.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading);
+            let undelivered = flows.map(|(&id, flow)| {
+                // What else a sensor holds drains toward any carrier, flow by flow.
+                let stock = if self.role == Role::Sensor { flow.idle() } else { flow.sendable() };
+                let mut pieces = self.unoffered(partner.place(peer, cargo), id, flow, stock);
+                if !pieces.is_empty() {
+                    pieces.remove(0..self.relay.bulletins.mark(&id));
+                }
+                (id, &**flow, pieces)
+            });
+            self.page_of(cargo, min_age, undelivered)
+        })
+    }
+
+    /// Has a flow listed soon if it is urgent and a partner lacks it. Returns when more will be old enough.
+    pub(super) fn heed_wishes(&mut self, id: FlowId) -> Option<Instant> {
+        let flow = self.flows.get(&id).filter(|_| self.is_stranded(&id))?;
+        let ripe_in =
+            |held: &Held| SEARCH_TAKES.checked_sub(self.clock.least_age(held.stamp)).filter(|left| !left.is_zero());
+        let ripe_at = flow.all().rev().map_while(ripe_in).last().map(|left| self.now() + left);
+        let mut partners = self.relay.partners.iter().filter(|&(&peer, _)| self.trades_in(Cargo::Urgent, peer));
+        if partners.any(|(&peer, partner)| !self.wished_for(peer, partner, id, flow).is_empty()) {
+            self.review_swaps_within(Cargo::Urgent, BURST);
+        }
+        ripe_at
+    }
+
+    fn is_stranded(&self, id: &FlowId) -> bool {
+        id.class.is_urgent() && id.destination != self.me && self.router.route(id.destination).is_none()
+    }
+
+    fn wished_for(&self, peer: NodeId, partner: &Partner, id: FlowId, flow: &Flow) -> Ranges {
+        let pieces = self.unoffered(peer, id, flow, flow.sendable());
+        // There are too many depots for anything large.
+        let is_fit = |held: &&Held| partner.role != Role::Sensor || (held.is_first && held.to_end == 1);
+        let is_lacked = |seq: &u64| partner.wish.as_ref().is_some_and(|wish| !wish.seen.has(Key::new(&id, *seq)));
+        flow.among(&pieces).filter(is_fit).map(|held| held.seq).filter(is_lacked).collect()
+    }
+
+    /// The part of `stock` that may be copied and that the place is not known to have.
+    fn unoffered(&self, place: NodeId, id: FlowId, flow: &Flow, mut stock: Ranges) -> Ranges {
+        if let Some(offered) = self.relay.swaps[Cargo::of(id.class) as usize].offered(place, &id) {
+            stock.subtract(offered);
+        }
+        stock.subtract(&flow.spent.pieces);
+        stock
+    }
+
+    fn page_of<'a>(
+        &self,
+        cargo: Cargo,
+        min_age: Duration,
+        candidates: impl Iterator<Item = (FlowId, &'a Flow, Ranges)>,
+    ) -> Option<Manifest> {
+        let is_old_enough = |held: &&Held| self.clock.least_age(held.stamp) >= min_age;
+        let mut page = Vec::new();
+        for (id, flow, mut pieces) in candidates {
+            let newest = flow.among(&pieces).rev().find(is_old_enough).copied();
+            if let Some(newest) = newest {
+                pieces.remove(newest.seq + 1..u64::MAX);
+                page.push((newest, id, pieces.split_lowest(MOST_RANGES_LISTED)));
+            }
+        }
+        // The meeting may be too short for all, so those that have been copied least go first.
+        page.sort_by_key(|(newest, ..)| newest.depth);
+        page.truncate(MOST_FLOWS_LISTED);
+        page.sort_by_key(|&(_, id, _)| id);
+        let bytes: usize = page.iter().map(|(newest, ..)| usize::from(newest.bytes)).sum();
+        let bytes_each = bytes.checked_div(page.len())? as u16;
+        Some(Manifest {
+            cargo,
+            pieces: Listing(page.into_iter().map(|(_, id, pieces)| (id, pieces)).collect()),
+            bytes_each,
+        })
+    }
+
+    /// Every node that a flow here is bound for.
+    fn destinations(&self) -> impl Iterator<Item = NodeId> {
+        let first_from =
+            |node: NodeId| self.flows.range(*flows_to(node).start()..).next().map(|(id, _)| id.destination);
+        std::iter::successors(first_from(NodeId(0)), move |last| first_from(NodeId(last.0.checked_add(1)?)))
+    }
+}
