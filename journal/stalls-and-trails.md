@@ -23,6 +23,10 @@ for each cut, and leaves the pieces in flight where they are. Ending the meeting
 We expected the mean wait to fall too. It went from 1.121 times the floor to 1.118. What still takes over 12 s is a backlog of
 thousands on a chain of sensors, which is bound by airtime.
 
+A test of that flight then failed by 5% after an unrelated change, and its trace showed a third cause. A drone that moves away from the post needs a newer
+serial at each step. If its sensor had an older one still untold, it sent that, thought the request answered, and kept the right one to itself. The
+drone asked again after 2 s. A request is now owed until the serial that it names has gone out, and the flight's drain fell from 25 s to 21, against 37 at first.
+
 ## Tasks in a heal storm
 
 We had blamed the radios' queues alone. But the slowest tasks crossed their 30 saturated hops three times: as a search, as its answer,
@@ -41,4 +45,10 @@ the round trip's excess over the shortest.
 | from none, a whole frame at 2 | 0.53; 45.6 | 0.73 |
 
 Even the mildest took flap from 278 s to 295, since a relay whose other link is cut must send flat out. Only sensors form long chains, so
-only they leave gaps. On twelve seeds of fire-day that moved the readings' ratio from 1.163 to 1.164.
+only they leave gaps, and only for each other: on the hop into a shared hub it cost heal-storm seed 5 another 1.5 s. On twelve seeds of fire-day that moved the readings' ratio from 1.163 to 1.164.
+
+## A subtree that drained last
+
+Heal-narrow seed 8 took 1.53 times its floor. A hub held and released all its neighbours together, so its trunk refilled the queue twenty times as fast as a
+sensor could. Sixty sensors waited until the trunks were empty, and then drained at their own radio's pace while the narrow link idled. Readings that come
+by a much slower radio than they leave by are no longer held, and the drain fell from 355 s to 313.

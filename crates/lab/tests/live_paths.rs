@@ -1,7 +1,8 @@
 //! Once a path has existed for 60 s, what is queued along it arrives within 30 s.
 
-use embermesh_bundle::{Class, MessageId, Role};
+use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_lab::sim::{Harness, Options};
+use embermesh_workload::{Contact, Radio};
 
 const DAY_S: f64 = 86_400.0;
 
@@ -135,4 +136,26 @@ fn one_reading_leaves_a_trail_that_a_task_follows_at_once() {
     mesh.run_for(5.0);
     let task = mesh.send(post, farthest, Class::Task, b"raise the rate", DAY_S).unwrap();
     assert!(delay_s(&mut mesh, task, 0.6).is_some());
+}
+
+/// The far truck's backlog keeps the near one's queue full for 25 s. The sensor's alone fills its radio for 10 s.
+#[test]
+fn a_sensors_backlog_is_not_held_behind_a_trunks() {
+    let (post, gate, near, far, sensor) = (1, 2, 3, 4, 5);
+    let mut workload = Harness::workload(&[Role::Post, Role::Truck, Role::Truck, Role::Truck, Role::Sensor]);
+    for (name, rate_bps) in [("trunk", 20_000_000), ("narrow", 2_000_000)] {
+        workload.radios.push(Radio { name: name.to_owned(), rate_bps, delay_ms: 2.0, mtu: 1400 });
+    }
+    workload.nodes.iter_mut().for_each(|node| (node.radios, node.storage_bytes) = (vec![0, 1, 2], 100_000_000));
+    for (a, b, radio) in [(post, gate, 2), (gate, near, 1), (near, far, 1), (near, sensor, 0)] {
+        let (a, b) = (NodeId(a), NodeId(b));
+        workload.contacts.push(Contact { start_s: 120.0, end_s: f64::INFINITY, a, b, radio, loss: 0.0 });
+    }
+    let mut mesh = Harness::of(workload, Options::default());
+    for (source, count) in [(far, 4000), (sensor, 600)] {
+        (0..count).for_each(|_| _ = mesh.send(source, post, Class::Reading, &[7; 1800], DAY_S).unwrap());
+    }
+    mesh.run_until(140.0, |mesh| mesh.mesh().now_s() >= 136.0);
+    assert!(mesh.inbox(post).len() < 4000, "the backlog must still be draining");
+    assert!(mesh.status(sensor).counters.pieces_sent >= 600);
 }

@@ -40,8 +40,8 @@ pub(crate) struct Gradient {
     pub selected: Option<Candidate>,
     /// Whether this is among the nearest few of its role, which are all that a node passes on.
     pub exported: bool,
-    /// Neighbours that wait for a newer serial.
-    pub refresh_owed: SmallVec<[NodeId; 2]>,
+    /// Neighbours that wait for a newer serial, and which.
+    pub refresh_owed: SmallVec<[(NodeId, Serial); 2]>,
     pub changed_at: Instant,
     /// The neighbours that were downhill when that was last worked out, the best first.
     pub downhill: SmallVec<[NodeId; 4]>,

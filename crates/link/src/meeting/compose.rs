@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Instant, NodeId, Wire};
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
 
 use super::receipts::{LEISURE, milliseconds};
 use super::recovery::Sent;
@@ -60,7 +60,8 @@ impl Meeting {
         if has_data {
             self.credit.spend(now, number, bytes);
             radio.airtime.sent_data(channel.airtime(bytes), lowest == Some(Lane::Normal));
-            if radio.keeps_queue_short {
+            // Only sensors form long chains, along which the waits in their queues add up.
+            if [radio.role, session.certificate.role] == [Role::Sensor; 2] {
                 radio.airtime.space_out(now, channel.airtime(bytes), self.recovery.queueing());
             }
         }

@@ -52,8 +52,8 @@ pub struct Radio {
     pub beacons: Beacons,
     /// The neighbours in earshot.
     pub crowd: u32,
-    /// Sensors form long chains, along which the waits in their queues add up.
-    pub keeps_queue_short: bool,
+    /// That of the node that it belongs to.
+    pub role: Role,
     /// By turn. A peer that is popped may no longer need its turn.
     queues: [VecDeque<NodeId>; Turn::COUNT],
     send_streak: u8,
@@ -68,7 +68,7 @@ impl Radio {
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, now),
             crowd: 0,
-            keeps_queue_short: role == Role::Sensor,
+            role,
             queues: Default::default(),
             send_streak: 0,
             grant_streak: 0,

@@ -11,6 +11,7 @@ use embermesh_link::Lane;
 
 use crate::core::{Core, flows_to};
 use crate::flow::Flow;
+use crate::neighbour::Neighbour;
 use crate::wire::Record;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
@@ -83,9 +84,8 @@ impl Core {
         if review {
             self.relay.intake.bytes_since_review = 0;
         }
-        let must_hold = self.relay.holding.contains_key(&key)
-            || self.must_yield(from, id.class)
-            || (review && self.queue_percent(key) > 100);
+        let is_full = || self.relay.holding.contains_key(&key) || (review && self.queue_percent(key) > 100);
+        let must_hold = self.must_yield(from, id.class) || (!self.trickles_in(from, key) && is_full());
         if must_hold && self.relay.holding.entry(key).or_default().insert(from) {
             self.tell(from, Lane::Urgent, Record::Hold { destination: id.destination, class: id.class, held: true });
             self.relay.review_holds_at.get_or_insert(now + REVIEW_EVERY);
@@ -123,11 +123,22 @@ impl Core {
         neighbour.is_some_and(|neighbour| self.relay.intake.files_must_yield(neighbour.cost, self.now()))
     }
 
+    /// Whether readings come by a much slower radio than they leave by. Held in turn with faster neighbours, they would
+    /// be the last to drain, and then at the slow radio's pace.
+    fn trickles_in(&self, from: NodeId, (destination, class): (NodeId, Class)) -> bool {
+        let links = self.neighbours.get(&from).zip(self.onward(destination));
+        class == Class::Reading && links.is_some_and(|(inward, onward)| inward.cost / SAME_RADIO_WITHIN > onward.cost)
+    }
+
+    fn onward(&self, destination: NodeId) -> Option<&Neighbour> {
+        let via = self.router.route(destination).map(|hop| hop.via).or(self.relay.uplink);
+        self.neighbours.get(&via.filter(|_| destination != self.me)?).map(Box::as_ref)
+    }
+
     /// How full the queue toward a destination is. With no way onward there is no queue, only storage.
     fn queue_percent(&self, (destination, class): (NodeId, Class)) -> u64 {
         let route = self.router.route(destination);
-        let onward = route.map(|hop| hop.via).or(self.relay.uplink).filter(|_| destination != self.me);
-        let Some(next) = onward.and_then(|via| self.neighbours.get(&via)) else { return 0 };
+        let Some(next) = self.onward(destination) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
         let movable = |flow: &Flow| {
             if route.is_some() { flow.active() } else { flow.active().without(&flow.spent.pieces) }

@@ -40,9 +40,8 @@ impl Router {
                 self.serial = serial;
             }
         } else if let Some(gradient) = self.gradients.get_mut(destination) {
-            if !gradient.refresh_owed.contains(&from) {
-                gradient.refresh_owed.push(from);
-            }
+            gradient.refresh_owed.retain(|&mut (peer, _)| peer != from);
+            gradient.refresh_owed.push((from, serial));
             let behind = |selected: &Candidate| serial.is_after(selected.advertised.serial) && selected.via != from;
             if let (Some(selected), Some(hops_left)) = (gradient.selected.filter(behind), hops_left.checked_sub(1))
                 && gradient.should_request(selected.via, serial, self.now)
@@ -159,7 +158,8 @@ impl Router {
                 Some(gradient) if !is_news(told, peer, destination, gradient) => continue,
                 Some(gradient) => {
                     let distance = distance_for(peer, destination, gradient);
-                    gradient.refresh_owed.retain(|owed| *owed != peer || distance.is_none());
+                    let falls_short = |asked: Serial| distance.is_none_or(|distance| asked.is_after(distance.serial));
+                    gradient.refresh_owed.retain(|&mut (owed, asked)| owed != peer || falls_short(asked));
                     distance.map(|distance| Advert { destination, role: gradient.role, distance })
                 }
                 None => None,
@@ -184,7 +184,8 @@ impl Router {
 fn is_news(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient: &Gradient) -> bool {
     match (told, distance_for(peer, destination, gradient)) {
         (Some(told), Some(distance)) => {
-            let is_owed = told.serial != distance.serial && gradient.refresh_owed.contains(&peer);
+            let answers = |&(owed, asked): &(NodeId, Serial)| owed == peer && !asked.is_after(distance.serial);
+            let is_owed = told.serial != distance.serial && gradient.refresh_owed.iter().any(answers);
             is_owed || told.cost.abs_diff(distance.cost) > told.cost / 8
         }
         (Some(_), None) => !(gradient.exported && gradient.is_mending()),
@@ -196,4 +197,31 @@ fn is_news(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient:
 fn distance_for(peer: NodeId, destination: NodeId, gradient: &Gradient) -> Option<Distance> {
     let selected = gradient.selected.filter(|one| gradient.exported && one.via != peer && destination != peer)?;
     Some(selected.distance())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refresh_is_answered_though_an_older_serial_was_still_untold() {
+        let (post, asker) = (NodeId(1), NodeId(3));
+        let mut router = Router::new(NodeId(2), Role::Sensor, 0);
+        router.meet(post, Role::Post, 8000);
+        router.meet(asker, Role::Drone, 8000);
+        let advert = |serial, cost| {
+            Gossip::Adverts(vec![Advert { destination: post, role: Role::Post, distance: Distance { serial, cost } }])
+        };
+        let mut reply_to = |from, gossip| {
+            router.hear(from, gossip, Instant::ZERO);
+            router.settle(Instant::ZERO);
+            router.next_advice(asker)
+        };
+        let first = Serial::default();
+        let (second, third) = (first.next(), first.next().next());
+        reply_to(post, advert(first, 0));
+        reply_to(post, advert(second, 0));
+        reply_to(asker, Gossip::Refresh { destination: post, serial: third, hops_left: 9 });
+        assert_eq!(reply_to(post, advert(third, 0)), Some(advert(third, 88)));
+    }
 }
