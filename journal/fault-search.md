@@ -112,18 +112,54 @@ because the guess at a restart took the earlier of two clocks, which I had chose
 
 The search never saw receipts stop after 128 holes in a flow, since no case has that many messages. The audit did.
 
+## Fresh seeds
+
+A clean run of seeds that were fixed says little, so the search moved on to 200,000 and up. Any change reshuffles a
+seed's timing, and a seed that passes afterwards proves nothing. I therefore played each failing case with 40 or 100 other
+seeds for the air and the nodes, and counted failures before and after.
+
+| case | cause | cure | failed before | after |
+| --- | --- | --- | --- | --- |
+| 1000072945 | Answers followed the newest frame. Grants on a quick radio overtook all data on a slow one, so they stayed there. | Follow the newest frame that asks for an answer. | 26% | 0 |
+| 127469, 247519, 314889, 22767 | At 29% loss a hop took 3 to 8 s on a 0.6 s round trip, with the radio idle. | Echo the tail of a burst. | 100%, 87%, 69%, 5% | 0 |
+| 292604 | **A live task was skipped.** Two restarts confirmed only in sum gave the first a length of zero. That is right for an age, and wrong between two stamps. | The sum bounds each. | 99% | 0 |
+| 255107, 312639 | A guessed age stuck to the destination's copy, which could then never run. | The destination refuses it, and the chain is refilled. | 100%, 98% | 0 |
+| 636943 | True bounds were too wide to order two starts of an issuer. | A task names the earlier starts. | 95% | 0 |
+| 231595, 449752 | Time that had run counted as time off, and put new messages in doubt. | The calendar records when it was saved. | 96%, 100% | 0 |
+| 645146 | A wild jump after a restart raised `overdue`. | Warn by the reading from before the jump. | 100% | 0 |
+| 361488, 458545, 411198 | A destination full of doubt remembered 16 runs of refusals, and asked for the rest for ever. | It remembers sets. | 100%, 85%, 49% | 0 |
+| 418870 | The short last piece of a file made the mean piece fit. | Assume a full piece. | 59% | 0 |
+| 359571 | Keys took the room of a trickle. | It may go to 94%. | 100% | 0 |
+
+Making the bounds true for 292604 turned a wrong answer into a stall, there and in drill 1000014599, which is why tasks now
+name earlier starts. A counter of starts would be smaller, but an old disk counts again from an earlier number. Raising the
+trickle's level left too little to obey a control message (794683), which asked for 8 kB where it needs 3.
+
+Seeds 109698 and 426701 were the checker's fault. One asked a 256,000-byte store, with 204,800 for records, to hold five
+tasks of 42,666. The other asked 128,000 to hold two of 65,536. The checker now does that sum.
+
+### Large tasks through a small relay
+
+Six tasks of 64 KiB through a 128 kB relay took 170 to 260 s, on loss-free links of 1 Mbit/s and 300 ms. They now take 37 to 51.
+
+- Pieces that had never left went unasked, ahead of earlier ones that needed an offer, and kept going after refusals.
+- Spares counted against the flow's share, though they make way.
+- A gap was filled one piece to the round trip.
+- One burst of refusals took the wait straight to 4 s.
+
+With those four mended, 4 runs in 10 deadlocked. The slowness had hidden that later tasks could fill the room kept for gaps
+whenever all were on offer. A time limit on "still refusing" then broke the message that passes through memory (4343, 15 of
+40). The relay now remembers which pieces were refused. I also tried asking only for what fits beside what is already
+coming. It saved 17 s without loss and cost up to 12 with it, so it is not done.
+
 ## What is left
 
-A clean run of the first 100,000 seeds says little, because they are the ones that were fixed. When they all passed, the
-next 30,000 failed 5. The last full run failed one seed and two of its 33,334 drills. These are the kinds that remain,
-none of them excused:
+RESULT
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 22767 | still sending at the end | A source full of doubt passes 61 readings, two at a time, over a lossy 1 s path. |
-| 109698 | a large task is never accepted | Its source is full of large tasks in doubt, and keeps them. |
-| 127469 | readings 4 s late | 200 kB through two 128 kB relays at 29% loss. |
-| 120750 | no second copy in time | 20 kbit/s, with 30% of datagrams up to 20 s late. |
-| 1000072945 | a lane between two radios stalls | Not traced. |
-| 1000030521 | an order runs twice | [Both ends lost their disks.](lost-keys.md#what-cannot-be-closed) |
-| 1000080310 | an old task runs after a new one | Both lost their disks, and the application asked for it. |
+| 120750 | A 64 KiB task is lost: no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. |
+| 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
+| 775272 | A task and a file stall. | A 128 kB relay mirrors part of each, and must hold the task whole for a full destination. |
+| 277615, 542844, 683158, 777204 | Messages are not accepted, or are late. | A small source is full of what it must keep for a wiped destination. |
+| 615405 | `in_doubt` in place of `expired`. | Two restarts, one on a wrong clock, leave the age wide enough to reach back to the destination's loss. |

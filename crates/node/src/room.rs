@@ -28,6 +28,7 @@ const URGENT: u64 = 91;
 const FILLS_A_GAP: u64 = 94;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
+/// What may wait ahead of a piece of a task that is taken to fill a gap.
 const FRONT_SHARE: u64 = 20;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
