@@ -154,7 +154,7 @@ coming. It saved 17 s without loss and cost up to 12 with it, so it is not done.
 
 ## What is left
 
-RESULT
+About one fresh seed in 25,000 still fails. These are the kinds, none of them excused:
 
 | seeds | symptom | cause |
 | --- | --- | --- |

@@ -67,6 +67,8 @@ seeds! {
     a_file_is_not_sent_twice_over_a_slow_path_that_breaks: [333_549],
     a_full_node_can_still_hear_how_its_messages_ended: [794_683],
     a_relay_does_not_ask_for_more_while_what_it_has_is_refused: [446_217, 529_575, 713_354],
+    a_retry_is_known_though_the_clock_reads_earlier_than_its_task: [1_000_036_897],
+    a_relay_lets_go_of_a_file_that_arrived_by_another_way: [29641],
     a_mirror_reads_the_notice_that_it_passes_on: [451_122],
     keys_leave_room_for_a_trickle: [359_571],
     a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701],

@@ -114,11 +114,12 @@ impl Core {
         Some(LastTask { issuer: id.flow.source, epoch: id.flow.epoch, mark, accepted_s })
     }
 
-    /// The disk that knew of this task is lost. Only the date says how old it is, so a wrong clock lets a retry run.
+    /// The disk that knew of this task is lost. Only the date says how old it is, so a clock far ahead lets a retry run.
     pub(super) fn recall_last_task(&mut self, task: &LastTask) {
         let id = FlowId { destination: self.me, source: task.issuer, class: Class::Task, epoch: task.epoch };
-        let age_ms = u64::try_from(self.clock.date_ms().end().saturating_sub(i64::from(task.accepted_s) * 1000)).ok();
-        if let Some(age_ms) = age_ms.filter(|_| self.can_amend(id, 8)) {
+        // A date from before the task is wrong, and no reason to think that the task is old.
+        let age_ms = self.clock.date_ms().end().saturating_sub(i64::from(task.accepted_s) * 1000).max(0).unsigned_abs();
+        if self.can_amend(id, 8) {
             self.note_fates(id, [(task.mark, self.clock.stamp(Age::default().plus(age_ms)))], true);
         }
     }
