@@ -12,12 +12,16 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, Malformed, Now, Reader, Wire, wire_struct};
 
+use crate::api::MAX_LIFETIME;
+
 /// Clocks that are this close agree.
 const TOLERANCE_MS: u64 = 2500;
 const LATEST_HELLO_MS: u64 = 15_000;
 const MOST_GAPS: usize = 32;
 /// If nobody ever agreed with the calendar, a longer gap is as likely to be a clock that was set while off.
 const LONGEST_UNATTESTED_GAP_MS: u64 = 900_000;
+/// Taken for time off, a longer jump would end every lifetime.
+const VAST_JUMP_MS: i64 = MAX_LIFETIME.as_millis() as i64;
 /// How long `overdue` may wait, past the upper bound of an age, for the likelier reading of the clocks.
 const WARNING_DEFERRED_MS: u64 = 40_000;
 
@@ -88,6 +92,8 @@ pub struct Calendar {
     attested: bool,
     /// How far the wall clock has jumped from it. Until it is attested, either of the two may be the right one.
     jump_ms: i64,
+    /// How far ahead it was before two clocks last moved it by months. They may both have been wrong, and come back.
+    former_ms: i64,
     gaps: Vec<Gap>,
     /// How many of the last gaps still wait for a neighbour.
     unconfirmed: usize,
@@ -98,7 +104,7 @@ pub struct Calendar {
     /// The steady time at which this was written. The node ran at least that long, so it is no part of a gap.
     saved_at: u64,
 }
-wire_struct!(Calendar { offset_ms, attested, jump_ms, gaps, unconfirmed, muddled, strayed, saved_at });
+wire_struct!(Calendar { offset_ms, attested, jump_ms, former_ms, gaps, unconfirmed, muddled, strayed, saved_at });
 
 /// The time as one node tells it to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -360,6 +366,7 @@ impl Clock {
 
     /// The times off that a clock this far ahead of the calendar can mean.
     fn gaps_for(&self, lead_ms: i64, tolerance_ms: u64) -> impl Iterator<Item = u64> {
+        let lead_ms = self.less_a_return(lead_ms);
         // A gap cannot be negative, so a clock that says so is known to be wrong.
         let rival_ms = if self.calendar.attested { lead_ms } else { lead_ms.saturating_sub(self.calendar.jump_ms) };
         let readings = [lead_ms, rival_ms].into_iter();
@@ -367,9 +374,20 @@ impl Clock {
         gaps.map(|ms| ms.max(0).unsigned_abs()).filter(|&ms| self.calendar.attested || ms <= LONGEST_UNATTESTED_GAP_MS)
     }
 
+    /// A lead of months that matches a known jump to within minutes is that jump, and not time off.
+    fn less_a_return(&self, lead_ms: i64) -> i64 {
+        let jumps = [self.calendar.former_ms, self.calendar.jump_ms].into_iter();
+        let vast = jumps.filter(|&ms| self.calendar.attested && ms > VAST_JUMP_MS);
+        let is_short = |ms: &i64| (-(TOLERANCE_MS as i64)..=LONGEST_UNATTESTED_GAP_MS as i64).contains(ms);
+        vast.map(|ms| lead_ms.saturating_sub(ms)).find(is_short).unwrap_or(lead_ms)
+    }
+
     fn attest(&mut self, shift_ms: i64) {
         let is_new = shift_ms != 0 || !self.calendar.attested;
         self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(shift_ms);
+        if shift_ms.unsigned_abs() > VAST_JUMP_MS.unsigned_abs() {
+            self.calendar.former_ms = shift_ms.saturating_neg();
+        }
         (self.calendar.attested, self.calendar.jump_ms) = (true, self.wall_lead_ms());
         self.needs_saving |= is_new;
         self.news.testimony |= is_new;
@@ -394,7 +412,7 @@ impl Clock {
             gaps[0].length.guessed |= oldest.guessed;
         }
         self.calendar.unconfirmed = (self.calendar.unconfirmed + 1).min(gaps.len());
-        let lead_ms = self.wall_lead_ms();
+        let lead_ms = self.less_a_return(self.wall_lead_ms());
         let ran_backward = lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
         self.calendar.muddled |= std::mem::take(&mut self.calendar.strayed) || ran_backward;
         // A clock that had jumped back has still kept time since then.

@@ -96,7 +96,9 @@ impl<'a> Outlook<'a> {
         if is_owed || self.core.doubts_route(self.id, self.flow) {
             Some(Zeal::Eager)
         } else {
-            is_lost.then_some(Zeal::Patient)
+            // A device does not advertise itself, so only a search can bring the notice of what has landed there.
+            let awaits_notice = self.hops.is_empty() && !self.to_post && !self.flow.landed.is_empty();
+            (is_lost || awaits_notice).then_some(Zeal::Patient)
         }
     }
 

@@ -63,7 +63,9 @@ impl Router {
     fn defers_for(&self, hub: NodeId, link_cost: u32) -> bool {
         let is_sensor = |node| self.neighbours.get(&node).is_some_and(|one| one.role == Role::Sensor);
         let candidates = self.gradients.get(hub).into_iter().flat_map(|gradient| &gradient.candidates);
-        let mut as_near = candidates.filter(|one| one.advertised.cost.abs_diff(link_cost) < link_cost / 5);
+        // One that is even slightly farther may be a few hops of a faster radio away, and behind this node.
+        let is_as_near = |cost: u32| cost <= link_cost && link_cost - cost < link_cost / 5;
+        let mut as_near = candidates.filter(|one| is_as_near(one.advertised.cost));
         as_near.any(|one| one.via < self.me && is_sensor(one.via))
     }
 }
