@@ -22,8 +22,8 @@ const BLIND_AFTER: Duration = Duration::from_secs(30);
 const HANDED_OVER_UP_TO: f32 = 0.85;
 const WIDE_SLACK_S: f32 = 75.0;
 
-/// Tasks and alerts are few, go only to hubs, and may have to cross the whole fleet, which no halving reaches.
-/// Their bound is one copy a hub.
+/// Tasks and alerts are few, and may have to cross the whole fleet, which no halving reaches. Their bound is one
+/// copy for each hub and each island.
 pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
     let (at_first, doubling_s, at_last) = match class {
         Class::Task | Class::Alert => return None,
