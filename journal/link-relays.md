@@ -90,7 +90,7 @@ than a second.
 ## Longer turns for files
 
 A turn of 40 ms held two pieces of a file, each pair with its own header and custody signal. Turns of 100 ms took flap from 280.5 s to 278.1
-on 18 seeds, and the worst from 285 to 283. Three still miss the target.
+on 18 seeds, and the worst from 285 to 283. Three or four, by the build, still miss the target.
 
 None of these gained another second: a stock that suits each relay's place in the chain, sending as soon as granted credit goes unused, larger
 batches, faster probes and deeper savings. A table of each link's rate in each combination shows why. The middle relay idles

@@ -27,6 +27,12 @@ A test of that flight then failed by 5% after an unrelated change, and its trace
 serial at each step. If its sensor had an older one still untold, it sent that, thought the request answered, and kept the right one to itself. The
 drone asked again after 2 s. A request is now owed until the serial that it names has gone out, and the flight's drain fell from 25 s to 21, against 37 at first.
 
+The same trace showed the drone starting to leave copies on a sensor in the moment that its route was being mended. Putting that off saved a fifth of the
+flight's bytes, but nothing measurable on nine seeds of fire-day, so it was left.
+
+The narrowest margin is now on slow-day, where three tasks in thirty runs took 22 to 27 s. One crossed 20 hops of 50 kbit/s whose ends changed about as often as
+a search could go there and back.
+
 ## Tasks in a heal storm
 
 We had blamed the radios' queues alone. But the slowest tasks crossed their 30 saturated hops three times: as a search, as its answer,
