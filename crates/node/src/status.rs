@@ -54,6 +54,7 @@ pub struct NeighbourStatus {
 pub struct Counters {
     pub accepted: u64,
     pub delivered: u64,
+    /// Messages for this node that it has promised never to deliver.
     pub expired: u64,
     pub submissions_refused: u64,
     pub custody_refused: u64,

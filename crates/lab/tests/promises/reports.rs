@@ -51,6 +51,27 @@ fn what_expires_in_flight_is_not_delivered() {
 }
 
 #[test]
+fn a_file_counts_as_one_expired_message_wherever_it_expires() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let abroad = mesh.send(2, 1, Class::Bulk, &[7; 20_000], 60.0).unwrap();
+    mesh.meet(2, 3, 30.0);
+    mesh.run_for(60.0);
+    mesh.connect(1, 2);
+    mesh.run_for(60.0);
+    assert_eq!((mesh.outcomes(abroad), mesh.status(1).counters.expired), (vec![Overdue, Expired], 1));
+
+    mesh.act(1, [StopApplication]);
+    let first = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(5.0);
+    let unread = mesh.send(2, 1, Class::Bulk, &[7; 20_000], 20.0).unwrap();
+    mesh.run_for(60.0);
+    mesh.act(1, [StartApplication]);
+    mesh.run_for(30.0);
+    assert!(mesh.was_skipped(unread));
+    assert_eq!((mesh.delivered(1), mesh.status(1).counters.expired), (vec![first], 2));
+}
+
+#[test]
 fn what_expires_in_the_inbox_is_served_as_skipped() {
     let mut mesh = pair();
     mesh.connect(1, 2);

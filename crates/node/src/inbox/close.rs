@@ -41,8 +41,10 @@ impl Core {
                 // A cancelled message is still within its lifetime. Its entry makes a disk from before this show as
                 // old, and tells the application never to ask for it.
                 let told = if span.ends_in_s > 0 { missing.clone() } else { withdrawn };
+                let untold = missing.without(&told);
+                let messages = span.each_message().filter(|message| untold.contains(message.start)).count();
                 self.skip(id, span.each_message().filter(|message| told.contains(message.start)))
-                    && self.expire(id, &missing.without(&told))
+                    && self.expire(id, &untold, messages)
             };
             if !(done && self.expire_entries(id, &pieces)) {
                 return false;
@@ -97,7 +99,7 @@ impl Core {
         }
         let handed_out = self.inbox.handed_out.get(&id).map(|out| entries.extract(out)).unwrap_or_default();
         if !entries.is_empty() {
-            if !self.expire(id, &entries) {
+            if !self.expire(id, &entries, self.messages_among(id, &entries).len()) {
                 return false;
             }
             self.inbox.log.revise(&mut self.vault);
@@ -105,13 +107,13 @@ impl Core {
         handed_out.is_empty()
     }
 
-    fn expire(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> bool {
         if pieces.is_empty() {
             return true;
         }
         let fits = self.can_amend(id, pieces.iter().len());
         if fits {
-            self.counters.expired += pieces.count();
+            self.counters.expired += messages as u64;
             self.amend(id, |tally| tally.expired.add(pieces));
         }
         fits
