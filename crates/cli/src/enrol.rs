@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use embermesh_bundle::{NodeId, Role};
-use embermesh_daemon::fleet::{Changes, Fleet, Member, Position, read_members};
+use embermesh_daemon::fleet::{Changes, Fleet, Member, Position, read_list};
 
 use crate::node::AllSettings;
 use crate::words::list;
@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn wanted(args: &Args) -> Result<Vec<Member>> {
     if let Some(path) = &args.list {
-        let members = read_members(path)?;
+        let members = read_list(path)?;
         ensure!(!members.is_empty(), "{}: the list has no nodes", path.display());
         return Ok(members);
     }

@@ -32,6 +32,12 @@ fn a_list_from_a_spreadsheet_enrols_the_same_nodes_as_a_clean_one() {
 }
 
 #[test]
+fn a_column_of_hardware_generations_is_not_taken_for_that_of_the_keys() {
+    let inventory = "node,role,generation\n1,post,3\n7,drone,Mk II\n";
+    assert_eq!(members(&enrolled(inventory)), members(&enrolled("node,role\n1,post\n7,drone\n")));
+}
+
+#[test]
 fn a_mistake_in_a_list_is_named_by_line_and_enrols_nobody() {
     let folder = enrolled(LIST);
     let before = members(&folder);

@@ -52,20 +52,26 @@ impl FromStr for Position {
     }
 }
 
-/// Reads a CSV list. `node` and `role` are required; `issuer`, `latitude`, `longitude` and `generation` are not.
+/// Reads an operator's list. A column `generation` there is of hardware, if anything, and not of keys.
+pub fn read_list(path: &Path) -> Result<Vec<Member>, Error> {
+    read(path, |_| Ok(0))
+}
+
+/// Reads the fleet's own record.
 pub fn read_members(path: &Path) -> Result<Vec<Member>, Error> {
+    read(path, |row| row.optional("generation").map_or(Ok(0), |_| row.parse("generation")))
+}
+
+fn read(path: &Path, generation: impl Fn(&Row) -> Result<u16, Error>) -> Result<Vec<Member>, Error> {
     let mut seen = BTreeSet::new();
     Table::open(path, &["node", "role"])?.rows(|row| {
         let (node, role) = (row.node("node")?, row.parse("role")?);
         if !seen.insert(node) {
             return Err(row.error(format!("node {node} is listed twice")));
         }
-        let mut member = Member { position: position(row)?, ..Member::new(node, role) };
+        let mut member = Member { position: position(row)?, generation: generation(row)?, ..Member::new(node, role) };
         if row.optional("issuer").is_some() {
             member.issuer = row.flag("issuer")?;
-        }
-        if row.optional("generation").is_some() {
-            member.generation = row.parse("generation")?;
         }
         Ok(member)
     })

@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::{Authority, Certificate, Roster, Ruling};
-pub use member::{Member, Position, read_members};
+pub use member::{Member, Position, read_list, read_members};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
