@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use embermesh_bundle::MessageId;
 use embermesh_client::Client;
 use embermesh_client::json::limits::MAX_PAGE_ENTRIES;
+use embermesh_client::json::{Entry, EntryKind};
 use serde_json::json;
 
 use crate::target::Target;
@@ -103,22 +104,30 @@ async fn settle_all(client: &Client, record: &HashMap<MessageId, Served>) -> Res
     }
 }
 
-/// Takes each line's first word, so the saved output of `embermesh recv` will do. A line that is not understood
-/// stops everything, because passing over it would deliver its message twice.
+/// A line that is not understood stops everything, because passing over it would deliver its message twice.
 fn read_record(path: &Path) -> Result<HashMap<MessageId, Served>> {
     let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
     let mut record = HashMap::new();
-    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
-        let mut words = line.split_whitespace();
-        let Some(id) = words.next() else { continue };
-        let id = id.parse().with_context(|| format!("{}:{number}", path.display()))?;
-        if words.next() == Some("skipped") {
-            record.entry(id).or_insert(Served::Skipped);
-        } else {
-            record.insert(id, Served::Whole);
+    for (line, number) in lines.filter(|(line, _)| !line.is_empty()) {
+        let (id, served) = read_line(line).with_context(|| format!("{}:{number}", path.display()))?;
+        if served == Served::Whole || !record.contains_key(&id) {
+            record.insert(id, served);
         }
     }
     Ok(record)
+}
+
+/// An id, or a line that `embermesh recv` printed, as text or as JSON.
+fn read_line(line: &str) -> Result<(MessageId, Served)> {
+    let (id, was_skipped) = if line.starts_with('{') {
+        let Entry { id, kind, .. } = serde_json::from_str(line)?;
+        (id, matches!(kind, EntryKind::Skipped))
+    } else {
+        let mut words = line.split_whitespace();
+        (words.next().unwrap_or_default().parse()?, words.next() == Some("skipped"))
+    };
+    Ok((id, if was_skipped { Served::Skipped } else { Served::Whole }))
 }
 
 #[cfg(test)]
@@ -132,5 +141,17 @@ mod tests {
         fs::write(&file, format!("{} skipped\n\n{} \"skipped\"\n", ids[0], ids[1])).unwrap();
         let record = read_record(file.path()).unwrap();
         assert_eq!(ids.map(|id| &record[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
+    }
+
+    #[test]
+    fn the_saved_output_of_recv_in_json_is_a_record_too() {
+        let entries = [("1-3-task-b9a175d84ce1-0", "skipped"), ("1-3-task-b9a175d84ce1-1", "message")];
+        let line = |(id, kind)| {
+            json!({ "kind": kind, "id": id, "source": 1, "class": "task", "next": "cb76140e07fb.0.2" }).to_string()
+        };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, entries.map(line).join("\n")).unwrap();
+        let record = read_record(file.path()).unwrap();
+        assert_eq!(entries.map(|(id, _)| &record[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
     }
 }
