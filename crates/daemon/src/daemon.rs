@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use axum::Router;
 use embermesh_node::{Config, Node};
 use embermesh_store::{FolderDisk, NodeStore};
-use embermesh_trust::Credentials;
+use embermesh_trust::{Credentials, ensure_private};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -19,7 +19,7 @@ use crate::driver::{Driver, Halt, Surroundings};
 use crate::http::{Server, Token};
 use crate::radio::Radio;
 use crate::settings::Settings;
-use crate::{Handle, Observer, secrets};
+use crate::{Handle, Observer};
 
 const REOPEN_EVERY: Duration = Duration::from_secs(2);
 /// Time for the last replies to reach their clients.
@@ -45,7 +45,8 @@ impl Daemon {
 
     /// Checks all that can be checked beside a running node: it opens no socket and does not lock the data folder.
     pub fn check(settings: &Settings) -> Result<Credentials> {
-        let credentials = secrets::read_credentials(&settings.credentials)?;
+        ensure_private(&settings.credentials)?;
+        let credentials = Credentials::load(&settings.credentials)?;
         // A mistyped path or an unmounted disk must not pass for a lost one.
         ensure!(
             settings.data.is_dir(),

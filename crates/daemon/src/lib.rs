@@ -13,9 +13,7 @@ pub mod fleet;
 mod handle;
 pub mod http;
 mod radio;
-mod secrets;
 pub mod settings;
 
 pub use daemon::Daemon;
 pub use handle::{Handle, Observer, Unavailable};
-pub use secrets::read_secret;

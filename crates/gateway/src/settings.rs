@@ -2,13 +2,13 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_store::MIN_CAP_BYTES;
+use embermesh_trust::{FileError, read_secret};
 use hardy_bpv7::bpsec::key::Key;
 use hardy_bpv7::eid;
 use serde::Deserialize;
@@ -23,6 +23,12 @@ use crate::tcpcl::tls::Tls;
 pub struct SettingsError {
     pub path: PathBuf,
     pub problem: String,
+}
+
+impl From<FileError> for SettingsError {
+    fn from(FileError { path, problem }: FileError) -> Self {
+        Self::new(&path, problem)
+    }
 }
 
 impl SettingsError {
@@ -229,14 +235,6 @@ impl Export {
 
 fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), String> {
     if holds { Ok(()) } else { Err(otherwise.into()) }
-}
-
-pub(crate) fn read_secret(path: &Path) -> Result<String, SettingsError> {
-    let mode = fs::metadata(path).map_err(|error| SettingsError::new(path, error))?.permissions().mode();
-    if mode & 0o007 != 0 {
-        return Err(SettingsError::new(path, "other users can get at this key; run chmod 600 on it"));
-    }
-    fs::read_to_string(path).map_err(|error| SettingsError::new(path, error))
 }
 
 /// Reads a JSON Web Key and tries it out, so that a bad one shows now and not with the first bundle.

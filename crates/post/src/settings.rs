@@ -84,7 +84,7 @@ impl Settings {
 
 impl Mqtt {
     pub fn login(&self) -> Result<Option<rumqttc::Login>> {
-        let password = self.password_file.as_deref().map(embermesh_daemon::read_secret).transpose()?;
+        let password = self.password_file.as_deref().map(embermesh_trust::read_secret).transpose()?;
         ensure!(password.is_none() || self.username.is_some(), "`post.mqtt.password_file` needs a `username`");
         let password = password.as_deref().unwrap_or_default().trim_end_matches(['\r', '\n']);
         Ok(self.username.as_deref().map(|username| rumqttc::Login::new(username, password)))

@@ -1,7 +1,7 @@
-//! The files that hold an authority, credentials or a decree.
+//! The files that hold an authority, credentials, a decree or some other secret.
 //!
-//! Each is text, so that it survives pasting: a line such as `embermesh decree 1`, which gives its kind and the
-//! version of its format, and then its content and a checksum in base64.
+//! The first three are text, so that they survive pasting: a line such as `embermesh decree 1`, which gives the kind
+//! and the version of its format, and then the content and a checksum in base64.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
@@ -37,6 +37,27 @@ pub enum FileProblem {
     UnknownVersion(u32),
     #[error("the content is damaged or cut short; copy the file again")]
     Damaged,
+    #[error("this is a folder, where a file is needed")]
+    Folder,
+    #[error("every user can open this secret; run `chmod 600` on it")]
+    Exposed,
+}
+
+/// Reads a token, a password or a key of another format.
+pub fn read_secret(path: &Path) -> Result<String, FileError> {
+    ensure_private(path)?;
+    fs::read_to_string(path).map_err(|io| FileError { path: path.to_owned(), problem: io.into() })
+}
+
+/// Refuses a file that every user can open.
+pub fn ensure_private(path: &Path) -> Result<(), FileError> {
+    let problem = match fs::metadata(path) {
+        Err(io) => io.into(),
+        Ok(facts) if facts.is_dir() => FileProblem::Folder,
+        Ok(facts) if facts.permissions().mode() & 0o007 != 0 => FileProblem::Exposed,
+        Ok(_) => return Ok(()),
+    };
+    Err(FileError { path: path.to_owned(), problem })
 }
 
 #[derive(Clone, Copy)]

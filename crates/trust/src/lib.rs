@@ -16,7 +16,7 @@ pub use authority::Authority;
 pub use certificate::Certificate;
 pub use credentials::Credentials;
 pub use decree::{Decree, Ruling};
-pub use file::{FileError, FileProblem};
+pub use file::{FileError, FileProblem, ensure_private, read_secret};
 pub use keys::{PairKey, Signature, Tag};
 pub use roster::Roster;
 pub use verified::remember_signatures;

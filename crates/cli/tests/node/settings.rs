@@ -40,3 +40,10 @@ fn credentials_that_anyone_can_read_are_refused() {
     fs::set_permissions(rig.path(1, "credentials"), Permissions::from_mode(0o644)).unwrap();
     fails(&rig.path(1, ""), CHECK, "chmod 600");
 }
+
+#[test]
+fn a_folder_named_as_a_secret_is_not_blamed_on_its_mode() {
+    let rig = Rig::new(&[Sensor]);
+    fs::write(rig.path(1, "node.toml"), "credentials = \".\"").unwrap();
+    fails(&rig.path(1, ""), CHECK, "is a folder");
+}

@@ -9,17 +9,18 @@ mod reply;
 mod sending;
 mod server;
 mod state;
+mod token;
 
 use axum::Router;
 use axum::routing::{get, post};
 pub use extract::{Json, Path, Query};
 pub use failure::Failure;
 pub(crate) use server::Server;
+pub use token::Token;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use crate::Handle;
-pub use crate::secrets::Token;
 
 fn routes(node: Handle) -> Router {
     Router::new()
