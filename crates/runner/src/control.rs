@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use embermesh_lab::{AirRow, Log};
 use embermesh_node::Tuning;
-use embermesh_workload::Workload;
+use embermesh_workload::{Contact, Workload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -57,9 +57,16 @@ pub struct Whole {
 
 /// Tells apart the workloads, and the versions of this program, that must not meet in one run.
 pub fn fingerprint(workload: &Workload) -> String {
-    let Workload { duration_s, seed, radios, nodes, traffic, faults, plans, contacts, .. } = workload;
-    let facts = (env!("CARGO_PKG_VERSION"), duration_s, seed, radios, nodes, traffic, faults, plans, contacts.len());
-    blake3::hash(format!("{facts:?}").as_bytes()).to_string()
+    let Workload { duration_s, seed, capacity_bound, radios, nodes, traffic, faults, plans, contacts, .. } = workload;
+    let facts = (env!("CARGO_PKG_VERSION"), duration_s, seed, capacity_bound, radios, nodes, traffic, faults, plans);
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(format!("{facts:?}").as_bytes());
+    // There can be millions of these, which would be slow to write as text.
+    for &Contact { start_s, end_s, a, b, radio, loss } in contacts {
+        let words = [start_s.to_bits(), end_s.to_bits(), a.0.into(), b.0.into(), radio as u64, loss.to_bits()];
+        hasher.update(words.map(u64::to_le_bytes).as_flattened());
+    }
+    hasher.finalize().to_string()
 }
 
 pub fn send(stream: &TcpStream, message: &impl Serialize) -> Result<()> {

@@ -57,6 +57,17 @@ fn heard(socket: &UdpSocket) -> Vec<(u32, usize)> {
 }
 
 #[test]
+fn a_share_whose_workload_differs_in_one_contact_is_turned_away() {
+    let emulator = Emulator::bind(&workload(), ([127, 0, 0, 1], 0).into()).unwrap();
+    let address = emulator.address().unwrap().to_string();
+    thread::spawn(|| emulator.serve());
+    let mut edited = workload();
+    edited.contacts[0].end_s = 2.0;
+    let join = Join { share: Share::WHOLE, fingerprint: control::fingerprint(&edited), tuning: Tuning::default() };
+    assert!(Seat::join(&address, &join).is_err_and(|refusal| refusal.to_string().contains("another workload")));
+}
+
+#[test]
 fn datagrams_cross_only_contacts_take_their_airtime_and_are_all_counted() {
     let (seat, sockets) = start();
     let sent_at = Instant::now();
