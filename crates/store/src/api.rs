@@ -1,6 +1,5 @@
 //! What the node asks of its storage.
 
-use std::any::Any;
 use std::path::PathBuf;
 use std::{fmt, io};
 
@@ -110,20 +109,18 @@ pub trait Store: Send {
     fn end_commit(&mut self, done: Committed) -> Result<(), Failed>;
 }
 
-type Outcome = io::Result<Box<dyn Any + Send>>;
-
 /// The blocking half of a commit, to be run away from the node's thread.
 #[must_use = "run it, and pass the result to `end_commit`"]
-pub struct Commit(Box<dyn FnOnce() -> Outcome + Send>);
+pub struct Commit(Box<dyn FnOnce() -> io::Result<()> + Send>);
 
 /// The result of `Commit::run`, for `Store::end_commit`.
+#[derive(Debug)]
 #[must_use = "pass it to `end_commit`"]
-pub struct Committed(Outcome);
+pub struct Committed(io::Result<()>);
 
 impl Commit {
-    /// For implementers of `Store`: `work`'s result comes back from `Committed::outcome`.
-    pub fn new<T: Any + Send>(work: impl FnOnce() -> io::Result<T> + Send + 'static) -> Self {
-        Self(Box::new(|| Ok(Box::new(work()?) as Box<dyn Any + Send>)))
+    pub(crate) fn new(work: impl FnOnce() -> io::Result<()> + Send + 'static) -> Self {
+        Self(Box::new(work))
     }
 
     /// Writes and syncs.
@@ -133,20 +130,13 @@ impl Commit {
 }
 
 impl Committed {
-    /// For implementers of `Store`: what the work given to `Commit::new` returned.
-    pub fn outcome<T: Any>(self) -> Result<T, Failed> {
-        Ok(*self.0?.downcast().expect("a commit ends in the store that began it"))
+    pub(crate) fn outcome(self) -> Result<(), Failed> {
+        self.0.map_err(Failed)
     }
 }
 
 impl fmt::Debug for Commit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Commit")
-    }
-}
-
-impl fmt::Debug for Committed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Committed").field(&self.0.as_ref().map(|_| ())).finish()
     }
 }
