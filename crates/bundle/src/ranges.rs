@@ -177,11 +177,17 @@ impl From<Range<Seq>> for Ranges {
     }
 }
 
+impl FromIterator<Range<Seq>> for Ranges {
+    fn from_iter<I: IntoIterator<Item = Range<Seq>>>(ranges: I) -> Self {
+        let mut set = Self::default();
+        ranges.into_iter().for_each(|range| set.insert(range));
+        set
+    }
+}
+
 impl FromIterator<Seq> for Ranges {
     fn from_iter<I: IntoIterator<Item = Seq>>(numbers: I) -> Self {
-        let mut set = Self::default();
-        numbers.into_iter().for_each(|seq| set.insert_one(seq));
-        set
+        numbers.into_iter().map(|seq| seq..seq + 1).collect()
     }
 }
 

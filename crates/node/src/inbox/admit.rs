@@ -119,10 +119,7 @@ impl Core {
         });
         let (old, new): (Vec<Held>, Vec<Held>) =
             waiting.into_iter().partition(|held| self.may_predate_loss(held.stamp, 0));
-        let old = old.iter().fold(Ranges::default(), |mut all, held| {
-            all.insert(held.onward());
-            all
-        });
+        let old = old.iter().map(Held::onward).collect();
         done &= self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward));
         self.unless_done(done)
     }

@@ -74,13 +74,9 @@ impl Core {
 
     /// The whole messages in `set` that have one of `pieces`. Pieces come by different paths, and so differ in age.
     fn messages_touched(&self, id: FlowId, set: &Ranges, pieces: &Ranges) -> Ranges {
-        let (touched, mut all) = (set.intersection(pieces), Ranges::default());
+        let touched = set.intersection(pieces);
         let messages = if touched.is_empty() { Vec::new() } else { self.messages_among(id, set) };
-        messages
-            .into_iter()
-            .filter(|one| !touched.intersection(&one.clone().into()).is_empty())
-            .for_each(|one| all.insert(one));
-        all
+        messages.into_iter().filter(|one| !touched.intersection(&one.clone().into()).is_empty()).collect()
     }
 
     pub(super) fn messages_among(&self, id: FlowId, pieces: &Ranges) -> Vec<Range<Seq>> {

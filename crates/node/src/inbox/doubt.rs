@@ -121,7 +121,7 @@ impl Core {
         tasks.chunks(16).all(|batch| {
             let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
             if fits {
-                let pieces: Ranges = batch.iter().cloned().flatten().collect();
+                let pieces: Ranges = batch.iter().cloned().collect();
                 self.release(id, &pieces);
                 self.amend(id, |tally| tally.in_doubt.add(&pieces));
             }
@@ -185,8 +185,7 @@ impl Core {
             if id.class == Class::Task {
                 self.note_run_before_loss(id, &batch[0]);
             }
-            let mut pieces = Ranges::default();
-            batch.iter().for_each(|held| pieces.insert(held.onward()));
+            let pieces = batch.iter().map(Held::onward).collect();
             self.note_marks_delivered(id, &pieces);
             self.amend(id, |tally| tally.delivered.add(&pieces));
             true

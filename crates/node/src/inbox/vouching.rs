@@ -57,8 +57,8 @@ impl Core {
         let known =
             if id.epoch == self.epoch { self.outbox.next_seq(id) } else { last_own.map_or(0, |held| held.seq + 1) };
         let mut settled = self.settled_among(id, (0..known).into());
-        let mut given_up = Ranges::default();
-        self.outbox.awaited_in(id).filter(|one| self.is_given_up(one.id)).for_each(|one| given_up.insert(one.pieces()));
+        let mut given_up: Ranges =
+            self.outbox.awaited_in(id).filter(|one| self.is_given_up(one.id)).map(|one| one.pieces()).collect();
         let voucher = Voucher {
             lost_from: if id.epoch == self.epoch { Seq::MAX } else { known },
             settled: settled.split_lowest(MOST_RANGES),

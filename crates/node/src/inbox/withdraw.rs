@@ -17,12 +17,8 @@ impl Core {
         let late = flow
             .whole_messages(&ledger.queued)
             .filter(|held| !self.clock.is_guessing() && !self.is_in_time(id.class, held));
-        let mut stale = Ranges::default();
-        for held in late.copied().collect::<Vec<Held>>() {
-            if !self.is_surely_ending(id.class, &held) {
-                stale.insert(held.onward());
-            }
-        }
+        let late: Vec<Held> = late.copied().collect();
+        let stale = late.iter().filter(|held| !self.is_surely_ending(id.class, held)).map(Held::onward).collect();
         self.withdraw(id, stale)
     }
 

@@ -154,18 +154,13 @@ impl Core {
     /// old disk would not know.
     fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
         let Some(flow) = self.flows.get(&id).filter(|_| id.epoch == self.epoch) else { return Ranges::default() };
-        let (mut whole, unshared, suspects) =
-            (Ranges::default(), pieces.intersection(&flow.unshared), self.suspects(id));
-        flow.whole_messages(&unshared)
-            .filter(|held| !suspects.contains(held.seq))
-            .for_each(|held| whole.insert(held.onward()));
-        whole
+        let (unshared, suspects) = (pieces.intersection(&flow.unshared), self.suspects(id));
+        flow.whole_messages(&unshared).filter(|held| !suspects.contains(held.seq)).map(Held::onward).collect()
     }
 
     /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.
     fn expire_at_source(&mut self, id: FlowId, firsts: &[Held], ending: &Ranges) -> bool {
-        let mut expired = Ranges::default();
-        firsts.iter().for_each(|held| expired.insert(held.onward()));
+        let expired = firsts.iter().map(Held::onward).collect();
         let done = self.vault.can_note(firsts.len() * AWAITED_BYTES + MARKS_BYTES)
             && self.conclude(id, &Tally { expired, ..Tally::default() });
         // A later task has named these, and its device may be unable to tell by itself when to stop waiting.
