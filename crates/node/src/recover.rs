@@ -135,7 +135,7 @@ impl Core {
         notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
         core.recover_inbox();
         core.outbox.reports.finish_recovery(&mut core.vault);
-        let has_lost = !core.inbox.mark_twins.is_written() || !notes_are_whole;
+        let has_lost = !core.inbox.enrolment_twins.is_written() || !notes_are_whole;
         if !is_owned || has_lost {
             core.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
         }
@@ -210,7 +210,7 @@ impl Core {
         match note {
             Note::Mark { lost_at, .. } => {
                 self.inbox.lost_at = lost_at.into_iter().chain(self.inbox.lost_at).max_by_key(|stamp| stamp.at);
-                self.inbox.mark_twins = twins;
+                self.inbox.enrolment_twins = twins;
             }
             Note::Census(sum) => self.vault.recover_census(sum, twins),
             Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),

@@ -28,7 +28,7 @@ impl Core {
         tracing::warn!("the data folder is empty, old or badly damaged; messages from before this start are in doubt");
         self.inbox.lost_at = Some(self.clock.start_stamp());
         let mark = Note::Mark { version: FORMAT_VERSION, lost_at: self.inbox.lost_at };
-        self.vault.rewrite(&mut self.inbox.mark_twins, &mark);
+        self.vault.rewrite(&mut self.inbox.enrolment_twins, &mark);
     }
 
     /// Nobody will send the rest of a message that a lost disk has signed for, so its beginning is dropped.

@@ -7,6 +7,7 @@
 mod admit;
 mod close;
 mod doubt;
+mod issuers;
 mod ledger;
 mod order;
 mod quota;
@@ -27,8 +28,9 @@ use crate::log::{Batch, Log, Marks};
 use crate::notes::Note;
 use crate::piece::Mark;
 use crate::vault::Twins;
+pub use issuers::Issuer;
 pub use ledger::Ledger;
-pub use order::{Issuer, SKIP_MARGIN_MS};
+pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
 use reserve::{Arriving, TurnedAway};
 pub use retries::Fate;
@@ -76,8 +78,9 @@ pub struct Inbox {
     pub issuers: BTreeMap<NodeId, (Issuer, Twins)>,
     /// When this node last found that its disk was empty or old.
     pub lost_at: Option<Stamp>,
-    pub mark_twins: Twins,
-    /// Of the marked messages that are here.
+    /// The note that marks the folder as enrolled, and holds `lost_at`.
+    pub enrolment_twins: Twins,
+    /// Of the messages here that bear a mark, by which a [retry](retries) is known.
     pub marks: BTreeMap<MessageId, Mark>,
     pub fates: Keys<Fate>,
     /// What the last page held. The application may or may not have it, until it reads again.
@@ -88,14 +91,14 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(epoch: Epoch) -> Self {
-        let (ledgers, issuers, lost_at, mark_twins, marks, fates, handed_out, arriving, turned_away) =
+        let (ledgers, issuers, lost_at, enrolment_twins, marks, fates, handed_out, arriving, turned_away) =
             Default::default();
         Self {
             log: Log::new(epoch),
             ledgers,
             issuers,
             lost_at,
-            mark_twins,
+            enrolment_twins,
             marks,
             fates,
             handed_out,

@@ -4,32 +4,18 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, NodeId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
 use super::vouching::Word;
-use crate::clock::{Age, Stamp};
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
-use crate::notes::Note;
-use crate::piece::{Head, Order, Span};
+use crate::piece::{Order, Span};
 
 /// By this long after a deadline, the issuer has raised `overdue`.
 pub const SKIP_MARGIN_MS: u64 = 1500;
 /// The issuer's question says exactly how old a missing task is, which can spare it from doubt.
 const QUESTION_AWAITED_MS: u64 = 120_000;
 const UNCLEAR_RETRY: Duration = Duration::from_secs(10);
-
-/// The epoch from which a device last ran one issuer's tasks.
-#[derive(Clone, Debug)]
-pub struct Issuer {
-    pub node: NodeId,
-    epoch: Epoch,
-    /// The first of that epoch's tasks to run here.
-    pub task: Stamp,
-    /// How long the epoch had lasted by then.
-    uptime_s: u32,
-}
-wire_struct!(Issuer { node, epoch, task, uptime_s });
 
 enum Turn {
     Taken,
@@ -149,53 +135,5 @@ impl Core {
     fn skip_forsaken(&mut self, id: FlowId, span: &Span) -> bool {
         let forsaken = self.forsaken(id).intersection(&span.pieces().into());
         forsaken.is_empty() || self.skip(id, self.messages_among(id, &forsaken))
-    }
-
-    pub(super) fn is_issuers_latest(&self, id: FlowId) -> bool {
-        self.inbox.issuers.get(&id.source).is_none_or(|(issuer, _)| issuer.epoch == id.epoch)
-    }
-
-    /// The application had `task` from a disk that is lost, so no task from an earlier start may run now.
-    pub(super) fn note_run_before_loss(&mut self, id: FlowId, task: &Held) {
-        if let Some(order) =
-            self.order_of(task).filter(|order| self.epoch_is_newest(id, order, task.stamp) == Some(true))
-        {
-            self.note_issuer(id, task, &order);
-        }
-    }
-
-    fn note_issuer(&mut self, id: FlowId, task: &Held, order: &Order) {
-        if self.inbox.issuers.get(&id.source).is_none_or(|(issuer, _)| issuer.epoch != id.epoch) {
-            let issuer = Issuer { node: id.source, epoch: id.epoch, task: task.stamp, uptime_s: order.uptime_s };
-            let twins = self.vault.write(&Note::Issuer(issuer.clone()));
-            if let Some((_, replaced)) = self.inbox.issuers.insert(id.source, (issuer, twins)) {
-                self.vault.erase(replaced);
-            }
-        }
-    }
-
-    /// Whether a piece that is this old could never have its turn, though a copy with a confirmed age might.
-    pub(super) fn is_guessed_beyond_use(&self, id: FlowId, head: &Head, age: Age) -> bool {
-        let is_unclear = |order| self.epoch_is_newest(id, order, self.clock.stamp(age)).is_none();
-        age.guessed && (age.most >= head.lifetime_ms.into() || head.order.as_deref().is_some_and(is_unclear))
-    }
-
-    /// Whether no task has run here from a later start of the issuer than this task's. `None` if that is unclear.
-    ///
-    /// Starts do not overlap, so one came first if it began before any moment of the other. Only bounds that rest
-    /// on monotonic clocks or confirmed gaps are used, so a wrong clock can delay the answer but not change it.
-    fn epoch_is_newest(&self, id: FlowId, order: &Order, task: Stamp) -> Option<bool> {
-        let Some((last, _)) = self.inbox.issuers.get(&id.source) else { return Some(true) };
-        let mut earlier = order.after.iter().filter_map(|span| span.epoch).chain(order.follows.iter().copied());
-        if last.epoch == id.epoch || earlier.any(|epoch| epoch == last.epoch) {
-            return Some(true);
-        }
-        let (last_age, age) = self.clock.ages_together(last.task, task);
-        let start_of = |age: Age, uptime_s: u32| age.plus(u64::from(uptime_s) * 1000);
-        if start_of(last_age, last.uptime_s).is_surely_older_than(age) {
-            Some(true)
-        } else {
-            start_of(age, order.uptime_s).is_surely_older_than(last_age).then_some(false)
-        }
     }
 }

@@ -4,6 +4,7 @@ mod accept;
 mod awaited;
 mod lineage;
 mod outcomes;
+mod overdue;
 mod predecessors;
 mod reports;
 mod retries;

@@ -1,26 +1,15 @@
-//! How a source learns the end of each message, and what it may truthfully say meanwhile.
-//!
-//! A missing receipt proves nothing. So when a lifetime ends the source says only `overdue`, and asks the
-//! destination, which alone can make `expired` true by promising never to deliver.
-
-use std::time::Duration;
+//! How a source reports what a destination says of its messages.
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
-use super::awaited::{AWAITED_BYTES, Told};
+use super::awaited::Told;
 use super::reports::PER_BATCH;
-use crate::api::{Outcome, Refusal, Report};
+use crate::api::{Outcome, Report};
 use crate::core::Core;
-use crate::flow::Held;
-use crate::log::MARKS_BYTES;
 use crate::notes::{Note, Origin};
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
 
-/// A receipt that is only just late needs no question.
-const ASK_AFTER: Duration = Duration::from_secs(2);
-/// After a start, a neighbour gets this long to correct the clock before a guess raises `overdue`.
-const GUESS_STANDS_AFTER: Duration = Duration::from_secs(25);
 const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;
 
@@ -94,93 +83,6 @@ impl Core {
         true
     }
 
-    /// The lifetimes of `pieces` are over by the best guess, though perhaps not by the lower bound.
-    pub fn raise_overdue(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let Some(flow) = self.flows.get(&id) else { return true };
-        let unreported = pieces.without(&flow.overdue);
-        if !unreported.is_empty() && !self.guess_stands() {
-            return false;
-        }
-        self.for_each_batch(id, &unreported, |core, batch| {
-            let raised = core.warn_of(id, batch);
-            batch.iter().filter(|_| raised).for_each(|held| core.flow_mut(id).overdue.insert(held.onward()));
-            raised
-        })
-    }
-
-    /// The lifetimes of `pieces` are surely over.
-    pub fn expire_own(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let never_left = self.never_left(id, pieces);
-        let finished = self.for_each_batch(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
-            && self.for_each_batch(id, &pieces.without(&never_left), |core, batch| {
-                let fits = core.vault.can_note(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
-                for held in batch.iter().filter(|_| fits) {
-                    let told = match held.origin {
-                        Origin::Received if core.is_surely_ending(id.class, held) => Told::Unknown,
-                        Origin::Received => Told::Hearsay,
-                        Origin::Accepted | Origin::AcceptedWithReceipt => Told::Overdue,
-                    };
-                    core.await_outcome(id, held, told, ASK_AFTER);
-                }
-                fits
-            });
-        if finished && let Some(flow) = self.flows.get_mut(&id) {
-            flow.release(pieces, &mut self.vault);
-        }
-        finished
-    }
-
-    pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
-        if self.is_given_up(id) {
-            return Ok(());
-        }
-        let is_own = id.flow.source == self.me && id.flow.class != Class::Control;
-        let flow = self.flows.get(&id.flow).filter(|flow| is_own && !flow.embargoed.contains(id.seq));
-        let flow = flow.ok_or(Refusal::UnknownMessage)?;
-        let held = *flow.get(id.seq).filter(|held| held.is_first).ok_or(Refusal::UnknownMessage)?;
-        let told = if flow.overdue.contains(id.seq) { Told::Overdue } else { Told::Nothing };
-        self.room_to_note(AWAITED_BYTES)?;
-        // Even if no copy has left, an old disk could bring it back within its lifetime, so the destination decides.
-        self.await_outcome(id.flow, &held, told, Duration::ZERO);
-        self.inquire_afresh(id.flow);
-        Ok(())
-    }
-
-    pub(super) fn guess_stands(&self) -> bool {
-        !self.clock.is_guessing() || self.clock.uptime() >= GUESS_STANDS_AFTER
-    }
-
-    /// The whole messages among `pieces` of which no copy has left. Only this start can vouch for that, since an
-    /// old disk would not know.
-    fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
-        let Some(flow) = self.flows.get(&id).filter(|_| id.epoch == self.epoch) else { return Ranges::default() };
-        let (unshared, suspects) = (pieces.intersection(&flow.unshared), self.suspects(id));
-        flow.whole_messages(&unshared).filter(|held| !suspects.contains(held.seq)).map(Held::onward).collect()
-    }
-
-    /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.
-    fn expire_at_source(&mut self, id: FlowId, firsts: &[Held], ending: &Ranges) -> bool {
-        let expired = firsts.iter().map(Held::onward).collect();
-        let done = self.vault.can_note(firsts.len() * AWAITED_BYTES + MARKS_BYTES)
-            && self.conclude(id, &Tally { expired, ..Tally::default() });
-        // A later task has named these, and its device may be unable to tell by itself when to stop waiting.
-        let last_task = self.flows.get(&id).filter(|_| done && id.class == Class::Task);
-        let last_task = last_task.and_then(|flow| flow.held.without(ending).last());
-        for held in firsts.iter().filter(|held| Some(held.seq) < last_task) {
-            self.await_outcome(id, held, Told::Expired, Duration::ZERO);
-        }
-        done
-    }
-
-    /// Raises `overdue` where it is news. A copy that has come back may be of a message that was settled long ago.
-    fn warn_of(&mut self, id: FlowId, firsts: &[Held]) -> bool {
-        let overdue = &self.flow_mut(id).overdue;
-        let news = firsts.iter().filter(|held| held.origin != Origin::Received && !overdue.contains(held.seq));
-        let reports = news.map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Overdue });
-        let reports = reports.collect();
-        self.report(reports)
-    }
-
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
     fn retire(&mut self, id: MessageId, in_doubt: bool) {
         if let Some((_, twins)) = self.outbox.awaited.remove(&id) {
@@ -224,17 +126,5 @@ impl Core {
             let excess = set.iter().len().saturating_sub(MOST_RANGES_REMEMBERED);
             set.split_lowest(excess);
         }
-    }
-
-    /// Calls `step` with the first pieces of the messages in `pieces`, a batch at a time, until it fails.
-    fn for_each_batch(
-        &mut self,
-        id: FlowId,
-        pieces: &Ranges,
-        mut step: impl FnMut(&mut Self, &[Held]) -> bool,
-    ) -> bool {
-        let firsts = self.flows.get(&id).map(|flow| flow.among(pieces).filter(|held| held.is_first).copied().collect());
-        let firsts: Vec<Held> = firsts.unwrap_or_default();
-        firsts.chunks(PER_BATCH / 4).all(|batch| step(self, batch))
     }
 }
