@@ -25,6 +25,7 @@ from .model import (
 )
 from .transport import Transport
 
+USUAL_SOCKET = "/run/embermesh/api.sock"
 LONG_POLL_S = 30.0
 DOWNLOAD_STEP_BYTES = 1 << 20
 
@@ -32,7 +33,7 @@ Item = TypeVar("Item", bound=Message | Skipped | Report)
 
 
 class Node:
-    """A node, at its Unix socket or, given a `token`, at a "host:port".
+    """A node, at its Unix socket or, given a `token`, at a "host:port". By default, where the commands look.
 
     A call is repeated while the node is away or refuses for now. After `patience_s` of that, it raises `Unreachable`
     or `Refused`. Threads may share one `Node`.
@@ -40,11 +41,12 @@ class Node:
 
     def __init__(
         self,
-        address: str | os.PathLike[str] = "/run/embermesh/api.sock",
+        address: str | os.PathLike[str] | None = None,
         *,
         token: str | None = None,
         patience_s: float = 60.0,
     ) -> None:
+        address = address or os.environ.get("EMBERMESH_SOCKET") or USUAL_SOCKET
         self._transport = Transport(os.fspath(address), token and token.strip(), patience_s)
 
     def send(self, message: Outgoing) -> str:

@@ -27,7 +27,7 @@ def log_losses(node: Node, folder: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--socket", default="/run/embermesh/api.sock")
+    parser.add_argument("--socket", help="by default $EMBERMESH_SOCKET, or /run/embermesh/api.sock")
     parser.add_argument("--post", type=int, required=True)
     parser.add_argument("--state", type=Path, required=True, help="a folder for this program's own files")
     parser.add_argument("--every-s", type=float, default=30)

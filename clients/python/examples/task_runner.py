@@ -53,7 +53,7 @@ def take_one(node: Node, record: sqlite3.Connection, command: Sequence[str]) -> 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--socket", default="/run/embermesh/api.sock")
+    parser.add_argument("--socket", help="by default $EMBERMESH_SOCKET, or /run/embermesh/api.sock")
     parser.add_argument("--record", required=True, help="an SQLite file for this program's own record")
     parser.add_argument("command", nargs="+", help="the program that carries out a task; it fails by its exit status")
     args = parser.parse_args()

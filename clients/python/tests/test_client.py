@@ -20,6 +20,12 @@ def example(rig, name, node, *arguments):
     return rig.spawn(command, env={**os.environ, "PYTHONPATH": str(PACKAGE)}, cwd=rig.folder)
 
 
+def test_a_node_is_found_where_the_commands_find_it(rig, monkeypatch):
+    rig.enrol().start(2)
+    monkeypatch.setenv("EMBERMESH_SOCKET", str(rig.home(2) / "api.sock"))
+    assert Node(patience_s=5).status()["node"] == 2
+
+
 def test_each_message_arrives_once_though_its_source_is_killed_while_it_is_sent(rig):
     post, sensor = rig.enrol().start(1), rig.start(2)
     ids, enough = [], threading.Event()
