@@ -10,7 +10,7 @@ and had never been played to its end. On one core the first 10 s of the join wer
 | option | |
 | --- | --- |
 | Cheaper events | The profile is flat. The router's floods are about 30% in the join, so even free floods would not do. |
-| Fewer events | The join does send [more than it should](fleet-footprint.md#what-the-join-costs), but a third of that is needed, and the simulator has to be able to show it. |
+| Fewer events | The join does send [more than it should](roll-calls.md), but a third of that is needed, and the simulator has to be able to show it. |
 | Cut the air into regions as well | A half-duplex radio makes a sender wait for its receiver with no delay, so regions have no lookahead. |
 | Run ahead and roll back | A node cannot be copied cheaply. |
 | **Hosts side by side for a radio's delay; the air on one thread** | chosen |
