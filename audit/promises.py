@@ -282,7 +282,7 @@ def nothing_is_left(history: History) -> Findings:
         yield event["event"], event
     for event in history.of("call_refused"):
         around = (event["t"] - PATH_S, event["t"])
-        # A node that lost its disk no longer knows the task that is being finished.
+        # A node that lost its disk no longer has the body of an entry just served.
         if not event["retry"] and not history.faults.losses(event["node"], *around):
             yield "a documented call failed", event
     statuses = {event["node"]: event["status"] for event in history.of("status")}
