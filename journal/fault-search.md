@@ -130,6 +130,10 @@ seeds for the air and the nodes, and counted failures before and after.
 | 361488, 458545, 411198 | A destination full of doubt remembered 16 runs of refusals, and asked for the rest for ever. | It remembers sets. | 100%, 85%, 49% | 0 |
 | 418870 | The short last piece of a file made the mean piece fit. | Assume a full piece. | 59% | 0 |
 | 359571 | Keys took the room of a trickle. | It may go to 94%. | 100% | 0 |
+| 870533, 1000866004 | **Live tasks were deleted.** Two clocks were 19 years wrong alike, and their return during a restart counted as time off. | The calendar remembers a move of months. | 92%, 55% | 0 |
+| 1000036897 | **An order ran twice.** A date from before the last task made the device forget it. | That counts as an age of zero. | 28% | 0 |
+| 878498 | With no fault at all, a search never reached a hub. Two sensors each left it to a neighbour that was behind them on a faster radio. | Defer only to one that is no farther. | 65% | 0 |
+| 933106 | A file had arrived, and for 600 s nobody searched for its receipt. | Its holders search. | 100% | 0 |
 
 Making the bounds true for 292604 turned a wrong answer into a stall, there and in drill 1000014599, which is why tasks now
 name earlier starts. A counter of starts would be smaller, but an old disk counts again from an earlier number. Raising the
@@ -154,12 +158,21 @@ coming. It saved 17 s without loss and cost up to 12 with it, so it is not done.
 
 ## What is left
 
-About one fresh seed in 25,000 still fails. These are the kinds, none of them excused:
+Seeds 1,000,000 to 1,099,999 had never been played. At ce5aaa1, 5 of them failed, and 1 of their 33,333 drills. Those six
+are marked with a star. Before this work, seeds 200,000 to 499,999 and their drills failed 25 times, so the rate has hardly
+moved: the tail is long, and each pass finds other kinds. None of these is excused.
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 120750 | A 64 KiB task is lost: no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. |
+| 1060998\* | **An alert is delivered twice.** | It was retried under its key, and [both ends lost their disks](lost-keys.md). |
+| 1001059126\* | **An old order runs after a new one.** | The issuer went back to an old disk twice, and the device once. Not traced. |
+| 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
+| 1039978\*, 1092058\* | Messages stall. | Its own stuck tasks leave a 128 kB destination no room for one piece. Letting those pass through memory cured 80% and 15%, but the entries took the store to 97%, where it stuck. |
+| 1048389\*, 775272 | Large messages stall. | A 128 kB relay is full of parts of other messages, and must hold one whole for a full destination. 525951 and 108677 still do so in a few timings in 100. |
+| 1036317\* | A file is never reported expired. | A 128 kB source with a hundred readings ending at once. Not traced. |
 | 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
-| 775272 | A task and a file stall. | A 128 kB relay mirrors part of each, and must hold the task whole for a full destination. |
-| 277615, 542844, 683158, 777204 | Messages are not accepted, or are late. | A small source is full of what it must keep for a wiped destination. |
-| 615405 | `in_doubt` in place of `expired`. | Two restarts, one on a wrong clock, leave the age wide enough to reach back to the destination's loss. |
+| 277615, 542844, 683158, 777204, 883421 | Messages are not accepted, or are late. | A small source is full of what it must keep for a destination that lost its disk. |
+| 615405, 809995, 931608, 941725 | No `expired` report. | A restart on a wrong clock leaves ages wide enough to reach back to the destination's loss. Only the first was traced. |
+| 914776 | Half a file is sent again. | The word that it has arrived took over 2.5 s. |
+
+Seed 831835, a late reading, failed once and passed in 40 other timings. It was not traced.
