@@ -30,8 +30,9 @@ drone asked again after 2 s. A request is now owed until the serial that it name
 The same trace showed the drone starting to leave copies on a sensor in the moment that its route was being mended. Putting that off saved a fifth of the
 flight's bytes, but nothing measurable on nine seeds of fire-day, so it was left.
 
-The narrowest margin is now on slow-day, where three tasks in thirty runs took 22 to 27 s. One crossed 20 hops of 50 kbit/s whose ends changed about as often as
-a search could go there and back.
+Slow-day can still break the promise. In one run of 54, on seed 22, two tasks took 39 and 44 s. Their path had 15 hops of 50 kbit/s, and a carrier near its far end
+changed links about as often as a search could go there and back. Each withdrawal of the trail ran up the whole chain, met the task halfway and stopped it.
+The likely cure, not tried, is to mend a trail where it breaks before withdrawing it, as a gradient is.
 
 ## Tasks in a heal storm
 
