@@ -11,12 +11,14 @@ struct Bench {
     true_ms: u64,
     wrong_by_ms: i64,
     latest_stamp: u64,
+    /// The calendar is saved at the end of each life, not only as of its start.
+    saves_late: bool,
 }
 
 impl Bench {
     fn new(wrong_by_ms: i64) -> Self {
         let now = Now { mono: Instant::ZERO, wall_ms: EPOCH_MS + wrong_by_ms };
-        Self { clock: Clock::start(None, 0, now), true_ms: 0, wrong_by_ms, latest_stamp: 0 }
+        Self { clock: Clock::start(None, 0, now), true_ms: 0, wrong_by_ms, latest_stamp: 0, saves_late: false }
     }
 
     fn now(&self) -> Now {
@@ -31,7 +33,8 @@ impl Bench {
 
     fn restart(&mut self, off_ms: u64, wrong_by_ms: i64) {
         (self.true_ms, self.wrong_by_ms) = (self.true_ms + off_ms, wrong_by_ms);
-        let saved = Calendar { saved_at: self.clock.steady_at_start, ..self.clock.calendar.clone() };
+        let saved_at = if self.saves_late { self.clock.steady_ms() } else { self.clock.steady_at_start };
+        let saved = Calendar { saved_at, ..self.clock.calendar.clone() };
         let saved = Calendar::from_bytes(&saved.to_bytes()).unwrap();
         self.clock = Clock::start(Some(saved), self.latest_stamp, self.now());
     }
@@ -141,8 +144,10 @@ proptest! {
     #[test]
     fn ages_lie_within_their_bounds_whatever_the_wall_clock_does(
         lives in prop::collection::vec((0..100_000_000u64, wrong_clock(), 0..100_000u64, wrong_clock()), 1..8),
+        unstamped_ms in prop_oneof![Just(0), 0..100_000u64],
+        saves_late: bool,
     ) {
-        let mut bench = Bench::new(0);
+        let mut bench = Bench { saves_late, ..Bench::new(0) };
         bench.meet(0, true);
         let mut stamps = vec![(bench.stamp(), 0)];
         for (off_ms, wrong_at_start_ms, up_ms, wrong_later_ms) in lives {
@@ -159,6 +164,7 @@ proptest! {
                     prop_assert!(!is_confirmed || true_ms <= age.most + TOLERANCE_MS, "{age:?} for {true_ms}");
                 }
             }
+            bench.run(unstamped_ms, wrong_later_ms);
         }
     }
 }

@@ -1,5 +1,8 @@
 //! No record panics a node, makes it spin, or makes it grow without bound.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::fuzzing::Dice;
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Wire};
@@ -8,7 +11,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::mesh::{Mesh, ROGUE};
-use super::rogue::silent;
+use super::rogue::{Voice, silent};
 use crate::clock::Age;
 use crate::control::Control;
 use crate::fuzzing::{converse, decode};
@@ -104,6 +107,17 @@ fn beside_a_rogue() -> Mesh {
     mesh
 }
 
+/// The same, with a count of the replies that the rogue gets. A link leaves out one that is too long, and goes on.
+fn beside_a_rogue_that_counts(is_reply: fn(&Record) -> bool) -> (Mesh, Rc<Cell<u32>>) {
+    let (mut mesh, replies) = (Mesh::new(&[Post, Sensor], &[(1, 2)]), Rc::new(Cell::new(0)));
+    let count = replies.clone();
+    mesh.capture(&[2], move |_: &mut Voice, _, record: &Record, _: &[Piece]| {
+        count.set(count.get() + u32::from(is_reply(record)));
+    });
+    mesh.run_for(30);
+    (mesh, replies)
+}
+
 /// A parcel for sensor 2, whose encoded `contents` the rogue says come from `sender`.
 fn parcel_from(sender: u32, contents: &[u8]) -> Record {
     let way = vec![NodeId(sender), NodeId(ROGUE), NodeId(2)];
@@ -112,7 +126,7 @@ fn parcel_from(sender: u32, contents: &[u8]) -> Record {
 
 #[test]
 fn the_reply_to_a_probe_of_a_flow_full_of_holes_fits_in_a_record() {
-    let mut mesh = beside_a_rogue();
+    let (mut mesh, replies) = beside_a_rogue_that_counts(|record| matches!(record, Record::Returned { .. }));
     let flow = FlowId { destination: NodeId(5), source: NodeId(ROGUE), class: Class::Reading, epoch: Epoch::new(1) };
     for number in 0..3000 {
         mesh.rogue().voice.forge(2, MessageId { flow, seq: number << 36 }, Purpose::Forward, b"");
@@ -121,14 +135,14 @@ fn the_reply_to_a_probe_of_a_flow_full_of_holes_fits_in_a_record() {
     mesh.rogue().voice.say(NodeId(2), &Record::Probe(Probe::from_bytes(&probe).unwrap()));
     mesh.run_for(60);
     assert_eq!(mesh.core(2).flows[&flow].held.count(), 3000);
-    assert_eq!(mesh.neighbours(2), [1, ROGUE]);
+    assert_eq!((replies.get(), mesh.neighbours(2)), (1, vec![1, ROGUE]));
 }
 
 #[test]
 fn a_claim_that_many_other_claims_have_cut_up_fits_in_a_record() {
     const MANIFEST: u8 = 2;
     const READINGS: u8 = 1;
-    let mut mesh = beside_a_rogue();
+    let (mut mesh, claims) = beside_a_rogue_that_counts(|record| matches!(record, Record::Parcel(_)));
     let scraps = |giver: u64| (0..8).map(|number| (8 * giver + number) << 36).collect();
     for (giver, pieces) in (100..).zip((0..16).map(scraps).chain([Ranges::from(0..1 << 44)])) {
         let mut contents = ((MANIFEST, READINGS), (1_usize, (NodeId(1), (Class::Reading, 64_usize)))).to_bytes();
@@ -137,7 +151,7 @@ fn a_claim_that_many_other_claims_have_cut_up_fits_in_a_record() {
         mesh.rogue().voice.say(NodeId(2), &parcel_from(giver, &contents));
     }
     mesh.run_for(30);
-    assert_eq!((mesh.status(2).counters.rejected, mesh.neighbours(2)), (0, vec![1, ROGUE]));
+    assert_eq!((claims.get(), mesh.status(2).counters.rejected, mesh.neighbours(2)), (17, 0, vec![1, ROGUE]));
 }
 
 #[test]
