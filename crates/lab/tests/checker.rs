@@ -147,6 +147,7 @@ fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
     let late = || doubted(300.0).fault(200.0, SENSOR, FaultKind::Wipe, 1.0);
     assert_eq!(late().broken(), ["in doubt after a final report"]);
     assert_eq!(late().fault(200.0, POST, FaultKind::Rollback, 1.0).broken(), NOTHING);
+    assert!(late().fault(5.0, POST, FaultKind::Rollback, 1.0).broken().contains(&"in doubt after a final report"));
     let again = faultless().add(300.0, ReportOverdue, SHORT_TASK).fault(200.0, POST, FaultKind::Rollback, 1.0);
     assert_eq!(again.broken(), ["overdue after a final report"]);
 }
@@ -284,19 +285,20 @@ fn missing_outcomes_on_a_connected_path_are_caught() {
 
 #[test]
 fn a_source_may_refuse_only_what_cannot_fit_beside_all_that_it_must_keep() {
-    let never_accepted = |kept_bytes, is_delivered: bool| {
+    let never_accepted = |kept_bytes, kept_from_s, is_delivered: bool| {
         let run = faultless().without(Accepted, READING).without(Delivered, READING).with(|run| {
             run.workload.nodes[2].storage_bytes = 100_000;
             let file = Traffic { kind: Class::Bulk, bytes: kept_bytes, ..run.workload.traffic[READING as usize] };
             run.workload.traffic.push(file);
         });
-        let run = run.add(10.0, Accepted, 4);
+        let run = run.add(kept_from_s, Accepted, 4);
         let run = if is_delivered { run.add(110.0, Delivered, 4) } else { run };
         run.broken().contains(&"never accepted on a connected path")
     };
-    assert!(never_accepted(79_700, false));
-    assert!(!never_accepted(79_701, false));
-    assert!(never_accepted(79_701, true));
+    assert!(never_accepted(79_700, 10.0, false));
+    assert!(!never_accepted(79_701, 10.0, false));
+    assert!(never_accepted(79_701, 10.0, true));
+    assert!(never_accepted(79_701, 300.0, false));
 }
 
 #[test]

@@ -33,17 +33,22 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 
 /// `in_doubt` needs a disk that the destination has lost by then, and no warning takes back a final report.
 fn check_warnings(case: &Case, findings: &mut Findings) {
-    let mut is_final = vec![false; case.lives.len()];
+    let mut final_s = vec![f64::INFINITY; case.lives.len()];
     for (event, msg) in case.record.events.iter().filter_map(|event| Some((event, event.msg?))) {
-        let has_lost = |node| case.troubles.disk_losses.iter().any(|&(at_s, one)| one == node && at_s <= event.t_s);
+        let has_lost = |node, since_s| {
+            case.troubles.disk_losses.iter().any(|&(at_s, one)| one == node && (since_s..=event.t_s).contains(&at_s))
+        };
+        let final_s = &mut final_s[msg as usize];
         let what = match event.kind {
             EventKind::ReportDelivered | EventKind::ReportExpired => {
-                is_final[msg as usize] = true;
+                *final_s = event.t_s;
                 continue;
             }
-            EventKind::ReportOverdue if is_final[msg as usize] => "overdue after a final report",
-            EventKind::ReportInDoubt if !has_lost(case.story(msg).sent.to) => "in doubt with no disk lost",
-            EventKind::ReportInDoubt if is_final[msg as usize] && !has_lost(event.node) => {
+            EventKind::ReportOverdue if final_s.is_finite() => "overdue after a final report",
+            EventKind::ReportInDoubt if !has_lost(case.story(msg).sent.to, f64::NEG_INFINITY) => {
+                "in doubt with no disk lost"
+            }
+            EventKind::ReportInDoubt if final_s.is_finite() && !has_lost(event.node, *final_s) => {
                 "in doubt after a final report"
             }
             _ => continue,

@@ -6,7 +6,7 @@ use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_radio::WINDOW;
 use embermesh_workload::Message;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::history::Story;
 use super::{Case, Findings, Promise};
@@ -53,29 +53,37 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
     }
 }
 
-/// The messages that a source could have accepted only by dropping one that it had to keep for the whole run.
+/// For each message that was never accepted: from when its source could take it only by dropping one that it had to keep.
 ///
-/// An application submits in order, so those behind such a message, to the same node and of the same kind, are among them.
-pub(super) fn cannot_fit(case: &Case) -> FxHashSet<Msg> {
-    let mut kept_bytes: BTreeMap<NodeId, u64> = BTreeMap::new();
-    for story in case.accepted().filter(|story| is_kept_throughout(case, story)) {
-        *kept_bytes.entry(story.sent.from).or_default() += story.sent.bytes;
+/// An application submits in order, so that holds too for those behind it, to the same node and of the same kind.
+pub(super) fn out_of_room_s(case: &Case) -> FxHashMap<Msg, f64> {
+    let mut kept: BTreeMap<NodeId, Vec<(f64, u64)>> = BTreeMap::new();
+    let mut accepted: Vec<Story> = case.accepted().filter(|story| is_kept_to_the_end(case, story)).collect();
+    accepted.sort_by(|one, other| one.life.accepted_s.total_cmp(&other.life.accepted_s));
+    for story in accepted {
+        kept.entry(story.sent.from).or_default().push((story.life.accepted_s, story.sent.bytes));
     }
     let mut waiting: Vec<Story> = case.stories().filter(|story| story.life.accepted_s.is_infinite()).collect();
     waiting.sort_by(|one, other| one.sent.at_s.total_cmp(&other.sent.at_s));
     let mut queues = BTreeMap::new();
-    waiting.retain(|Story { sent, .. }| {
+    let stuck_s = |Story { msg, sent, .. }| {
         let room_bytes = case.script.node(sent.from).map_or(0, |node| node.storage_bytes) * RECORDS_PERCENT / 100;
-        let is_stuck = queues.entry((sent.from, sent.to, sent.kind)).or_insert(false);
+        let since_s = queues.entry((sent.from, sent.to, sent.kind)).or_insert(f64::INFINITY);
         // One that is too large for an empty store is refused for good, and holds nothing up.
-        let kept_bytes = kept_bytes.get(&sent.from).copied().unwrap_or(0);
-        *is_stuck |= must_be_taken(sent) && sent.bytes <= room_bytes && kept_bytes + sent.bytes > room_bytes;
-        *is_stuck
-    });
-    waiting.iter().map(|story| story.msg).collect()
+        if must_be_taken(&sent) && sent.bytes <= room_bytes {
+            let mut needed_bytes = sent.bytes;
+            let filled = kept.get(&sent.from).into_iter().flatten().find(|(_, bytes)| {
+                needed_bytes += bytes;
+                needed_bytes > room_bytes
+            });
+            *since_s = filled.map_or(*since_s, |(at_s, _)| at_s.min(*since_s));
+        }
+        (msg, *since_s)
+    };
+    waiting.into_iter().map(stuck_s).collect()
 }
 
-fn is_kept_throughout(case: &Case, story: &Story) -> bool {
+fn is_kept_to_the_end(case: &Case, story: &Story) -> bool {
     let has_outcome = story.delivered() || story.life.expired_s.min(story.life.skipped_s).is_finite();
     let outlasts_the_run = story.earliest_end_s() > case.script.workload.duration_s;
     !has_outcome && outlasts_the_run && case.troubles.source_lost_s(story).is_infinite()

@@ -5,10 +5,10 @@
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::status::PIECE_BYTES;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::limits::{cannot_fit, must_be_taken};
+use super::limits::{must_be_taken, out_of_room_s};
 use super::topology::{HOPELESS_LOSS, for_each_era, links};
 use super::troubles::{Span, without};
 use super::{Case, Findings, Promise, SLACK_S};
@@ -40,11 +40,12 @@ type Route = (Option<NodeId>, NodeId);
 
 pub(super) fn check(case: &Case, findings: &mut Findings) {
     let mut duties = Vec::new();
-    let (held_up, cannot_fit) = (held_up_tasks(case), cannot_fit(case));
+    let (held_up, out_of_room_s) = (held_up_tasks(case), out_of_room_s(case));
     let trouble_s =
         |story: &Story| own_trouble_s(case, story).min(held_up.get(&story.msg).map_or(f64::INFINITY, |h| h.0));
     for story in case.stories().filter(|story| !is_large(case, story)) {
-        source_duties(case, &story, trouble_s(&story), &cannot_fit, &mut duties);
+        let full_s = out_of_room_s.get(&story.msg).copied().unwrap_or(f64::INFINITY);
+        source_duties(case, &story, trouble_s(&story).min(full_s), &mut duties);
         duties.extend(orphan_duty(case, &story));
     }
     for sighting in &case.inside.sightings {
@@ -106,7 +107,7 @@ fn delivery_duty(story: &Story, trouble_s: f64) -> Duty {
 }
 
 /// The source keeps its copy, so a path from it is always a path from a holder.
-fn source_duties(case: &Case, story: &Story, trouble_s: f64, cannot_fit: &FxHashSet<Msg>, duties: &mut Vec<Duty>) {
+fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Duty>) {
     let life = story.life;
     let mut owe = |what, since_s: f64, done_s: f64, needs_capacity| {
         let begins = since_s..f64::INFINITY;
@@ -121,7 +122,7 @@ fn source_duties(case: &Case, story: &Story, trouble_s: f64, cannot_fit: &FxHash
     };
     if life.accepted_s.is_infinite() {
         let store_bytes = case.script.node(story.sent.from).map_or(0, |node| node.storage_bytes);
-        if story.sent.bytes < store_bytes / 4 && must_be_taken(&story.sent) && !cannot_fit.contains(&story.msg) {
+        if story.sent.bytes < store_bytes / 4 && must_be_taken(&story.sent) {
             owe("never accepted on a connected path", story.sent.at_s.max(0.0) + PATH_AGE_S, f64::INFINITY, true);
         }
         return;
