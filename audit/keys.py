@@ -35,10 +35,10 @@ def has_two_fates(story: Story) -> bool:
 
 def excuse_for_two_fates(history: History, story: Story) -> str | None:
     other = next(each for each in story.arrivals if each["id"] != story.id)
-    if history.destination_forgot(
-        story.destination, *sorted((other["t"], _ended(story)))
-    ):
-        return "both ends lost their disks"
+    first, second = sorted((other["t"], _ended(story)))
+    if history.destination_forgot(story.destination, first, second):
+        is_known = story.is_task and _is_in_position(history, story, second)
+        return None if is_known else "both ends lost their disks"
     # The id of a try that got no answer is not known.
     if (twin := history.by_id.get(other["id"])) is None:
         return None
@@ -48,6 +48,21 @@ def excuse_for_two_fates(history: History, story: Story) -> str | None:
     if story.offer["class"] == "reading":
         return "a small reading whose first try was answered"
     return None
+
+
+def _is_in_position(history: History, story: Story, needed: float) -> bool:
+    """It was the last task that the application had at each loss, and no clock was wrong."""
+    ran, device = story.arrivals[0]["t"], story.destination
+    losses = history.faults.losses(device, ran, needed)
+    if not losses or any(
+        each.what == "clock" for each in history.faults.on(device, story.tried, needed)
+    ):
+        return False
+    return not any(
+        ran < other.when("delivered") < losses[-1].end
+        for other in history.stories
+        if other.is_task and other.destination == device
+    )
 
 
 def _ended(story: Story) -> float:

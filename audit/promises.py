@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from math import inf
 
 from .client import Json
-from .fleet import NODES, POSTS, cap_bytes, neighbours
+from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes, neighbours
 from .history import SLACK_S, History, Story
 from .keys import excuse_for_new_id, excuse_for_two_fates, has_two_fates
 
@@ -121,12 +121,34 @@ def refusals(history: History) -> Findings:
             turned_down.add(event["key"])
         elif event["cause"] not in TEMPORARY_CAUSES or not event["retry"]:
             yield "refused for no documented reason", event
+        elif event["cause"] == "store_full" and event["node"] not in SMALL_STORES:
+            yield "a large store called itself full", event
+        elif event["cause"] == "disk_full" and all(
+            each.what != "disk_full"
+            for each in history.faults.on(
+                event["node"], event["t"] - DELIVERY_S, event["t"]
+            )
+        ):
+            yield "a disk with room was called full", event
     accepted = {event["key"] for event in history.of("accepted")}
     for key in history.offers.keys() - accepted - turned_down:
         yield "never accepted", key
     for event in history.of("size"):
         if event["bytes"] > cap_bytes(event["node"]):
             yield "store over its cap", event
+
+
+def batch_order(history: History) -> Findings:
+    """No message of a batch is accepted ahead of an earlier one that was refused."""
+    places = {key: place for place, key in enumerate(history.offers)}
+    latest: dict[tuple[int, int, str], int] = {}
+    for story in history.stories:
+        if not story.earlier_try:
+            stream = story.source, story.destination, story.offer["class"]
+            place = places[story.offer["key"]]
+            if place < latest.get(stream, 0):
+                yield "accepted out of turn", story
+            latest[stream] = place
 
 
 def only_issuers(history: History) -> Findings:
@@ -210,6 +232,8 @@ def reports_come(history: History) -> Findings:
             yield "no receipt", story
         elif final == inf and story.reported("overdue") < inf:
             yield "overdue never settled", story
+        elif final == inf and story.reported("in_doubt") < inf:
+            yield "doubt never settled", story
         due = story.latest_end + 2 * SLACK_S
         if (
             min(story.delivered, history.ended, final) > due
@@ -320,6 +344,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     retries,
     at_most_once,
     refusals,
+    batch_order,
     only_issuers,
     reports_are_true,
     reports_come,

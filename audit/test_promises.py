@@ -73,6 +73,7 @@ class Checks(unittest.TestCase):
 
     def test_each_planted_fault_is_caught(self) -> None:
         again = event(6, "accepted", SENSOR, key="reading", id="other", tried=6)
+        full = event(9, "refused", SENSOR, cause="store_full", retry=True)
         planted: dict[str, tuple[list[Json], list[Json]]] = {
             "never delivered": ([], [READING]),
             "delivered twice": ([READING | {"t": 9}], []),
@@ -109,6 +110,16 @@ class Checks(unittest.TestCase):
             "word of another node's message": ([RECEIPT | {"node": 2}], [RECEIPT]),
             "delivered, and skipped": ([delivered(9, "short")], []),
             "late receipt on a connected path": ([RECEIPT | {"t": 92}], [RECEIPT]),
+            "a large store called itself full": ([full], []),
+            "a disk with room was called full": ([full | {"cause": "disk_full"}], []),
+            "accepted out of turn": (
+                [sent(0.5, "other", "reading")[0], sent(9, "other", "reading")[1]],
+                [],
+            ),
+            "doubt never settled": (
+                [report(4, "reading", "in_doubt") | {"node": SENSOR}],
+                [],
+            ),
             "exited": ([event(9, "exited", 3, code=101)], []),
         }
         for what, (add, remove) in planted.items():
@@ -155,8 +166,13 @@ class Checks(unittest.TestCase):
         twice = [*retry, receipt, SECOND | {"t": 43, "id": "retry"}]
         self.assertEqual(findings(twice, []), {"one key, two fates"})
         self.assertIn("never delivered", findings([*retry, receipt], [SECOND]))
-        # Only a loss between the two deliveries makes the device forget the first.
-        self.assertEqual(findings([*twice, fault("wipe", SENSOR, 20, 21)], []), set())
+        # Only a loss between the two deliveries makes the device forget the first,
+        # and only if a later task has taken its place in the position.
+        wipe = fault("wipe", SENSOR, 20, 21)
+        self.assertEqual(findings([*twice, wipe], []), {"one key, two fates"})
+        twice += [*sent(18, "third", "task"), delivered(19, "third")]
+        twice.append(report(30, "third", "delivered"))
+        self.assertEqual(findings([*twice, wipe], []), set())
         self.assertTrue(findings([*twice, fault("wipe", SENSOR, 50, 51)], []))
 
     def test_no_task_passes_one_that_is_in_doubt(self) -> None:
