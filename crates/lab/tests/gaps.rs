@@ -221,3 +221,14 @@ fn a_task_goes_to_a_depot_once_and_does_not_come_back() {
     assert!(nodes.iter().all(|&node| holds(&mesh, node, id)));
     assert_eq!(nodes.map(|node| mesh.status(node).counters.pieces_sent).iter().sum::<u64>(), 3);
 }
+
+/// Each drone that passes halves the reading's share, and only the last goes on to the post.
+#[test]
+fn a_reading_that_has_used_all_its_copies_still_leaves_its_island() {
+    let (sensor, drones) = (2, 3..23);
+    let mut mesh = Harness::new(&[[Role::Post, Role::Sensor].as_slice(), &[Role::Drone; 20]].concat());
+    let id = reading(&mut mesh, sensor);
+    drones.clone().for_each(|drone| meet(&mut mesh, sensor, drone, 4.0));
+    meet(&mut mesh, drones.end - 1, POST, 4.0);
+    assert_eq!(mesh.delivered(POST), [id]);
+}

@@ -184,9 +184,7 @@ impl<'a> Outlook<'a> {
             return None;
         }
         if self.uplink == Some(neighbour.node) {
-            // A file has so few copies that it gives up its last rather than stay on an island.
-            let barred = if self.id.class == Class::Bulk { &self.flow.shareless } else { self.spent() };
-            return Some((Purpose::Lift, self.worth_carrying(neighbour.node, self.active.without(barred))));
+            return Some((Purpose::Lift, self.worth_carrying(neighbour.node, self.active.without(&self.grounded()))));
         }
         let best = self.next_hop().filter(|_| self.hops.contains(&neighbour.node))?;
         if tier == Tier::Bulk && !self.is_route_proven() {
@@ -201,6 +199,17 @@ impl<'a> Outlook<'a> {
             false => self.active.intersection(&self.flow.vetted.union(&self.flow.unshared)),
         };
         (neighbour.node == best || is_large || best_is_shut()).then(|| (Purpose::Forward, worth_sending()))
+    }
+
+    /// The pieces that have used their copies, and may not leave this island.
+    fn grounded(&self) -> Ranges {
+        match self.id.class {
+            // A file has so few copies that it gives up its last rather than stay.
+            Class::Bulk => self.flow.shareless.clone(),
+            // Carriers that are full or far can use up any share, so one that is owed still goes, with none.
+            Class::Reading if self.core.scheme.swaps_readings() => self.spent().without(&self.flow.owed()),
+            _ => self.spent().clone(),
+        }
     }
 
     /// A file is stranded on sensors if its route ends halfway, and a carrier that roams may soon have a shorter one.

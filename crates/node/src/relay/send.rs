@@ -128,6 +128,7 @@ impl Core {
                 _ if splits => (deeper(held.depth), deeper(held.depth)),
                 _ if hands_over && held.depth != NO_SHARE => (NO_SHARE, held.depth),
                 Purpose::Forward | Purpose::Mirror => (held.depth, NO_SHARE),
+                Purpose::Lift if id.class == Class::Reading => (held.depth, NO_SHARE),
                 // Its share went to another neighbour while this one was answering.
                 _ => {
                     withheld.insert_one(seq);

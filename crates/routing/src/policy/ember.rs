@@ -27,7 +27,7 @@ const WIDE_SLACK_S: f32 = 75.0;
 pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
     let (at_first, doubling_s, at_last) = match class {
         Class::Task | Class::Alert => return None,
-        Class::Reading => (9, 120, 12),
+        Class::Reading => return Some(12),
         Class::Control => (3, 300, 5),
         Class::Bulk => (0, 600, 2),
     };

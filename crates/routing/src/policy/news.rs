@@ -19,6 +19,10 @@ const FRESHER_BY_S: f32 = 45.0;
 const WEIGHT_OF_PLACE: f32 = 0.3;
 /// Where it is now is the mean of about this many sensors.
 const SENSORS_AVERAGED: f32 = 4.0;
+/// Where it has come from is the mean of about this many.
+const SENSORS_BEHIND: f32 = 16.0;
+/// Carriers hold a course, so a wait that is falling from sensor to sensor will fall further.
+const WEIGHT_OF_TREND: f32 = 0.4;
 const MOST_POSTS: usize = 64;
 
 /// The age of the news from one post, and its history.
@@ -30,8 +34,14 @@ struct Bearing {
     /// The integral of the age over the time watched.
     area_s2: f32,
     watched_s: f32,
-    /// The wait that the last few sensors passed expect.
-    around_s: Option<f32>,
+    track: Option<Track>,
+}
+
+/// The waits that the sensors which a carrier has passed expect.
+#[derive(Clone, Copy, Debug)]
+struct Track {
+    around_s: f32,
+    behind_s: f32,
 }
 
 impl Bearing {
@@ -55,7 +65,9 @@ impl Bearing {
     fn wait_s(&self, now: Instant) -> f32 {
         let (area_s2, watched_s) = self.totals(now);
         let own_s = area_s2 / watched_s.max(1.0);
-        self.around_s.map_or(own_s, |around_s| own_s + WEIGHT_OF_PLACE * (around_s - own_s))
+        self.track.map_or(own_s, |Track { around_s, behind_s }| {
+            (own_s + WEIGHT_OF_PLACE * (around_s - own_s) + WEIGHT_OF_TREND * (around_s - behind_s)).max(0.0)
+        })
     }
 }
 
@@ -111,8 +123,9 @@ impl News {
             let listed = waits_s.iter().find(|(listed, _)| listed == post).map(|&(_, wait_s)| f32::from(wait_s));
             let own_s = bearing.area_s2 / bearing.watched_s.max(1.0);
             let here_s = listed.unwrap_or(own_s.max(longest_s.into()));
-            let around_s = bearing.around_s.get_or_insert(here_s);
-            *around_s += (here_s - *around_s) / SENSORS_AVERAGED;
+            let track = bearing.track.get_or_insert(Track { around_s: here_s, behind_s: here_s });
+            track.around_s += (here_s - track.around_s) / SENSORS_AVERAGED;
+            track.behind_s += (here_s - track.behind_s) / SENSORS_BEHIND;
         }
     }
 
@@ -129,8 +142,7 @@ impl News {
     }
 
     fn bearing(&mut self, post: NodeId) -> &mut Bearing {
-        let unheard =
-            Bearing { age_s: Some(UNHEARD_S), at: self.started, area_s2: 0.0, watched_s: 0.0, around_s: None };
+        let unheard = Bearing { age_s: Some(UNHEARD_S), at: self.started, area_s2: 0.0, watched_s: 0.0, track: None };
         self.by_post.entry(post).or_insert(unheard)
     }
 }
@@ -183,5 +195,15 @@ mod tests {
         let mut news = courier();
         news.pass(&[(POST, 1200)]);
         assert_near(news.wait_s(POST, at(20_000)), 500.0);
+    }
+
+    #[test]
+    fn of_two_carriers_at_one_place_the_one_that_is_heading_for_the_post_expects_less() {
+        let [inbound, outbound] = [-20, 20].map(|step: i32| {
+            let mut news = courier();
+            (-15..=0).for_each(|back| news.pass(&[(POST, (500 + back * step) as u16)]));
+            news.wait_s(POST, at(20_000))
+        });
+        assert!(inbound < outbound, "{inbound:?} {outbound:?}");
     }
 }
