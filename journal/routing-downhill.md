@@ -100,8 +100,27 @@ from one carrier to the next for that rule.
 
 I had expected each move to cost bytes. It saves them, since the file then takes fewer long routes through sensors.
 
-## A loss
+## Readings that never left
 
-In `misleading-full-stores`, 28 of 18,000 readings are still on their way when the run ends, where none were. The mean is
-unchanged. I suspect that hubs no longer hand custody to a better carrier whose store is past the level for copies, and did
-not confirm it.
+In `misleading-full-stores`, 28 of 18,000 readings were still on their way when the run ended. I suspected that hubs no longer
+handed custody to a better carrier, and was wrong. They had never left their island, some for nearly an hour. Each hop toward a
+carrier halves the share, even between sensors, and the way to the nearest carrier keeps turning round while full drones come and go. With no share
+left, a reading could only wait for a live path.
+
+Handing over the last share, as a file does, would fail when the way turns back through a sensor that has the piece and no share. So what
+an island owes now goes on with no share, and is never copied again. All 18,000 arrive.
+
+## A second round of tuning
+
+Means over fleet-day 1, 2, 42 and 43, with [task depots](task-depots.md):
+
+| | ratio | p99 | GB | kept |
+| --- | --- | --- | --- | --- |
+| 512 copies, rising to 4,096 | 1.153 | 673 | 14.9 | |
+| 4,096 from the start, and no reading grounded | 1.147 | 643 | 15.0 | yes |
+| and a carrier's wait follows the trend of the sensors that it passes | 1.139 | 620 | 15.4 | yes |
+| the same with 32,768 copies | 1.138 | 604 | 16.1 | no: a bound above the fleet's size is none |
+| 2,048 to 32,768, with readings left at the island's depot and collected from any side | 1.142 | 626 | 17.3 | no: it is 1.148, 633 and 15.4 without |
+
+On mid, a hub had to be 15 s better for each sensor between: 6% fewer bytes, and a ratio worse by 0.007. Being freer with copies where waits
+are long and meaner where they are short made the ratio worse by 0.01 to 0.02 and left the p99. All of these move along one curve.
