@@ -158,14 +158,13 @@ coming. It saved 17 s without loss and cost up to 12 with it, so it is not done.
 
 ## What is left
 
-Seeds 1,000,000 to 1,099,999 had never been played. At ce5aaa1, 5 of them failed, and 1 of their 33,333 drills. Those six
-are marked with a star. Before this work, seeds 200,000 to 499,999 and their drills failed 25 times, so the rate has hardly
+Seeds 1,000,000 to 1,099,999 had never been played. At ce5aaa1, 5 of them failed, and 1 of their 33,333 drills. Two are
+mended ([1060998](lost-keys.md), [1001059126](tasks-in-doubt.md)), and four are marked with a star.
+Before this work, seeds 200,000 to 499,999 and their drills failed 25 times, so the rate has hardly
 moved: the tail is long, and each pass finds other kinds. None of these is excused.
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 1060998\* | **An alert is delivered twice.** | It was retried under its key, and [both ends lost their disks](lost-keys.md). |
-| 1001059126\* | **An old order runs after a new one.** | The issuer went back to an old disk twice, and the device once. Not traced. |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
 | 1039978\*, 1092058\* | Messages stall. | Its own stuck tasks leave a 128 kB destination no room for one piece. Letting those pass through memory cured 80% and 15%, but the entries took the store to 97%, where it stuck. |
 | 1048389\*, 775272 | Large messages stall. | A 128 kB relay is full of parts of other messages, and must hold one whole for a full destination. 525951 and 108677 still do so in a few timings in 100. |

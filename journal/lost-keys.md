@@ -49,6 +49,14 @@ usually enough. Drills 1000030521 and 1000246282 pass.
 | Put every possible retry in doubt after a loss | The application settles by id, and has never seen this one. New tasks would stall behind it. |
 | Leave the date out | A key may be used again after an hour, and the second task would be lost silently. With the date, a clock that is ahead only lets the duplicate through. |
 
+Seed 1060998 (at ce5aaa1) did the same to an alert, and the position now carries the last keyed alert as well. That costs
+nothing on the air, and about 50 characters in each position. It mends that seed and not the kind: a post that has had
+another source's alert since is open as before.
+
+I looked again at putting the retry in doubt, narrowed to messages from a source that has itself lost a disk in the last 55
+minutes. Neither end can tell a retry from a new alert then, so the first new alerts after a double loss would wait for an
+operator. And it would not help: the application has never seen the retry's id, says that it lacks it, and gets it twice.
+
 ## What cannot be closed
 
 **Both disks, for all messages.** The argument above holds once the position is counted in. Any subset of the last 55

@@ -47,3 +47,21 @@ must not be stranded, and have no order to keep.
 A task that the issuer has lost holds nothing up. My first draft let it wait like any other, which would have stalled its own
 retry, and every new task once a copy had returned to the issuer and was listed. I also took a newer task from the same start as
 proof enough, which saved the round trip but let a cancelled task run.
+
+## An issuer on an old disk cannot vouch
+
+"An issuer that still has the task listed it in every later one" is false if it lost the task and got it back. In drill
+1001059126 (at ce5aaa1) the issuer went back to a disk from before task A, issued B, and went back again to a disk that had A.
+B ran, the device was rolled back, the issuer vouched for A, and A ran. An operator gets the same by starting a post on an
+empty disk and restoring its backup later.
+
+| option | fault |
+| --- | --- |
+| The device compares A with the date of the last task in its position | Clocks would decide order, and it covers one issuer and keyed tasks only. |
+| The issuer disowns a task only if some other start has served its application since | It saves the task after a single rollback, for a second stored list. Both ends must have lost disks for that to matter. |
+| **The issuer vouches for nothing on a disk that it has found to be old** | The task is skipped, like one that both ends have lost. |
+
+The issuer already noted such starts, to withhold `overdue`. Two more things were needed. The question can come before the
+application has shown its position, so the answer waits for that, unless nothing has ever read the reports. And a start that
+had no report to give left the application's position as it was for a whole long poll, so the first read after a restart
+is now answered at once. It still fails if the application keeps no position, or is restored with the disk.

@@ -39,18 +39,23 @@ impl Reader {
         let mut from = self.load_position()?;
         let mut left = self.count.unwrap_or(usize::MAX);
         let mut wait = if self.follow { FOLLOW_WAIT } else { *self.wait };
+        // A node that has just started may answer its first read at once, so the wait begins with the second.
+        let mut has_looked = false;
         loop {
-            let page = match read(Read { from, max_entries: left.min(DEFAULT_PAGE_ENTRIES), wait }).await {
-                Err(error) if self.follow && error.is_temporary() => {
-                    eprintln!("{error}; trying again");
-                    tokio::time::sleep(RETRY_EVERY).await;
-                    continue;
-                }
-                page => page?,
-            };
+            let max_entries = left.min(DEFAULT_PAGE_ENTRIES);
+            let page =
+                match read(Read { from, max_entries, wait: if has_looked { wait } else { Duration::ZERO } }).await {
+                    Err(error) if self.follow && error.is_temporary() => {
+                        eprintln!("{error}; trying again");
+                        tokio::time::sleep(RETRY_EVERY).await;
+                        continue;
+                    }
+                    page => page?,
+                };
+            let has_yet_to_wait = !std::mem::replace(&mut has_looked, true) && !wait.is_zero();
             if page.items.is_empty() {
                 self.save_position(from.insert(page.next))?;
-                if self.follow && left > 0 { continue } else { return Ok(()) }
+                if (self.follow || has_yet_to_wait) && left > 0 { continue } else { return Ok(()) }
             }
             left -= page.items.len();
             for (item, next) in page.items {

@@ -7,7 +7,7 @@ use embermesh_bundle::{Epoch, Instant, Wire, wire_struct};
 
 use crate::api::{Page, Position, Read, RequestId};
 use crate::notes::Note;
-use crate::position::{LastTask, Place};
+use crate::position::{LastKeyed, Place};
 use crate::vault::{Ticket, Twins, Vault};
 
 const MOST_STARTS: usize = 24;
@@ -69,13 +69,13 @@ pub struct Log<B> {
     ready: Ticket,
     pub waiter: Option<Waiter>,
     /// From the position that was last presented, to go in those that follow it.
-    last_task: Option<LastTask>,
+    last_keyed: LastKeyed,
 }
 
 impl<B: Batch> Log<B> {
     pub fn new(epoch: Epoch) -> Self {
-        let (marks, marks_twins, batches, ready) = Default::default();
-        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None, last_task: None }
+        let (marks, marks_twins, batches, ready, last_keyed) = Default::default();
+        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None, last_keyed }
     }
 
     /// Damage can bring older marks back, and batches that were acknowledged.
@@ -107,6 +107,11 @@ impl<B: Batch> Log<B> {
         self.marks.starts.last().is_some_and(|start| start.epoch == self.epoch)
     }
 
+    /// Whether an application read this log in an earlier start, and has not in this one.
+    pub fn awaits_its_reader(&self) -> bool {
+        !self.marks.starts.is_empty() && !self.is_open()
+    }
+
     /// Room for the marks after one more change.
     pub fn marks_bytes(&self) -> usize {
         self.marks.to_bytes().len() + 80
@@ -123,7 +128,7 @@ impl<B: Batch> Log<B> {
 
     /// Starts a read, and returns the index before which everything is acknowledged by it.
     pub fn present(&mut self, read: &Read, vault: &mut Vault) -> u64 {
-        self.last_task = read.from.and_then(|position| position.last_task);
+        self.last_keyed = read.from.map(|position| position.last_keyed).unwrap_or_default();
         let place = read.from.map(|position| position.place);
         let foreign = place.filter(|_| read.from.is_some_and(|position| self.is_foreign(position)));
         let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != place);
@@ -164,12 +169,12 @@ impl<B: Batch> Log<B> {
         self.waiter.as_ref().filter(|_| vault.is_synced(self.ready)).map(|waiter| waiter.until)
     }
 
-    pub fn last_task(&self) -> Option<LastTask> {
-        self.last_task
+    pub fn last_keyed(&self) -> LastKeyed {
+        self.last_keyed
     }
 
     pub fn position(&self, index: u64) -> Position {
-        Position { place: self.place(index), last_task: self.last_task }
+        Position { place: self.place(index), last_keyed: self.last_keyed }
     }
 
     fn place(&self, index: u64) -> Place {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use embermesh_bundle::{BadName, Epoch, NodeId, wire_struct};
+use embermesh_bundle::{BadName, Class, Epoch, NodeId, wire_struct};
 use serde::{Deserialize, Serialize};
 
 use crate::piece::Mark;
@@ -13,7 +13,7 @@ use crate::piece::Mark;
 #[serde(into = "String", try_from = "String")]
 pub struct Position {
     pub(crate) place: Place,
-    pub(crate) last_task: Option<LastTask>,
+    pub(crate) last_keyed: LastKeyed,
 }
 
 /// It names the start that wrote it, which is how an old disk shows.
@@ -26,10 +26,27 @@ pub struct Place {
 }
 wire_struct!(Place { epoch, index, revision });
 
-/// The last keyed task that the application has had, which is the one that its issuer would retry.
+const CLASSES_RECALLED: [Class; 2] = [Class::Task, Class::Alert];
+
+/// The last keyed task and alert that the application has had, which are the ones that their sources would retry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct LastKeyed([Option<Had>; CLASSES_RECALLED.len()]);
+
+impl LastKeyed {
+    /// Where the last of `class` goes, if one is kept.
+    pub fn slot(&mut self, class: Class) -> Option<&mut Option<Had>> {
+        CLASSES_RECALLED.iter().position(|&one| one == class).map(|at| &mut self.0[at])
+    }
+
+    pub fn each(self) -> impl Iterator<Item = (Class, Had)> {
+        CLASSES_RECALLED.into_iter().zip(self.0).filter_map(|(class, had)| Some((class, had?)))
+    }
+}
+
+/// Enough of a message to know its retry by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct LastTask {
-    pub issuer: NodeId,
+pub struct Had {
+    pub source: NodeId,
     pub epoch: Epoch,
     pub mark: Mark,
     /// In Unix time, at the earliest.
@@ -39,8 +56,8 @@ pub struct LastTask {
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}.{}.{}", self.place.epoch, self.place.revision, self.place.index)?;
-        self.last_task.map_or(Ok(()), |LastTask { issuer, epoch, mark, accepted_s }| {
-            write!(f, ".{issuer}.{epoch}.{:x}.{accepted_s}", u64::from_be_bytes(mark))
+        self.last_keyed.each().try_for_each(|(class, Had { source, epoch, mark, accepted_s })| {
+            write!(f, ".{class}.{source}.{epoch}.{:x}.{accepted_s}", u64::from_be_bytes(mark))
         })
     }
 }
@@ -50,21 +67,21 @@ impl FromStr for Position {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let parse = || {
-            let parts: Vec<&str> = text.splitn(7, '.').collect();
+            let parts: Vec<&str> = text.splitn(3 + 5 * CLASSES_RECALLED.len(), '.').collect();
             let ([epoch, revision, index], rest) = parts.split_first_chunk()?;
             let place =
                 Place { epoch: epoch.parse().ok()?, revision: revision.parse().ok()?, index: index.parse().ok()? };
-            let last_task = match rest {
-                [] => None,
-                [issuer, epoch, mark, accepted_s] => Some(LastTask {
-                    issuer: NodeId(issuer.parse().ok()?),
+            let mut last_keyed = LastKeyed::default();
+            for fields in rest.chunks(5) {
+                let [class, source, epoch, mark, accepted_s] = fields else { return None };
+                *last_keyed.slot(class.parse().ok()?)? = Some(Had {
+                    source: NodeId(source.parse().ok()?),
                     epoch: epoch.parse().ok()?,
                     mark: u64::from_str_radix(mark, 16).ok()?.to_be_bytes(),
                     accepted_s: accepted_s.parse().ok()?,
-                }),
-                _ => return None,
-            };
-            Some(Self { place, last_task })
+                });
+            }
+            Some(Self { place, last_keyed })
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
     }
@@ -91,11 +108,10 @@ mod tests {
     #[test]
     fn a_position_survives_its_text_form_and_one_that_is_cut_short_is_refused() {
         let place = Place { epoch: Epoch::new(7), index: 3, revision: 2 };
-        let task =
-            LastTask { issuer: NodeId(9), epoch: Epoch::new(8), mark: [0, 1, 2, 3, 4, 5, 6, 255], accepted_s: 5 };
-        for last_task in [None, Some(task)] {
-            let text = Position { place, last_task }.to_string();
-            assert_eq!(text.parse().ok(), Some(Position { place, last_task }));
+        let had = Had { source: NodeId(9), epoch: Epoch::new(8), mark: [0, 1, 2, 3, 4, 5, 6, 255], accepted_s: 5 };
+        for last_keyed in [[None, None], [Some(had), None], [None, Some(had)], [Some(had); 2]].map(LastKeyed) {
+            let text = Position { place, last_keyed }.to_string();
+            assert_eq!(text.parse().ok(), Some(Position { place, last_keyed }));
             assert!(text.rsplit_once('.').unwrap().0.parse::<Position>().is_err());
         }
     }

@@ -52,6 +52,22 @@ fn a_retry_of_the_last_task_that_ran_is_known_though_both_ends_have_lost_their_d
 }
 
 #[test]
+fn the_last_task_and_the_last_alert_are_both_known_when_both_ends_have_lost_their_disks() {
+    let mut mesh = pair();
+    let keyed = [(Class::Task, "t"), (Class::Alert, "a")].map(|(class, key)| submit(envelope(2, class, Some(key))));
+    let firsts = keyed.clone().map(|request| accepted(mesh.call(1, request)));
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 90.0);
+    let retries = keyed.map(|request| accepted(mesh.call(1, request)));
+    let new = accepted(mesh.call(1, submit(envelope(2, Class::Alert, Some("b")))));
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.received(2), sorted(firsts.into_iter().chain([new])));
+    assert_eq!(retries.map(|id| mesh.outcomes(id)), [[Delivered], [Delivered]]);
+}
+
+#[test]
 fn a_retry_that_never_leaves_is_not_reported_expired_if_the_first_try_was_delivered() {
     let mut mesh = with_a_reply_lost(Class::Reading);
     mesh.meet(2, 3, 40.0);

@@ -47,6 +47,30 @@ fn no_task_from_before_its_issuers_loss_runs_after_one_that_the_device_has_forgo
 }
 
 #[test]
+fn no_task_that_its_issuer_lost_and_got_back_with_an_old_disk_runs_after_one_from_between() {
+    for (hears_receipt, reads_late) in [(true, false), (true, true), (false, false)] {
+        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let old = mesh.task(1, 2, DAY_S);
+        mesh.act(1, [Snapshot(0)]);
+        mesh.act(1, WIPE);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, if hears_receipt { 2 } else { 3 }, 20.0);
+        mesh.act(1, [Kill, Restore(0)]);
+        mesh.meet(2, 3, 30.0);
+        mesh.act(2, WIPE);
+        mesh.act(1, reads_late.then_some(StopApplication).into_iter().chain([Start]));
+        mesh.meet(1, 2, 90.0);
+        assert!(mesh.in_doubt(2).contains(&old));
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
+        mesh.meet(1, 2, 30.0);
+        mesh.act(1, reads_late.then_some(StartApplication));
+        let last = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 60.0);
+        assert!(mesh.delivered(2) == [new, last] && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
+    }
+}
+
+#[test]
 fn a_task_in_doubt_runs_once_its_issuer_says_that_it_still_has_it() {
     let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
     let id = mesh.task(1, 2, DAY_S);

@@ -11,7 +11,7 @@ use crate::core::{Core, every_epoch_of};
 use crate::keys::{Digest, KEY_BYTES, KeyBatch, Keyed};
 use crate::notes::Note;
 use crate::piece::{Mark, Marked, messages_of};
-use crate::position::LastTask;
+use crate::position::Had;
 
 /// A key is free for another message after an hour. The margin is for the error in two ages.
 const RETRIED_WITHIN_MS: u64 = 3_300_000;
@@ -106,21 +106,21 @@ impl Core {
         self.inbox.fates.forget_old(&self.clock, &mut self.vault);
     }
 
-    /// What the application's position is to say of a message that it is being handed, if that is a marked task.
-    pub(super) fn describe_task(&self, id: MessageId) -> Option<LastTask> {
-        let mark = *self.inbox.marks.get(&id).filter(|_| id.flow.class == Class::Task)?;
+    /// What the application's position is to say of a message that it is being handed, if that has a mark.
+    pub(super) fn describe_marked(&self, id: MessageId) -> Option<Had> {
+        let mark = *self.inbox.marks.get(&id)?;
         let age_ms = self.clock.age(self.flows.get(&id.flow)?.get(id.seq)?.stamp).most;
         let accepted_s = u32::try_from(self.clock.date_ms().start().saturating_sub_unsigned(age_ms) / 1000).ok()?;
-        Some(LastTask { issuer: id.flow.source, epoch: id.flow.epoch, mark, accepted_s })
+        Some(Had { source: id.flow.source, epoch: id.flow.epoch, mark, accepted_s })
     }
 
-    /// The disk that knew of this task is lost. Only the date says how old it is, so a clock far ahead lets a retry run.
-    pub(super) fn recall_last_task(&mut self, task: &LastTask) {
-        let id = FlowId { destination: self.me, source: task.issuer, class: Class::Task, epoch: task.epoch };
-        // A date from before the task is wrong, and no reason to think that the task is old.
-        let age_ms = self.clock.date_ms().end().saturating_sub(i64::from(task.accepted_s) * 1000).max(0).unsigned_abs();
+    /// The disk that knew of this message is lost. Only the date says how old it is, so a clock far ahead lets a retry in.
+    pub(super) fn recall(&mut self, class: Class, had: &Had) {
+        let id = FlowId { destination: self.me, source: had.source, class, epoch: had.epoch };
+        // A date from before the message is wrong, and no reason to think that it is old.
+        let age_ms = self.clock.date_ms().end().saturating_sub(i64::from(had.accepted_s) * 1000).max(0).unsigned_abs();
         if self.can_amend(id, 8) {
-            self.note_fates(id, [(task.mark, self.clock.stamp(Age::default().plus(age_ms)))], true);
+            self.note_fates(id, [(had.mark, self.clock.stamp(Age::default().plus(age_ms)))], true);
         }
     }
 

@@ -31,7 +31,7 @@ impl Core {
             self.note_loss();
             self.drop_old_parts();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
-            position.last_task.inspect(|task| self.recall_last_task(task));
+            position.last_keyed.each().for_each(|(class, had)| self.recall(class, &had));
         }
         let index = self.inbox.log.present(read, &mut self.vault);
         self.pass_entries(index, Self::mark_delivered)?;
@@ -58,16 +58,18 @@ impl Core {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
         let (mut items, mut bytes) = (Vec::new(), 0);
-        let mut last_task = log.last_task();
+        let mut last_keyed = log.last_keyed();
         for (index, id, pieces) in entries.take(most).collect::<Vec<_>>() {
             match self.standing(id, pieces.clone()) {
                 Standing::Ready(entry) => {
                     if let Entry::Message(delivery) = &entry {
                         self.inbox.handed_out.entry(id).or_default().insert(pieces);
                         bytes += delivery.len.min(MAX_INLINE_BYTES);
-                        last_task = self.describe_task(delivery.id).or(last_task);
+                        if let Some(last) = last_keyed.slot(id.class) {
+                            *last = self.describe_marked(delivery.id).or(*last);
+                        }
                     }
-                    items.push((entry, Position { last_task, ..self.inbox.log.position(index + 1) }));
+                    items.push((entry, Position { last_keyed, ..self.inbox.log.position(index + 1) }));
                 }
                 Standing::Passed => {}
                 Standing::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,

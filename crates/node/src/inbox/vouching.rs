@@ -1,6 +1,7 @@
 //! A device that has lost its disk cannot tell whether it had called a task in doubt expired, or had run one from a
 //! later start of its issuer. The second is possible only if the issuer has lost the task too, since otherwise its later
-//! tasks list it. So a task in doubt runs only once its issuer *vouches* that it still has it.
+//! tasks list it. So a task in doubt runs only once its issuer *vouches* that it still has it. An issuer on an old disk
+//! cannot: it may have lost the task, issued others, and got it back with that disk.
 
 use std::time::Duration;
 
@@ -50,8 +51,12 @@ pub enum Vouching {
 }
 
 impl Core {
-    /// The issuer's answer to the start `asker` of its device.
+    /// The issuer's answer to the start `asker` of its device. Returns false if it has to wait.
     pub fn vouch(&mut self, id: FlowId, asker: Epoch) -> bool {
+        if id.epoch != self.epoch && self.outbox.reports.awaits_its_reader() {
+            // Only the reader's position can show that this disk is old.
+            return false;
+        }
         let flow = self.flows.get(&id);
         let last_own = flow.and_then(|flow| flow.all().rfind(|held| held.origin != Origin::Received));
         let known =
@@ -59,8 +64,9 @@ impl Core {
         let mut settled = self.settled_among(id, (0..known).into());
         let mut given_up: Ranges =
             self.outbox.awaited_in(id).filter(|one| self.is_given_up(one.id)).map(|one| one.pieces()).collect();
+        let never_lost = if self.outbox.outdated.0.contains(&id.epoch) { 0 } else { known };
         let voucher = Voucher {
-            lost_from: if id.epoch == self.epoch { Seq::MAX } else { known },
+            lost_from: if id.epoch == self.epoch { Seq::MAX } else { never_lost },
             settled: settled.split_lowest(MOST_RANGES),
             given_up: given_up.split_lowest(MOST_RANGES),
         };

@@ -53,7 +53,7 @@ pub struct Outbox {
     /// How recent messages ended, for [`crate::api::Request::Trace`].
     pub remembered: BTreeMap<FlowId, Tally>,
     pub reports: Log<Vec<Report>>,
-    /// The starts whose messages a lost disk may already have reported.
+    /// The starts whose messages a lost disk may already have reported, or issued tasks past.
     pub outdated: (Vec<Epoch>, Twins),
     /// The pieces still held whose messages have been reported `in_doubt`.
     pub doubted: BTreeMap<FlowId, (Ranges, Twins)>,

@@ -1,6 +1,7 @@
 //! The log of reports that the application reads.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use embermesh_bundle::{Epoch, Wire};
 
@@ -44,6 +45,9 @@ impl Core {
             self.note_outdated();
         }
         let log = &mut self.outbox.reports;
+        // Until the application has a position from this start, it cannot show a disk from before it to be old.
+        let wait = if self.outbox.has_a_past && !log.is_open() { Duration::ZERO } else { read.wait };
+        let read = &Read { wait, ..*read };
         let index = log.present(read, &mut self.vault);
         log.acknowledge(index, &mut self.vault);
         if let Some(displaced) = log.wait(request, read, self.clock.now()) {
