@@ -209,6 +209,14 @@ fn a_depot_drops_a_task_that_a_passing_carrier_knows_to_be_delivered() {
 }
 
 #[test]
+fn a_task_that_finds_no_device_for_hours_is_left_to_the_hubs() {
+    let (mut mesh, id) = task_left_on_the_island(Policy::Ember);
+    mesh.run_for(7300.0);
+    meet(&mut mesh, STRAY, SENSORS[2], 4.0);
+    assert!(holds(&mesh, STRAY, id) && !holds(&mesh, SENSORS[1], id));
+}
+
+#[test]
 fn a_task_goes_to_a_depot_once_and_does_not_come_back() {
     let mut mesh = after_some_rounds(Policy::Ember);
     [(POST, STRAY), (POST, COURIER), (STRAY, SENSORS[1]), (COURIER, SENSORS[1])]

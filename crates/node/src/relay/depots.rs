@@ -3,14 +3,19 @@
 //!
 //! A hub sends the depot a [wish](super::wishes), and the depot answers with a summary of its own stock.
 
-use embermesh_bundle::{NodeId, Role};
+use std::time::Duration;
+
+use embermesh_bundle::{NodeId, Ranges, Role};
 
 use super::manifests::Listing;
 use super::swaps::Lot;
 use crate::core::Core;
+use crate::flow::Held;
 
 /// On a slower link, in µs for 1,000 bytes, the copies would cost the readings more than they gain the tasks.
 const DEAREST_LINK: u32 = 40_000;
+/// By now every hub has a copy, and tasks for a device that has burnt would otherwise fill the depots for weeks.
+const STOCKED_FOR: Duration = Duration::from_secs(7200);
 
 impl Core {
     /// For a sensor, the depot of its island.
@@ -30,15 +35,30 @@ impl Core {
         })
     }
 
+    /// There are too many depots for anything large or old.
+    pub(super) fn suits_depots(&self, held: &Held) -> bool {
+        held.is_first && held.to_end == 1 && self.clock.least_age(held.stamp) < STOCKED_FOR
+    }
+
+    pub(super) fn clear_old_stock(&mut self) {
+        let stock = self.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.stowed.is_empty());
+        let old = stock.filter_map(|(&id, flow)| {
+            let idle = flow.idle();
+            let old: Ranges = flow.among(&idle).filter(|held| !self.suits_depots(held)).map(|held| held.seq).collect();
+            (!old.is_empty()).then_some((id, old))
+        });
+        self.clear_from_depot(&old.collect::<Vec<_>>());
+    }
+
     /// The places in a depot's manifest of the flows that it need not keep.
     pub(super) fn settled_lots(&self, listing: &Listing) -> Vec<u8> {
         let is_settled = |(id, pieces): &Lot| pieces.without(&self.known_outcomes(*id)).is_empty();
         (0..).zip(&listing.0).filter(|(_, lot)| is_settled(lot)).map(|(place, _)| place).collect()
     }
 
-    /// A hub's bare word is enough for these, since nobody was promised them, and it costs a byte and not a notice.
-    pub(super) fn clear_from_depot(&mut self, settled: &[Lot]) {
-        for (id, pieces) in settled {
+    /// Nobody was promised these, so a hub's bare word is enough, which costs a byte and not a notice.
+    pub(super) fn clear_from_depot(&mut self, lots: &[Lot]) {
+        for (id, pieces) in lots {
             if let Some(flow) = self.flows.get_mut(id) {
                 flow.discard(&pieces.intersection(&flow.idle()).without(&flow.counted_on()), &mut self.vault);
                 self.dirty.insert(*id);

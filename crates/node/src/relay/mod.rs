@@ -131,6 +131,7 @@ impl Core {
         self.relay.wishing.forget_old(self.clock.now());
         self.forget_old_partners();
         self.forget_old_swaps();
+        self.clear_old_stock();
         // Prospects change even when nothing else does.
         self.review_swaps(Cargo::Readings);
         self.send_wish();

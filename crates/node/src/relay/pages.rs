@@ -62,8 +62,7 @@ impl Core {
 
     fn wished_for(&self, peer: NodeId, partner: &Partner, id: FlowId, flow: &Flow) -> Ranges {
         let pieces = self.unoffered(peer, id, flow, flow.sendable());
-        // There are too many depots for anything large.
-        let is_fit = |held: &&Held| partner.role != Role::Sensor || (held.is_first && held.to_end == 1);
+        let is_fit = |held: &&Held| partner.role != Role::Sensor || self.suits_depots(held);
         let is_lacked = |seq: &u64| partner.wish.as_ref().is_some_and(|wish| !wish.seen.has(Key::new(&id, *seq)));
         flow.among(&pieces).filter(is_fit).map(|held| held.seq).filter(is_lacked).collect()
     }

@@ -39,12 +39,12 @@ pub(super) struct Partner {
 }
 
 impl Partner {
-    pub fn encounter(&self, peer: NodeId) -> Encounter<'_> {
-        Encounter { peer, role: self.role, profile: &self.profile }
-    }
-
     fn new(role: Role, way: Vec<NodeId>, now: Instant) -> Self {
         Self { role, profile: Profile::default(), heard_at: now, island: None, way, is_silent: false, wish: None }
+    }
+
+    pub fn encounter(&self, peer: NodeId) -> Encounter<'_> {
+        Encounter { peer, role: self.role, profile: &self.profile }
     }
 
     /// Who needs no second copy once `peer` has one. An island needs one of a reading, whichever sensor takes it.
@@ -71,7 +71,7 @@ impl Core {
     }
 
     /// A card has come from the node at the end of `way`.
-    pub(super) fn hear_card(&mut self, way: Vec<NodeId>, role: Role, card: Card) -> Option<&mut Partner> {
+    pub(super) fn hear_card(&mut self, way: Vec<NodeId>, role: Role, card: Card) -> Option<()> {
         let (peer, now, Card { profile, bulletins, island }) = (*way.last()?, self.now(), card);
         self.scheme.hear(Encounter { peer, role, profile: &profile }, now);
         let partner = self.partner_at(way, role)?;
@@ -81,7 +81,7 @@ impl Core {
         if island.is_some() {
             self.wish_within(ROUTES_SETTLE);
         }
-        self.relay.partners.get_mut(&peer)
+        Some(())
     }
 
     /// The partner at the end of `way`, which is now reached that way.
