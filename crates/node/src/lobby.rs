@@ -1,4 +1,4 @@
-//! Memory in which a message that the store has no room for can pass to an application that is waiting to read.
+//! Memory in which what the store has no room for can pass, to an application that is waiting or to the next hop.
 //!
 //! A source keeps its own messages until they are delivered. Without this, two small nodes that each owed the other a
 //! large one would wait for ever. No custody is taken of what is here, so a crash costs only the sending.
@@ -12,6 +12,7 @@ use crate::piece::messages_of;
 
 /// Three of the largest tasks.
 const MOST_BYTES: u64 = 256 << 10;
+const TASK_BYTES: u64 = MOST_BYTES / 3;
 
 #[derive(Debug, Default)]
 pub struct Lobby {
@@ -19,15 +20,44 @@ pub struct Lobby {
     guests: BTreeMap<MessageId, (Ranges, u64)>,
     /// By the empty record that stands for each in the store, and so gives it a number.
     pub records: BTreeMap<RecordId, Vec<u8>>,
+    /// The guests that are one piece each, and leave with its record.
+    lone_pieces: BTreeMap<RecordId, MessageId>,
 }
 
 impl Lobby {
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.guests.values().map(|(_, bytes)| bytes).sum::<u64>() + bytes <= MOST_BYTES
+        self.guests.values().map(|(_, bytes)| bytes).sum::<u64>().saturating_add(bytes) <= MOST_BYTES
     }
 
     pub fn let_in(&mut self, id: MessageId, pieces: Ranges, bytes: u64) {
         self.guests.insert(id, (pieces, bytes));
+    }
+
+    /// Lone pieces leave room for a whole task, which needs it all at once.
+    pub fn has_room_for_front(&self, bytes: u64) -> bool {
+        self.has_room_for(bytes.saturating_add(TASK_BYTES))
+    }
+
+    /// Those behind the front of a flow may have to wait, so they also leave room for the task that they wait for.
+    pub fn has_room_for_followers(&self, bytes: u64) -> bool {
+        self.has_room_for(bytes.saturating_add(2 * TASK_BYTES))
+    }
+
+    pub fn lone_count(&self) -> usize {
+        self.lone_pieces.len()
+    }
+
+    pub fn let_in_lone(&mut self, id: MessageId, record: RecordId, contents: Vec<u8>) {
+        self.let_in(id, (id.seq..id.seq + 1).into(), contents.len() as u64);
+        self.lone_pieces.insert(record, id);
+        self.records.insert(record, contents);
+    }
+
+    pub fn remove(&mut self, record: RecordId) {
+        self.records.remove(&record);
+        if let Some(id) = self.lone_pieces.remove(&record) {
+            self.see_out(id);
+        }
     }
 
     /// The store has found room for this piece after all.

@@ -10,6 +10,9 @@ use embermesh_store::Full;
 use crate::api::Refusal;
 use crate::core::{Core, flows_to};
 use crate::flow::Flow;
+use crate::keys::KEY_BYTES;
+use crate::log::MARKS_BYTES;
+use crate::status::PIECE_BYTES;
 use crate::wire::Purpose;
 
 /// Levels, in percent of the store.
@@ -44,6 +47,14 @@ pub enum Arrival {
     Urgent,
 }
 
+/// Where a neighbour's piece can go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Berth {
+    Store,
+    /// It is not signed for, so its giver keeps custody.
+    Lobby,
+}
+
 impl From<Full> for Refusal {
     fn from(full: Full) -> Self {
         match full {
@@ -73,7 +84,39 @@ impl Core {
     }
 
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
-    pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
+    pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Berth, Full> {
+        match self.admit_to_store(id, purpose, first, bytes) {
+            Ok(()) => Ok(Berth::Store),
+            Err(_) if purpose == Purpose::Forward && self.may_pass_through(id, first, bytes) => Ok(Berth::Lobby),
+            Err(full) => Err(full),
+        }
+    }
+
+    /// What can move on needs no room in the store. So whatever has filled that, and whatever it is waiting for, the
+    /// front of a flow still moves.
+    fn may_pass_through(&self, id: FlowId, first: u64, bytes: u64) -> bool {
+        let (flow, lobby, piece_bytes) = (self.flows.get(&id), &self.vault.lobby, PIECE_BYTES as u64);
+        let (can_move_on, key_bytes) = if id.destination == self.me {
+            // Below this level, a message that cannot be read yet might be taken too.
+            let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.is_arriving(id, first);
+            // Delivery from memory frees nothing, and may add a key.
+            (is_full && self.inbox.log.waiter.is_some(), lobby.lone_count() * KEY_BYTES)
+        } else {
+            // The hop before holds all that is not signed for, which it could not do for a large file.
+            (id.class == Class::Task && self.router.route(id.destination).is_some(), 0)
+        };
+        let is_the_front = || {
+            bytes < 2 * piece_bytes && flow.and_then(|flow| unsent(flow).first()).is_none_or(|lowest| first < lowest)
+        };
+        can_move_on
+            && id.source != self.me
+            && !flow.is_some_and(|flow| flow.held.contains(first))
+            && self.vault.can_note(MARKS_BYTES + key_bytes)
+            && ((lobby.has_room_for_front(bytes) && is_the_front())
+                || (lobby.has_room_for_followers(bytes) && self.fits(FILLS_A_GAP, 2 * piece_bytes).is_err()))
+    }
+
+    fn admit_to_store(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
         let ends_here = id.destination == self.me;
         if ends_here && self.vault.lobby.pieces_of(id).contains(first) {
             return if self.vault.can_note(0) { Ok(()) } else { Err(self.vault.store().limit()) };
@@ -198,9 +241,11 @@ impl Core {
         self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(&flow.in_doubt)).sum()
     }
 
-    /// How full the store may be for a few bytes of this node's own, if they will soon be gone again.
+    /// How full the store may be for a few bytes of this node's own, if they will soon be gone again. The same goes
+    /// for the only message in the store, since no delivery could make more room for it.
     fn level_for_own_trickle(&self, id: FlowId) -> u64 {
-        if !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) {
+        let is_alone = || self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes == 0);
+        if !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) && !is_alone() {
             return 0;
         }
         // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Wire};
+use embermesh_bundle::{Instant, MessageId, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Store};
 
 use crate::lobby::Lobby;
@@ -134,6 +134,16 @@ impl Vault {
         Ok((record, self.buffer.len()))
     }
 
+    /// Like [`Vault::put_piece`], for a piece that passes through the lobby by itself.
+    pub fn put_lone_piece(&mut self, stored: &StoredPiece) -> Result<(RecordId, usize), Full> {
+        self.buffer.clear();
+        stored.encode(&mut self.buffer);
+        self.untidy = true;
+        let record = self.store.put(&Note::Placeholder.to_bytes())?;
+        self.lobby.let_in_lone(MessageId { flow: stored.flow, seq: stored.piece.seq }, record, self.buffer.clone());
+        Ok((record, self.buffer.len()))
+    }
+
     /// `None` if the record is damaged.
     pub fn get_piece(&mut self, record: RecordId) -> Option<StoredPiece<'_>> {
         match self.lobby.records.get(&record) {
@@ -144,7 +154,7 @@ impl Vault {
     }
 
     pub fn remove(&mut self, record: RecordId) {
-        self.lobby.records.remove(&record);
+        self.lobby.remove(record);
         self.store.remove(record);
         self.untidy = true;
     }

@@ -167,3 +167,51 @@ fn large_tasks_stream_through_a_small_relay_on_a_long_link() {
         assert_eq!(mesh.delivered(3), tasks, "seed {seed}");
     }
 }
+
+/// A relay that is full of its own tasks, between a post and a device that is full too.
+fn full_relay_before_a_full_device() -> Harness {
+    let mut mesh = with_small_stores(&[Post, Post, Post, Post], &[2, 3]);
+    let stranded = (0..1000).map_while(|_| mesh.send(2, 4, Class::Task, &READING, DAY_S).ok()).count();
+    assert!(stranded < 1000, "the relay never filled");
+    mesh.fill(3, 4);
+    mesh.connect(1, 2);
+    mesh.connect(2, 3);
+    mesh.run_for(60.0);
+    mesh
+}
+
+#[test]
+fn large_tasks_pass_a_full_relay_to_a_full_device() {
+    let mut mesh = full_relay_before_a_full_device();
+    let tasks = [(); 3].map(|()| mesh.send(1, 3, Class::Task, &[7; 65_536], DAY_S).unwrap());
+    mesh.run_for(90.0);
+    assert_eq!(mesh.delivered(3), tasks);
+    assert!(tasks.iter().all(|&task| !mesh.holds(2, task)));
+}
+
+#[test]
+fn a_power_cut_at_any_moment_loses_nothing_that_is_passing_through_a_relays_memory() {
+    for step in 0..20 {
+        let mut mesh = full_relay_before_a_full_device();
+        let task = mesh.send(1, 3, Class::Task, &[7; 65_536], DAY_S).unwrap();
+        mesh.run_for(0.05 * f64::from(step));
+        mesh.act(2, POWER_CUT);
+        mesh.run_for(120.0);
+        assert_eq!(mesh.delivered(3), [task], "step {step}");
+    }
+}
+
+#[test]
+fn an_application_can_acknowledge_a_store_full_of_small_keyed_messages_at_once() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+    mesh.act(2, [StopApplication]);
+    for key in 0..600 {
+        mesh.call(1, submit(envelope(2, Class::Task, Some(&key.to_string()))));
+    }
+    mesh.connect(1, 2);
+    mesh.run_for(60.0);
+    mesh.act(2, [StartApplication]);
+    mesh.run_for(120.0);
+    assert_eq!(mesh.received(2).len(), 600);
+    assert_eq!(mesh.holdings(1), []);
+}

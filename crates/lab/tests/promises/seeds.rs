@@ -74,5 +74,8 @@ seeds! {
     a_search_reaches_a_hub_from_an_island_with_two_radios: [878_498],
     a_mirror_reads_the_notice_that_it_passes_on: [451_122],
     keys_leave_room_for_a_trickle: [359_571],
+    keys_alone_do_not_shut_out_a_file: [1_036_317],
+    a_relay_full_of_a_later_starts_tasks_passes_on_their_predecessor: [1_048_389],
+    readings_reach_a_node_whose_own_tasks_leave_no_room_for_one: [1_039_978],
     a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701],
 }

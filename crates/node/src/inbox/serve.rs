@@ -165,15 +165,22 @@ impl Core {
         if pieces.is_empty() {
             return true;
         }
-        let fits = self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len()) + self.fates_bytes(id, pieces));
-        if fits {
-            self.note_marks_delivered(id, pieces);
-            self.counters.delivered += self.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count() as u64);
-            self.amend(id, |tally| {
-                tally.delivered.add(pieces);
-                tally.raise_floor(tally.floor);
-            });
+        let messages = self.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
+        if !self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len()) + self.fates_bytes(id, pieces)) {
+            // The first half frees the room that the second needs for its marks.
+            let flow = self.flows.get(&id).filter(|_| messages > 1);
+            let Some(middle) = flow.and_then(|flow| flow.whole_messages(pieces).nth(messages / 2)) else {
+                return false;
+            };
+            let earlier = pieces.intersection(&(0..middle.seq).into());
+            return self.mark_delivered(id, &earlier) && self.mark_delivered(id, &pieces.without(&earlier));
         }
-        fits
+        self.note_marks_delivered(id, pieces);
+        self.counters.delivered += messages as u64;
+        self.amend(id, |tally| {
+            tally.delivered.add(pieces);
+            tally.raise_floor(tally.floor);
+        });
+        true
     }
 }

@@ -139,6 +139,9 @@ impl Core {
     /// Whether there is room to keep `pieces` that are already here. If they were only passing through, keeping
     /// them could fill the room that the rest of their file needs to pass.
     pub(super) fn may_keep(&self, id: FlowId, pieces: &Ranges) -> bool {
+        if !self.vault.lobby.pieces_of(id).intersection(pieces).is_empty() {
+            return false;
+        }
         let first_unkept = self.flows.get(&id).and_then(|flow| pieces.without(&flow.kept).first());
         id.source == self.me || first_unkept.is_none_or(|first| self.admit(id, Purpose::Mirror, first, 0).is_ok())
     }

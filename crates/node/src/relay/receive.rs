@@ -13,6 +13,7 @@ use crate::flow::Held;
 use crate::neighbour::lane_of;
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{NO_SHARE, Piece};
+use crate::room::Berth;
 use crate::status::PIECE_BYTES;
 use crate::wire::{Answer, MOST_RANGES, Offer, Purpose, Reason, Record, RunHeader, RunReader, Terms};
 
@@ -69,7 +70,7 @@ impl Core {
             // Room for the first piece is enough: the run is refused from wherever the room ends.
             let bytes_each = offer.bytes_each();
             match self.admit(id, purpose, first, bytes_each) {
-                Ok(()) => {
+                Ok(_) => {
                     let (affordable, rest) = self.affordable(offer.terms, missing, bytes_each);
                     answer.refuse(Reason::StoreFull, &rest);
                     self.expect(from, id, &affordable);
@@ -181,7 +182,7 @@ impl Core {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
         }
-        self.admit(id, terms.purpose, seq, piece.sealed.len() as u64)?;
+        let berth = self.admit(id, terms.purpose, seq, piece.sealed.len() as u64)?;
         if id.destination == self.me {
             self.vet_arrival(id, &piece, age)?;
             piece.travel.depth = NO_SHARE;
@@ -191,7 +192,11 @@ impl Core {
         let own = flow.get(seq).filter(|_| id.source == self.me).map(|damaged| (damaged.origin, damaged.stamp));
         let (origin, stamp) = own.unwrap_or((Origin::Received, self.clock.stamp(age)));
         let stored = StoredPiece { flow: id, stamp, origin, piece };
-        let (record, bytes) = self.vault.put_piece(&stored)?;
+        let (record, bytes) = if berth == Berth::Lobby && !self.vault.lobby.pieces_of(id).contains(seq) {
+            self.vault.put_lone_piece(&stored)?
+        } else {
+            self.vault.put_piece(&stored)?
+        };
         let (held, ends_at) = (Held::new(&stored, record, bytes), now + Duration::from_millis(left_ms));
         (flow.written, flow.put_off_since) = (self.vault.ticket(), None);
         flow.sweep_by(ends_at);
