@@ -156,6 +156,20 @@ whenever all were on offer. A time limit on "still refusing" then broke the mess
 40). The relay now remembers which pieces were refused. I also tried asking only for what fits beside what is already
 coming. It saved 17 s without loss and cost up to 12 with it, so it is not done.
 
+### Stores that are full for good
+
+Each cure in `room.rs` had kept a little more room for one more kind of piece, and each such room could itself be filled.
+So the front of a flow now needs none: it [passes through memory](full-destinations.md), unsigned.
+
+| case | cause | cure | failed of 40, before | after |
+| --- | --- | --- | --- | --- |
+| 1048389, 775272 | A 128 kB relay held tasks from a later start, and could not hold their predecessor whole for a full device. | Through the relay's memory. | 40, 35 | 0, 0 |
+| 1039978 | Its own tasks left a destination no room for one reading. | Through its memory. | 40 | 3 |
+| 1036317 | Keys alone kept a 70 kB file out of an empty store for an hour. | The only message in a store gets the level of a trickle. | 40 | 0 |
+
+One timing of 1039978 showed a deadlock that needs no fault. An acknowledgement writes a mark for each keyed message
+before it frees any, so a store full of small tasks could not be acknowledged in one page. It now goes in halves.
+
 ## What is left
 
 Seeds 1,000,000 to 1,099,999 had never been played. At ce5aaa1, 5 of them failed, and 1 of their 33,333 drills. Two are
@@ -166,9 +180,7 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | seeds | symptom | cause |
 | --- | --- | --- |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
-| 1039978\*, 1092058\* | Messages stall. | Its own stuck tasks leave a 128 kB destination no room for one piece. Letting those pass through memory cured 80% and 15%, but the entries took the store to 97%, where it stuck. |
-| 1048389\*, 775272 | Large messages stall. | A 128 kB relay is full of parts of other messages, and must hold one whole for a full destination. 525951 and 108677 still do so in a few timings in 100. |
-| 1036317\* | A file is never reported expired. | A 128 kB source with a hundred readings ending at once. Not traced. |
+| 1092058\* | Messages stall. | A 128 kB destination holds 90 kB of its own tasks in doubt and 7 kB of marks, which leaves too little for a step's notes. 1039978\* ends so in 3 timings of 40. Asking for the log's real size, not its largest, cured only 9 of 40, and is not done. |
 | 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
 | 277615, 542844, 683158, 777204, 883421 | Messages are not accepted, or are late. | A small source is full of what it must keep for a destination that lost its disk. |
 | 615405, 809995, 931608, 941725 | No `expired` report. | A restart on a wrong clock leaves ages wide enough to reach back to the destination's loss. Only the first was traced. |
