@@ -179,6 +179,7 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 
 | seeds | symptom | cause |
 | --- | --- | --- |
+| 3016541 | **Readings are delivered 25 s after their lifetime.** | The destination's clock is years ahead, and the source's goes back 30 s just before a rollback. 27 timings of 40. Not traced. |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
 | 1092058\* | Messages stall. | A 128 kB destination holds 90 kB of its own tasks in doubt and 7 kB of marks, which leaves too little for a step's notes. 1039978\* ends so in 3 timings of 40. Asking for the log's real size, not its largest, cured only 9 of 40, and is not done. |
 | 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
