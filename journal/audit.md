@@ -210,3 +210,25 @@ limit, timing, workload or seed was loosened.
 | Two tests of bulletins build their marks with a salt of 0. | As strict. |
 | New tests of oversized records, routing and an old disk; two more kept seeds. | Stricter. The old disk's test has no expired task in between, so it misses the case above. |
 | A new test of a crowd at a loaded hub holds it to 90% only from 20 s after the crowd arrives. | Looser than the design's "any 10 s". [link.md](../docs/link.md) states the miss. |
+
+### A fourth review
+
+It covers the changes since `3532528`. Where a test's force was in question, the fix that it guards was taken out to see it fail.
+
+| change | verdict | now |
+| --- | --- | --- |
+| The link leaves out a record that is too long, where it used to panic. | **Loosened, with no test edited.** The two `…_fits_in_a_record` tests relied on the panic, and passed with their fixes taken out. | They count the replies, and fail without the fixes. |
+| The claim's test encodes the new manifest. | As strict: all 17 manifests are answered. | |
+| `losses_on_an_idle_radio…` failed, and went from a median under 1.5 s and p99 under 3.5 s to 1.8 s and p90 under 3 s. | **Loosened.** The median is 1.51 s and p99 is 3.33 s; without echoes, 2.71 and 7.18. The first median limit was wrong: five crossings of 0.3 s take 1.5 s before any airtime. The p99 limit was sound. | p99 under 3.5 s again, p90 kept, and the median under 1.55 s. That is still 50 ms above the first limit. |
+| `an_urgent_record_passes_a_backlog…` had its limits set after its first run. | It replaces nothing, and guards against regress, not a target. The wait is 0.26 s against a limit of 0.3, and 0.52 without the gaps. | |
+| A message that is never accepted is excused if its source has no bytes for it. | **Loosened beyond its reason.** Refusing is right for a full store, but the sum counted messages accepted long after the refusal. | Excused only from when the store was that full. |
+| The simulator's new rules for `in_doubt` and final reports. | Stricter, as there were none. But a loss at the source before the final report excused a doubt after it. | Only a later loss does. Any earlier loss at the destination still excuses a first `in_doubt`, where the audit allows 10 s. |
+| The audit's rules for the same, and its excuse for a mirror that lingers, which is gone. | Stricter. | |
+| `an_old_disk_at_the_issuer_hears_again…` no longer expects `overdue`. | Stricter: still exact, and that `overdue` took back a final report. | |
+| The clock's bench saves the calendar as of each start. | As strict, but no property covered a later save, which is what a node does. | The property draws both; 50,000 cases passed. |
+| Seed 277615 was left out of a new seed test. | No test lost it, but **it still fails**: 78 readings are never accepted. The search does not excuse it, and [lists it](fault-search.md#what-is-left). | |
+| The link's test mesh gives no number to a record that is too long, and records stalls. | As strict. | |
+| The tests of lost disks were parted into four files. | As strict: no other body changed. | |
+
+The audit itself lacked five checks, each of a sentence in the docs: a batch keeps its order; `store_full` and `disk_full` are
+true; a doubt settles even with no receipt asked for; and a retry of the last task is known though both disks are lost.
