@@ -37,7 +37,7 @@ def excuse_for_two_fates(history: History, story: Story) -> str | None:
     other = next(each for each in story.arrivals if each["id"] != story.id)
     first, second = sorted((other["t"], _ended(story)))
     if history.destination_forgot(story.destination, first, second):
-        is_known = story.is_task and _is_in_position(history, story, second)
+        is_known = _is_in_position(history, story, second)
         return None if is_known else "both ends lost their disks"
     # The id of a try that got no answer is not known.
     if (twin := history.by_id.get(other["id"])) is None:
@@ -51,8 +51,11 @@ def excuse_for_two_fates(history: History, story: Story) -> str | None:
 
 
 def _is_in_position(history: History, story: Story, needed: float) -> bool:
-    """It was the last task that the application had at each loss, and no clock was wrong."""
+    """It was the last task or alert that the application had at each loss, and no clock was wrong."""
     ran, device = story.arrivals[0]["t"], story.destination
+    kind = story.offer["class"]
+    if kind not in ("task", "alert"):
+        return False
     losses = history.faults.losses(device, ran, needed)
     if not losses or any(
         each.what == "clock" for each in history.faults.on(device, story.tried, needed)
@@ -61,7 +64,7 @@ def _is_in_position(history: History, story: Story, needed: float) -> bool:
     return not any(
         ran < other.when("delivered") < losses[-1].end
         for other in history.stories
-        if other.is_task and other.destination == device
+        if other.offer["class"] == kind and other.destination == device
     )
 
 

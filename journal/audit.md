@@ -228,7 +228,8 @@ It covers the changes since `3532528`. Where a test's force was in question, the
 | The clock's bench saves the calendar as of each start. | As strict, but no property covered a later save, which is what a node does. | The property draws both; 50,000 cases passed. |
 | Seed 277615 was left out of a new seed test. | No test lost it, but **it still fails**: 78 readings are never accepted. The search does not excuse it, and [lists it](fault-search.md#what-is-left). | |
 | The link's test mesh gives no number to a record that is too long, and records stalls. | As strict. | |
+| The test of a position's text form covers the last alert too. | Stricter. | |
 | The tests of lost disks were parted into four files. | As strict: no other body changed. | |
 
 The audit itself lacked five checks, each of a sentence in the docs: a batch keeps its order; `store_full` and `disk_full` are
-true; a doubt settles even with no receipt asked for; and a retry of the last task is known though both disks are lost.
+true; a doubt settles even with no receipt asked for; and a retry of the last task or alert is known though both disks are lost.
