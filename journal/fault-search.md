@@ -179,7 +179,7 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 3016541 | **Readings are delivered 25 s after their lifetime.** | The destination's clock is years ahead, and the source's goes back 30 s just before a rollback. 27 timings of 40. Not traced. |
+| 3016541 | **Readings are delivered 25 s after their lifetime.** | The destination's clock is years ahead, and the source's goes back 30 s just before a rollback. 27 timings of 40. The old disk knows nothing of the jump, and the 50 s since it last stored anything are measured by the wall clock, so each age is 30 s short. No right clock is in reach. Writing the time down every few seconds would narrow that, at the price of a disk that never rests. |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
 | 1092058\* | Messages stall. | A 128 kB destination holds 90 kB of its own tasks in doubt and 7 kB of marks, which leaves too little for a step's notes. 1039978\* ends so in 3 timings of 40. Asking for the log's real size, not its largest, cured only 9 of 40, and is not done. |
 | 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
@@ -188,3 +188,18 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | 914776 | Half a file is sent again. | The word that it has arrived took over 2.5 s. |
 
 Seed 831835, a late reading, failed once and passed in 40 other timings. It was not traced.
+
+### Seeds from 2,000,000
+
+Seeds 2,000,000 to 2,014,999 were played at 221de8b, those to 2,114,999 with the change of 1c0609c, and those to 2,199,999 at
+e3a9245. Ten of the 200,000 failed, and one of their 66,667 drills. Drills 1,002,200,000 to 1,002,299,999 all passed. No
+message was delivered twice or out of order. None of these is mended.
+
+| seeds | symptom | cause |
+| --- | --- | --- |
+| 1002041293 | **A cancelled order is shown expired, and then runs.** | The device's application is down, so it never reads `skipped`, and both ends go back to disks from before the cancellation. The device cannot see that its disk is old. The issuer can, but could only drop every task on its own. |
+| 2039862 | **An alert is `overdue` or `expired` an hour early.** | Both clocks jump an hour ahead just after a restart, and two that agree are believed. |
+| 2046853 | A task is put in doubt needlessly. | Two restarts and a wrong clock leave its age wide enough to reach back to the device's loss. |
+| 2147746 | A task is late. | Its issuer lost its disk, and restarted on a clock an hour ahead. Not traced further. |
+| 2052459, 2055798, 2128836 | Messages stall, or the air never goes quiet. | Each has a full 128 kB destination. Not traced further. |
+| 2175974, 2176550, 2186102, 2197565 | Messages stall, are not accepted, or stay on the air. | Not traced. |
