@@ -30,9 +30,35 @@ drone asked again after 2 s. A request is now owed until the serial that it name
 The same trace showed the drone starting to leave copies on a sensor in the moment that its route was being mended. Putting that off saved a fifth of the
 flight's bytes, but nothing measurable on nine seeds of fire-day, so it was left.
 
-Slow-day can still break the promise. In one run of 54, on seed 22, two tasks took 39 and 44 s. Their path had 15 hops of 50 kbit/s, and a carrier near its far end
-changed links about as often as a search could go there and back. Each withdrawal of the trail ran up the whole chain, met the task halfway and stopped it.
-The likely cure, not tried, is to mend a trail where it breaks before withdrawing it, as a gradient is.
+## A task that ran back down its chain
+
+Slow-day still broke the promise in one run of 54: on seed 22, two tasks took 39 and 44 s. Their path had 15 hops of 50 kbit/s, and a carrier near its far end
+changed links about as often as a search could go there and back. We thought that each withdrawal of the trail stopped the task halfway. The trace showed worse.
+A sensor with no route lifts what it holds to its nearest carrier, and that was the one at the near end. So each withdrawal sent the task back to the start.
+
+Whole days could not measure a cure. After other changes seeds 1 to 43 broke nothing, and their slowest tasks moved at random with any change.
+So we cut seed 22 off at 1,200 s, with no new traffic after 1,100, and replayed it under different `seed`s in `workload.toml`, which vary the losses. The figure is
+the longest that a task took from any holder on a path 60 s old.
+
+| replays of seed 22 | runs | broke the promise | slowest task, mean of the runs |
+| --- | --- | --- | --- |
+| before | 48 | 23 | 39.0 s |
+| a task is not lifted for 8 s after its trail breaks (chosen) | 48 | 2 | 10.7 s |
+| not lifted, and it follows the withdrawn trail up to the break | 48 | 1 | 8.6 s |
+| not lifted, and holders of spare copies search too | 14 | 1 | 16.7 s |
+
+Following a withdrawn trail was not clearly better, and such trails can loop. Mending a trail at its break, our first idea, was judged on paper. Only a neighbour that is nearer than the
+old trail is sure not to loop, and here each new path was longer than the last.
+
+Elsewhere the wait changes nothing that we can measure. The heal storm's bytes, drain and task p99 are the same on four seeds.
+
+| before; after | MB | tasks' wait over the floor | readings' | tasks over 6 s on an old path, a run | over 12 s |
+| --- | --- | --- | --- | --- | --- |
+| slow-day, seeds 1 to 43 | 251.1; 251.7 | 1.217; 1.220 | 1.528; 1.527 | 3.3; 3.1 | 0.6; 0.8 |
+| fire-day, seeds 1 to 12 | 617.9; 618.7 | 1.021; 1.021 | 1.117; 1.119 | 0; 0 | 0; 0 |
+
+What is left is the search. In the one late replay that we traced, a dozen holders each sought the same device, and their searches took 10 s or more from one end of the chain to the
+other, so that answers came back just ahead of the next withdrawal. On seed 10 a search and its answer took 14 s, and the task itself 10 more. Merging searches for one destination is untried.
 
 ## Tasks in a heal storm
 

@@ -159,3 +159,43 @@ fn a_sensors_backlog_is_not_held_behind_a_trunks() {
     assert!(mesh.inbox(post).len() < 4000, "the backlog must still be draining");
     assert!(mesh.status(sensor).counters.pieces_sent >= 600);
 }
+
+const TRUCK: u32 = 2;
+const CHAIN_END: u32 = 17;
+const DRONE: u32 = 18;
+
+/// A task for a device behind a drone, which has just left the far end of a chain of 15 slow sensors from the truck.
+fn task_at_a_broken_trail() -> (Harness, MessageId) {
+    let (post, device) = (1, 19);
+    let roles = [&[Role::Post, Role::Truck][..], &[Role::Sensor; 15], &[Role::Drone, Role::Sensor]].concat();
+    let mut workload = Harness::workload(&roles);
+    (workload.radios[0].rate_bps, workload.radios[0].delay_ms) = (50_000, 100.0);
+    let mut mesh = Harness::of(workload, Options::default());
+    (post..device).for_each(|node| mesh.connect(node, node + 1));
+    mesh.run_for(60.0);
+    let first = mesh.send(post, device, Class::Task, b"first", DAY_S).unwrap();
+    assert!(delay_s(&mut mesh, first, 30.0).is_some());
+    mesh.run_for(30.0);
+    mesh.cut(CHAIN_END, DRONE);
+    let task = mesh.send(post, device, Class::Task, b"second", DAY_S).unwrap();
+    let has_parted = |mesh: &mut Harness| mesh.status(CHAIN_END).neighbours.len() == 1;
+    assert!(mesh.run_until(30.0, has_parted));
+    (mesh, task)
+}
+
+#[test]
+fn a_task_keeps_its_place_on_a_chain_while_its_trail_is_mended() {
+    let (mut mesh, task) = task_at_a_broken_trail();
+    mesh.run_for(5.0);
+    mesh.connect(CHAIN_END, DRONE);
+    assert!(mesh.run_until(30.0, |mesh| mesh.status(CHAIN_END).neighbours.len() == 2));
+    let delay_s = delay_s(&mut mesh, task, 60.0).unwrap();
+    assert!(delay_s < 2.0, "{delay_s} s");
+}
+
+#[test]
+fn a_task_whose_trail_is_not_mended_goes_back_to_a_carrier() {
+    let (mut mesh, task) = task_at_a_broken_trail();
+    mesh.run_for(20.0);
+    assert!(mesh.holdings(TRUCK).iter().any(|holding| holding.flow == task.flow && !holding.owed.is_empty()));
+}

@@ -1,9 +1,13 @@
 //! Routes to single nodes, learnt from their own traffic or from a search, and withdrawn the way they came.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 use smallvec::SmallVec;
+
+/// Time for a moving hub to meet its next neighbour, and for a search to go there and back on full radios.
+const MENDED_WITHIN: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(crate) struct Trail {
@@ -18,11 +22,13 @@ pub(crate) struct Trail {
 pub(crate) struct Trails {
     by_destination: BTreeMap<NodeId, Trail>,
     limit: usize,
+    /// The destinations whose trails have just broken, each with when it should be mended, the soonest first.
+    broken: VecDeque<(NodeId, Instant)>,
 }
 
 impl Trails {
     pub fn new(limit: usize) -> Self {
-        Self { by_destination: BTreeMap::new(), limit }
+        Self { by_destination: BTreeMap::new(), limit, broken: VecDeque::new() }
     }
 
     pub fn get(&self, destination: NodeId) -> Option<&Trail> {
@@ -52,6 +58,17 @@ impl Trails {
 
     pub fn remove(&mut self, destination: NodeId) -> Option<Trail> {
         self.by_destination.remove(&destination)
+    }
+
+    pub fn note_break(&mut self, destination: NodeId, now: Instant) {
+        while self.broken.len() >= self.limit || self.broken.front().is_some_and(|&(_, by)| by <= now) {
+            self.broken.pop_front();
+        }
+        self.broken.push_back((destination, now + MENDED_WITHIN));
+    }
+
+    pub fn mended_by(&self, destination: NodeId) -> Option<Instant> {
+        self.broken.iter().rfind(|(node, _)| *node == destination).map(|&(_, by)| by)
     }
 
     pub fn oldest(&self) -> Option<NodeId> {

@@ -28,7 +28,7 @@ impl Mesh {
     fn toggle(&mut self, a: u32, b: u32, airtime_us: u32) {
         for (from, to) in [(a, b), (b, a)] {
             if self.in_flight.remove(&(from, to)).is_some() {
-                self.routers[from as usize].part(NodeId(to));
+                self.routers[from as usize].part(NodeId(to), self.now);
             } else {
                 self.in_flight.insert((from, to), VecDeque::new());
                 self.routers[from as usize].meet(NodeId(to), self.roles[to as usize], airtime_us);

@@ -115,7 +115,7 @@ impl Core {
     fn part(&mut self, peer: NodeId) {
         tracing::debug!(%peer, "a meeting ends");
         self.neighbours.remove(&peer);
-        self.router.part(peer);
+        self.router.part(peer, self.now());
         self.forget_old_partners();
         self.relay.signals.retain(|&(_, to, _), _| to != peer);
         self.relay.holding.values_mut().for_each(|peers| _ = peers.remove(&peer));

@@ -59,12 +59,19 @@ impl<'a> Outlook<'a> {
             active,
             hops,
             to_post: core.keyring.is_post(id.destination),
-            uplink,
+            uplink: None,
             mirror: None,
             wake_at,
         };
+        outlook.uplink = uplink.filter(|_| !outlook.awaits_mending());
         outlook.mirror = outlook.next_mirror();
         outlook
+    }
+
+    /// The nearest carrier may be back where a task came from, and going there would undo its way along a long chain.
+    fn awaits_mending(&self) -> bool {
+        let follows_trail = self.id.class.is_urgent() && !self.to_post;
+        follows_trail && self.core.router.mended_by(self.id.destination).is_some_and(|by| !self.has_come(by))
     }
 
     pub fn next_hop(&self) -> Option<NodeId> {

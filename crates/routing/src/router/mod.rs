@@ -190,7 +190,7 @@ impl Router {
         }
     }
 
-    pub fn part(&mut self, peer: NodeId) {
+    pub fn part(&mut self, peer: NodeId, now: Instant) {
         self.neighbours.remove(&peer);
         self.told_of_me.remove(&peer);
         self.floods.part_with(peer);
@@ -200,7 +200,7 @@ impl Router {
             }
         }
         for destination in self.trails.part_with(peer) {
-            self.drop_trail(destination);
+            self.break_trail(destination, now);
         }
     }
 
@@ -221,7 +221,7 @@ impl Router {
             Gossip::TrailsLost(destinations) => {
                 for destination in destinations {
                     if self.trails.get(destination).is_some_and(|trail| trail.via == from) {
-                        self.drop_trail(destination);
+                        self.break_trail(destination, now);
                     }
                 }
             }

@@ -85,6 +85,16 @@ impl Router {
         }
     }
 
+    /// If the trail to `destination` has broken, by when a search should have mended it. That may be past.
+    pub fn mended_by(&self, destination: NodeId) -> Option<Instant> {
+        self.trails.mended_by(destination)
+    }
+
+    pub(super) fn break_trail(&mut self, destination: NodeId, now: Instant) {
+        self.trails.note_break(destination, now);
+        self.drop_trail(destination);
+    }
+
     pub(super) fn drop_trail(&mut self, destination: NodeId) {
         for peer in self.trails.remove(destination).into_iter().flat_map(|trail| trail.told) {
             match self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.queue.back_mut()) {
