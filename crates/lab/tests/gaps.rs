@@ -217,6 +217,18 @@ fn a_task_that_finds_no_device_for_hours_is_left_to_the_hubs() {
 }
 
 #[test]
+fn a_depot_keeps_no_more_for_the_fleet_being_larger() {
+    let (carrier, depot, devices) = (2, 3, 4..404);
+    let mut mesh = Harness::new(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 401]].concat());
+    for device in devices.clone() {
+        mesh.send(POST, device, Class::Task, b"raise the rate", DAY_S).unwrap();
+    }
+    meet(&mut mesh, POST, carrier, 30.0);
+    meet(&mut mesh, carrier, depot, 30.0);
+    assert_eq!([carrier, depot].map(|node| mesh.holdings(node).len()), [devices.len(), 256]);
+}
+
+#[test]
 fn a_task_goes_to_a_depot_once_and_does_not_come_back() {
     let mut mesh = after_some_rounds(Policy::Ember);
     [(POST, STRAY), (POST, COURIER), (STRAY, SENSORS[1]), (COURIER, SENSORS[1])]

@@ -16,6 +16,8 @@ use crate::flow::Held;
 const DEAREST_LINK: u32 = 40_000;
 /// By now every hub has a copy, and tasks for a device that has burnt would otherwise fill the depots for weeks.
 const STOCKED_FOR: Duration = Duration::from_secs(7200);
+/// About what waits in a fleet of 4,000. Without a limit, a sensor's memory would grow with the fleet.
+const MOST_FLOWS: usize = 256;
 
 impl Core {
     /// For a sensor, the depot of its island.
@@ -48,6 +50,15 @@ impl Core {
             (!old.is_empty()).then_some((id, old))
         });
         self.clear_from_depot(&old.collect::<Vec<_>>());
+    }
+
+    /// How many more urgent flows this node will take copies of.
+    pub(super) fn room_in_depot(&self) -> usize {
+        if self.role != Role::Sensor {
+            return usize::MAX;
+        }
+        let stock = self.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.held.is_empty());
+        MOST_FLOWS.saturating_sub(stock.count())
     }
 
     /// The places in a depot's manifest of the flows that it need not keep.

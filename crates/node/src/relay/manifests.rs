@@ -108,6 +108,7 @@ impl Core {
         if cargo == Cargo::Urgent && self.relay.partners.get(&giver).is_some_and(|one| one.role == Role::Sensor) {
             claim.settled = self.settled_lots(&manifest.pieces);
         }
+        let most_flows = if cargo == Cargo::Urgent { self.room_in_depot() } else { usize::MAX };
         for (id, listed) in manifest.pieces.0 {
             let mut wanted = self.missing_of(id, &listed).split_lowest(MOST_RANGES_LISTED);
             for coming in self.relay.claims.0.values().filter_map(|(all, _)| all.get(&id)) {
@@ -117,7 +118,10 @@ impl Core {
             let wanted = wanted.split_lowest(MOST_RANGES_LISTED);
             let Some(first) = wanted.first().filter(|_| id.source != self.me) else { continue };
             bytes += wanted.count().min(u32::MAX.into()) * u64::from(manifest.bytes_each);
-            if self.is_crowded() || self.admit(id, Purpose::Copy, first, bytes).is_err() {
+            if claim.pieces.0.len() >= most_flows
+                || self.is_crowded()
+                || self.admit(id, Purpose::Copy, first, bytes).is_err()
+            {
                 claim.is_full = true;
                 break;
             }
