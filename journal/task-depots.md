@@ -53,6 +53,12 @@ nobody was promised, and goes no further. For it to be said, a hub's wish to a d
 
 Depots that never search would save 2% more. We kept the search, because the 30 s promise covers every holder.
 
+## A depot's stock must be bounded
+
+At first a depot took every waiting task that reached it. On `fleet-x10` a sensor's mean heap was then 1.66 times fleet-day's and rising, which breaks the rule
+that no node's state grows with the fleet. A limit of 256 flows makes it 1.29. On fleet-day 41 that left the bytes and the tasks' mean wait alone, and took
+their p99 from 124 to 160 s. Nothing over two hours old is kept either, or tasks for a burnt device would hold the places for weeks.
+
 ## Slow radios
 
 | slow-day, six seeds | readings: ratio | tasks: ratio; missed |

@@ -26,6 +26,14 @@ const MOST_OFFER_BYTES: u64 = 256 << 10;
 
 impl Outbound for Core {
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
+        let start = out.len();
+        self.compose(peer, lane, out);
+        debug_assert!(out.len() - start <= embermesh_link::MAX_RECORD_BYTES, "the link would leave this record out");
+    }
+}
+
+impl Core {
+    fn compose(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>) {
         let control = match lane {
             Lane::Urgent => {
                 self.hello_for(peer).map(Record::Hello).or_else(|| self.router.next_advice(peer).map(Record::Gossip))
@@ -48,9 +56,7 @@ impl Outbound for Core {
             Record::Gossip(gossip).encode(out);
         }
     }
-}
 
-impl Core {
     fn take_turn(&mut self, peer: NodeId, tier: Tier, id: FlowId, out: &mut Vec<u8>) -> Option<()> {
         let (flow, neighbour) = (self.flows.get(&id)?, self.neighbours.get(&peer)?);
         self.dirty.insert(id);
