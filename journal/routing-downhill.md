@@ -124,3 +124,8 @@ Means over fleet-day 1, 2, 42 and 43, with [task depots](task-depots.md):
 
 On mid, a hub had to be 15 s better for each sensor between: 6% fewer bytes, and a ratio worse by 0.007. Being freer with copies where waits
 are long and meaner where they are short made the ratio worse by 0.01 to 0.02 and left the p99. All of these move along one curve.
+
+On 30 new seeds of fire-day the mean ratio is 1.10, but seed 88 has 1.49. There 2,973 readings from one remote valley missed a single
+hand-off, through an island, and waited 1,500 s for the next. So I had a node with no wait, a wait over 1,000 s, or news over 1,500 s old give
+readings to every island and roaming hub, from 30 s of age. Seed 88 stayed at 1.48 to 1.50, and the mean of 24 seeds rose from 1.107 to between 1.114 and 1.124.
+Why that hand-off is missed has not been traced.
