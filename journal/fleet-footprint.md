@@ -17,52 +17,86 @@ none of these: thousands of nodes share one heap.
 
 The others were not built. To find what grew, a throwaway patch kept a backtrace for each live block of five nodes.
 
-## A day of `fleet-24h`: not flat, and not finished
+## A day of `fleet-24h`
 
-Means in kB, at 6947834. The shift changes at hour 8.
+The first try, at 6947834, was stopped at hour 15, at 11.7 GB and rising. Its disks grew after the shift changed at hour 8.
+We took that for notices that no longer found their way back, then blamed the rule for moving a file's last copy
+([routing-downhill.md](routing-downhill.md)). It was both.
 
-| hour | 2 | 4 | 6 | 8 | 10 | 12 | 14 |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| a sensor's heap | 189 | 206 | 219 | 229 | 252 | 286 | 290 |
-| a sensor's disk | 68 | 69 | 65 | 66 | 180 | 316 | 480 |
-| a drone's heap | 1,891 | 2,539 | 2,557 | 2,771 | 3,290 | 3,862 | 3,568 |
-| a drone's disk | 673 | 1,361 | 722 | 848 | 4,138 | 6,904 | 8,721 |
+Two whole days have since kept every promise. *Before* is 3532528. *After* is 8602636 with the four changes from e0e4f63 to
+e395c01, so it has no depots. Both shared a machine with a load average of 10 to 60.
 
-We stopped it at 15.4 hours, after three hours of processor time, at 11.7 GB and rising by over 1 GB an hour. It would
-not have fitted in 16 GB. A mesh of 262 nodes with the same traffic and shifts did finish its 24 hours, with every
-promise kept and disks flat at 45 to 52 kB a sensor.
-
-**The disks grow with files, after a shift change.** We first took it for notices that no longer found their way back.
-A mesh of 846 nodes, at 1dc1b54, tells the two apart:
-
-| after 19,200 s | files delivered | their mean wait; floor, s | a sensor's disk, kB | a drone's |
+| | peak, GB | wall; processor, minutes | on air, GB | files delivered of 660; mean wait, s |
 | --- | --- | --- | --- | --- |
-| no shift change | 32 of 32 | 125; 108 | 105 | 1,115 |
-| a shift change at 600 s | 20 of 32 | 4,390; 777 | 202, rising | 4,322, rising |
-| the same with no files | | | 82, flat | 712, flat |
+| before | 10.6 | 74; 187 | 112.6 | 654; 1,689 |
+| after | 8.1 | 80; 197 | 102.2 | 655; 1,701 |
 
-A drone's photographs go to a post that is no longer on its round. They take far longer than the links require, and
-fill stores meanwhile. Why routing does so badly with them has not been traced.
+Means in kB over the two hours that end at each hour. The shift changes at 8 and 16.
 
-**The heap creeps by a few percent an hour, and we found no leak.** What grew was caches filling towards their bounds,
-such as a carrier's notices and sessions, and buffers that keep the size of their worst moment. The largest of those was
-the queue of records for a fixed neighbour, 100 kB on one sensor. It now shrinks when it empties, which took the largest
-sensor of the small mesh from 341 to 278 kB after 12 hours, and the mean from 162 to 152.
+| hour | | 4 | 8 | 12 | 16 | 20 | 24 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a sensor's heap | before | 168 | 181 | 209 | 225 | 230 | 241 |
+| | after | 173 | 183 | 207 | 215 | 227 | 230 |
+| a drone's heap | before | 1,577 | 2,002 | 2,712 | 2,950 | 3,083 | 3,174 |
+| | after | 1,451 | 1,499 | 1,769 | 1,834 | 1,879 | 1,919 |
+| a sensor's disk | before | 63 | 63 | 166 | 280 | 144 | 290 |
+| | after | 62 | 63 | 96 | 108 | 96 | 131 |
+| a drone's disk | before | 406 | 390 | 5,538 | 9,371 | 7,021 | 7,303 |
+| | after | 390 | 377 | 3,705 | 4,433 | 3,442 | 3,297 |
+
+At hour 24 the process has 6.5 GB, and judging adds 1.6 for a few seconds. The nodes' heaps are 1.2 GB and their disks 1.1. By their
+sizes, the airtime rows are about 1.2, the events 0.7 and the messages' numbers 0.6. The rest was not attributed. What bounds the speed is in
+[sim-lockstep.md](sim-lockstep.md).
+
+**A hub's heap crept with its notices.** Backtraces of the live blocks of 46 nodes, over six hours, put nearly all of a hub's growth in
+its board of notices, which forgot only at 16,384 flows. It now forgets after two hours.
+
+**A sensor's heap still creeps,** by about 1% an hour, with a step at each shift change. In the first six hours it was spread over the board of
+128 notices, the buffers that keep a neighbour's longest record, the store's index and a ledger for each issuer. Later hours were not traced.
+
+**Delivered files stayed on their keepers.** A file's notice went back only along a live chain, and after a shift change its source may
+never come near its post. It now goes from hub to hub, like a task's. We tried it on the whole fleet for four hours, with the shift changed
+after one, and few readings and tasks:
+
+| after four hours | delivered files on disks, MB | undelivered, MB | on air, MB | files delivered of 117 |
+| --- | --- | --- | --- | --- |
+| before | 173 | 321 | 5,509 | 95 |
+| **notices from hub to hub** | 65 | 306 | 4,573 | 94 |
+| and up to 32 copies of an old file, not 4 (on a later commit) | 128 | 400 | 5,117 | 97 |
+
+**Undelivered files are the step that remains.** About 20 are under way at any time once drones have left their posts, a few for hours, and an old one lies
+on up to 50 hubs. We guessed that a hand-over that is cut loses a piece's last share. That held up one of 22. The others have all their shares, on
+carriers that come no nearer. A reading would cross sensors to a better carrier, and a file cannot; that was not tried.
 
 ## Ten times the fleet
 
-A sensor's means after 1,200 s of patrols, seed 1, at 6947834:
+Seed 41. *One fleet* is the same recipe with a tenth of the nodes and ground, so it has the same patrols and the same join. A sensor's means, in kB:
 
-| | `fleet-day` | `fleet-x10` | ratio |
-| --- | --- | --- | --- |
-| heap, kB | 71.9 | 73.9 | 1.03 |
-| control bytes sent, kB | 60.7 | 74.5 | 1.23 |
+| | heap after the patrols | control | heap at the end | control | peak of the run, GB |
+| --- | --- | --- | --- | --- | --- |
+| no depots: ten; one | 89; 84 | 146; 122 | 132; 90 | 242; 139 | 21.1 |
+| depots, at ce5aaa1 | 208; 126 | 187; 137 | stopped | | over 42 |
+| **depots of 256 flows**, on 221de8b | 163; 126 | 170; 137 | 174; 122 | 288; 175 | 28.3 |
+| the last, as a ratio | 1.29 | 1.24 | 1.42 | **1.65** | |
 
-The patrols take 14 minutes of processor time and 13 GB. The final join of all 41,620 nodes has still not been played
-to its end. At first it made no progress, because every holder's search crossed the whole mesh
-([roll-calls.md](roll-calls.md)). At 684c7c5 its first 20 s delivered 99.1% of all messages, for 28 kB of control from each
-sensor and a heap of 118 kB. But they took about 20 minutes and 19 GB on the one core that a connected mesh uses, and
-we stopped it in the next 10 s.
+One fleet was not run again with the limit, which changed nothing in the first 1,200 s of `fleet-day`. Against that, which has 122 and 129 kB by then, the
+ratios are 1.34 and 1.32. Over all of `fleet-day` the limit took the tasks' p99 over the floor from 124 to 160 s, for the same bytes.
+
+The first whole run broke a promise: see [roll-calls.md](roll-calls.md#answers-from-far-away). The last keeps all of them, in 28 minutes on six threads and
+90 of processor time.
+
+### What the join costs
+
+Without depots a sensor sends 17 kB of control in the join of one fleet, 33 in that of three and 97 in that of ten. The answer to a roll call for a far device goes
+wherever the call went, so every sensor hears of every such device. In the join of three fleets, the second call was for 657 devices and brought each sensor 396 trails.
+Copies that nobody owed made 99% of those calls; an owed one wanted at most 300 of the devices. The trails also fill a sensor's table, and stay.
+
+| option | |
+| --- | --- |
+| Send a task's notice to standing wishes at once | Tried on three fleets. The second call brought 18% fewer trails, but control rose from 40.5 to 43.7 kB. |
+| Spares that can reach the issuer do not call | Not built. A copy that comes to an old path has 30 s, and the issuer's path may be new. |
+| Hold answers to batch them | Not built. They would catch their calls later, and near calls would spread. |
+| Ask the device's post, and not the mesh | Not built. It is the only one that would stop the cost growing with the fleet. |
 
 ## `fire-day` on 1,000 real processes
 
@@ -70,12 +104,3 @@ Seed 2 under `run`, at 6947834, for 63 minutes on a busy machine. The reference 
 reading and file arrived, and 5 of 667 tasks were missed. The p99 over the floor was 473 s for readings and 357 s for
 tasks, and the ratios were 1.14 and 1.07. It took 0.40 cores, and a node's peak PSS was 1.06 MB at the median and 5.0 MB
 at most.
-
-## After files were let down a gentler slope
-
-The cause of the growing disks was the rule for moving a file's last copy ([routing-downhill.md](routing-downhill.md)). At 5e9c99b the mesh
-of 846 nodes has a sensor's mean disk at 97, 103, 159, 151, 95 and 100 kB every 3,200 s, and a drone's between 1.5 and 3.3 MB, with no
-trend. The whole day was not run again.
-
-`fleet-x10` seed 41 at e879072 played its patrols in 5 minutes on 8 cores, and the first 50 s of its join in the next 45. By then
-1,763,720 of 1,767,067 messages had arrived. It was stopped there.

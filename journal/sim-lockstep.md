@@ -10,7 +10,7 @@ and had never been played to its end. On one core the first 10 s of the join wer
 | option | |
 | --- | --- |
 | Cheaper events | The profile is flat. The router's floods are about 30% in the join, so even free floods would not do. |
-| Fewer events | The join does send [more than it should](roll-calls.md), but a third of that is needed, and the simulator has to be able to show it. |
+| Fewer events | The join does send [more than it should](roll-calls.md), but much of that is needed, and the simulator has to be able to show it. |
 | Cut the air into regions as well | A half-duplex radio makes a sender wait for its receiver with no delay, so regions have no lookahead. |
 | Run ahead and roll back | A node cannot be copied cheaply. |
 | **Hosts side by side for a radio's delay; the air on one thread** | chosen |
@@ -29,7 +29,7 @@ any number of threads, so the record is the same bytes.
 | the whole run | 14.3 minutes; 63 minutes of processor time; 21.1 GB |
 | the join | 10 minutes, on 4.7 cores |
 
-The join alone would have taken about 47 minutes on one core. A thread that loses its core holds up the step, so a
+The join was about 45 minutes of processor time. A thread that loses its core holds up the step, so a
 busy machine costs more here than it does with islands.
 
 Taking the air out of the hosts' world left `copy-pressure` the same bytes, in 7.4 s against 7.6.
