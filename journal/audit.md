@@ -49,6 +49,32 @@ Seed 6 with `--rounds 3` failed on the part of a file.
 The last audit on one machine was of `375f0d6`, with the stricter checks below. All eleven runs exited 0: seed 1 twice; seeds 6
 (twice) and 24 to 28 with `--rounds 3`; and seeds 6 and 25 with `--rounds 3 --outage-s 130`, after which every store was empty.
 
+## The audit of `5905029`
+
+On one machine, seeds 201 to 210 ran with `--rounds 3`, and 206 and 207 also with `--outage-s 130`. Nine exited 0, and **207
+failed**. Sixteen runs before them, of `221de8b` and `dc2e4d5`, had all passed. No check was changed and no run repeated.
+
+Both findings follow one sequence: the issuer crashes, a device returns on an old disk, and 6 s later the issuer is replaced.
+
+| seed | finding | outcome |
+| --- | --- | --- |
+| 207 | **One key had two fates.** A task accepted at 41.4 s waited behind tasks in doubt. At 47.35 s the new issuer sent a new task and then the retry. The device served the first try as `skipped`, and delivered the retry 10 ms later. It ran once, and the issuer's report was true. | Not fixed, and not traced in the node. The older checks fail on it too. |
+| 210 | **Tasks waited for up to 127 s**, and ran 88.5 s after their path was whole, where 90 are allowed. An earlier task was missing, and may have run on the lost disk. The device waits 120 s past its end for the issuer's question, which a replaced issuer never asks. | Not fixed. The run passed only because other faults cut the path until 214 s. |
+
+I looked at seed 210 while it was stalled, and took it for a retry and its first try waiting on each other. A test of that passed,
+and the run then cleared, 128.5 s after the missing task of 8 s was accepted.
+
+On separate machines every promise was kept. The network was [as before](#on-separate-machines), but for the successor, which had no added delay
+or loss. In 350 s of load there were four power cuts of one machine and one of all twelve, three partitions (one of them one-way), two pauses,
+two full disks, two clock steps of three days, and a machine destroyed behind a partition and replaced. It was run once.
+
+| accepted | delivered | sent along a path 60 s old | stranded: promised, arrived | refusals: store, disk |
+| --- | --- | --- | --- | --- |
+| 45,484 | 43,812 | 16,501 | 834: 289, 652 | 147, 5 |
+
+The others had expired or been cancelled, were retries, or went with the destroyed machine before a second copy was due. Of the messages
+accepted from 60 s after the last fault, 99% arrived within 0.35 s and all within 2.1 s.
+
 ## In doubt after a final report
 
 Since `fc486e2` a destination remembers four runs of each outcome below its floor. Passing runs say little about a failure
@@ -217,7 +243,7 @@ It covers the changes since `3532528`. Where a test's force was in question, the
 
 | change | verdict | now |
 | --- | --- | --- |
-| The link leaves out a record that is too long, where it used to panic. | **Loosened, with no test edited.** The two `…_fits_in_a_record` tests relied on the panic, and passed with their fixes taken out. | They count the replies, and fail without the fixes. |
+| The link leaves out a record that is too long, where it used to panic. | **Loosened, with no test edited.** The two `…_fits_in_a_record` tests relied on the panic, and passed with their fixes taken out. | They count the replies, and fail without the fixes. Debug builds assert the length again; a release build of the search does not. |
 | The claim's test encodes the new manifest. | As strict: all 17 manifests are answered. | |
 | `losses_on_an_idle_radio…` failed, and went from a median under 1.5 s and p99 under 3.5 s to 1.8 s and p90 under 3 s. | **Loosened.** The median is 1.51 s and p99 is 3.33 s; without echoes, 2.71 and 7.18. The first median limit was wrong: five crossings of 0.3 s take 1.5 s before any airtime. The p99 limit was sound. | p99 under 3.5 s again, p90 kept, and the median under 1.55 s. That is still 50 ms above the first limit. |
 | `an_urgent_record_passes_a_backlog…` had its limits set after its first run. | It replaces nothing, and guards against regress, not a target. The wait is 0.26 s against a limit of 0.3, and 0.52 without the gaps. | |
