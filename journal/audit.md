@@ -52,7 +52,7 @@ The last audit on one machine was of `375f0d6`, with the stricter checks below. 
 ## The audit of `5905029`
 
 On one machine, seeds 201 to 210 ran with `--rounds 3`, and 206 and 207 also with `--outage-s 130`. Nine exited 0, and **207
-failed**. Sixteen runs before them, of `221de8b` and `dc2e4d5`, had all passed. No check was changed and no run repeated.
+failed**. Fifteen runs before them, of `221de8b` and `dc2e4d5`, had all passed. No check was changed and no run repeated.
 
 Both findings follow one sequence: the issuer crashes, a device returns on an old disk, and 6 s later the issuer is replaced.
 
