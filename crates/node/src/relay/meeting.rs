@@ -16,6 +16,7 @@ impl Core {
             Event::Up { peer, certificate, cost, min_round_trip } => {
                 tracing::debug!(%peer, cost, "a meeting begins");
                 let neighbour = Neighbour::new(peer, certificate.role, cost, min_round_trip, self.now());
+                self.relay.partings.note_meeting(peer, self.clock.now());
                 self.neighbours.insert(peer, Box::new(neighbour));
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
                 self.router.meet(peer, certificate.role, cost);
@@ -102,14 +103,6 @@ impl Core {
             Record::Decree(decree) => return self.hear_decree(*decree),
         }
         Ok(())
-    }
-
-    /// Waiting out a cut pays only if there is no other way, or if neither end can have moved out of earshot.
-    fn consider_abandoning(&mut self, peer: NodeId) {
-        let can_move = self.role.is_carrier() || self.neighbours.get(&peer).is_some_and(|one| one.role.is_carrier());
-        if can_move && self.router.can_do_without(peer) {
-            self.link_calls.push(LinkCall::Abandon(peer));
-        }
     }
 
     fn part(&mut self, peer: NodeId) {

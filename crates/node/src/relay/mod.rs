@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | deciding what to send | [`plan`], [`outlook`], [`mirror`], [`asking`], [`backpressure`] |
 //! | one exchange, in order | [`meeting`], [`hellos`], [`send`], [`receive`], [`signals`], [`answers`], [`notices`] |
-//! | when a holder fails or lies | [`chain`], [`probes`], [`suspicion`], [`arrivals`], [`dispute`], [`rechecks`] |
+//! | when a holder fails or lies | [`partings`], [`chain`], [`probes`], [`suspicion`], [`arrivals`], [`dispute`], [`rechecks`] |
 //! | wholesale copies | [`partners`], [`parcels`], [`wishes`], [`depots`], [`swaps`], [`pages`], [`manifests`], [`bulletins`], [`summary`] |
 
 mod answers;
@@ -27,6 +27,7 @@ mod notices;
 mod outlook;
 mod pages;
 mod parcels;
+mod partings;
 mod partners;
 mod plan;
 mod probes;
@@ -55,6 +56,7 @@ use manifests::{Cargo, Claims};
 pub use mirror::mirrors_for;
 use notices::NoticeBoard;
 pub use parcels::Parcel;
+use partings::Partings;
 pub use partners::Card;
 use partners::Partner;
 pub use plan::may_split;
@@ -80,6 +82,7 @@ pub struct Relay {
     partners: BTreeMap<NodeId, Partner>,
     /// By [`Cargo`].
     swaps: [Swaps; 2],
+    partings: Partings,
     claims: Claims,
     bulletins: Bulletins,
     /// The neighbours that have been asked to hold back, by destination and class.
