@@ -75,6 +75,15 @@ two full disks, two clock steps of three days, and a machine destroyed behind a 
 The others had expired or been cancelled, were retries, or went with the destroyed machine before a second copy was due. Of the messages
 accepted from 60 s after the last fault, 99% arrived within 0.35 s and all within 2.1 s.
 
+## The audit of `5dbc41a`
+
+After the change to when a stalled link is abandoned, six runs went side by side on one machine, once each: seeds 301 to 305 with
+`--rounds 3`, and 207 with `--rounds 3 --outage-s 130`. All six exited 0. That makes one failure in 31 runs.
+
+**Seed 207's pass is not a fix.** The change does not touch retries, and a seed fixes the faults but not the timing of real
+processes. Both findings above stand. Only that run held fresh messages to the 30 s, 3,831 of them. The audit's links are not
+congested, so it does not show that the change works, only that these runs broke no promise.
+
 ## In doubt after a final report
 
 Since `fc486e2` a destination remembers four runs of each outcome below its floor. Passing runs say little about a failure
@@ -259,3 +268,14 @@ It covers the changes since `3532528`. Where a test's force was in question, the
 
 The audit itself lacked five checks, each of a sentence in the docs: a batch keeps its order; `store_full` and `disk_full` are
 true; a doubt settles even with no receipt asked for; and a retry of the last task or alert is known though both disks are lost.
+
+### The median limit of 1.55 s, checked
+
+The fourth review set this limit in `losses_on_an_idle_radio…`, so it needed a check of its own. The test is deterministic, and gives
+a median of 1.5102 s, p90 of 2.65 s and p99 of 3.33 s.
+
+- **It is strict enough for what the test claims.** The allowance is at most 3,840 bytes of a 10,000-byte burst, so the median record needs
+  credit. With one repair that is five crossings, or 1.5 s. One more crossing (0.3 s) or a delayed acknowledgement (0.45 s) would fail it.
+- **It is not as strict as the first limit, nor as it could be.** Airtime explains about 10 ms over 1.5 s, and one lump of credit 16 ms more.
+  That supports 1.53 s. The last 20 ms have no reason. The limit is unchanged.
+- A limit of 1.5 s cannot be met with a repair, but it is no physical floor: a link that spared most records the repair would meet it.
