@@ -100,7 +100,6 @@ Copies that nobody owed made 99% of those calls; an owed one wanted at most 300 
 
 ## `fire-day` on 1,000 real processes
 
-Seed 2 under `run`, at 6947834, for 63 minutes on a busy machine. The reference judge found nothing broken. Every
-reading and file arrived, and 5 of 667 tasks were missed. The p99 over the floor was 473 s for readings and 357 s for
-tasks, and the ratios were 1.14 and 1.07. It took 0.40 cores, and a node's peak PSS was 1.06 MB at the median and 5.0 MB
-at most.
+Seed 51 under `run`, at 1da2c68. The reference judge found nothing broken. Every reading and file arrived, and 1 of 667 tasks was missed.
+The p99 over the floor was 492 s for readings and 53 s for tasks, and the ratios were 1.11 and 1.02. It took 0.45 cores, and a node's peak
+PSS was 1.22 MB at the median and 4.9 MB at most.
