@@ -194,7 +194,7 @@ Seed 831835, a late reading, failed once and passed in 40 other timings. It was 
 Of 60,000 at e3a9245, 4055640 loses readings with their source, on a 20 kbit/s link that three 64 KiB tasks had filled, and 4009157
 has no final report after a wipe and a clock that goes back. Of 100,000 from 5,000,000 at 5905029, 5033127 refuses a reading and 5047494 is still on the air.
 Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has no expiry report, 7060875 still owes readings at the end, and in 7052793 a task of an hour is
-`overdue` and skipped within 12 s. None was traced.
+`overdue` and skipped within 12 s, after a restart and the same jump of both clocks. None was traced further.
 
 ### Seeds from 2,000,000
 

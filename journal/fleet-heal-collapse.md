@@ -6,9 +6,11 @@ drains in 24 s on every build below.
 | build | machines A: datagrams; drain | machines B, whose emulator has four cores |
 | --- | --- | --- |
 | 3532528 | 4.3 million; 26 s | 3.1 million; 25 s |
+| 1da2c68 | | 42 million; **never**, with an emulator of eight cores |
 | 5905029 | 39 million; **never**. Also never with the emulator of B | |
 | the same, abandoning no stalled link | 40 million; **never** | 6.8 million; 35 s |
 | 5dbc41a, which backs off after a false alarm | 40 million; **never** | 8.6 million; 44 s |
+| the same, without the change to refreshes in 64d8035 | 41 million; **137 s** | |
 
 In a collapse the nodes use 18 cores where 3 are usual, the mean datagram is about 100 bytes, and two thirds of the readings are still waiting 150 s after the
 heal. Nothing is lost or repeated. Heal storms of 1,000 processes show no sign of it.
@@ -30,6 +32,6 @@ That was a real fault, but not this one. My first comparison on real processes c
 
 ## What to try
 
-The cause lies between 3532528 and 5905029. The count of datagrams is twice the old even where the mesh drains, so it can be bisected on any machines.
-The changes to routes and the link are 5400388, 695bb6d, 8602636, 2a75c8b, e0e4f63, 64d8035, ce5aaa1 and 4ba8ac4, and depots are 3c74f23. `sim` missing this
+The cause lies between 3532528 and 1da2c68. Every run of a later build with an emulator of eight cores collapsed, so bisect with one of those.
+The changes to routes and the link are 5400388, 695bb6d, 8602636, 2a75c8b, e0e4f63 and ce5aaa1, and depots are 3c74f23. `sim` missing this
 is a second fault: something in real timing is not in its model.
