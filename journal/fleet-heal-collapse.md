@@ -33,5 +33,8 @@ That was a real fault, but not this one. My first comparison on real processes c
 ## What to try
 
 The cause lies between 3532528 and 1da2c68. Every run of a later build with an emulator of eight cores collapsed, so bisect with one of those.
-The changes to routes and the link are 5400388, 695bb6d, 8602636, 2a75c8b, e0e4f63 and ce5aaa1, and depots are 3c74f23. `sim` missing this
+The changes to routes and the link are 5400388, 695bb6d, 8602636, 2a75c8b, e0e4f63, ce5aaa1 and the rest of 64d8035, and depots are 3c74f23. `sim` missing this
 is a second fault: something in real timing is not in its model.
+
+One lead comes from reading alone, and is untested. Since 8602636, planning leaves a trail toward every neighbour that a flow might use, where before only
+sending did. While routes churn, 4,000 flows are planned again and again, which could be the small datagrams.
