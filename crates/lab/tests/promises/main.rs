@@ -11,6 +11,7 @@ mod lost_tasks;
 mod old_sources;
 mod reports;
 mod seeds;
+mod stranded;
 mod tasks;
 
 use std::time::Duration;

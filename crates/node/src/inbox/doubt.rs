@@ -130,11 +130,12 @@ impl Core {
     }
 
     pub fn in_doubt(&self) -> impl Iterator<Item = MessageId> {
-        self.flows.range(flows_to(self.me)).flat_map(move |(&id, flow)| {
+        let whole = self.flows.range(flows_to(self.me)).flat_map(move |(&id, flow)| {
             let is_lacked = move |seq| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.lacked.contains(seq));
             let open = flow.whole_messages(&flow.in_doubt).filter(move |held| !is_lacked(held.seq));
             open.map(move |held| MessageId { flow: id, seq: held.seq })
-        })
+        });
+        whole.chain(self.stranded())
     }
 
     /// Ids that are not in doubt are passed over, so that the call can be repeated.
@@ -154,7 +155,7 @@ impl Core {
                 }
             }
         }
-        Ok(())
+        self.settle_stranded(had, lacks)
     }
 
     /// The caller has checked [`Core::can_amend`].
@@ -182,19 +183,23 @@ impl Core {
             if !was_delivered {
                 return self.enter_from_doubt(id, batch);
             }
-            if id.class == Class::Task {
-                self.note_run_before_loss(id, &batch[0]);
-            }
-            let pieces = batch.iter().map(Held::onward).collect();
-            self.note_marks_delivered(id, &pieces);
-            self.amend(id, |tally| tally.delivered.add(&pieces));
+            self.record_as_had(id, &batch[0], &batch.iter().map(Held::onward).collect());
             true
         })
+    }
+
+    /// The application had `pieces`, of which `one` is here, from a disk that is lost. The caller has checked the room.
+    pub(super) fn record_as_had(&mut self, id: FlowId, one: &Held, pieces: &Ranges) {
+        if id.class == Class::Task {
+            self.note_run_before_loss(id, one);
+        }
+        self.note_marks_delivered(id, pieces);
+        self.amend(id, |tally| tally.delivered.add(pieces));
     }
 }
 
 /// The pieces of messages that are not whole.
-fn parts_in(flow: &Flow) -> Ranges {
+pub(super) fn parts_in(flow: &Flow) -> Ranges {
     let mut parts = flow.held.clone();
     flow.whole_messages(&flow.held).for_each(|whole| parts.remove(whole.onward()));
     parts

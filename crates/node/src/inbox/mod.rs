@@ -14,6 +14,7 @@ mod quota;
 mod reserve;
 mod retries;
 mod serve;
+mod stranded;
 mod vouching;
 mod withdraw;
 
@@ -34,6 +35,7 @@ pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
 use reserve::{Arriving, TurnedAway};
 pub use retries::Fate;
+use stranded::Stranded;
 pub use vouching::Voucher;
 
 /// Consecutive inbox entries for consecutive messages of one size.
@@ -87,6 +89,7 @@ pub struct Inbox {
     handed_out: BTreeMap<FlowId, Ranges>,
     arriving: BTreeMap<MessageId, Arriving>,
     turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
+    stranded: BTreeMap<MessageId, Stranded>,
 }
 
 impl Inbox {
@@ -104,6 +107,7 @@ impl Inbox {
             handed_out,
             arriving,
             turned_away,
+            stranded: BTreeMap::new(),
         }
     }
 }

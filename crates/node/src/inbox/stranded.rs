@@ -1,0 +1,86 @@
+//! A relay that missed a notice can bring part of a message that a lost disk had delivered. Every other holder has let
+//! the rest go, and only the application may still know why. So a part that stops growing is listed as in doubt too.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+
+use super::doubt::parts_in;
+use crate::api::Refusal;
+use crate::core::{Core, flows_to};
+use crate::flow::Held;
+
+/// On a live path the next piece comes well within this.
+const STRANDED_AFTER_MS: u64 = 20_000;
+
+/// A message of which only part has come. A restart finds it again.
+#[derive(Debug)]
+pub struct Stranded {
+    pieces: Range<Seq>,
+    /// The application does not have it, so the rest is worth waiting for.
+    is_lacked: bool,
+}
+
+impl Core {
+    pub fn review_stranded(&mut self) {
+        if self.inbox.lost_at.is_none() {
+            return;
+        }
+        let (mut known, mut found) = (std::mem::take(&mut self.inbox.stranded), BTreeMap::new());
+        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+            for (pieces, latest) in self.unfinished_messages(id) {
+                let message = MessageId { flow: id, seq: pieces.start };
+                let is_stranded = latest.stamp.at + STRANDED_AFTER_MS <= self.clock.steady_ms()
+                    && self.may_predate_loss(latest.stamp, 0);
+                let new = is_stranded.then_some(Stranded { pieces, is_lacked: false });
+                found.extend(known.remove(&message).or(new).map(|stranded| (message, stranded)));
+            }
+        }
+        self.inbox.stranded = found;
+    }
+
+    /// Those that the application has still to speak of.
+    pub(super) fn stranded(&self) -> impl Iterator<Item = MessageId> {
+        let open = self.inbox.stranded.iter().filter(|(_, one)| !one.is_lacked);
+        open.filter_map(|(&id, _)| self.piece_of_stranded(id).map(|_| id))
+    }
+
+    pub(super) fn settle_stranded(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
+        for &id in had {
+            let Some((held, pieces)) = self.piece_of_stranded(id) else { continue };
+            if !self.can_amend(id.flow, 56) {
+                return Err(self.vault.store().limit().into());
+            }
+            self.wake_other_epochs(id.flow);
+            self.record_as_had(id.flow, &held, &pieces);
+        }
+        for id in lacks {
+            self.inbox.stranded.entry(*id).and_modify(|one| one.is_lacked = true);
+        }
+        Ok(())
+    }
+
+    /// One piece that is here, and the numbers of all, unless the message has since become whole or ended.
+    fn piece_of_stranded(&self, id: MessageId) -> Option<(Held, Ranges)> {
+        let (range, flow) = (self.inbox.stranded.get(&id)?.pieces.clone(), self.flows.get(&id.flow)?);
+        let pieces = Ranges::from(range.clone());
+        let is_placed = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.placed().contains(id.seq));
+        let held = *flow.among(&pieces).next().filter(|_| !is_placed && !flow.held.covers(range))?;
+        Some((held, pieces))
+    }
+
+    /// The numbers of each message that is not whole, and the last of its pieces to have come.
+    fn unfinished_messages(&mut self, id: FlowId) -> Vec<(Range<Seq>, Held)> {
+        let flow = &self.flows[&id];
+        let mut latest_by_end: BTreeMap<Seq, Held> = BTreeMap::new();
+        for held in flow.among(&parts_in(flow)) {
+            let latest = latest_by_end.entry(held.onward().end).or_insert(*held);
+            if held.stamp.at > latest.stamp.at {
+                *latest = *held;
+            }
+        }
+        let numbered = |held: Held| Some((self.vault.get_piece(held.record)?.piece.head.message(held.seq), held));
+        latest_by_end.into_values().filter_map(numbered).collect()
+    }
+}
