@@ -57,6 +57,23 @@ I looked again at putting the retry in doubt, narrowed to messages from a source
 minutes. Neither end can tell a retry from a new alert then, so the first new alerts after a double loss would wait for an
 operator. And it would not help: the application has never seen the retry's id, says that it lacks it, and gets it twice.
 
+## A first try that is skipped
+
+The audit (`--seed 207 --rounds 3 --outage-s 130`) saw a first try served as `skipped`, and its retry run 10 ms later. A new task from
+the replaced issuer had passed it. The rollback in that run only kept it waiting; the simulator needs none. A fate was noted on
+delivery, and when the source described a message, but not when the device gave one up by itself.
+
+| option | verdict |
+| --- | --- |
+| Hold `skipped` back for 55 minutes, so that a retry can run in its place | The order would run after one that was issued later. |
+| Note the fate for this one kind of skip | Three other paths gave up in the same silence. |
+| **Every end of a marked message notes its fate, and the first to end decides** | chosen |
+| A task describes the marks of all its open predecessors | Up to 1 kB on each task of a long queue. It describes the last four, about 15 bytes each. |
+
+Reading for the other paths found two more faults. A first try that ended in doubt left no fate, or `expired`, so its retry ran
+or was called expired though the first may have run. There is now a third fate. And a question about a first try overwrote the
+delivery that the position had recalled.
+
 ## What cannot be closed
 
 **Both disks, for all messages.** The argument above holds once the position is counted in. Any subset of the last 55

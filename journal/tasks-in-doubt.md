@@ -65,3 +65,10 @@ The issuer already noted such starts, to withhold `overdue`. Two more things wer
 application has shown its position, so the answer waits for that, unless nothing has ever read the reports. And a start that
 had no report to give left the application's position as it was for a whole long poll, so the first read after a restart
 is now answered at once. It still fails if the application keeps no position, or is restored with the disk.
+
+## The wait for the issuer's question
+
+A task lists its predecessors with coarse ages, so a replaced device waited 120 s past the end of a missing one for the
+issuer's exact question, which can spare it from doubt. An issuer that has lost its disk never asks, and the audit saw tasks run
+88.5 s after the path was whole, against 90. The wait only ever helped on a path that appeared within it. It is now 20 s: on a
+standing path the question is sent after 2 s, and the promise is 30.

@@ -114,7 +114,7 @@ pub struct Order {
     pub issued_s: u32,
     /// Every earlier task to this device whose outcome the issuer did not know.
     pub after: Vec<Span>,
-    /// Those that may be retries, each with the epoch of its span.
+    /// Those that may be retries or be retried, each with the epoch of its span.
     pub suspects: Vec<(Option<Epoch>, Marked)>,
 }
 wire_struct!(Order { uptime_s, follows, issued_s, after, suspects });
@@ -128,6 +128,12 @@ pub struct Marked {
     pub age_ms: u64,
 }
 wire_struct!(Marked { first, pieces, mark, age_ms });
+
+impl Marked {
+    pub fn message(&self) -> Range<Seq> {
+        self.first..self.first.saturating_add(self.pieces.into())
+    }
+}
 
 /// Consecutive messages of one size, as another message describes them. Times count from that one's acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role::{Drone, Post};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::Request;
 
 use crate::*;
@@ -128,4 +128,63 @@ fn the_retry_of_a_task_runs_in_its_place_when_both_ends_have_lost_their_disks() 
     mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.inbox(2).len(), mesh.outcomes(retry), mesh.holdings(2)), (1, vec![Delivered], vec![]));
+}
+
+fn keyed_task(mesh: &mut Harness, lifetime_s: u64) -> MessageId {
+    let lifetime = Duration::from_secs(lifetime_s);
+    accepted(mesh.call(1, submit(Envelope { lifetime, ..envelope(2, Class::Task, Some("k")) })))
+}
+
+#[test]
+fn the_retry_of_a_task_that_was_skipped_for_a_newer_one_is_skipped_too() {
+    for device_has_lost in [false, true] {
+        let mut mesh = with_a_reply_lost(Class::Task);
+        mesh.act(1, WIPE);
+        mesh.act(2, WIPE.into_iter().filter(|_| device_has_lost));
+        mesh.meet(1, 2, 30.0);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        mesh.meet(2, 3, 90.0);
+        let lacks = mesh.in_doubt(2);
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
+        mesh.run_for(1.0);
+        assert!(matches!(mesh.inbox(2), [Entry::Message(_), Entry::Skipped(_)]));
+        mesh.act(2, POWER_CUT);
+        let retry = keyed_task(&mut mesh, 3600);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!(
+            (mesh.delivered(2), mesh.outcomes(retry), mesh.was_skipped(retry)),
+            (vec![new], vec![Expired], true)
+        );
+    }
+}
+
+#[test]
+fn the_retry_of_a_task_that_never_arrived_and_was_passed_is_skipped_too() {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let first = keyed_task(&mut mesh, 60);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, WIPE);
+    mesh.run_for(40.0);
+    mesh.meet(2, 3, 40.0);
+    assert!(mesh.was_skipped(first));
+    let retry = keyed_task(&mut mesh, 3600);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(retry)), (vec![next], vec![Expired]));
+}
+
+#[test]
+fn the_retry_of_a_task_that_ended_in_doubt_neither_runs_nor_is_called_expired() {
+    let mut mesh = pair();
+    let first = keyed_task(&mut mesh, 60);
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    mesh.run_for(60.0);
+    assert!(mesh.was_skipped(first));
+    let retry = keyed_task(&mut mesh, 60);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 120.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(retry).pop()), (vec![next], Some(InDoubt)));
 }

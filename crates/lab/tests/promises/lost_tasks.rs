@@ -236,3 +236,20 @@ fn a_replaced_device_does_not_wait_for_a_task_whose_receipt_has_since_come() {
     mesh.run_for(1.0);
     assert_eq!(mesh.delivered(2), [first, second]);
 }
+
+#[test]
+fn a_replaced_device_passes_a_missing_task_within_thirty_seconds_of_its_end_though_its_issuer_never_asks() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let before = mesh.disk(1).data_bytes();
+    let missing = mesh.send(1, 2, Class::Task, &[0; 2000], 200.0).unwrap();
+    mesh.disk(1).scramble_at(before + 1000, 16);
+    mesh.act(2, WIPE);
+    mesh.run_for(30.0);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    mesh.meet(1, 2, 139.0);
+    assert_eq!(mesh.inbox(2), []);
+    mesh.meet(1, 2, 30.0);
+    assert!(mesh.delivered(2) == [next] && mesh.was_skipped(missing));
+}

@@ -113,7 +113,7 @@ impl Core {
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
         let (mut waiting, mut done) = (self.waiting(id, usize::MAX), true);
         waiting.retain(|held| {
-            let Some(double) = self.double_of(id, held.seq, held.stamp) else { return true };
+            let Some(double) = self.double_of(id, held.seq) else { return true };
             done &= self.share_fate(id, held.onward(), double);
             false
         });

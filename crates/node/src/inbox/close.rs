@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
+use super::retries::Ending;
 use crate::clock::Stamp;
 use crate::core::{Core, every_epoch_of};
 use crate::flow::Held;
@@ -18,7 +19,7 @@ impl Core {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return true;
         }
-        if !self.inbox.log.is_open() || !marked.iter().all(|marked| self.close_marked(id, marked, asked_at)) {
+        if !self.inbox.log.is_open() {
             return false;
         }
         let mut asked = Ranges::default();
@@ -28,13 +29,17 @@ impl Core {
                 break;
             }
             let pieces = Ranges::from(span.pieces());
-            if !self.end_doubt(id, &pieces) {
+            let may_have_arrived = self.may_predate_loss(asked_at, span.oldest_s);
+            let mut marked = marked.iter().filter(|marked| pieces.contains(marked.first));
+            if !(marked.all(|one| self.close_marked(id, one, asked_at, may_have_arrived))
+                && self.end_doubt(id, &pieces))
+            {
                 return false;
             }
             let ledger = self.ledger_mut(id);
             let (missing, withdrawn) = (pieces.without(&ledger.placed()), ledger.withdrawn.intersection(&pieces));
-            let done = if self.may_predate_loss(asked_at, span.oldest_s) {
-                self.pass_in_doubt(id, span)
+            let done = if may_have_arrived {
+                self.pass_in_doubt(id, span.each_message())
             } else if id.class == Class::Task {
                 self.skip(id, span.each_message())
             } else {
@@ -107,7 +112,7 @@ impl Core {
         if pieces.is_empty() {
             return true;
         }
-        let fits = self.can_amend(id, pieces.iter().len());
+        let fits = self.note_marks_ended(id, pieces, Ending::Expired) && self.can_amend(id, pieces.iter().len());
         if fits {
             self.counters.expired += messages as u64;
             self.amend(id, |tally| tally.expired.add(pieces));

@@ -6,12 +6,12 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
+use super::retries::Ending;
 use crate::api::Refusal;
 use crate::clock::Stamp;
 use crate::core::{Core, flows_to};
 use crate::flow::{Flow, Held};
 use crate::notes::{FORMAT_VERSION, Note};
-use crate::piece::Span;
 use crate::wire::{MOST_RANGES, Notice};
 
 impl Core {
@@ -89,11 +89,16 @@ impl Core {
         self.wake_other_epochs(id);
     }
 
-    /// The messages of `span` are over, and a former self may have delivered those that this disk knows nothing of.
-    pub(super) fn pass_in_doubt(&mut self, id: FlowId, span: &Span) -> bool {
-        let missing = Ranges::from(span.pieces()).without(&self.ledger_mut(id).placed());
-        let tasks = span.each_message().filter(|message| id.class == Class::Task && missing.contains(message.start));
-        let done = self.skip_in_doubt(id, tasks.collect()) && self.cast_doubt(id, &missing);
+    /// The `messages` are over, and a former self may have delivered those that this disk knows nothing of.
+    pub(super) fn pass_in_doubt(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
+        let (placed, mut missing, mut tasks) = (self.ledger_mut(id).placed(), Ranges::default(), Vec::new());
+        for message in messages.into_iter().filter(|message| !placed.contains(message.start)) {
+            missing.insert(message.clone());
+            tasks.extend((id.class == Class::Task).then_some(message));
+        }
+        let done = self.note_marks_ended(id, &missing, Ending::Unknown)
+            && self.skip_in_doubt(id, tasks)
+            && self.cast_doubt(id, &missing);
         if done {
             self.release(id, &missing);
         }
@@ -107,8 +112,11 @@ impl Core {
             return true;
         }
         let lacked = self.ledger_mut(id).lacked.intersection(pieces);
-        let tasks = self.messages_among(id, &doubted.without(&lacked)).into_iter().filter(|_| id.class == Class::Task);
-        let done = self.skip_in_doubt(id, tasks.collect()) && self.skip(id, self.messages_among(id, &lacked));
+        let unsettled = doubted.without(&lacked);
+        let tasks = self.messages_among(id, &unsettled).into_iter().filter(|_| id.class == Class::Task);
+        let done = self.note_marks_ended(id, &unsettled, Ending::Unknown)
+            && self.skip_in_doubt(id, tasks.collect())
+            && self.skip(id, self.messages_among(id, &lacked));
         if done {
             self.release(id, &doubted);
             self.wake_other_epochs(id);
@@ -123,6 +131,7 @@ impl Core {
             if fits {
                 let pieces: Ranges = batch.iter().cloned().collect();
                 self.release(id, &pieces);
+                self.ledger_mut(id).lacked.subtract(&pieces);
                 self.amend(id, |tally| tally.in_doubt.add(&pieces));
             }
             fits

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
+use super::retries::{Double, Ending};
 use super::vouching::Word;
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
@@ -13,8 +14,9 @@ use crate::piece::{Order, Span};
 
 /// By this long after a deadline, the issuer has raised `overdue`.
 pub const SKIP_MARGIN_MS: u64 = 1500;
-/// The issuer's question says exactly how old a missing task is, which can spare it from doubt.
-const QUESTION_AWAITED_MS: u64 = 120_000;
+/// The issuer's question says exactly how old a missing task is, which can spare it from doubt. It may never come,
+/// and the tasks behind are due within 30 s.
+const QUESTION_AWAITED_MS: u64 = 20_000;
 const UNCLEAR_RETRY: Duration = Duration::from_secs(10);
 
 enum Turn {
@@ -45,10 +47,21 @@ impl Core {
 
     /// Tells the application that those of `messages` that have no entry never will, and promises their source the same.
     pub(super) fn skip(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
-        let placed = self.ledger_mut(id).placed();
-        let missing: Vec<_> = messages.into_iter().filter(|message| !placed.contains(message.start)).collect();
+        let (placed, mut missing) = (self.ledger_mut(id).placed(), Vec::new());
+        for message in messages.into_iter().filter(|message| !placed.contains(message.start)) {
+            match self.double_of(id, message.start) {
+                Some(double @ (Double::Queued | Double::Ended(Ending::Delivered | Ending::Unknown))) => {
+                    if !self.share_fate(id, message, double) {
+                        return false;
+                    }
+                }
+                _ => missing.push(message),
+            }
+        }
         missing.chunks(16).all(|batch| {
-            let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
+            let fits = self.note_marks_ended(id, &batch.iter().cloned().collect(), Ending::Expired)
+                && self.can_amend(id, 20 * batch.len())
+                && self.enter(id, batch.iter().cloned());
             if fits {
                 self.counters.expired += batch.len() as u64;
                 self.amend(id, |tally| batch.iter().for_each(|message| tally.expired.insert(message.clone())));
@@ -72,7 +85,7 @@ impl Core {
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
         let now = self.now();
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
-        if let Some(double) = self.double_of(id, task.seq, task.stamp) {
+        if let Some(double) = self.double_of(id, task.seq) {
             return taken_if(self.share_fate(id, task.onward(), double));
         }
         let is_lacked = self.ledger_mut(id).lacked.contains(task.seq);
@@ -108,6 +121,10 @@ impl Core {
         if !(order.after.iter().all(|span| self.skip_forsaken(span.flow(id), span)) && self.can_amend(id, 64)) {
             return taken_if(false);
         }
+        if let Some(double) = self.double_of(id, task.seq) {
+            // Its own first try was among those that it has just passed.
+            return taken_if(self.share_fate(id, task.onward(), double));
+        }
         self.note_issuer(id, task, &order);
         taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
     }
@@ -126,9 +143,13 @@ impl Core {
         }
         let mut suspects =
             order.suspects.iter().filter(|(epoch, one)| *epoch == span.epoch && span.pieces().contains(&one.first));
-        let passed = suspects.all(|(_, suspect)| self.close_marked(flow, suspect, task.stamp))
+        let passed = suspects.all(|(_, suspect)| self.close_marked(flow, suspect, task.stamp, may_have_run))
             && self.end_doubt(flow, &span.pieces().into())
-            && if may_have_run { self.pass_in_doubt(flow, span) } else { self.skip(flow, span.each_message()) };
+            && if may_have_run {
+                self.pass_in_doubt(flow, span.each_message())
+            } else {
+                self.skip(flow, span.each_message())
+            };
         if passed { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
     }
 

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq, wire_enum, wire_struct};
 
 use super::ledger::RETIRE_AFTER;
 use crate::clock::{Age, Stamp};
@@ -21,9 +21,18 @@ const RETRIED_WITHIN_MS: u64 = 3_300_000;
 pub struct Fate {
     epoch: Epoch,
     accepted: Stamp,
-    was_delivered: bool,
+    ending: Ending,
 }
-wire_struct!(Fate { epoch, accepted, was_delivered });
+wire_struct!(Fate { epoch, accepted, ending });
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ending {
+    Expired,
+    Delivered,
+    /// It came to its end in doubt.
+    Unknown,
+}
+wire_enum!(Ending { 0 => Expired, 1 => Delivered, 2 => Unknown });
 
 impl Keyed for Fate {
     const KEPT_FOR_MS: u64 = RETIRE_AFTER.as_millis() as u64;
@@ -37,47 +46,69 @@ impl Keyed for Fate {
 /// What is known here of the message that another repeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Double {
-    Delivered,
-    Expired,
+    Ended(Ending),
     Queued,
     InDoubt,
 }
 
 impl Core {
     /// The double of the message that is here from piece `first` on, if it has one.
-    pub(super) fn double_of(&self, id: FlowId, first: Seq, stamp: Stamp) -> Option<Double> {
+    pub(super) fn double_of(&self, id: FlowId, first: Seq) -> Option<Double> {
+        let stamp = self.flows.get(&id)?.get(first)?.stamp;
         self.find_double(id, *self.inbox.marks.get(&MessageId { flow: id, seq: first })?, stamp)
     }
 
     /// Ends a message as its double ended. Returns false if that has still to end, or there is no room.
     pub(super) fn share_fate(&mut self, id: FlowId, message: Range<Seq>, double: Double) -> bool {
-        match double {
-            Double::Delivered if self.can_amend(id, 1) => self.amend(id, |tally| tally.delivered.insert(message)),
-            Double::Expired if self.can_amend(id, 1) => self.amend(id, |tally| tally.expired.insert(message)),
-            _ => return false,
+        let done = match double {
+            Double::Queued | Double::InDoubt => false,
+            Double::Ended(Ending::Expired) if id.class == Class::Task => self.skip(id, [message]),
+            Double::Ended(Ending::Unknown) => self.pass_in_doubt(id, [message]),
+            Double::Ended(_) if !self.can_amend(id, 1) => false,
+            Double::Ended(Ending::Expired) => {
+                self.amend(id, |tally| tally.expired.insert(message));
+                true
+            }
+            Double::Ended(Ending::Delivered) => {
+                self.amend(id, |tally| tally.delivered.insert(message));
+                true
+            }
+        };
+        if done {
+            self.wake_other_epochs(id);
         }
-        self.wake_other_epochs(id);
-        true
+        done
     }
 
     /// Prepares to give up on a marked message. It must not be called expired if its double was
     /// delivered, and otherwise no double may be delivered later. Returns false if that has to wait.
-    pub(super) fn close_marked(&mut self, id: FlowId, marked: &Marked, asked_at: Stamp) -> bool {
-        let message = marked.first..marked.first.saturating_add(marked.pieces.into());
+    pub(super) fn close_marked(&mut self, id: FlowId, marked: &Marked, asked_at: Stamp, may_have_run: bool) -> bool {
         if !self.may_record(id, marked.first) || self.ledger_mut(id).tally.arrived().contains(marked.first) {
             return true;
         }
-        let accepted = self.clock.stamp(Age::default().plus(self.clock.age(asked_at).least).plus(marked.age_ms));
+        let accepted = self.acceptance_of(marked, asked_at);
         match self.find_double(id, marked.mark, accepted) {
-            Some(Double::InDoubt) => self.cast_doubt(id, &message.into()),
-            Some(double) => self.share_fate(id, message, double),
+            Some(Double::InDoubt) => self.cast_doubt(id, &marked.message().into()),
+            Some(double) => self.share_fate(id, marked.message(), double),
             // If the application turns out to have it, that takes the place of this.
             None if self.can_amend(id, 8) => {
-                self.note_fates(id, [(marked.mark, accepted)], false);
+                let ending = if may_have_run { Ending::Unknown } else { Ending::Expired };
+                self.note_fates(id, [(marked.mark, accepted)], ending);
                 true
             }
             None => false,
         }
+    }
+
+    /// Those of `pieces` that are here are about to end undelivered, so their retries must. Returns whether there was room.
+    pub(super) fn note_marks_ended(&mut self, id: FlowId, pieces: &Ranges, ending: Ending) -> bool {
+        self.stamped_marks(id, pieces).chunks(8).all(|marks| {
+            let fits = self.can_amend(id, 4 * marks.len());
+            if fits {
+                self.note_fates(id, marks.iter().copied(), ending);
+            }
+            fits
+        })
     }
 
     /// Room for [`Core::note_marks_delivered`].
@@ -87,10 +118,9 @@ impl Core {
 
     /// The application has `pieces`, which are still here.
     pub(super) fn note_marks_delivered(&mut self, id: FlowId, pieces: &Ranges) {
-        let with_stamp = |(seq, mark)| Some((mark, self.flows.get(&id)?.get(seq)?.stamp));
-        let marks: Vec<_> = self.marks_among(id, pieces).filter_map(with_stamp).collect();
+        let marks = self.stamped_marks(id, pieces);
         if !marks.is_empty() {
-            self.note_fates(id, marks, true);
+            self.note_fates(id, marks, Ending::Delivered);
         }
     }
 
@@ -120,15 +150,12 @@ impl Core {
         // A date from before the message is wrong, and no reason to think that it is old.
         let age_ms = self.clock.date_ms().end().saturating_sub(i64::from(had.accepted_s) * 1000).max(0).unsigned_abs();
         if self.can_amend(id, 8) {
-            self.note_fates(id, [(had.mark, self.clock.stamp(Age::default().plus(age_ms)))], true);
+            self.note_fates(id, [(had.mark, self.clock.stamp(Age::default().plus(age_ms)))], Ending::Delivered);
         }
     }
 
     fn find_double(&self, id: FlowId, mark: Mark, accepted: Stamp) -> Option<Double> {
-        let is_retry = |epoch: Epoch, stamp: Stamp| {
-            let (one, other) = self.clock.ages_together(stamp, accepted);
-            epoch != id.epoch && one.least.abs_diff(other.least) < RETRIED_WITHIN_MS
-        };
+        let is_retry = |epoch: Epoch, stamp: Stamp| epoch != id.epoch && self.may_share_a_key(stamp, accepted);
         let others = self.inbox.ledgers.range(every_epoch_of(id)).filter(|(other, _)| **other != id);
         let mut here = others.flat_map(|(&other, ledger)| {
             self.inbox.marks.range(messages_of(other)).filter(|(_, one)| **one == mark).filter_map(move |(first, _)| {
@@ -140,7 +167,21 @@ impl Core {
             })
         });
         let fate = self.inbox.fates.get(&key_of(id, mark)).filter(|fate| is_retry(fate.epoch, fate.accepted));
-        here.next().or(fate.map(|fate| if fate.was_delivered { Double::Delivered } else { Double::Expired }))
+        here.next().or(fate.map(|fate| Double::Ended(fate.ending)))
+    }
+
+    fn may_share_a_key(&self, one: Stamp, other: Stamp) -> bool {
+        let (one, other) = self.clock.ages_together(one, other);
+        one.least.abs_diff(other.least) < RETRIED_WITHIN_MS
+    }
+
+    fn acceptance_of(&self, marked: &Marked, asked_at: Stamp) -> Stamp {
+        self.clock.stamp(Age::default().plus(self.clock.age(asked_at).least).plus(marked.age_ms))
+    }
+
+    fn stamped_marks(&self, id: FlowId, pieces: &Ranges) -> Vec<(Mark, Stamp)> {
+        let with_stamp = |(seq, mark)| Some((mark, self.flows.get(&id)?.get(seq)?.stamp));
+        self.marks_among(id, pieces).filter_map(with_stamp).collect()
     }
 
     fn marks_among(&self, id: FlowId, pieces: &Ranges) -> impl Iterator<Item = (Seq, Mark)> {
@@ -149,10 +190,16 @@ impl Core {
         pieces.iter().flat_map(move |range| self.inbox.marks.range(within(range))).map(|(id, &mark)| (id.seq, mark))
     }
 
-    fn note_fates(&mut self, id: FlowId, marks: impl IntoIterator<Item = (Mark, Stamp)>, was_delivered: bool) {
+    fn note_fates(&mut self, id: FlowId, marks: impl IntoIterator<Item = (Mark, Stamp)>, ending: Ending) {
         for (mark, accepted) in marks {
-            let fate = Fate { epoch: id.epoch, accepted, was_delivered };
-            self.inbox.fates.insert(key_of(id, mark), fate, &self.clock, &mut self.vault);
+            // The first try to end decides for all, and only a delivery overrules it.
+            let known =
+                self.inbox.fates.get(&key_of(id, mark)).filter(|fate| self.may_share_a_key(fate.accepted, accepted));
+            let stands = |fate: Fate| fate.epoch != id.epoch || [ending, Ending::Delivered].contains(&fate.ending);
+            if ending == Ending::Delivered || !known.is_some_and(stands) {
+                let fate = Fate { epoch: id.epoch, accepted, ending };
+                self.inbox.fates.insert(key_of(id, mark), fate, &self.clock, &mut self.vault);
+            }
         }
         self.inbox.fates.flush(&self.clock, &mut self.vault);
     }

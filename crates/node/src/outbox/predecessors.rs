@@ -15,7 +15,7 @@ use crate::piece::{Order, Span};
 use crate::wire::MOST_RANGES;
 
 /// The latest predecessors are listed one by one. Older ones are merged, since their own successors know better.
-const LISTED_SINGLY: usize = 4;
+pub(super) const LISTED_SINGLY: usize = 4;
 const MOST_SPANS: usize = 256;
 const MOST_UNSETTLED: usize = 10_000;
 

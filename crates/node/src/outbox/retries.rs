@@ -6,6 +6,7 @@
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges};
 
 use super::Draft;
+use super::predecessors::LISTED_SINGLY;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::keys::{Digest, KeyBatch, Keyed};
@@ -51,7 +52,8 @@ impl Core {
         self.outbox.outflows.get(&id).map(|outflow| outflow.suspects.clone()).unwrap_or_default()
     }
 
-    /// Describes those of the `open` tasks that may be retries, so that a device does not skip one that it has run.
+    /// Describes those of the `open` tasks that may be retries, so that a device does not skip one that it has run,
+    /// and the latest, so that it does not run the retry of one that it has skipped.
     pub(super) fn suspects_among(&mut self, flow: FlowId, open: &[Span]) -> Vec<(Option<Epoch>, Marked)> {
         let suspects = self.suspects(flow);
         let mut marked = |id: MessageId| {
@@ -63,9 +65,10 @@ impl Core {
             Some(Marked { first: id.seq, pieces: held.to_end, mark, age_ms: self.clock.age(held.stamp).least })
         };
         // An earlier start's suspects are no longer known, but they come first in its flow.
-        let tasks = open.iter().filter(|task| task.epoch.is_some() || suspects.contains(task.first));
+        let (earlier, latest) = open.split_at(open.len().saturating_sub(LISTED_SINGLY));
+        let tasks = earlier.iter().filter(|task| task.epoch.is_some() || suspects.contains(task.first));
         let describe = |task: &Span| Some((task.epoch, marked(MessageId { flow: task.flow(flow), seq: task.first })?));
-        tasks.take(SUSPECTS_IN_A_FLOW as usize).filter_map(describe).collect()
+        tasks.take(SUSPECTS_IN_A_FLOW as usize).chain(latest).filter_map(describe).collect()
     }
 
     /// Marks messages that were accepted before this start, and so may not have been sealed with a mark.
