@@ -72,3 +72,24 @@ A task lists its predecessors with coarse ages, so a replaced device waited 120 
 issuer's exact question, which can spare it from doubt. An issuer that has lost its disk never asks, and the audit saw tasks run
 88.5 s after the path was whole, against 90. The wait only ever helped on a path that appeared within it. It is now 20 s: on a
 standing path the question is sent after 2 s, and the promise is 30.
+
+## A cancellation that nobody has read
+
+In drill 1002041293 a cancelled order was shown expired while the device's application was down. Both ends then went back to disks
+from before the cancellation, and the order ran. I had taken this for a limit: the device's disk and its application's position
+are exactly as if nothing had happened. That is true, and it means that the report came too soon. The issuer's rollback is not
+even needed, if the device's old disk holds the task.
+
+| option | fault |
+| --- | --- |
+| An issuer on an old disk drops its tasks | It drops live ones too, and a mirror or the device's own disk has a copy. |
+| Neighbours remember the device's notices | There may be none, and the device would wait for them after every restart. |
+| The device asks the issuer after every restart | No task would run out of contact. |
+| Leave unread cancellations out of notices too | Relays would offer the message for as long as the application is down. |
+| The question waits at the device until the entry is read | It holds up every other expiry report in the flow. |
+| **Within its lifetime, `expired` is told only once `skipped` is acknowledged** | The confirmation waits while the application is down, as a receipt does. |
+
+The position is then past the entry, so every disk from before it shows as old, and the rules for doubt take over. Notices still say
+`expired` at once, which clears the copies. The source believes that only after the lifetime, and before it asks. That also covers a
+source that has forgotten its own cancellation. An answer can now leave messages open, so the source asks again at once only if
+what it awaits has changed.

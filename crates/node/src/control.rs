@@ -1,6 +1,5 @@
 //! What nodes say to each other end to end. It travels as messages, so it is carried, retried and sealed like any.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
@@ -16,8 +15,6 @@ use crate::wire::{MOST_RANGES, SharedNotice};
 /// A question that has had no answer by now is asked again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
 const RESULT_MIRRORS: u8 = 2;
-/// With three sets of this many ranges, an answer is still one piece.
-const MOST_RANGES_TOLD: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Control {
@@ -55,12 +52,6 @@ impl Core {
             return Err(Refusal::TooLarge { limit_bytes: MAX_RESULT_BYTES as u64 });
         }
         self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
-    }
-
-    pub fn tell_outcomes(&mut self, flow: FlowId, pieces: &Ranges) -> Result<(), Refusal> {
-        let tally = self.inbox.ledgers.get(&flow).map(|ledger| ledger.tally.about(pieces)).unwrap_or_default();
-        let notice = self.keyring.sign_notice(flow, tally.truncated(MOST_RANGES_TOLD));
-        self.send_control(flow.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
     }
 
     pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {

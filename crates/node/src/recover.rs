@@ -260,6 +260,7 @@ impl Core {
             self.ledger_mut(id).queued.insert(pieces);
         }
         for (id, ledger) in &mut self.inbox.ledgers {
+            ledger.untold = ledger.queued.intersection(&ledger.tally.expired);
             ledger.queued.subtract(&ledger.tally.arrived());
             if let Some(flow) = self.flows.get_mut(id) {
                 flow.discard(&ledger.tally.closed(), &mut self.vault);

@@ -86,22 +86,25 @@ fn a_task_in_doubt_runs_once_its_issuer_says_that_it_still_has_it() {
 }
 
 #[test]
-fn a_task_reported_expired_does_not_run_though_its_device_lost_the_cancellation_unread() {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
-    let cancelled = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 3, 40.0);
-    mesh.call(1, Request::Cancel(cancelled));
-    mesh.act(2, [StopApplication]);
-    mesh.meet(1, 2, 30.0);
-    assert_eq!((mesh.outcomes(cancelled), mesh.inbox(2).len()), (vec![Expired], 0));
-    mesh.act(2, [Kill, Erase, Start, StartApplication]);
-    mesh.meet(2, 3, 90.0);
-    assert_eq!(mesh.in_doubt(2), [cancelled]);
-    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
-    mesh.meet(1, 2, 30.0);
-    let next = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 2, 30.0);
-    assert_eq!((mesh.delivered(2), mesh.holdings(2)), (vec![next], vec![]));
+fn a_cancelled_task_does_not_run_though_its_device_lost_the_cancellation_and_the_application_asks_for_it() {
+    for was_read in [false, true] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let cancelled = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 40.0);
+        mesh.call(1, Request::Cancel(cancelled));
+        mesh.act(2, (!was_read).then_some(StopApplication));
+        mesh.meet(1, 2, 30.0);
+        let told = if was_read { (vec![Expired], 1) } else { (vec![], 0) };
+        assert_eq!((mesh.outcomes(cancelled), mesh.inbox(2).len()), told);
+        mesh.act(2, [Kill, Erase, Start, StartApplication]);
+        mesh.meet(2, 3, 90.0);
+        assert_eq!(mesh.in_doubt(2), [cancelled]);
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
+        mesh.meet(1, 2, 30.0);
+        let next = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!((mesh.delivered(2), mesh.holdings(2)), (vec![next], vec![]));
+    }
 }
 
 #[test]
@@ -252,4 +255,42 @@ fn a_replaced_device_passes_a_missing_task_within_thirty_seconds_of_its_end_thou
     assert_eq!(mesh.inbox(2), []);
     mesh.meet(1, 2, 30.0);
     assert!(mesh.delivered(2) == [next] && mesh.was_skipped(missing));
+}
+
+#[test]
+fn a_cancelled_task_is_not_reported_expired_while_old_disks_could_still_run_it() {
+    for (device_had_it, issuer_goes_back) in [(false, true), (true, true), (true, false)] {
+        let mut mesh = pair();
+        mesh.run_for(1.0);
+        mesh.act(2, [StopApplication]);
+        // This ends the read that was left waiting.
+        mesh.run_for(70.0);
+        let id = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, if device_had_it { 30.0 } else { 0.0 });
+        mesh.act(1, [Snapshot(0)]);
+        mesh.act(2, [Snapshot(1)]);
+        mesh.call(1, Request::Cancel(id));
+        mesh.meet(1, 2, 30.0);
+        mesh.act(1, [Kill, Restore(0), Start].into_iter().filter(|_| issuer_goes_back));
+        mesh.act(2, [Kill, Restore(1), Start, StartApplication]);
+        mesh.meet(1, 2, 90.0);
+        let outcome = if mesh.delivered(2) == [id] { Delivered } else { Expired };
+        assert_eq!(mesh.outcomes(id), [outcome], "{device_had_it} {issuer_goes_back}");
+    }
+}
+
+#[test]
+fn an_issuer_that_has_forgotten_a_cancellation_does_not_report_it_on_a_notice_alone() {
+    let mut mesh = pair();
+    let id = mesh.task(1, 2, DAY_S);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.call(1, Request::Cancel(id));
+    mesh.act(2, [StopApplication]);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.outcomes(id), []);
+    mesh.act(2, [StartApplication]);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.outcomes(id), mesh.inbox(2)), (vec![Expired], &[Entry::Skipped(id)][..]));
 }

@@ -213,3 +213,28 @@ fn an_alert_overtakes_a_backlog_and_a_stream_of_them_is_limited() {
     assert!(alerts.len() >= 30 && alerts.iter().all(|alert| mesh.delivered(1)[..200].contains(alert)));
     assert!(mesh.send(2, 1, Class::Alert, b"fire", DAY_S).is_ok());
 }
+
+#[test]
+fn a_cancellation_is_confirmed_when_the_application_has_read_it_or_the_lifetime_is_over() {
+    for restarts in [false, true] {
+        let mut mesh = pair();
+        mesh.run_for(1.0);
+        mesh.act(2, [Action::StopApplication]);
+        mesh.run_for(70.0);
+        let [long, short] = [DAY_S, 700.0].map(|lifetime_s| mesh.task(1, 2, lifetime_s));
+        [long, short].into_iter().for_each(|id| _ = mesh.call(1, Request::Cancel(id)));
+        mesh.connect(1, 2);
+        mesh.run_for(690.0);
+        assert_eq!(mesh.reports(1), []);
+        assert!(mesh.status(1).counters.pieces_sent < 10);
+        mesh.run_for(15.0);
+        assert_eq!((mesh.outcomes(long), mesh.outcomes(short)), (vec![], vec![Overdue, Expired]));
+        mesh.run_for(700.0);
+        let later = mesh.task(1, 2, 5.0);
+        mesh.run_for(30.0);
+        assert_eq!(mesh.outcomes(later).last(), Some(&Expired));
+        mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts).chain([Action::StartApplication]));
+        mesh.run_for(30.0);
+        assert_eq!(mesh.outcomes(long), [Expired]);
+    }
+}

@@ -46,6 +46,7 @@ seeds! {
     a_relay_finds_room_for_the_end_of_a_message_that_it_must_hold_whole: [4343, 33929, 59743, 70942, 108_677, 78080, 89132],
     readings_that_were_turned_away_are_not_tried_again_and_again: [94135],
     a_cancelled_task_that_comes_back_in_doubt_does_not_run: [1_000_031_203, 1_000_031_863, 1_000_033_908],
+    a_task_that_is_shown_expired_does_not_run_from_two_old_disks: [1_002_041_293],
     a_task_that_its_issuer_has_lost_does_not_run_from_doubt: [1_000_080_310, 1_000_235_893, 1_000_295_506, 1_001_059_126],
     a_retry_does_not_run_again_when_both_ends_have_lost_their_disks: [1_000_030_521, 1_000_246_282, 1_060_998],
     half_a_reading_is_not_demanded: [72186],

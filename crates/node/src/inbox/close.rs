@@ -22,7 +22,7 @@ impl Core {
         if !self.inbox.log.is_open() {
             return false;
         }
-        let mut asked = Ranges::default();
+        let (mut asked, mut alive): (Ranges, Ranges) = Default::default();
         for span in spans {
             if !self.may_record(id, span.first) {
                 // An honest source asks again about the rest.
@@ -55,9 +55,12 @@ impl Core {
                 return false;
             }
             asked.add(&pieces);
+            if span.ends_in_s > 0 {
+                alive.add(&pieces);
+            }
         }
         self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
-        self.tell_outcomes(id, &asked).is_ok()
+        self.tell_outcomes(id, &asked, &alive).is_ok()
     }
 
     /// The lifetimes of `pieces`, which are for this node, are over. Returns whether all have been dealt with.

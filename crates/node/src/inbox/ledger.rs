@@ -41,6 +41,8 @@ pub struct Ledger {
     pub(super) lacked: Ranges,
     /// Pieces whose entries were taken back. The application is told of those that then expire.
     pub(super) withdrawn: Ranges,
+    /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
+    pub untold: Ranges,
     pub(super) vouching: Vouching,
     pub touched: Stamp,
     twins: Twins,
@@ -59,6 +61,7 @@ impl Ledger {
             once_in_doubt,
             lacked,
             withdrawn,
+            untold: Ranges::default(),
             vouching: Vouching::default(),
             touched,
             twins,
@@ -146,7 +149,7 @@ impl Core {
         self.after_sync(Effect::Publish(id, tally));
         if !resolved.is_empty() {
             // If this finds no room, the source's own question at the end of the lifetime settles it.
-            _ = self.tell_outcomes(id, &resolved);
+            _ = self.tell_outcomes(id, &resolved, &resolved);
         }
     }
 

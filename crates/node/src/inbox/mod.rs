@@ -5,6 +5,7 @@
 //! a ledger is ever told to anyone.
 
 mod admit;
+mod answers;
 mod close;
 mod doubt;
 mod issuers;

@@ -150,7 +150,7 @@ impl Core {
             let passed = items.start..items.end.min(index - stored.index).max(items.start);
             by_flow.entry(stored.batch.flow).or_default().insert(stored.batch.pieces(passed));
         }
-        for (id, pieces) in by_flow {
+        for (&id, pieces) in &by_flow {
             let open = pieces.intersection(&self.ledger_mut(id).queued);
             if !settle(self, id, &open) {
                 return Err(self.vault.store().limit().into());
@@ -158,6 +158,7 @@ impl Core {
         }
         self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
         self.inbox.log.acknowledge(index, &mut self.vault);
+        by_flow.iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
         Ok(())
     }
 

@@ -31,7 +31,7 @@ pub struct Awaited {
     pub id: MessageId,
     pub pieces: u32,
     pub stamp: Stamp,
-    lifetime_ms: u32,
+    pub(super) lifetime_ms: u32,
     mark: Option<Mark>,
     pub told: Told,
 }
@@ -57,7 +57,7 @@ pub enum Told {
     Expired,
     /// It came back after a lost disk, and only a relay says that its lifetime is over. No question is asked yet.
     Hearsay,
-    /// It came back, and its lifetime is over. It may have had its final report long ago.
+    /// It came back, and is over. It may have had its final report long ago.
     Unknown,
 }
 wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown });
@@ -68,6 +68,9 @@ pub struct Inquiry {
     times_asked: u32,
     repeat_at: Instant,
     due: Instant,
+    is_answered: bool,
+    /// What is awaited has changed since the question was written.
+    is_outdated: bool,
 }
 
 impl Core {
@@ -101,22 +104,40 @@ impl Core {
         self.inquire_within(id, Duration::ZERO);
     }
 
+    /// An answer may leave some messages open, and asking the same again at once would never end.
+    pub(super) fn note_answered(&mut self, id: FlowId) {
+        match self.outbox.inquiries.get_mut(&id) {
+            Some(inquiry) if !inquiry.is_outdated => inquiry.is_answered = true,
+            _ => self.inquire_afresh(id),
+        }
+    }
+
+    pub(super) fn note_more_to_ask(&mut self, id: FlowId) {
+        match self.outbox.inquiries.get_mut(&id) {
+            Some(inquiry) if inquiry.is_answered => self.inquire_afresh(id),
+            Some(inquiry) => inquiry.is_outdated = true,
+            None => {}
+        }
+    }
+
     /// Asks each destination about what is awaited from it, one question at a time.
     pub fn ask_for_outcomes(&mut self) {
         let now = self.now();
         let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
-        for (id, mut inquiry) in due.map(|(&id, &inquiry)| (id, inquiry)).collect::<Vec<_>>() {
+        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             if self.outbox.awaited_in(id).next().is_none() {
                 self.outbox.inquiries.remove(&id);
                 continue;
             }
             self.warn_of_cancelled(id);
+            let mut inquiry = self.outbox.inquiries[&id];
             let is_time = inquiry.repeat_at <= now && !inquiry.question.is_some_and(|one| self.is_holding(one));
             // A question with guessed ages would put in doubt what one with true ages settles.
             let close = (is_time && !self.clock.is_guessing_alone()).then(|| self.question_about(id));
             if let Some(Ok(question)) = close.flatten().map(|close| self.send_control(id.destination, &close)) {
                 inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
                 (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
+                (inquiry.is_answered, inquiry.is_outdated) = (false, false);
             }
             self.outbox.inquiries.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
         }
@@ -150,7 +171,9 @@ impl Core {
             |one: &&Awaited| one.told != Told::Hearsay || self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into();
         for awaited in self.outbox.awaited_in(id).filter(is_over) {
             let span = self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.lifetime_ms);
-            let is_close = |last: &&mut Span| last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S;
+            let is_close = |last: &&mut Span| {
+                last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S && (last.ends_in_s > 0) == (span.ends_in_s > 0)
+            };
             if !spans.last_mut().filter(is_close).is_some_and(|last| last.absorb(&span)) {
                 if spans.len() == SPANS_PER_QUESTION {
                     break;
@@ -166,6 +189,7 @@ impl Core {
     }
 
     fn save_awaited(&mut self, awaited: Awaited) {
+        self.note_more_to_ask(awaited.id.flow);
         let twins = self.vault.write(&Note::Awaited(awaited.clone()));
         if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, twins)) {
             self.vault.erase(replaced);

@@ -5,6 +5,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 use super::awaited::Told;
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
+use crate::clock::Clock;
 use crate::core::Core;
 use crate::notes::{Note, Origin};
 use crate::tally::Tally;
@@ -14,8 +15,27 @@ const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;
 
 impl Core {
-    /// Reports what `tally` settles. The caller then releases the pieces, unless there was no room for that.
-    pub fn conclude(&mut self, id: FlowId, tally: &Tally) -> bool {
+    /// Reports what a notice settles. The caller then releases the pieces, unless there was no room for that.
+    ///
+    /// A notice does not show that the destination's application knows of an early end, so only an answer settles that.
+    pub fn conclude_from_notice(&mut self, id: FlowId, tally: &Tally) -> bool {
+        let ended = tally.expired.without(&(0..tally.floor).into());
+        if ended.is_empty() || id.class == Class::Control {
+            return self.conclude(id, tally);
+        }
+        let is_alive = |clock: &Clock, stamp, lifetime_ms: u32| clock.age(stamp).least < lifetime_ms.into();
+        let held = self.flows.get(&id).into_iter().flat_map(|flow| flow.among(&ended));
+        let early = held.filter(|held| held.is_first && is_alive(&self.clock, held.stamp, held.lifetime_ms));
+        if !early.copied().collect::<Vec<_>>().iter().all(|held| self.give_up(id, held).is_ok()) {
+            return false;
+        }
+        let mut tally = tally.clone();
+        let early = self.outbox.awaited_in(id).filter(|one| is_alive(&self.clock, one.stamp, one.lifetime_ms));
+        early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
+        self.conclude(id, &tally)
+    }
+
+    pub(super) fn conclude(&mut self, id: FlowId, tally: &Tally) -> bool {
         if id.class == Class::Control {
             return true;
         }
@@ -79,7 +99,7 @@ impl Core {
             return false;
         }
         self.hear_notice(self.me, notice, None);
-        self.inquire_afresh(id);
+        self.note_answered(id);
         true
     }
 
@@ -87,6 +107,7 @@ impl Core {
     fn retire(&mut self, id: MessageId, in_doubt: bool) {
         if let Some((_, twins)) = self.outbox.awaited.remove(&id) {
             self.vault.erase(twins);
+            self.note_more_to_ask(id.flow);
         }
         let Some(flow) = self.flows.get_mut(&id.flow) else { return };
         let pieces = flow.get(id.seq).map(|held| Ranges::from(held.onward())).unwrap_or_default();

@@ -66,11 +66,19 @@ impl Core {
         let flow = self.flows.get(&id.flow).filter(|flow| is_own && !flow.embargoed.contains(id.seq));
         let flow = flow.ok_or(Refusal::UnknownMessage)?;
         let held = *flow.get(id.seq).filter(|held| held.is_first).ok_or(Refusal::UnknownMessage)?;
-        let told = if flow.overdue.contains(id.seq) { Told::Overdue } else { Told::Nothing };
+        self.give_up(id.flow, &held)
+    }
+
+    /// Ends a message early. Even if no copy has left, an old disk could bring it back, so the destination decides.
+    pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), Refusal> {
         self.room_to_note(AWAITED_BYTES)?;
-        // Even if no copy has left, an old disk could bring it back within its lifetime, so the destination decides.
-        self.await_outcome(id.flow, &held, told, Duration::ZERO);
-        self.inquire_afresh(id.flow);
+        let told = match first.origin {
+            Origin::Received => Told::Unknown,
+            _ if self.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
+            _ => Told::Nothing,
+        };
+        self.await_outcome(id, first, told, Duration::ZERO);
+        self.inquire_afresh(id);
         Ok(())
     }
 

@@ -106,7 +106,7 @@ impl Core {
         if !handed_on.is_empty() {
             self.acquit(from);
         }
-        if id.source == self.me && !self.conclude(id, tally) {
+        if id.source == self.me && !self.conclude_from_notice(id, tally) {
             // There is no room to report it yet. Offering the pieces again will bring the notice back.
             self.take_up_again(id, &handed_on);
             let round = self.relay.rounds;
