@@ -113,7 +113,7 @@ pub struct Flow {
     pub spent: Finding,
     /// The part of `spent` that has no share of the copies at all.
     pub shareless: Ranges,
-    /// The destination signed for these, unread.
+    /// The destination signed for these, unread or refused.
     pub attested: Finding,
     /// The part of a file that is attested, and so is sent nowhere until that is due to be checked again.
     pub landed: Ranges,

@@ -118,8 +118,8 @@ impl Keyring {
     }
 
     /// It has the form of a notice, but cannot pass for one.
-    pub fn sign_arrival(&self, flow: FlowId, pieces: Ranges) -> Notice {
-        self.sign_tally(ARRIVAL_DOMAIN, flow, Tally { delivered: pieces, ..Tally::default() })
+    pub fn sign_arrival(&self, flow: FlowId, unread: Ranges, refused: Ranges) -> Notice {
+        self.sign_tally(ARRIVAL_DOMAIN, flow, Tally { delivered: unread, in_doubt: refused, ..Tally::default() })
     }
 
     pub fn is_genuine_arrival(&self, word: &Notice) -> bool {

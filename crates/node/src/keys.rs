@@ -13,6 +13,10 @@ use crate::vault::{Twins, Vault};
 const FEWEST_KEPT: u64 = 64;
 const MOST_KEPT: u64 = 262_144;
 const PER_BATCH: usize = 64;
+/// A note of one key is three times the size of its share of a longer one, so a note is rewritten until it has this many.
+const GATHERED: usize = 16;
+/// What a key takes of the store, in both copies of a gathered note.
+const GATHERED_KEY_BYTES: u64 = 48;
 /// The most that one key and its value take in a note.
 pub const KEY_BYTES: usize = 40;
 pub const BATCH_BYTES: usize = PER_BATCH * KEY_BYTES;
@@ -31,6 +35,8 @@ pub trait Keyed: Wire + Copy {
     const KEPT_FOR_MS: u64;
     /// Younger keys stay even in a small store, which then fills and refuses.
     const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 0;
+    /// Keys that share a note are kept as long as the last of them.
+    const GATHERED_WITHIN_MS: u64 = Self::KEPT_FOR_MS;
     const STORE_BYTES_PER_KEY: u64;
 
     fn to_note(batch: KeyBatch<Self>) -> Note;
@@ -39,6 +45,7 @@ pub trait Keyed: Wire + Copy {
 impl Keyed for MessageId {
     const KEPT_FOR_MS: u64 = 3_600_000;
     const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 60_000;
+    const GATHERED_WITHIN_MS: u64 = 20_000;
     const STORE_BYTES_PER_KEY: u64 = 1024;
 
     fn to_note(batch: KeyBatch<Self>) -> Note {
@@ -52,16 +59,58 @@ pub struct KeyBatch<V> {
     /// Enough of the number of its commit to tell that from the one before.
     pub commit: u8,
     pub keys: Vec<(Digest, V)>,
+    /// Those of earlier commits, which share its note.
+    earlier: Vec<(Digest, V)>,
 }
 
+impl<V> KeyBatch<V> {
+    fn all(&self) -> impl Iterator<Item = &(Digest, V)> {
+        self.earlier.iter().chain(&self.keys)
+    }
+
+    fn len(&self) -> usize {
+        self.earlier.len() + self.keys.len()
+    }
+
+    /// Takes in the keys of the batch before.
+    fn gather(&mut self, mut before: Self) {
+        if before.commit == self.commit {
+            self.keys.splice(0..0, before.keys);
+        } else {
+            before.earlier.append(&mut before.keys);
+        }
+        self.earlier = before.earlier;
+    }
+}
+
+/// Each value leaves out the bytes with which the one before begins too, which are most of them.
 impl<V: Wire> Wire for KeyBatch<V> {
     fn encode(&self, out: &mut Vec<u8>) {
         (self.steady_ms, self.commit).encode(out);
-        self.keys.encode(out);
+        (self.earlier.len() as u8, self.keys.len() as u8).encode(out);
+        let (mut before, mut bytes) = (Vec::new(), Vec::new());
+        for (key, value) in self.all() {
+            bytes.clear();
+            value.encode(&mut bytes);
+            let shared = before.iter().zip(&bytes).take_while(|(one, other)| one == other).count();
+            key.encode(out);
+            (shared as u8, (bytes.len() - shared) as u8).encode(out);
+            out.extend_from_slice(&bytes[shared..]);
+            std::mem::swap(&mut before, &mut bytes);
+        }
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        Ok(Self { steady_ms: input.get()?, commit: input.get()?, keys: input.get()? })
+        let ((steady_ms, commit), (earlier, latest)): (_, (u8, u8)) = input.get()?;
+        let mut bytes = Vec::new();
+        let mut next = |_| {
+            let (key, (shared, own)): (Digest, (u8, u8)) = input.get()?;
+            bytes.truncate(shared.into());
+            bytes.extend_from_slice(input.take(own.into())?);
+            Ok((key, V::from_bytes(&bytes)?))
+        };
+        let earlier = (0..earlier).map(&mut next).collect::<Result<_, _>>()?;
+        Ok(Self { steady_ms, commit, earlier, keys: (0..latest).map(next).collect::<Result<_, _>>()? })
     }
 }
 
@@ -70,11 +119,13 @@ pub struct Keys<V> {
     values: HashMap<Digest, V>,
     oldest_first: VecDeque<(u64, Vec<Digest>, Twins)>,
     unwritten: Vec<(Digest, V)>,
+    /// The latest note while it is short, and the time of its first key.
+    gathering: Option<(KeyBatch<V>, u64)>,
 }
 
 impl<V> Default for Keys<V> {
     fn default() -> Self {
-        Self { values: HashMap::new(), oldest_first: VecDeque::new(), unwritten: Vec::new() }
+        Self { values: HashMap::new(), oldest_first: VecDeque::new(), unwritten: Vec::new(), gathering: None }
     }
 }
 
@@ -86,6 +137,15 @@ impl<V: Keyed> Keys<V> {
     /// A bound on the room that their notes take.
     pub fn most_bytes(&self) -> u64 {
         2 * (self.values.len() * KEY_BYTES) as u64 + 2 * self.oldest_first.len() as u64 * RECORD_OVERHEAD
+    }
+
+    /// The room that they will have taken by the time that the oldest make way for the newest.
+    pub fn bytes_to_come(&self, vault: &Vault) -> u64 {
+        (Self::most_kept(vault) + GATHERED).saturating_sub(self.values.len()) as u64 * GATHERED_KEY_BYTES
+    }
+
+    fn most_kept(vault: &Vault) -> usize {
+        (vault.store().capacity_bytes() / V::STORE_BYTES_PER_KEY).clamp(FEWEST_KEPT, MOST_KEPT) as usize
     }
 
     pub fn unwritten_bytes(&self) -> usize {
@@ -107,7 +167,7 @@ impl<V: Keyed> Keys<V> {
     }
 
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
-        let most = (vault.store().capacity_bytes() / V::STORE_BYTES_PER_KEY).clamp(FEWEST_KEPT, MOST_KEPT) as usize;
+        let most = Self::most_kept(vault);
         let latest_ms = self.oldest_first.back().map_or(0, |(at, ..)| *at);
         while let Some((_, keys, twins)) = self.oldest_first.pop_front_if(|(at, keys, _)| {
             let age_ms = clock.steady_ms().saturating_sub(*at);
@@ -118,20 +178,33 @@ impl<V: Keyed> Keys<V> {
             keys.iter().for_each(|key| _ = self.values.remove(key));
             vault.erase(twins);
         }
+        self.gathering.take_if(|_| self.oldest_first.is_empty());
     }
 
     pub fn recover(&mut self, batch: KeyBatch<V>, twins: Twins) {
         let at = self.oldest_first.partition_point(|(at, ..)| *at <= batch.steady_ms);
-        self.oldest_first.insert(at, (batch.steady_ms, batch.keys.iter().map(|(key, _)| *key).collect(), twins));
-        self.values.extend(batch.keys);
+        self.oldest_first.insert(at, (batch.steady_ms, batch.all().map(|(key, _)| *key).collect(), twins));
+        self.values.extend(batch.all().copied());
     }
 
     fn write(&mut self, clock: &Clock, vault: &mut Vault) {
-        if !self.unwritten.is_empty() {
-            let (steady_ms, commit) = (clock.steady_ms(), vault.ticket().low_byte());
-            let batch = KeyBatch { steady_ms, commit, keys: std::mem::take(&mut self.unwritten) };
-            let digests = batch.keys.iter().map(|(key, _)| *key).collect();
-            self.oldest_first.push_back((steady_ms, digests, vault.write(&V::to_note(batch))));
+        if self.unwritten.is_empty() {
+            return;
         }
+        let (steady_ms, commit) = (clock.steady_ms(), vault.ticket().low_byte());
+        let mut batch = KeyBatch { steady_ms, commit, keys: std::mem::take(&mut self.unwritten), earlier: Vec::new() };
+        let (mut first_ms, mut twins) = (steady_ms, Twins::default());
+        if let Some((before, since_ms)) = self.gathering.take()
+            && steady_ms - since_ms <= V::GATHERED_WITHIN_MS
+            && vault.can_note((before.len() + batch.len()) * KEY_BYTES)
+            && let Some((.., written)) = self.oldest_first.pop_back()
+        {
+            batch.gather(before);
+            (first_ms, twins) = (since_ms, written);
+        }
+        let digests = batch.all().map(|(key, _)| *key).collect();
+        self.gathering = (batch.len() < GATHERED).then(|| (batch.clone(), first_ms));
+        vault.rewrite(&mut twins, &V::to_note(batch));
+        self.oldest_first.push_back((steady_ms, digests, twins));
     }
 }

@@ -43,10 +43,6 @@ impl Lobby {
         self.has_room_for(bytes.saturating_add(2 * TASK_BYTES))
     }
 
-    pub fn lone_count(&self) -> usize {
-        self.lone_pieces.len()
-    }
-
     pub fn let_in_lone(&mut self, id: MessageId, record: RecordId, contents: Vec<u8>) {
         self.let_in(id, (id.seq..id.seq + 1).into(), contents.len() as u64);
         self.lone_pieces.insert(record, id);

@@ -10,8 +10,6 @@ use embermesh_store::Full;
 use crate::api::Refusal;
 use crate::core::{Core, flows_to};
 use crate::flow::Flow;
-use crate::keys::KEY_BYTES;
-use crate::log::MARKS_BYTES;
 use crate::status::PIECE_BYTES;
 use crate::wire::Purpose;
 
@@ -37,6 +35,10 @@ const FRONT_SHARE: u64 = 20;
 const ONE_FLOW_SHARE: u64 = 40;
 /// What a trickle leaves for a question to its destination.
 const QUESTION_BYTES: u64 = 256;
+/// Enough to give a message its entry or obey a control message, and for the placeholders of a task in the lobby.
+const FINISHING_BYTES: u64 = 3584;
+/// The part of that which the placeholders must leave, besides what any step asks for.
+const ENTRY_NOTE_BYTES: usize = 640;
 const RECENT_MS: u64 = 30_000;
 
 /// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
@@ -96,14 +98,13 @@ impl Core {
     /// front of a flow still moves.
     fn may_pass_through(&self, id: FlowId, first: u64, bytes: u64) -> bool {
         let (flow, lobby, piece_bytes) = (self.flows.get(&id), &self.vault.lobby, PIECE_BYTES as u64);
-        let (can_move_on, key_bytes) = if id.destination == self.me {
+        let can_move_on = if id.destination == self.me {
             // Below this level, a message that cannot be read yet might be taken too.
             let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.is_arriving(id, first);
-            // Delivery from memory frees nothing, and may add a key.
-            (is_full && self.inbox.log.waiter.is_some(), lobby.lone_count() * KEY_BYTES)
+            is_full && self.inbox.log.waiter.is_some()
         } else {
-            // The hop before holds all that is not signed for, which it could not do for a large file.
-            (id.class == Class::Task && self.router.route(id.destination).is_some(), 0)
+            // These may have to be here whole, for a destination that takes them into memory and so signs for none.
+            matches!(id.class, Class::Task | Class::Bulk) && self.router.route(id.destination).is_some()
         };
         let is_the_front = || {
             bytes < 2 * piece_bytes && flow.and_then(|flow| unsent(flow).first()).is_none_or(|lowest| first < lowest)
@@ -111,7 +112,7 @@ impl Core {
         can_move_on
             && id.source != self.me
             && !flow.is_some_and(|flow| flow.held.contains(first))
-            && self.vault.can_note(MARKS_BYTES + key_bytes)
+            && self.vault.can_note(ENTRY_NOTE_BYTES)
             && ((lobby.has_room_for_front(bytes) && is_the_front())
                 || (lobby.has_room_for_followers(bytes) && self.fits(FILLS_A_GAP, 2 * piece_bytes).is_err()))
     }
@@ -288,7 +289,9 @@ impl Core {
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
-        if store.used_bytes() + bytes > self.share(level) {
+        // A delivery from memory frees nothing and may leave a mark, so the marks have their room before they come.
+        let finishing_bytes = FINISHING_BYTES + self.inbox.fates.bytes_to_come(&self.vault);
+        if store.used_bytes() + bytes > self.share(level).min(store.capacity_bytes().saturating_sub(finishing_bytes)) {
             Err(Full::Cap)
         } else if store.free_bytes() < bytes + kept_back {
             Err(store.limit())

@@ -54,7 +54,8 @@ pub enum Record {
     },
     Wish(Wish),
     Parcel(Parcel),
-    /// Passed back: the pieces that the tally calls delivered are at their destination, unread. It releases nothing.
+    /// Passed back: the pieces that the tally calls delivered are at their destination, unread, and it has no room for
+    /// those that it calls in doubt. It releases nothing.
     Arrived(SharedNotice),
     /// Passed back: the destination found the seals of these false.
     Disowned {

@@ -7,6 +7,11 @@ use embermesh_node::api::{Outcome, Refusal, Request, TaskResult};
 
 use crate::*;
 
+fn fill_with_tasks(mesh: &mut Harness, from: u32, to: u32) {
+    let tasks = (0..1000).map_while(|_| mesh.send(from, to, Class::Task, &READING, DAY_S).ok()).count();
+    assert!(tasks < 1000, "the node never filled");
+}
+
 #[test]
 fn a_source_cut_off_long_past_full_refuses_and_later_delivers_all_that_it_accepted() {
     let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
@@ -141,8 +146,7 @@ fn a_node_whose_disk_another_program_has_filled_records_releases_and_recovers() 
 #[test]
 fn a_source_full_of_tasks_for_an_unreachable_device_still_sends_readings() {
     let mut mesh = with_small_stores(&[Post, Post, Sensor], &[1]);
-    let tasks = (0..1000).map_while(|_| mesh.send(1, 3, Class::Task, &READING, DAY_S).ok()).count();
-    assert!(tasks < 1000, "the node never filled");
+    fill_with_tasks(&mut mesh, 1, 3);
     mesh.connect(1, 2);
     mesh.run_for(10.0);
     let reading = mesh.reading(1, 2, DAY_S);
@@ -171,8 +175,7 @@ fn large_tasks_stream_through_a_small_relay_on_a_long_link() {
 /// A relay that is full of its own tasks, between a post and a device that is full too.
 fn full_relay_before_a_full_device() -> Harness {
     let mut mesh = with_small_stores(&[Post, Post, Post, Post], &[2, 3]);
-    let stranded = (0..1000).map_while(|_| mesh.send(2, 4, Class::Task, &READING, DAY_S).ok()).count();
-    assert!(stranded < 1000, "the relay never filled");
+    fill_with_tasks(&mut mesh, 2, 4);
     mesh.fill(3, 4);
     mesh.connect(1, 2);
     mesh.connect(2, 3);
@@ -214,4 +217,73 @@ fn an_application_can_acknowledge_a_store_full_of_small_keyed_messages_at_once()
     mesh.run_for(120.0);
     assert_eq!(mesh.received(2).len(), 600);
     assert_eq!(mesh.holdings(1), []);
+}
+
+#[test]
+fn the_marks_of_what_passes_through_memory_never_leave_a_full_node_unable_to_deliver() {
+    let mut mesh = with_small_stores(&[Post, Post, Post, Post], &[2]);
+    fill_with_tasks(&mut mesh, 2, 3);
+    mesh.connect(2, 4);
+    mesh.act(4, [StopApplication]);
+    mesh.run_for(10.0);
+    mesh.fill(2, 4);
+    mesh.connect(1, 2);
+    let mut tasks = Vec::new();
+    for key in 0..200 {
+        tasks.push(accepted(mesh.call(1, submit(envelope(2, Class::Task, Some(&key.to_string()))))));
+        mesh.run_for(1.0);
+    }
+    mesh.run_for(60.0);
+    assert_eq!(mesh.delivered(2), tasks);
+}
+
+#[test]
+fn a_file_passes_a_full_relay_to_a_full_device() {
+    let mut mesh = full_relay_before_a_full_device();
+    let file = mesh.send(1, 3, Class::Bulk, &[7; 65_536], DAY_S).unwrap();
+    mesh.run_for(120.0);
+    assert_eq!(mesh.outcomes(file), [Outcome::Delivered]);
+}
+
+#[test]
+fn a_destination_that_refuses_makes_no_relay_suspect() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[1]);
+    mesh.readings(3, 1, 400);
+    mesh.act(1, WIPE);
+    mesh.connect(1, 2);
+    mesh.connect(2, 3);
+    for _ in 0..30 {
+        mesh.run_for(30.0);
+        assert!(mesh.status(3).neighbours.iter().all(|relay| !relay.suspect));
+    }
+    assert!((1..400).contains(&mesh.in_doubt(1).len()), "the post never filled");
+}
+
+#[test]
+fn keys_that_come_one_by_one_take_little_room_and_survive_a_power_cut() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+    mesh.connect(1, 2);
+    let send = |mesh: &mut Harness, key: u32| {
+        let id = accepted(mesh.call(2, submit(envelope(1, Class::Reading, Some(&key.to_string())))));
+        mesh.run_for(0.5);
+        id
+    };
+    let ids: Vec<_> = (0..100).map(|key| send(&mut mesh, key)).collect();
+    mesh.run_for(100.0);
+    let status = mesh.status(2);
+    assert!(status.store_capacity_bytes - status.store_free_bytes < 5000, "{status:?}");
+    mesh.act(2, POWER_CUT);
+    assert_eq!((0..100).map(|key| send(&mut mesh, key)).collect::<Vec<_>>(), ids);
+}
+
+#[test]
+fn a_backlog_passes_the_older_readings_that_its_destination_has_no_room_to_doubt() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[1]);
+    mesh.readings(2, 1, 400);
+    mesh.act(1, WIPE);
+    mesh.run_for(60.0);
+    let later = mesh.readings(2, 1, 20);
+    mesh.run_for(60.0);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.received(1), later);
 }

@@ -78,5 +78,9 @@ seeds! {
     keys_alone_do_not_shut_out_a_file: [1_036_317],
     a_relay_full_of_a_later_starts_tasks_passes_on_their_predecessor: [1_048_389],
     readings_reach_a_node_whose_own_tasks_leave_no_room_for_one: [1_039_978],
+    marks_leave_a_full_node_room_to_deliver: [1_092_058],
+    keys_leave_a_source_full_of_stuck_tasks_room_for_readings: [883_421],
+    a_file_passes_a_relay_that_is_full_of_doubt: [2_052_459],
+    a_destination_full_of_doubt_does_not_set_the_relays_resending: [2_055_798],
     a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701],
 }

@@ -10,7 +10,6 @@ use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
 use crate::flow::Flow;
-use crate::log::MARKS_BYTES;
 use crate::notes::Note;
 use crate::tally::Tally;
 use crate::vault::Twins;
@@ -116,7 +115,7 @@ impl Core {
 
     /// Whether there is room to change a ledger in `ranges` places and the log's marks, in one step.
     pub(super) fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
-        self.vault.can_note(self.ledger_bytes(id, ranges) + MARKS_BYTES)
+        self.vault.can_note(self.ledger_bytes(id, ranges) + self.inbox.log.marks_bytes())
     }
 
     /// The size of a ledger's note after it has changed in `ranges` places.

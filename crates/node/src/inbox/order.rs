@@ -118,7 +118,7 @@ impl Core {
         if self.epoch_is_newest(id, &order, task.stamp).is_none() {
             return Turn::Waits(Some(now + UNCLEAR_RETRY));
         }
-        if !(order.after.iter().all(|span| self.skip_forsaken(span.flow(id), span)) && self.can_amend(id, 64)) {
+        if !(order.after.iter().all(|span| self.skip_forsaken(span.flow(id), span)) && self.can_amend(id, 32)) {
             return taken_if(false);
         }
         if let Some(double) = self.double_of(id, task.seq) {

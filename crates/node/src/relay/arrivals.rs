@@ -1,7 +1,8 @@
-//! A destination signs for what has arrived and brings no notice yet: an unread message, or part of a file.
+//! A destination signs for what has arrived and brings no notice yet: an unread message, part of a file, or what it
+//! has no room for.
 //!
-//! Without that word, an application that is down would make every relay [suspect](super::suspicion), and a file
-//! would start again whenever its route changed.
+//! Without that word, an application that is down or a store that is full would make every relay
+//! [suspect](super::suspicion), and a file would start again whenever its route changed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,13 +13,16 @@ use super::suspicion::SILENCE;
 use crate::core::{Core, Effect, flows_to};
 use crate::flow::{Dealing, Finding, Flow};
 use crate::neighbour::lane_of;
-use crate::wire::{MOST_RANGES, Notice, Record, SharedNotice};
+use crate::status::PIECE_BYTES;
+use crate::wire::{MOST_RANGES, Notice, Purpose, Record, SharedNotice};
 
 const ATTEST_EVERY: Duration = Duration::from_secs(55);
 /// Word that comes sooner than this after the last goes only to those who asked, so it cannot go round a loop.
 const NEWS_AFTER: Duration = Duration::from_secs(27);
 /// With no route to ask along, the arrived part of a file is kept off carriers for this long.
 const BELIEVED_UNASKED_FOR: Duration = Duration::from_secs(600);
+/// Longer than the waits of a giver that is refused.
+const OFFERED_AGAIN_WITHIN: Duration = Duration::from_secs(15);
 /// An application that is running has read a message by now.
 const UNREAD_AFTER_MS: u64 = 10_000;
 
@@ -41,22 +45,46 @@ impl Flow {
 }
 
 impl Core {
-    /// Signs for what has waited here unread, to those who brought it.
+    /// Signs for what has waited here unread or is still being refused, to those who brought it.
     pub fn attest_arrivals(&mut self) {
         let now = self.now();
-        let waiting = self.flows.range(flows_to(self.me)).filter(|(_, flow)| {
+        let waiting = self.flows.range(flows_to(self.me)).filter(|&(&id, flow)| {
             let is_unread =
                 flow.all().next().is_some_and(|held| held.stamp.at + UNREAD_AFTER_MS <= self.clock.steady_ms());
-            is_unread && now - flow.attested.at >= ATTEST_EVERY
+            now - flow.attested.at >= ATTEST_EVERY && (is_unread || !self.still_refused(id).is_empty())
         });
         for id in waiting.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let pieces = self.attestable(id);
+            let (pieces, refused) = (self.attestable(id), self.still_refused(id));
             let Some(flow) = self.flows.get_mut(&id) else { continue };
             flow.attested.at = now;
-            if flow.dealings.iter().any(|dealing| has_brought(dealing, &pieces)) {
+            if !refused.is_empty() || flow.dealings.iter().any(|dealing| has_brought(dealing, &pieces)) {
                 self.after_sync(Effect::Attest(id, pieces));
             }
         }
+    }
+
+    /// If `pieces` end here, the next word covers them, as long as `from` goes on offering the flow.
+    pub(super) fn note_refusal(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
+        let (now, round) = (self.now(), self.relay.rounds);
+        if id.destination == self.me && !self.is_crowded() {
+            self.flow_mut(id).deal(from, round).curious.add(pieces, now, OFFERED_AGAIN_WITHIN);
+        }
+    }
+
+    /// What neighbours are waiting to bring, and there is no room for. The sizes in an offer may be lies, so they play
+    /// no part.
+    fn still_refused(&self, id: FlowId) -> Ranges {
+        let dealings = self.flows.get(&id).into_iter().flat_map(|flow| &flow.dealings);
+        let mut offered = dealings.fold(Ranges::default(), |all, one| all.union(&one.curious.at(self.now())));
+        if offered.is_empty() {
+            return offered;
+        }
+        offered.subtract(&self.already_here(id));
+        if offered.first().is_some_and(|first| self.admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_ok()) {
+            offered =
+                offered.intersection(&self.turned_away(id).fold(Ranges::default(), |all, (_, one)| all.union(&one)));
+        }
+        offered.split_lowest(MOST_RANGES)
     }
 
     /// Signs for a file if any of `pieces` are here, and returns those.
@@ -70,7 +98,7 @@ impl Core {
     }
 
     pub fn sign_for(&mut self, id: FlowId, pieces: Ranges) {
-        let word = self.keyring.sign_arrival(id, pieces);
+        let word = self.keyring.sign_arrival(id, pieces, self.still_refused(id));
         self.pass_arrival(&SharedNotice(Arc::new(word)), self.me, true);
     }
 
@@ -83,7 +111,7 @@ impl Core {
         }
         let is_news = now - flow.attested.at >= NEWS_AFTER;
         if is_news {
-            flow.attested = Finding { pieces: tally.delivered.clone(), at: now };
+            flow.attested = Finding { pieces: tally.delivered.union(&tally.in_doubt), at: now };
             flow.landed = Ranges::default();
         }
         if id.class == Class::Bulk {
@@ -107,13 +135,15 @@ impl Core {
     /// Gives the word to those who asked for it, and to those who brought the pieces if it `is_news`.
     fn pass_arrival(&mut self, word: &SharedNotice, except: NodeId, is_news: bool) {
         let (id, pieces, now) = (word.0.flow, &word.0.tally.delivered, self.now());
-        let mut peers = Vec::new();
+        let (refused, mut peers) = (&word.0.tally.in_doubt, Vec::new());
         for dealing in self.flows.get_mut(&id).into_iter().flat_map(|flow| &mut flow.dealings) {
             let has_asked = id.class == Class::Bulk && !dealing.curious.at(now).intersection(pieces).is_empty();
             if has_asked {
                 dealing.curious.subtract(pieces);
             }
-            if dealing.peer != except && (has_asked || (is_news && has_brought(dealing, pieces))) {
+            let is_kept_waiting =
+                has_brought(dealing, refused) || !dealing.curious.at(now).intersection(refused).is_empty();
+            if dealing.peer != except && (has_asked || (is_news && (has_brought(dealing, pieces) || is_kept_waiting))) {
                 peers.push(dealing.peer);
             }
         }

@@ -152,7 +152,11 @@ impl<'a> Outlook<'a> {
                 // In a run with older pieces they would lose their place ahead at every later hop.
                 pieces.subtract(&self.flow.fresh);
             }
-            attempt(purpose, &pieces, Duration::ZERO)
+            // A destination refuses message by message, and only a task has to wait for those before it.
+            let has_chosen = |one: &&Dealing| one.peer == self.id.destination && !one.refused.is_empty();
+            let passes = dealing.filter(has_chosen).filter(|_| self.id.class != Class::Task);
+            let untried = passes.and_then(|one| attempt(purpose, &pieces.without(&one.refused), Duration::ZERO));
+            untried.or_else(|| attempt(purpose, &pieces, Duration::ZERO))
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
         let copy = || {

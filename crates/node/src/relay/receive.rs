@@ -264,10 +264,10 @@ impl Core {
     pub(super) fn send_answer(&mut self, peer: NodeId, mut answer: Answer) {
         // What is only in memory stays in the giver's custody until its notice.
         answer.taken.subtract(&self.vault.lobby.pieces_of(answer.terms.flow));
-        let refused_for_room = matches!(answer.refused, Some((Reason::StoreFull | Reason::DiskFull, _)));
-        self.counters.custody_refused += u64::from(refused_for_room);
-        if refused_for_room {
+        if let Some((Reason::StoreFull | Reason::DiskFull, refused)) = &answer.refused {
+            self.counters.custody_refused += 1;
             self.evict_spares(0);
+            self.note_refusal(peer, answer.terms.flow, refused);
         }
         let lane = lane_of(answer.terms.flow.class);
         // A badly fragmented answer goes in several records.
