@@ -1,7 +1,7 @@
-//! Part of a message can reach a destination that has lost its disk, when nobody is left to send the rest.
+//! A destination that has lost its disk can be left with part of a message, or none, and nobody sending the rest.
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
-use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start};
+use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, InDoubt};
 
 use crate::*;
@@ -71,4 +71,26 @@ fn part_of_a_file_from_after_the_loss_is_not_in_doubt() {
     mesh.cut(1, 2);
     mesh.run_for(120.0);
     assert_eq!((mesh.holds(1, id), mesh.in_doubt(1)), (true, vec![]));
+}
+
+#[test]
+fn a_file_that_a_lost_disk_signed_for_comes_again_through_a_relay_that_has_evicted_it() {
+    let (post, near, small, source, mirror) = (1, 2, 3, 4, 5);
+    let mut mesh = with_small_stores(&[Post, Truck, Truck, Sensor, Sensor], &[small]);
+    [(post, near), (near, small), (source, mirror)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.act(post, [StopApplication]);
+    let id = mesh.send(source, post, Class::Bulk, &[7; 40_000], DAY_S).unwrap();
+    mesh.run_for(20.0);
+    mesh.connect(small, source);
+    mesh.run_for(10.0);
+    // The small relay takes the file up again, and lets it rest when the post signs for it.
+    mesh.act(near, WIPE);
+    mesh.run_for(15.0);
+    mesh.cut(source, mirror);
+    mesh.act(post, [Kill, Erase]);
+    mesh.fill(small, post);
+    assert!(!mesh.holds(small, id));
+    mesh.act(post, [Start, StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.outcomes(id), [InDoubt]);
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, wire_struct};
 
 use crate::core::Core;
 use crate::flow::Dealing;
@@ -45,7 +45,10 @@ impl Core {
         if let Some(vigil) = flow.vigil.as_ref().filter(|vigil| vigil.due > now) {
             return Some(vigil.due);
         }
-        let mut pieces = flow.unattested(now).without(&flow.active());
+        // Word of a file lets relays drop it, so once that word has lapsed the chain may end in nobody.
+        let unconfirmed =
+            if id.class == Class::Bulk { flow.sendable().without(&flow.landed) } else { flow.unattested(now) };
+        let mut pieces = unconfirmed.without(&flow.active());
         if id.source != self.me {
             pieces.subtract(&flow.counted_on());
         }
