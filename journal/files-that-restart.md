@@ -27,3 +27,20 @@ and does not time out, since the rest is probably on its way by the old path.
 | half-size fleet-day 1 | 150, then 10 | 3,696, then 3,527 |
 
 Files' mean wait over six seeds of fire-day fell from 255 to 237 s.
+
+## A word that was believed for too long
+
+In 2 of some 470 runs of the audit on seed 1, a file reached a post 92 and 96 s after its return on an old disk. Both times fall 8 to 16 s
+after the post's second periodic word, which is the time that a probe takes to start. The records hold no trace of single pieces,
+so the cause was worked out from that and then staged in the simulator, where it stalls the file too.
+
+"Delays the file by that much" was wrong for a holder that had handed the pieces on. A relay that hears the word gives up custody
+and may evict them, with no successor and without telling anyone. The source still counts on it, so its pieces do not become active
+when the word lapses, and only a probe would show the break. But probes left out whatever had been signed for in the last 175 s.
+A mirror that has not heard the word probes too, which hid this from the first version of the test.
+
+| option | |
+| --- | --- |
+| A relay gives the pieces back when its own word lapses | It mends this one break, and needs a timer on a flow that holds nothing. Not built. |
+| Every holder takes the pieces up again when the word lapses | Each would ask, all along the path, every 27 s. Not built. |
+| **A file is probed as soon as the word has lapsed** | It finds any break within 43 s of the last word. On seed 1, flap is unchanged, and fire-day goes from 652.2 to 653.0 MB on air. |
