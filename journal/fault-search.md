@@ -179,7 +179,7 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 3016541 | **Readings are delivered 25 s after their lifetime.** | The destination's clock is years ahead, and the source's goes back 30 s just before a rollback. 27 timings of 40. The old disk knows nothing of the jump, and the 50 s since it last stored anything are measured by the wall clock, so each age is 30 s short. No right clock is in reach. Writing the time down every few seconds would narrow that, at the price of a disk that never rests. |
+| 3016541 | **Readings are delivered 25 s after their lifetime.** | Both clocks go wrong unseen. It is a limit, and [the argument](clocks-that-jump.md#what-no-node-can-know) is written down. |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
 | 1092058\* | Messages stall. | A 128 kB destination holds 90 kB of its own tasks in doubt and 7 kB of marks, which leaves too little for a step's notes. 1039978\* ends so in 3 timings of 40. Asking for the log's real size, not its largest, cured only 9 of 40, and is not done. |
 | 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
@@ -193,19 +193,18 @@ Seed 831835, a late reading, failed once and passed in 40 other timings. It was 
 
 Of 60,000 at e3a9245, 4055640 loses readings with their source, on a 20 kbit/s link that three 64 KiB tasks had filled, and 4009157
 has no final report after a wipe and a clock that goes back. Of 100,000 from 5,000,000 at 5905029, 5033127 refuses a reading and 5047494 is still on the air.
-Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has no expiry report, 7060875 still owes readings at the end, and in 7052793 a task of an hour is
-`overdue` and skipped within 12 s, after a restart and the same jump of both clocks. None was traced further.
+Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has no expiry report, 7060875 still owes readings at the end, and 7052793 is
+[mended](clocks-that-jump.md). The others were not traced.
 
 ### Seeds from 2,000,000
 
 Seeds 2,000,000 to 2,014,999 were played at 221de8b, those to 2,114,999 with the change of 1c0609c, and those to 2,199,999 at
 e3a9245. Ten of the 200,000 failed, and one of their 66,667 drills. Drills 1,002,200,000 to 1,002,299,999 all passed. No
-message was delivered twice or out of order. None of these is mended.
+message was delivered twice or out of order. Those below are not mended.
 
 | seeds | symptom | cause |
 | --- | --- | --- |
 | 1002041293 | **A cancelled order is shown expired, and then runs.** | The device's application is down, so it never reads `skipped`, and both ends go back to disks from before the cancellation. The device cannot see that its disk is old. The issuer can, but could only drop every task on its own. |
-| 2039862 | **An alert is `overdue` or `expired` an hour early.** | Both clocks jump an hour ahead just after a restart, and two that agree are believed. |
 | 2046853 | A task is put in doubt needlessly. | Two restarts and a wrong clock leave its age wide enough to reach back to the device's loss. |
 | 2147746 | A task is late. | Its issuer lost its disk, and restarted on a clock an hour ahead. Not traced further. |
 | 2052459, 2055798, 2128836 | Messages stall, or the air never goes quiet. | Each has a full 128 kB destination. Not traced further. |

@@ -6,22 +6,21 @@
 
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, Malformed, Now, Reader, Wire, wire_struct};
 
-use crate::api::MAX_LIFETIME;
+pub use self::witness::Testimony;
+use self::witness::{Jumps, Witness};
 
 /// Clocks that are this close agree.
 const TOLERANCE_MS: u64 = 2500;
-const LATEST_HELLO_MS: u64 = 15_000;
 const MOST_GAPS: usize = 32;
 /// If nobody ever agreed with the calendar, a longer gap is as likely to be a clock that was set while off.
 const LONGEST_UNATTESTED_GAP_MS: u64 = 900_000;
-/// Taken for time off, a longer jump would end every lifetime.
-const VAST_JUMP_MS: i64 = MAX_LIFETIME.as_millis() as i64;
 /// How long `overdue` may wait, past the upper bound of an age, for the likelier reading of the clocks.
 const WARNING_DEFERRED_MS: u64 = 40_000;
 
@@ -67,7 +66,7 @@ wire_struct!(Stamp { at, least, slack });
 struct Gap {
     at: u64,
     length: Age,
-    /// Its length is counted in the next gap's, since only their sum is known.
+    /// Some or all of its length is counted in the next gap's, since only their sum is known.
     pooled: bool,
 }
 
@@ -91,7 +90,7 @@ pub struct Calendar {
     /// Another node's clock has agreed with `offset_ms`.
     attested: bool,
     /// How far the wall clock has jumped from it. Until it is attested, either of the two may be the right one.
-    jump_ms: i64,
+    jumps: Jumps,
     /// How far ahead it was before two clocks last moved it by months. They may both have been wrong, and come back.
     former_ms: i64,
     gaps: Vec<Gap>,
@@ -99,28 +98,10 @@ pub struct Calendar {
     unconfirmed: usize,
     /// The wall clock has contradicted itself since the first of those, so only their sum can be confirmed.
     muddled: bool,
-    /// It has jumped away from the reading that those were guessed from, and not back.
-    strayed: bool,
     /// The steady time at which this was written. The node ran at least that long, so it is no part of a gap.
     saved_at: u64,
 }
-wire_struct!(Calendar { offset_ms, attested, jump_ms, former_ms, gaps, unconfirmed, muddled, strayed, saved_at });
-
-/// The time as one node tells it to another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Testimony {
-    unix_ms: i64,
-    attested: bool,
-}
-wire_struct!(Testimony { unix_ms, attested });
-
-/// A neighbour's clock. It is kept, because this node's own may be set right later.
-#[derive(Clone, Copy, Debug)]
-struct Witness {
-    offset_ms: i64,
-    attested: bool,
-    tolerance_ms: u64,
-}
+wire_struct!(Calendar { offset_ms, attested, jumps, former_ms, gaps, unconfirmed, muddled, saved_at });
 
 /// What has changed since [`Clock::take_news`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -138,11 +119,14 @@ pub struct Clock {
     saved_offset_ms: i64,
     needs_saving: bool,
     witness: Option<Witness>,
-    /// The wall clock less steady time, as it was after its last jump, and at this start.
+    /// The wall clock less steady time, as it was after its last jump.
     wall_offset_ms: i64,
-    first_wall_offset_ms: i64,
+    /// When an agreement that rests on a jump will have lasted long enough to be believed.
+    believed_from: Option<Instant>,
     /// The part of the guess at the last gap that only the less likely clock supports.
     caution_ms: u64,
+    /// The witness's clock and this node's each give a credible time off, and the guess allows for both.
+    is_guess_seconded: bool,
     news: News,
 }
 
@@ -162,8 +146,9 @@ impl Clock {
             needs_saving: true,
             witness: None,
             wall_offset_ms: offset_ms,
-            first_wall_offset_ms: offset_ms,
+            believed_from: None,
             caution_ms: 0,
+            is_guess_seconded: false,
             news: News::default(),
         };
         if restarted {
@@ -173,6 +158,7 @@ impl Clock {
     }
 
     pub fn tick(&mut self, now: Now) {
+        let has_lasted = self.believed_from.is_some_and(|at| self.now.mono < at && at <= now.mono);
         self.now = now;
         // Following small differences corrects the drift of the monotonic clock. Large ones are jumps.
         let drift = self.wall_lead_ms();
@@ -181,15 +167,18 @@ impl Clock {
             self.needs_saving |= self.calendar.offset_ms.abs_diff(self.saved_offset_ms) > 500;
         }
         let wall_offset_ms = now.wall_ms.saturating_sub_unsigned(self.steady_ms());
-        if wall_offset_ms.abs_diff(self.wall_offset_ms) > TOLERANCE_MS {
-            self.wall_offset_ms = wall_offset_ms;
-            self.news.testimony = true;
+        let step_ms = wall_offset_ms.saturating_sub(self.wall_offset_ms);
+        let has_jumped = step_ms.unsigned_abs() > TOLERANCE_MS;
+        if has_jumped {
+            (self.wall_offset_ms, self.believed_from) = (wall_offset_ms, None);
+            (self.news.testimony, self.needs_saving) = (true, true);
             if self.is_guessing() {
-                let strayed = wall_offset_ms.abs_diff(self.first_wall_offset_ms) > TOLERANCE_MS;
-                (self.calendar.strayed, self.needs_saving) = (strayed, true);
+                self.calendar.jumps.since_ms = self.calendar.jumps.since_ms.saturating_add(step_ms);
             } else {
-                (self.calendar.jump_ms, self.needs_saving) = (drift, true);
+                self.calendar.jumps.before_ms = drift;
             }
+        }
+        if has_jumped || has_lasted {
             self.weigh();
         }
     }
@@ -232,6 +221,11 @@ impl Clock {
         self.is_guessing() && stamp.at < self.steady_at_start
     }
 
+    /// Whether the upper bound on its age rests on one clock alone.
+    pub fn is_sole_judge_of(&self, stamp: Stamp) -> bool {
+        self.is_unsure_of(stamp) && !self.is_guess_seconded
+    }
+
     pub fn age(&self, stamp: Stamp) -> Age {
         self.age_at(stamp, self.steady_ms())
     }
@@ -266,18 +260,6 @@ impl Clock {
         (self.age_at(one, at), self.age_at(other, at))
     }
 
-    pub fn testify(&self) -> Testimony {
-        let attested = self.is_attested();
-        Testimony { unix_ms: if attested { self.unix_ms() } else { self.now.wall_ms }, attested }
-    }
-
-    /// Weighs a neighbour's time, heard up to `delay` late.
-    pub fn hear(&mut self, Testimony { unix_ms, attested }: Testimony, delay: Duration) {
-        let offset_ms = unix_ms.saturating_sub_unsigned(self.steady_ms());
-        self.witness = Some(Witness { offset_ms, attested, tolerance_ms: TOLERANCE_MS + delay.as_millis() as u64 });
-        self.weigh();
-    }
-
     /// The calendar, if it has changed since [`Clock::mark_saved`].
     pub fn unsaved(&self) -> Option<Calendar> {
         self.needs_saving.then(|| Calendar { saved_at: self.steady_ms(), ..self.calendar.clone() })
@@ -293,10 +275,6 @@ impl Clock {
 
     fn wall_lead_ms(&self) -> i64 {
         self.now.wall_ms.saturating_sub(self.unix_ms())
-    }
-
-    fn is_attested(&self) -> bool {
-        self.calendar.attested && !self.is_guessing()
     }
 
     fn gaps_since(&self, stamp: Stamp) -> impl Iterator<Item = &Gap> {
@@ -316,81 +294,6 @@ impl Clock {
             age.most = age.most.saturating_add(pool.map_or(0, |gap| gap.length.most));
         }
         age
-    }
-
-    /// Compares the calendar, the wall clock and the witness. It takes two that agree, or one that is attested.
-    fn weigh(&mut self) {
-        let Some(Witness { offset_ms, attested, tolerance_ms }) = self.witness else { return };
-        let (own, theirs) = (self.wall_lead_ms(), offset_ms.saturating_sub(self.calendar.offset_ms));
-        // A time from before this node stopped cannot be right, and if it is close it was only long on its way.
-        let is_late = self.is_guessing() && theirs < 0 && own >= 0 && own.abs_diff(theirs) <= LATEST_HELLO_MS;
-        let walls_agree = own.abs_diff(theirs) <= tolerance_ms || is_late;
-        if !self.is_guessing() {
-            if theirs.unsigned_abs() <= tolerance_ms {
-                self.attest(0);
-            } else if walls_agree && (attested || !self.calendar.attested) {
-                // Two witnesses against the calendar: it was set from a wrong clock.
-                self.attest(own);
-            }
-            return;
-        }
-        self.news.ages = true;
-        let lead = if walls_agree { own } else { theirs };
-        // A jump since this start may have put right a clock that had been wrong all along.
-        let before_jump = (self.calendar.strayed && !self.calendar.attested).then(|| self.guessed_ms().cast_signed());
-        let leads = [own, lead].into_iter().chain(before_jump);
-        let shortest = leads.flat_map(|lead| self.gaps_for(lead, tolerance_ms)).min();
-        if walls_agree || attested {
-            let longest = self.gaps_for(lead, tolerance_ms).max();
-            let least = shortest.unwrap_or(0).min(longest.unwrap_or(u64::MAX));
-            self.close_gaps(Age { least, most: longest.unwrap_or(least), guessed: longest.is_none() });
-            self.attest(lead);
-            self.news.testimony = true;
-        } else {
-            // A wall clock that had jumped back before the restart may still be behind.
-            let own = if self.calendar.attested { own.saturating_sub(self.calendar.jump_ms.min(0)) } else { own };
-            let [own, theirs] = [own, theirs].map(|lead| self.gaps_for(lead, tolerance_ms).max());
-            let is_credible = |ms: &u64| *ms <= LONGEST_UNATTESTED_GAP_MS;
-            // If both are impossible, the guess stands, unless it is impossible too.
-            let standing = Some(self.guessed_ms()).filter(is_credible);
-            let likeliest = own.filter(is_credible).or(own.into_iter().chain(theirs).min()).or(standing).unwrap_or(0);
-            // Either clock may be the one that is behind, and must not make stale tasks look fresh.
-            let guess_ms = theirs.filter(is_credible).unwrap_or(0).max(likeliest);
-            // A wild jump since this start is less likely to be right than what the clock said before it.
-            let before_jump = Some(self.guessed_ms().saturating_sub(self.caution_ms)).filter(is_credible);
-            let warn_by = before_jump.filter(|_| self.calendar.strayed && own.filter(is_credible).is_none());
-            self.caution_ms = guess_ms - warn_by.unwrap_or(likeliest).min(likeliest);
-            self.guess_gaps(guess_ms);
-        }
-    }
-
-    /// The times off that a clock this far ahead of the calendar can mean.
-    fn gaps_for(&self, lead_ms: i64, tolerance_ms: u64) -> impl Iterator<Item = u64> {
-        let lead_ms = self.less_a_return(lead_ms);
-        // A gap cannot be negative, so a clock that says so is known to be wrong.
-        let rival_ms = if self.calendar.attested { lead_ms } else { lead_ms.saturating_sub(self.calendar.jump_ms) };
-        let readings = [lead_ms, rival_ms].into_iter();
-        let gaps = readings.filter(move |ms| ms.saturating_add_unsigned(tolerance_ms) >= 0);
-        gaps.map(|ms| ms.max(0).unsigned_abs()).filter(|&ms| self.calendar.attested || ms <= LONGEST_UNATTESTED_GAP_MS)
-    }
-
-    /// A lead of months that matches a known jump to within minutes is that jump, and not time off.
-    fn less_a_return(&self, lead_ms: i64) -> i64 {
-        let jumps = [self.calendar.former_ms, self.calendar.jump_ms].into_iter();
-        let vast = jumps.filter(|&ms| self.calendar.attested && ms > VAST_JUMP_MS);
-        let is_short = |ms: &i64| (-(TOLERANCE_MS as i64)..=LONGEST_UNATTESTED_GAP_MS as i64).contains(ms);
-        vast.map(|ms| lead_ms.saturating_sub(ms)).find(is_short).unwrap_or(lead_ms)
-    }
-
-    fn attest(&mut self, shift_ms: i64) {
-        let is_new = shift_ms != 0 || !self.calendar.attested;
-        self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(shift_ms);
-        if shift_ms.unsigned_abs() > VAST_JUMP_MS.unsigned_abs() {
-            self.calendar.former_ms = shift_ms.saturating_neg();
-        }
-        (self.calendar.attested, self.calendar.jump_ms) = (true, self.wall_lead_ms());
-        self.needs_saving |= is_new;
-        self.news.testimony |= is_new;
     }
 
     fn unconfirmed_gaps(&mut self) -> &mut [Gap] {
@@ -414,10 +317,12 @@ impl Clock {
         self.calendar.unconfirmed = (self.calendar.unconfirmed + 1).min(gaps.len());
         let lead_ms = self.less_a_return(self.wall_lead_ms());
         let ran_backward = lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
-        self.calendar.muddled |= std::mem::take(&mut self.calendar.strayed) || ran_backward;
+        self.calendar.muddled |= self.calendar.jumps.since_ms.unsigned_abs() > TOLERANCE_MS || ran_backward;
         // A clock that had jumped back has still kept time since then.
-        let since_jump_ms = lead_ms.saturating_sub(self.calendar.jump_ms).clamp(0, LONGEST_UNATTESTED_GAP_MS as i64);
-        self.guess_gaps(if ran_backward { since_jump_ms } else { lead_ms.max(0) }.unsigned_abs());
+        let [.., unjumped_ms] = self.calendar.jumps.readings(lead_ms);
+        let guess_ms = if ran_backward { unjumped_ms.min(LONGEST_UNATTESTED_GAP_MS as i64) } else { lead_ms };
+        let guess_ms = guess_ms.max(0).unsigned_abs();
+        self.guess(guess_ms, guess_ms);
     }
 
     /// The last gap takes what earlier guesses leave of `total_ms`, or all of it if they cannot have been right.
@@ -436,9 +341,18 @@ impl Clock {
     fn close_gaps(&mut self, total: Age) {
         let muddled = std::mem::take(&mut self.calendar.muddled);
         let (guessed_total, gaps) = (self.guessed_ms(), self.unconfirmed_gaps());
-        if !muddled && total.least == total.most && guessed_total.abs_diff(total.most) <= TOLERANCE_MS {
+        let is_within = total.least <= guessed_total + TOLERANCE_MS && guessed_total <= total.most + TOLERANCE_MS;
+        if !muddled && is_within {
+            // The guesses stand, but any one of them may be out by as much as their sum.
+            let [less_ms, more_ms] = [total.least, total.most]
+                .map(|bound| Some(bound.abs_diff(guessed_total)).filter(|&ms| ms > TOLERANCE_MS).unwrap_or(0));
             for gap in gaps.iter_mut() {
-                gap.length = Age { least: gap.length.most, most: gap.length.most, guessed: total.guessed };
+                let most = gap.length.most;
+                gap.length = Age { least: most.saturating_sub(less_ms), most, guessed: total.guessed };
+                gap.pooled = more_ms > 0;
+            }
+            if let Some(last) = gaps.last_mut() {
+                (last.length.most, last.pooled) = (last.length.most + more_ms, false);
             }
         } else {
             // It is not known which gap was long, so each stamp gets the widest bounds that could apply to it.
@@ -449,6 +363,6 @@ impl Clock {
                 (last.length, last.pooled) = (Age { least: if alone { total.least } else { 0 }, ..total }, false);
             }
         }
-        (self.calendar.unconfirmed, self.calendar.strayed, self.needs_saving) = (0, false, true);
+        (self.calendar.unconfirmed, self.needs_saving, self.news.testimony) = (0, true, true);
     }
 }

@@ -1,7 +1,7 @@
 //! Wrong clocks change neither identity nor order, and delete nothing early.
 
 use embermesh_lab::faults::Action::{Kill, SetClock, Start, StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired};
+use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
 
@@ -68,4 +68,69 @@ fn two_nodes_that_restart_with_clocks_at_odds_settle_the_time_once_one_is_set_ri
     mesh.act(2, [SetClock { offset_s: 0.0 }]);
     mesh.run_for(15.0);
     assert!(!mesh.status(1).time_is_guessed && !mesh.status(2).time_is_guessed);
+}
+
+#[test]
+fn clocks_that_jump_alike_around_a_restart_end_nothing_early() {
+    // Whether each jump comes before the restart, while the node is off, or after. One of the two is seen.
+    let moments = [[0, 0], [2, 2], [0, 2], [1, 0], [1, 2], [2, 1]];
+    for (offset_s, moments) in [HOUR_S, 200.0 * DAY_S].into_iter().flat_map(|s| moments.map(|moments| (s, moments))) {
+        let mut mesh = pair();
+        mesh.meet(1, 2, 20.0);
+        let (reading, task) = (mesh.reading(2, 1, 600.0), mesh.task(1, 2, 600.0));
+        for (node, moment) in [1, 2].into_iter().zip(moments) {
+            let mut steps = vec![Kill, Start];
+            steps.insert(moment, SetClock { offset_s });
+            for step in steps {
+                mesh.act(node, [step]);
+                mesh.run_for(6.0);
+            }
+        }
+        mesh.connect(1, 2);
+        mesh.run_for(60.0);
+        [1, 2].into_iter().for_each(|node| mesh.act(node, [SetClock { offset_s: 0.0 }]));
+        mesh.run_for(90.0);
+        for id in [reading, task] {
+            // A source that saw no jump cannot tell a wrong clock from a long time off, and must warn.
+            let may_warn = moments[id.flow.source.0 as usize - 1] == 1;
+            let outcomes = mesh.outcomes(id);
+            assert!(outcomes == [Delivered] || may_warn && outcomes == [Overdue, Delivered], "{offset_s} {moments:?}");
+        }
+    }
+}
+
+/// Post 1 accepts a message with a minute to live. It is off for 50 s, and returns with its clock 45 s behind.
+fn restart_behind(mesh: &mut Harness, class: Class) -> MessageId {
+    let id = mesh.send(1, 2, class, &READING, 60.0).unwrap();
+    mesh.run_for(5.0);
+    mesh.act(1, [Kill]);
+    mesh.run_for(50.0);
+    mesh.act(1, [SetClock { offset_s: -45.0 }, Start]);
+    mesh.run_for(15.0);
+    id
+}
+
+#[test]
+fn what_a_neighbours_clock_read_before_a_wild_jump_keeps_a_message_from_coming_late() {
+    let mut mesh = pair();
+    mesh.run_for(10.0);
+    mesh.act(2, [SetClock { offset_s: 7000.0 * DAY_S }]);
+    let id = restart_behind(&mut mesh, Class::Reading);
+    mesh.connect(1, 2);
+    mesh.run_for(120.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id).pop()), (vec![], Some(Expired)));
+}
+
+#[test]
+fn an_issuer_holds_back_its_tasks_until_a_second_clock_has_timed_its_restart() {
+    let mut mesh = pair();
+    mesh.act(2, [Kill, SetClock { offset_s: 7000.0 * DAY_S }, Start]);
+    let fresh = mesh.send(1, 2, Class::Task, &READING, DAY_S).unwrap();
+    let stale = restart_behind(&mut mesh, Class::Task);
+    mesh.connect(1, 2);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.delivered(2), []);
+    mesh.act(2, [SetClock { offset_s: 0.0 }]);
+    mesh.run_for(120.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(stale).pop()), (vec![fresh], Some(Expired)));
 }

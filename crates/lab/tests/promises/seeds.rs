@@ -72,6 +72,7 @@ seeds! {
     a_relay_lets_go_of_a_file_that_arrived_by_another_way: [29641],
     a_source_searches_for_the_receipt_of_a_file_that_has_landed: [933_106],
     a_clock_that_returns_from_a_shared_error_deletes_nothing: [870_533, 1_000_866_004],
+    clocks_that_jump_alike_after_a_restart_are_not_believed: [2_039_862, 7_052_793],
     a_search_reaches_a_hub_from_an_island_with_two_radios: [878_498],
     a_mirror_reads_the_notice_that_it_passes_on: [451_122],
     keys_leave_room_for_a_trickle: [359_571],

@@ -1,5 +1,6 @@
 use proptest::prelude::*;
 
+use super::witness::JUMPS_BELIEVED_AFTER;
 use super::*;
 
 const DAY_MS: i64 = 86_400_000;
@@ -40,7 +41,16 @@ impl Bench {
     }
 
     fn meet(&mut self, wrong_by_ms: i64, attested: bool) {
-        self.clock.hear(Testimony { unix_ms: EPOCH_MS + self.true_ms as i64 + wrong_by_ms, attested }, Duration::ZERO);
+        let (unix_ms, jumps) = (EPOCH_MS + self.true_ms as i64 + wrong_by_ms, (!attested).then(Jumps::default));
+        self.clock.hear(Testimony { unix_ms, jumps }, Duration::ZERO);
+    }
+
+    fn exchange_hellos(&mut self, other: &mut Self) {
+        for _ in 0..3 {
+            let (mine, theirs) = (self.clock.testify(), other.clock.testify());
+            self.clock.hear(theirs, Duration::ZERO);
+            other.clock.hear(mine, Duration::ZERO);
+        }
     }
 
     fn stamp(&mut self) -> Stamp {
@@ -76,7 +86,7 @@ fn a_newcomer_with_the_same_wrong_clock_cannot_move_an_attested_calendar() {
     bench.meet(0, true);
     bench.run(1000, -40 * DAY_MS);
     bench.meet(-40 * DAY_MS, false);
-    assert_eq!(bench.clock.testify(), Testimony { unix_ms: EPOCH_MS + 1000, attested: true });
+    assert_eq!(bench.clock.testify(), Testimony { unix_ms: EPOCH_MS + 1000, jumps: None });
 }
 
 #[test]
@@ -139,7 +149,79 @@ fn time_that_ran_before_the_calendar_was_saved_needs_no_witness() {
     assert!(clock.age(stamp).least >= 50_000);
 }
 
+#[test]
+fn clocks_that_are_set_alike_after_a_power_cut_are_believed_in_the_end_but_delete_nothing() {
+    let mut benches = [Bench::new(0), Bench::new(0)];
+    let stamp = benches[0].stamp();
+    for bench in &mut benches {
+        bench.meet(0, true);
+        bench.restart(DAY_MS as u64, -DAY_MS);
+        bench.run(1000, 0);
+    }
+    let [one, other] = &mut benches;
+    one.exchange_hellos(other);
+    let wait_ms = JUMPS_BELIEVED_AFTER.as_millis() as u64;
+    one.run(wait_ms - 1, 0);
+    assert!(one.clock.is_guessing());
+    one.run(1, 0);
+    let age = one.clock.age(stamp);
+    assert!(!age.guessed && age.least <= wait_ms + 1001 && age.most >= one.true_ms, "{age:?}");
+    assert_eq!(one.clock.testify(), Testimony { unix_ms: EPOCH_MS + one.true_ms as i64, jumps: None });
+}
+
+#[test]
+fn two_clocks_that_jump_alike_vouch_for_no_date() {
+    for (has_met_before, restarts) in [(false, false), (false, true), (true, true)] {
+        let mut benches = [Bench::new(0), Bench::new(0)];
+        for bench in &mut benches {
+            has_met_before.then(|| bench.meet(0, true));
+            bench.run(1000, 40 * DAY_MS);
+            restarts.then(|| bench.restart(3000, 40 * DAY_MS));
+        }
+        let [one, other] = &mut benches;
+        one.exchange_hellos(other);
+        assert!(one.clock.testify().jumps.is_some(), "{has_met_before} {restarts}");
+    }
+}
+
+#[test]
+fn a_neighbours_small_jump_does_not_move_an_earlier_gap_into_the_last() {
+    let (mut bench, mut other) = (Bench::new(0), Bench::new(0));
+    bench.meet(0, true);
+    bench.restart(600_000, 0);
+    let stamp = bench.stamp();
+    bench.restart(5000, 0);
+    other.restart(605_000, 30_000);
+    other.run(0, 0);
+    bench.exchange_hellos(&mut other);
+    let age = bench.clock.age(stamp);
+    assert!(!age.guessed && age.least <= 5001 && (5000..=35_001).contains(&age.most), "{age:?}");
+}
+
 proptest! {
+    /// Whatever its neighbours say, even with the same error.
+    #[test]
+    fn a_jump_that_was_seen_is_never_time_off_for_deletion(
+        (wrong_before_ms, off_ms, wrong_after_ms) in (wrong_clock(), 0..100_000_000u64, wrong_clock()),
+        hellos in prop::collection::vec((prop::option::of(wrong_clock()), any::<bool>(), 0..2_000_000u64), 1..4),
+        has_met_before: bool,
+    ) {
+        let mut bench = Bench::new(0);
+        has_met_before.then(|| bench.meet(0, true));
+        let stamp = bench.stamp();
+        bench.run(1000, wrong_before_ms);
+        // With no calendar that another has agreed with, a long time off is not counted at all.
+        let off_ms = if has_met_before { off_ms } else { off_ms % 800_000 };
+        bench.restart(off_ms, wrong_before_ms);
+        bench.run(1000, wrong_after_ms);
+        for (wrong_ms, attested, later_ms) in hellos {
+            bench.meet(wrong_ms.unwrap_or(wrong_after_ms), attested);
+            bench.run(later_ms, wrong_after_ms);
+            let age = bench.clock.age(stamp);
+            prop_assert!(age.least <= bench.true_ms + TOLERANCE_MS, "{age:?} for {}", bench.true_ms);
+        }
+    }
+
     /// The node once had the right time, and may be wrong at any moment after; its neighbours are right.
     #[test]
     fn ages_lie_within_their_bounds_whatever_the_wall_clock_does(

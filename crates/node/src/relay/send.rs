@@ -128,7 +128,11 @@ impl Core {
         let hands_over = purpose == Purpose::Move || (purpose == Purpose::Lift && id.class == Class::Bulk);
         for seq in pieces.iter().flatten() {
             let held = flow.get_mut(seq)?;
-            let age = self.clock.age(held.stamp);
+            let mut age = self.clock.age(held.stamp);
+            if id.class == Class::Task && self.clock.is_sole_judge_of(held.stamp) {
+                // It may be stale whatever the guess, so this copy must not run.
+                age.most = age.most.max(held.lifetime_ms.into());
+            }
             let splits = may_split(policy, id.class, held.depth, age.least);
             let (mine, theirs) = match purpose {
                 _ if splits => (deeper(held.depth), deeper(held.depth)),
