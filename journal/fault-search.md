@@ -184,16 +184,16 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | 1092058\* | Messages stall. | A 128 kB destination holds 90 kB of its own tasks in doubt and 7 kB of marks, which leaves too little for a step's notes. 1039978\* ends so in 3 timings of 40. Asking for the log's real size, not its largest, cured only 9 of 40, and is not done. |
 | 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
 | 277615, 542844, 683158, 777204, 883421 | Messages are not accepted, or are late. | A small source is full of what it must keep for a destination that lost its disk. |
-| 615405, 809995, 931608, 941725 | No `expired` report. | A restart on a wrong clock leaves ages wide enough to reach back to the destination's loss. Only the first was traced. |
+| 941725 | `in_doubt` in place of `expired`. | The destination cannot prove how long it was off. See [needless doubt](needless-doubt.md). |
 | 914776 | Half a file is sent again. | The word that it has arrived took over 2.5 s. |
 
 Seed 831835, a late reading, failed once and passed in 40 other timings. It was not traced.
 
 ### Seeds from 4,000,000
 
-Of 60,000 at e3a9245, 4055640 loses readings with their source, on a 20 kbit/s link that three 64 KiB tasks had filled, and 4009157
-has no final report after a wipe and a clock that goes back. Of 100,000 from 5,000,000 at 5905029, 5033127 refuses a reading and 5047494 is still on the air.
-Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has no expiry report, 7060875 still owes readings at the end, and 7052793 is
+Of 60,000 at e3a9245, 4055640 loses readings with their source, on a 20 kbit/s link that three 64 KiB tasks had filled.
+Of 100,000 from 5,000,000 at 5905029, 5033127 refuses a reading and 5047494 is still on the air.
+Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has [no `overdue`](needless-doubt.md#what-is-left), 7060875 still owes readings at the end, and 7052793 is
 [mended](clocks-that-jump.md). The others were not traced.
 
 ### Seeds from 2,000,000
@@ -204,8 +204,5 @@ message was delivered twice or out of order. Those below are not mended.
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 1002041293 | **A cancelled order is shown expired, and then runs.** | The device's application is down, so it never reads `skipped`, and both ends go back to disks from before the cancellation. The device cannot see that its disk is old. The issuer can, but could only drop every task on its own. |
-| 2046853 | A task is put in doubt needlessly. | Two restarts and a wrong clock leave its age wide enough to reach back to the device's loss. |
-| 2147746 | A task is late. | Its issuer lost its disk, and restarted on a clock an hour ahead. Not traced further. |
 | 2052459, 2055798, 2128836 | Messages stall, or the air never goes quiet. | Each has a full 128 kB destination. Not traced further. |
 | 2175974, 2176550, 2186102, 2197565 | Messages stall, are not accepted, or stay on the air. | Not traced. |

@@ -18,6 +18,8 @@ use self::witness::{Jumps, Witness};
 
 /// Clocks that are this close agree.
 const TOLERANCE_MS: u64 = 2500;
+/// Running time that is not on disk may be taken for time off. Saves that slow down like this cost about 100 in the first day.
+const UPTIME_PER_SAVE: u128 = 16;
 const MOST_GAPS: usize = 32;
 /// If nobody ever agreed with the calendar, a longer gap is as likely to be a clock that was set while off.
 const LONGEST_UNATTESTED_GAP_MS: u64 = 900_000;
@@ -160,6 +162,8 @@ impl Clock {
     pub fn tick(&mut self, now: Now) {
         let has_lasted = self.believed_from.is_some_and(|at| self.now.mono < at && at <= now.mono);
         self.now = now;
+        let unsaved_ms = self.steady_ms().saturating_sub(self.calendar.saved_at);
+        self.needs_saving |= u128::from(unsaved_ms) > self.uptime().as_millis() / UPTIME_PER_SAVE;
         // Following small differences corrects the drift of the monotonic clock. Large ones are jumps.
         let drift = self.wall_lead_ms();
         if !self.is_guessing() && (20..1000).contains(&drift.unsigned_abs()) {
@@ -267,6 +271,7 @@ impl Clock {
 
     pub fn mark_saved(&mut self) {
         (self.needs_saving, self.saved_offset_ms) = (false, self.calendar.offset_ms);
+        self.calendar.saved_at = self.steady_ms();
     }
 
     fn unix_ms(&self) -> i64 {

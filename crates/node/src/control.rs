@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
 use crate::core::{Core, Effect};
-use crate::inbox::Voucher;
+use crate::inbox::{Asker, Voucher};
 use crate::outbox::Draft;
 use crate::piece::{Marked, Span};
 use crate::wire::{MOST_RANGES, SharedNotice};
@@ -28,10 +28,10 @@ pub enum Control {
     Plan(Vec<Visit>),
     /// From an issuer, to a device that has lost its disk: the outcomes of these tasks are known, so wait for none.
     Settled { flow: FlowId, pieces: Ranges },
-    /// From a device that has tasks in doubt: does their issuer still have them?
-    Vouch { flow: FlowId, asker: Epoch },
+    /// From a device that has tasks in doubt, or cannot tell their turn: does their issuer still have them?
+    Vouch { flow: FlowId, asker: Asker },
     /// From that issuer, to that start of the device.
-    Vouched { flow: FlowId, asker: Epoch, voucher: Voucher },
+    Vouched { flow: FlowId, asker: Asker, voucher: Voucher },
 }
 wire_enum!(Control {
     0 => Close { flow, spans, marked },

@@ -252,7 +252,6 @@ impl Core {
         }
         if news.testimony {
             self.save_calendar();
-            self.vault.sync();
             for (&peer, neighbour) in &mut self.neighbours {
                 neighbour.hello_due = true;
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
@@ -263,6 +262,7 @@ impl Core {
     pub fn save_calendar(&mut self) {
         if let Some(calendar) = self.clock.unsaved().filter(|_| self.vault.can_note(1024)) {
             self.vault.rewrite(&mut self.calendar_twins, &Note::Calendar(calendar));
+            self.vault.sync();
             self.clock.mark_saved();
         }
     }

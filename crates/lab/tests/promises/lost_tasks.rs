@@ -1,7 +1,9 @@
 //! Tasks keep their order when the issuer, the device or both lose a disk.
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_lab::faults::Action::{Erase, Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
+use embermesh_lab::faults::Action::{
+    Erase, Kill, Restore, SetClock, Snapshot, Start, StartApplication, StopApplication,
+};
 use embermesh_lab::sim::Harness;
 use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::Request;
@@ -293,4 +295,30 @@ fn an_issuer_that_has_forgotten_a_cancellation_does_not_report_it_on_a_notice_al
     mesh.act(2, [StartApplication]);
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.outcomes(id), mesh.inbox(2)), (vec![Expired], &[Entry::Skipped(id)][..]));
+}
+
+#[test]
+fn a_task_that_clocks_cannot_place_runs_on_its_issuers_word() {
+    let mut mesh = pair();
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 10.0);
+    mesh.act(1, [Kill, Erase, SetClock { offset_s: HOUR_S }, Start]);
+    let second = mesh.task(1, 2, DAY_S);
+    mesh.run_for(2.0);
+    mesh.act(1, [Kill, SetClock { offset_s: 0.0 }, Start]);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [first, second]);
+}
+
+#[test]
+fn a_task_that_clocks_cannot_place_does_not_run_from_an_old_disk() {
+    let mut mesh = pair();
+    mesh.task(1, 2, DAY_S);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.act(1, WIPE);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, [Kill, Restore(0), SetClock { offset_s: -HOUR_S }, Start]);
+    mesh.meet(1, 2, 300.0);
+    assert_eq!((mesh.delivered(2), mesh.status(2).tasks_behind_a_gap), (vec![new], 1));
 }

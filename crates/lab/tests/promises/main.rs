@@ -8,6 +8,7 @@ mod full_stores;
 mod lost_disks;
 mod lost_keys;
 mod lost_tasks;
+mod needless_doubt;
 mod old_sources;
 mod reports;
 mod seeds;

@@ -47,6 +47,8 @@ seeds! {
     readings_that_were_turned_away_are_not_tried_again_and_again: [94135],
     a_cancelled_task_that_comes_back_in_doubt_does_not_run: [1_000_031_203, 1_000_031_863, 1_000_033_908],
     a_task_that_is_shown_expired_does_not_run_from_two_old_disks: [1_002_041_293],
+    a_restart_on_a_wrong_clock_leaves_no_needless_doubt: [615_405, 809_995, 931_608, 2_046_853, 4_009_157],
+    a_task_that_clocks_cannot_place_does_not_wait: [2_147_746],
     a_task_that_its_issuer_has_lost_does_not_run_from_doubt: [1_000_080_310, 1_000_235_893, 1_000_295_506, 1_001_059_126],
     a_retry_does_not_run_again_when_both_ends_have_lost_their_disks: [1_000_030_521, 1_000_246_282, 1_060_998],
     half_a_reading_is_not_demanded: [72186],

@@ -19,8 +19,8 @@ impl Core {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
         }
-        if id.class != Class::Control && self.is_guessed_beyond_use(id, &piece.head, age) {
-            // That has the chain filled afresh from its head, whose clock may have been confirmed by then.
+        if id.class != Class::Control && age.guessed && age.most >= piece.head.lifetime_ms.into() {
+            // It could never have its turn. This has the chain filled afresh from its head, whose clock may have been confirmed by then.
             return Err(Reason::Invalid);
         }
         if !self.may_keep_ledger(id) {

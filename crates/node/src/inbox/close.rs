@@ -30,11 +30,19 @@ impl Core {
             }
             let pieces = Ranges::from(span.pieces());
             let may_have_arrived = self.may_predate_loss(asked_at, span.oldest_s);
-            let mut marked = marked.iter().filter(|marked| pieces.contains(marked.first));
-            if !(marked.all(|one| self.close_marked(id, one, asked_at, may_have_arrived))
+            let marked = marked.iter().filter(|marked| pieces.contains(marked.first));
+            if !(marked.clone().all(|one| self.close_marked(id, one, asked_at, may_have_arrived))
                 && self.end_doubt(id, &pieces))
             {
                 return false;
+            }
+            if !may_have_arrived && span.ends_in_s == 0 {
+                // Looser bounds on their ages put these in doubt. A retry is still as doubtful as its first try.
+                let mut cleared = self.ledger_mut(id).tally.in_doubt.intersection(&pieces);
+                marked.filter(|one| self.has_double(id, one, asked_at)).for_each(|one| cleared.remove(one.message()));
+                if !self.expire(id, &cleared, span.each_message().filter(|one| cleared.contains(one.start)).count()) {
+                    return false;
+                }
             }
             let ledger = self.ledger_mut(id);
             let (missing, withdrawn) = (pieces.without(&ledger.placed()), ledger.withdrawn.intersection(&pieces));

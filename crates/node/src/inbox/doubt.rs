@@ -8,7 +8,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::retries::Ending;
 use crate::api::Refusal;
-use crate::clock::Stamp;
+use crate::clock::{Age, Stamp};
 use crate::core::{Core, flows_to};
 use crate::flow::{Flow, Held};
 use crate::notes::{FORMAT_VERSION, Note};
@@ -26,7 +26,9 @@ impl Core {
     /// Records that this start is the first on an empty or old disk.
     pub fn note_loss(&mut self) {
         tracing::warn!("the data folder is empty, old or badly damaged; messages from before this start are in doubt");
-        self.inbox.lost_at = Some(self.clock.start_stamp());
+        // An application that has been served by this start may have had anything that arrived until now.
+        let has_served = self.inbox.log.is_open();
+        self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
         let mark = Note::Mark { version: FORMAT_VERSION, lost_at: self.inbox.lost_at };
         self.vault.rewrite(&mut self.inbox.enrolment_twins, &mark);
     }

@@ -6,13 +6,13 @@ use crate::clock::{Age, Stamp};
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::Note;
-use crate::piece::{Head, Order};
+use crate::piece::Order;
 
 /// The epoch from which a device last ran one issuer's tasks.
 #[derive(Clone, Debug)]
 pub struct Issuer {
     pub node: NodeId,
-    epoch: Epoch,
+    pub(super) epoch: Epoch,
     /// The first of that epoch's tasks to run here.
     pub task: Stamp,
     /// How long the epoch had lasted by then.
@@ -42,12 +42,6 @@ impl Core {
                 self.vault.erase(replaced);
             }
         }
-    }
-
-    /// Whether a piece that is this old could never have its turn, though a copy with a confirmed age might.
-    pub(super) fn is_guessed_beyond_use(&self, id: FlowId, head: &Head, age: Age) -> bool {
-        let is_unclear = |order| self.epoch_is_newest(id, order, self.clock.stamp(age)).is_none();
-        age.guessed && (age.most >= head.lifetime_ms.into() || head.order.as_deref().is_some_and(is_unclear))
     }
 
     /// Whether no task has run here from a later start of the issuer than this task's. `None` if that is unclear.

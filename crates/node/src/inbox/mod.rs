@@ -37,7 +37,7 @@ pub use quota::largest_of;
 use reserve::{Arriving, TurnedAway};
 pub use retries::Fate;
 use stranded::Stranded;
-pub use vouching::Voucher;
+pub use vouching::{Asker, Voucher};
 
 /// Consecutive inbox entries for consecutive messages of one size.
 #[derive(Clone, Copy, Debug)]

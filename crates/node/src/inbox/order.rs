@@ -115,7 +115,7 @@ impl Core {
                 return Turn::Waits(until);
             }
         }
-        if self.epoch_is_newest(id, &order, task.stamp).is_none() {
+        if self.epoch_is_newest(id, &order, task.stamp).is_none() && !self.is_vouched_newest(id, task.seq) {
             return Turn::Waits(Some(now + UNCLEAR_RETRY));
         }
         if !(order.after.iter().all(|span| self.skip_forsaken(span.flow(id), span)) && self.can_amend(id, 32)) {

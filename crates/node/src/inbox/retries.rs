@@ -58,6 +58,10 @@ impl Core {
         self.find_double(id, *self.inbox.marks.get(&MessageId { flow: id, seq: first })?, stamp)
     }
 
+    pub(super) fn has_double(&self, id: FlowId, marked: &Marked, asked_at: Stamp) -> bool {
+        self.find_double(id, marked.mark, self.acceptance_of(marked, asked_at)).is_some()
+    }
+
     /// Ends a message as its double ended. Returns false if that has still to end, or there is no room.
     pub(super) fn share_fate(&mut self, id: FlowId, message: Range<Seq>, double: Double) -> bool {
         let done = match double {

@@ -2,6 +2,8 @@
 //! later start of its issuer. The second is possible only if the issuer has lost the task too, since otherwise its later
 //! tasks list it. So a task in doubt runs only once its issuer *vouches* that it still has it. An issuer on an old disk
 //! cannot: it may have lost the task, issued others, and got it back with that disk.
+//!
+//! The same word puts a task after the last one that ran, when wrong clocks leave the order of their starts unclear.
 
 use std::time::Duration;
 
@@ -27,6 +29,15 @@ pub struct Voucher {
 }
 wire_struct!(Voucher { lost_from, settled, given_up });
 
+/// Who asked for a voucher, and when.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Asker {
+    start: Epoch,
+    /// The issuer's start from which it had last run a task.
+    last_run: Option<Epoch>,
+}
+wire_struct!(Asker { start, last_run });
+
 /// Where a task in doubt stands with its issuer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Word {
@@ -47,12 +58,12 @@ pub enum Vouching {
         times: u32,
         repeat_at: Instant,
     },
-    Answered(Voucher),
+    Answered(Voucher, Asker),
 }
 
 impl Core {
-    /// The issuer's answer to the start `asker` of its device. Returns false if it has to wait.
-    pub fn vouch(&mut self, id: FlowId, asker: Epoch) -> bool {
+    /// The issuer's answer to its device. Returns false if it has to wait.
+    pub fn vouch(&mut self, id: FlowId, asker: Asker) -> bool {
         if id.epoch != self.epoch && self.outbox.reports.awaits_its_reader() {
             // Only the reader's position can show that this disk is old.
             return false;
@@ -73,11 +84,11 @@ impl Core {
         self.send_control(id.destination, &Control::Vouched { flow: id, asker, voucher }).is_ok()
     }
 
-    pub fn hear_voucher(&mut self, id: FlowId, asker: Epoch, voucher: Voucher) {
+    pub fn hear_voucher(&mut self, id: FlowId, asker: Asker, voucher: Voucher) {
         let counts =
-            asker == self.epoch && voucher.settled.iter().len().max(voucher.given_up.iter().len()) <= MOST_RANGES;
+            asker.start == self.epoch && voucher.settled.iter().len().max(voucher.given_up.iter().len()) <= MOST_RANGES;
         if let Some(ledger) = self.inbox.ledgers.get_mut(&id).filter(|_| counts) {
-            ledger.vouching = Vouching::Answered(voucher);
+            ledger.vouching = Vouching::Answered(voucher, asker);
             self.dirty.insert(id);
             self.wake_other_epochs(id);
             self.reconsider(id);
@@ -86,19 +97,39 @@ impl Core {
 
     /// Asks as soon as a task is in doubt, while the way by which it came is likely still open. Returns when to ask again.
     pub(super) fn seek_voucher(&mut self, id: FlowId) -> Option<Instant> {
-        let now = self.now();
         self.flows.get(&id).filter(|flow| !flow.in_doubt.is_empty())?;
         let ledger = self.inbox.ledgers.get(&id)?;
-        let times = match ledger.vouching {
-            Vouching::Answered(_) => return None,
-            Vouching::Asked { .. } if ledger.lacked.is_empty() => return None,
+        match ledger.vouching {
+            Vouching::Answered(..) => None,
+            Vouching::Asked { .. } if ledger.lacked.is_empty() => None,
+            _ => self.ask_for_voucher(id),
+        }
+    }
+
+    /// Whether the issuer has vouched for this task since a task from another of its starts last ran. Asks if need be.
+    pub(super) fn is_vouched_newest(&mut self, id: FlowId, seq: Seq) -> bool {
+        let current = self.asker(id);
+        let is_fresh = matches!(self.ledger_mut(id).vouching, Vouching::Answered(_, asker) if asker == current);
+        if !is_fresh {
+            self.ask_for_voucher(id);
+        }
+        is_fresh && self.issuers_word(id, seq) == Word::Open
+    }
+
+    fn asker(&self, id: FlowId) -> Asker {
+        Asker { start: self.epoch, last_run: self.inbox.issuers.get(&id.source).map(|(issuer, _)| issuer.epoch) }
+    }
+
+    fn ask_for_voucher(&mut self, id: FlowId) -> Option<Instant> {
+        let (now, asker) = (self.now(), self.asker(id));
+        let times = match self.inbox.ledgers.get(&id)?.vouching {
             Vouching::Asked { repeat_at, .. } if now < repeat_at => return Some(repeat_at),
             Vouching::Asked { question, .. } if self.is_holding(question) => return Some(now + ASK_AGAIN_AFTER),
             Vouching::Asked { times, .. } => times,
-            Vouching::Unasked => 0,
+            Vouching::Unasked | Vouching::Answered(..) => 0,
         };
         let repeat_at = now + ASK_AGAIN_AFTER * (1 << times.min(MOST_DOUBLINGS));
-        if let Ok(question) = self.send_control(id.source, &Control::Vouch { flow: id, asker: self.epoch }) {
+        if let Ok(question) = self.send_control(id.source, &Control::Vouch { flow: id, asker }) {
             self.ledger_mut(id).vouching = Vouching::Asked { question, times: times + 1, repeat_at };
         }
         Some(repeat_at)
@@ -120,6 +151,6 @@ impl Core {
     }
 
     fn voucher(&self, id: FlowId) -> Option<&Voucher> {
-        if let Vouching::Answered(voucher) = &self.inbox.ledgers.get(&id)?.vouching { Some(voucher) } else { None }
+        if let Vouching::Answered(voucher, _) = &self.inbox.ledgers.get(&id)?.vouching { Some(voucher) } else { None }
     }
 }

@@ -59,8 +59,10 @@ pub enum Told {
     Hearsay,
     /// It came back, and is over. It may have had its final report long ago.
     Unknown,
+    /// It is in doubt, perhaps only because its age was a guess. It is asked about once more when that is confirmed.
+    InDoubt,
 }
-wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown });
+wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown, 5 => InDoubt });
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Inquiry {
@@ -167,9 +169,12 @@ impl Core {
 
     fn question_about(&self, id: FlowId) -> Option<Control> {
         let (mut spans, mut marked): (Vec<Span>, Vec<Marked>) = Default::default();
-        let is_over =
-            |one: &&Awaited| one.told != Told::Hearsay || self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into();
-        for awaited in self.outbox.awaited_in(id).filter(is_over) {
+        let is_due = |one: &&Awaited| match one.told {
+            Told::Hearsay => self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
+            Told::InDoubt => !self.clock.is_unsure_of(one.stamp),
+            _ => true,
+        };
+        for awaited in self.outbox.awaited_in(id).filter(is_due) {
             let span = self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.lifetime_ms);
             let is_close = |last: &&mut Span| {
                 last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S && (last.ends_in_s > 0) == (span.ends_in_s > 0)

@@ -18,9 +18,10 @@ impl Core {
     /// Reports what a notice settles. The caller then releases the pieces, unless there was no room for that.
     ///
     /// A notice does not show that the destination's application knows of an early end, so only an answer settles that.
+    /// Nor does it settle a doubt, which the exact age in a question may clear.
     pub fn conclude_from_notice(&mut self, id: FlowId, tally: &Tally) -> bool {
         let ended = tally.expired.without(&(0..tally.floor).into());
-        if ended.is_empty() || id.class == Class::Control {
+        if id.class == Class::Control || (ended.is_empty() && tally.in_doubt.is_empty()) {
             return self.conclude(id, tally);
         }
         let is_alive = |clock: &Clock, stamp, lifetime_ms: u32| clock.age(stamp).least < lifetime_ms.into();
@@ -32,6 +33,7 @@ impl Core {
         let mut tally = tally.clone();
         let early = self.outbox.awaited_in(id).filter(|one| is_alive(&self.clock, one.stamp, one.lifetime_ms));
         early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
+        self.outbox.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
         self.conclude(id, &tally)
     }
 
@@ -86,7 +88,12 @@ impl Core {
         if !is_reported {
             return false;
         }
-        answered.iter().for_each(|awaited| self.retire(awaited.id, false));
+        // These had nothing to report.
+        for awaited in answered {
+            if self.outbox.awaited.get(&awaited.id).is_some_and(|(one, _)| one.told == awaited.told) {
+                self.retire(awaited.id, false);
+            }
+        }
         self.remember(id, tally);
         self.close_settled_predecessors(id, &doubted);
         true
@@ -105,8 +112,14 @@ impl Core {
 
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
     fn retire(&mut self, id: MessageId, in_doubt: bool) {
-        if let Some((_, twins)) = self.outbox.awaited.remove(&id) {
-            self.vault.erase(twins);
+        if let Some((mut awaited, twins)) = self.outbox.awaited.remove(&id) {
+            if in_doubt && id.flow.epoch != self.epoch {
+                // This is not written down, so a restart repeats the report.
+                awaited.told = Told::InDoubt;
+                self.outbox.awaited.insert(id, (awaited, twins));
+            } else {
+                self.vault.erase(twins);
+            }
             self.note_more_to_ask(id.flow);
         }
         let Some(flow) = self.flows.get_mut(&id.flow) else { return };

@@ -1,0 +1,93 @@
+//! A wrong clock around a restart does not leave in doubt what was accepted well after the loss.
+
+use embermesh_lab::faults::Action::{Kill, SetClock, Start};
+use embermesh_lab::sim::Harness;
+use embermesh_node::api::Outcome::{Expired, InDoubt, Overdue};
+use embermesh_node::api::Read;
+
+use crate::*;
+
+/// Node 2 lost its disk a minute ago, and has met nobody since.
+fn after_a_loss() -> Harness {
+    let mut mesh = pair();
+    mesh.run_for(1.0);
+    mesh.act(2, WIPE);
+    mesh.run_for(60.0);
+    mesh
+}
+
+fn restart_on_a_wrong_clock(mesh: &mut Harness, node: u32) {
+    mesh.act(node, [Kill, SetClock { offset_s: -40.0 * DAY_S }, Start]);
+    mesh.run_for(15.0);
+    mesh.act(node, [SetClock { offset_s: 0.0 }]);
+}
+
+#[test]
+fn quiet_time_before_a_restart_of_the_source_does_not_age_a_later_task() {
+    let mut mesh = after_a_loss();
+    mesh.run_for(200.0);
+    mesh.act(1, POWER_CUT);
+    let id = mesh.task(1, 2, DAY_S);
+    mesh.run_for(100.0);
+    restart_on_a_wrong_clock(&mut mesh, 1);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [id]);
+}
+
+#[test]
+fn quiet_time_before_a_restart_of_the_destination_counts_since_its_loss() {
+    let mut mesh = after_a_loss();
+    let id = mesh.task(1, 2, DAY_S);
+    mesh.run_for(200.0);
+    mesh.act(2, POWER_CUT);
+    mesh.run_for(100.0);
+    restart_on_a_wrong_clock(&mut mesh, 2);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [id]);
+}
+
+#[test]
+fn a_doubt_that_came_of_a_guessed_age_ends_in_expired_once_the_clock_is_right() {
+    for lifetime_s in [20.0, 200.0] {
+        let mut mesh = after_a_loss();
+        let id = mesh.reading(1, 2, lifetime_s);
+        mesh.act(1, POWER_CUT);
+        mesh.run_for(30.0);
+        mesh.act(1, [SetClock { offset_s: -HOUR_S }]);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(mesh.outcomes(id).last(), Some(&InDoubt));
+        mesh.act(1, [SetClock { offset_s: 0.0 }]);
+        mesh.meet(1, 2, 200.0);
+        assert_eq!((mesh.outcomes(id).last(), mesh.delivered(2)), (Some(&Expired), vec![]), "{lifetime_s}");
+    }
+}
+
+#[test]
+fn what_a_start_had_served_before_it_saw_its_disk_to_be_old_is_never_called_expired() {
+    let mut mesh = pair();
+    mesh.act(2, [Action::StopApplication]);
+    let read = |from| Request::ReadInbox(Read { from, max_entries: 10, wait: Duration::ZERO });
+    let Reply::Inbox(page) = mesh.call(2, read(None)) else { panic!() };
+    mesh.act(2, [Action::Snapshot(0), Kill, Start]);
+    let Reply::Inbox(lost) = mesh.call(2, read(Some(page.next))) else { panic!() };
+    mesh.act(2, [Kill, Action::Restore(0), Start]);
+    mesh.call(2, read(None));
+    mesh.meet(1, 2, 60.0);
+    let id = mesh.reading(1, 2, 60.0);
+    mesh.meet(1, 2, 10.0);
+    assert!(matches!(mesh.call(2, read(None)), Reply::Inbox(page) if page.items.len() == 1));
+    mesh.call(2, read(Some(lost.next)));
+    mesh.meet(1, 2, 120.0);
+    assert_eq!(mesh.outcomes(id), [InDoubt, Overdue, InDoubt]);
+}
+
+#[test]
+fn a_node_with_nothing_to_store_writes_the_time_down_ever_more_seldom() {
+    let mut mesh = pair();
+    let syncs = [(); 2].map(|()| {
+        let before = mesh.disk(2).stats().syncs;
+        mesh.run_for(DAY_S);
+        mesh.disk(2).stats().syncs - before
+    });
+    assert!(syncs[0] < 120 && (1..15).contains(&syncs[1]), "{syncs:?}");
+}
