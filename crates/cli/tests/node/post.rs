@@ -115,7 +115,8 @@ async fn an_order_reaches_each_member_once_and_in_order_through_a_crash_and_a_ch
     assert_eq!(run(&here, "group state one"), "done: 2 done");
     assert_eq!(run(&here, "group cancel two"), "waiting: 1 overdue, 2 delivered");
     let late = start_device(&rig, 4).await;
-    late.client.inbox(LOOK).await.unwrap();
+    assert!(matches!(await_entries(&late.client, 1).await[..], [Entry::Skipped(_)]));
+    acknowledge(&late.client).await;
     eventually(async || run(&here, "group state two") == "incomplete: 2 delivered, 1 expired").await;
 }
 
