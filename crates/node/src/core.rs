@@ -180,10 +180,11 @@ impl Core {
         }
         if is_due(self.router.deadline()) {
             let is_wanted = |&sought: &NodeId| {
-                self.flows.range(flows_to(sought)).any(|(&id, flow)| {
-                    let awaits_word = !(flow.in_doubt.is_empty() && flow.landed.is_empty());
-                    !flow.active().is_empty() || awaits_word || self.doubts_route(id, flow)
-                })
+                self.outbox.refused_until.get(&sought).is_some_and(|&until| until > now)
+                    || self.flows.range(flows_to(sought)).any(|(&id, flow)| {
+                        let awaits_word = !(flow.in_doubt.is_empty() && flow.landed.is_empty());
+                        !flow.active().is_empty() || awaits_word || self.doubts_route(id, flow)
+                    })
             };
             let wanted: BTreeSet<NodeId> = self.router.sought(now).filter(is_wanted).collect();
             self.router.handle_timeout(now, |destination| wanted.contains(&destination));

@@ -15,8 +15,6 @@ const MOST_KEPT: u64 = 262_144;
 const PER_BATCH: usize = 64;
 /// A note of one key is three times the size of its share of a longer one, so a note is rewritten until it has this many.
 const GATHERED: usize = 16;
-/// What a key takes of the store, in both copies of a gathered note.
-const GATHERED_KEY_BYTES: u64 = 48;
 /// The most that one key and its value take in a note.
 pub const KEY_BYTES: usize = 40;
 pub const BATCH_BYTES: usize = PER_BATCH * KEY_BYTES;
@@ -37,6 +35,8 @@ pub trait Keyed: Wire + Copy {
     const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 0;
     /// Keys that share a note are kept as long as the last of them.
     const GATHERED_WITHIN_MS: u64 = Self::KEPT_FOR_MS;
+    /// What a key takes of the store, in both copies of a gathered note.
+    const GATHERED_BYTES: u64 = 48;
     const STORE_BYTES_PER_KEY: u64;
 
     fn to_note(batch: KeyBatch<Self>) -> Note;
@@ -46,6 +46,7 @@ impl Keyed for MessageId {
     const KEPT_FOR_MS: u64 = 3_600_000;
     const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 60_000;
     const GATHERED_WITHIN_MS: u64 = 20_000;
+    const GATHERED_BYTES: u64 = 36;
     const STORE_BYTES_PER_KEY: u64 = 1024;
 
     fn to_note(batch: KeyBatch<Self>) -> Note {
@@ -141,7 +142,7 @@ impl<V: Keyed> Keys<V> {
 
     /// The room that they will have taken by the time that the oldest make way for the newest.
     pub fn bytes_to_come(&self, vault: &Vault) -> u64 {
-        (Self::most_kept(vault) + GATHERED).saturating_sub(self.values.len()) as u64 * GATHERED_KEY_BYTES
+        (Self::most_kept(vault) + GATHERED).saturating_sub(self.values.len()) as u64 * V::GATHERED_BYTES
     }
 
     fn most_kept(vault: &Vault) -> usize {

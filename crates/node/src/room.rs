@@ -4,6 +4,8 @@
 //! the rest has been refused. Above the highest level there is room only for bookkeeping, which is what lets a
 //! full node record releases and recover.
 
+mod own;
+
 use embermesh_bundle::{Class, FlowId, Ranges};
 use embermesh_store::Full;
 
@@ -33,13 +35,10 @@ const PASSING_SHARE: u64 = 3;
 const FRONT_SHARE: u64 = 20;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
-/// What a trickle leaves for a question to its destination.
-const QUESTION_BYTES: u64 = 256;
 /// Enough to give a message its entry or obey a control message, and for the placeholders of a task in the lobby.
 const FINISHING_BYTES: u64 = 3584;
 /// The part of that which the placeholders must leave, besides what any step asks for.
 const ENTRY_NOTE_BYTES: usize = 640;
-const RECENT_MS: u64 = 30_000;
 
 /// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,24 +66,6 @@ impl From<Full> for Refusal {
 }
 
 impl Core {
-    pub fn largest_message(&self) -> u64 {
-        // Each piece of 2 KiB is stored with up to 10% more.
-        self.share(OWN) * 9 / 10
-    }
-
-    pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let level = match id.class {
-            Class::Control => FILLS_A_GAP,
-            Class::Task | Class::Alert => URGENT,
-            Class::Reading | Class::Bulk => OWN,
-        };
-        // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
-        self.fits(level, bytes).or_else(|_| self.fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
-            self.evict_spares(bytes);
-            self.fits(self.level_for_own_trickle(id), bytes + QUESTION_BYTES).or_else(|_| self.fits(level, bytes))
-        })
-    }
-
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
     pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Berth, Full> {
         match self.admit_to_store(id, purpose, first, bytes) {
@@ -102,12 +83,15 @@ impl Core {
             // Below this level, a message that cannot be read yet might be taken too.
             let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.is_arriving(id, first);
             is_full && self.inbox.log.waiter.is_some()
-        } else {
+        } else if matches!(id.class, Class::Task | Class::Bulk) {
             // These may have to be here whole, for a destination that takes them into memory and so signs for none.
-            matches!(id.class, Class::Task | Class::Bulk) && self.router.route(id.destination).is_some()
+            self.router.route(id.destination).is_some()
+        } else {
+            self.may_trickle(id, first)
         };
         let is_the_front = || {
-            bytes < 2 * piece_bytes && flow.and_then(|flow| unsent(flow).first()).is_none_or(|lowest| first < lowest)
+            let lowest = flow.and_then(|flow| self.ahead_of(id, flow, first).first());
+            bytes < 2 * piece_bytes && lowest.is_none_or(|lowest| first < lowest)
         };
         can_move_on
             && id.source != self.me
@@ -132,7 +116,7 @@ impl Core {
                 || (id.class == Class::Control && (ends_here || is_on_its_way))
             {
                 self.fits(FILLS_A_GAP, bytes)
-            } else if is_on_its_way && self.is_passing(id, |flow| flow.bytes_of(&unsent(flow))) {
+            } else if is_on_its_way && self.may_trickle(id, first) {
                 self.fits(level.max(PASSING), bytes)
             } else if is_on_its_way && self.is_near_the_front(id, first) {
                 self.fits(MIRRORS, bytes)
@@ -218,7 +202,8 @@ impl Core {
         let ends_here = id.destination == self.me;
         let Some(flow) = self.flows.get(&id) else { return ends_here };
         if ends_here {
-            return flow.held.last().is_none_or(|last| first < last) || is_mid_message(flow, first);
+            return flow.held.without(&flow.in_doubt).last().is_none_or(|last| first < last)
+                || is_mid_message(flow, first);
         }
         // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.
         let completes = || {
@@ -239,45 +224,47 @@ impl Core {
     }
 
     fn bytes_in_doubt(&self) -> u64 {
-        self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(&flow.in_doubt)).sum()
+        // A burst is stored before any of it is listed.
+        let is_old = |flow: &Flow| flow.all().next().is_some_and(|held| self.may_predate_loss(held.stamp, 0));
+        let doubted = |(id, flow): (&FlowId, &Box<Flow>)| match id.class {
+            Class::Reading if is_old(flow) => flow.bytes,
+            _ => flow.bytes_of(&flow.in_doubt),
+        };
+        self.flows.range(flows_to(self.me)).map(doubted).sum()
     }
 
-    /// How full the store may be for a few bytes of this node's own, if they will soon be gone again. The same goes
-    /// for the only message in the store, since no delivery could make more room for it.
-    fn level_for_own_trickle(&self, id: FlowId) -> u64 {
-        let is_alone = || self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes == 0);
-        if !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) && !is_alone() {
-            return 0;
-        }
-        // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.
-        let urgent_bytes: u64 =
-            self.flows.iter().filter(|(one, _)| one.class.is_urgent()).map(|(_, flow)| flow.bytes).sum();
-        FILLS_A_GAP.min(PASSING + (self.outbox.keys.most_bytes() + urgent_bytes) / self.share(1).max(1))
+    /// What waits here, and piece `first` cannot overtake.
+    fn ahead_of(&self, id: FlowId, flow: &Flow, first: u64) -> Ranges {
+        let blocked = flow.blocked(self.now());
+        if id.class == Class::Task || blocked.contains(first) { unsent(flow) } else { unsent(flow).without(&blocked) }
     }
 
-    /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,
-    /// the older ones wait for its operator, and say nothing of the path.
-    fn own_bytes_waiting(&self, flow: &Flow) -> u64 {
-        if flow.in_doubt.is_empty() {
-            return flow.bytes;
-        }
-        let recent = flow.all().rev().take_while(|held| self.clock.age(held.stamp).least < RECENT_MS);
-        recent.map(|held| u64::from(held.bytes)).sum()
+    /// Whether a neighbour's piece `first` would soon be gone again. It overtakes what is blocked.
+    fn may_trickle(&self, id: FlowId, first: u64) -> bool {
+        let blocked = |flow: &Flow| flow.blocked(self.now());
+        !self.flows.get(&id).is_some_and(|flow| blocked(flow).contains(first))
+            && self.is_passing(id, |flow| flow.bytes_of(&unsent(flow).without(&blocked(flow))))
     }
 
     /// The destination can be reached, and little is waiting here for it.
     fn is_passing(&self, id: FlowId, waiting_bytes: impl Fn(&Flow) -> u64) -> bool {
-        // A queue of files is long by design, and must not shut out what would overtake it.
-        let rivals = self
-            .flows
-            .range(flows_to(id.destination))
-            .filter(|(one, _)| id.class == Class::Bulk || one.class != Class::Bulk);
+        // A queue of files is long by design, and tasks may be waiting for their turn. Neither shuts out other traffic.
+        let rivals = self.flows.range(flows_to(id.destination)).filter(|(one, _)| {
+            [Class::Bulk, one.class].contains(&id.class) || !matches!(one.class, Class::Bulk | Class::Task)
+        });
         let owed = rivals.map(|(_, flow)| waiting_bytes(flow));
         self.router.route(id.destination).is_some() && owed.sum::<u64>() < self.share(PASSING_SHARE)
     }
 
     fn share(&self, percent: u64) -> u64 {
         self.vault.store().capacity_bytes() / 100 * percent
+    }
+
+    /// Whatever the level, nothing that may stay goes above this. A delivery from memory frees nothing and may leave a
+    /// mark, so the marks have their room before they come.
+    fn ceiling_bytes(&self) -> u64 {
+        let finishing_bytes = FINISHING_BYTES + self.inbox.fates.bytes_to_come(&self.vault);
+        self.vault.store().capacity_bytes().saturating_sub(finishing_bytes)
     }
 
     fn fits(&self, level: u64, bytes: u64) -> Result<(), Full> {
@@ -289,9 +276,7 @@ impl Core {
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
-        // A delivery from memory frees nothing and may leave a mark, so the marks have their room before they come.
-        let finishing_bytes = FINISHING_BYTES + self.inbox.fates.bytes_to_come(&self.vault);
-        if store.used_bytes() + bytes > self.share(level).min(store.capacity_bytes().saturating_sub(finishing_bytes)) {
+        if store.used_bytes() + bytes > self.share(level).min(self.ceiling_bytes()) {
             Err(Full::Cap)
         } else if store.free_bytes() < bytes + kept_back {
             Err(store.limit())

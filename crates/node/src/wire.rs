@@ -64,6 +64,11 @@ pub enum Record {
     },
     /// Passed along a chain of holders: does any of them act on these?
     Probe(Probe),
+    /// Passed back: the pieces below this are in doubt, and their destination has no room for more such.
+    Blocked {
+        flow: FlowId,
+        below: Seq,
+    },
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -82,6 +87,7 @@ wire_enum!(Record {
     13 => Arrived(word),
     14 => Disowned { flow, pieces },
     15 => Probe(probe),
+    19 => Blocked { flow, below },
 });
 
 impl Record {

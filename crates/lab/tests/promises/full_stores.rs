@@ -287,3 +287,41 @@ fn a_backlog_passes_the_older_readings_that_its_destination_has_no_room_to_doubt
     mesh.meet(1, 2, 90.0);
     assert_eq!(mesh.received(1), later);
 }
+
+#[test]
+fn a_backlog_passes_small_relays_that_are_full_of_what_its_destination_has_no_room_to_doubt() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor], &[1, 2, 3]);
+    let older = mesh.readings(4, 1, 1000);
+    mesh.act(1, WIPE);
+    mesh.run_for(60.0);
+    let later = mesh.readings(4, 1, 100);
+    mesh.run_for(60.0);
+    (1..4).for_each(|node| mesh.connect(node, node + 1));
+    mesh.run_for(90.0);
+    assert_eq!(mesh.received(1), later);
+
+    for _ in 0..20 {
+        let lacks = mesh.in_doubt(1);
+        mesh.call(1, Request::SettleDoubt { had: Vec::new(), lacks });
+        mesh.run_for(15.0);
+    }
+    assert_eq!(mesh.received(1), [older, later].concat());
+}
+
+#[test]
+fn a_source_full_of_stranded_tasks_still_sends_keyed_readings_to_a_device_that_it_must_search_for() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor], &[1]);
+    fill_with_tasks(&mut mesh, 1, 4);
+    mesh.connect(1, 2);
+    mesh.connect(2, 3);
+    let mut sent = 0;
+    for _ in 0..200 {
+        let envelope = envelope(3, Class::Reading, Some(&sent.to_string()));
+        let reply = mesh.call(1, Request::Submit(vec![Submission { envelope, body: vec![7; 2000] }]));
+        sent += usize::from(matches!(reply, Reply::Submitted(results) if results[0].is_ok()));
+        mesh.run_for(2.0);
+    }
+    mesh.run_for(10.0);
+    assert!(sent > 170, "only {sent} were accepted");
+    assert_eq!(mesh.received(3).len(), sent);
+}

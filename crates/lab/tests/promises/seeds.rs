@@ -85,5 +85,13 @@ seeds! {
     keys_leave_a_source_full_of_stuck_tasks_room_for_readings: [883_421],
     a_file_passes_a_relay_that_is_full_of_doubt: [2_052_459],
     a_destination_full_of_doubt_does_not_set_the_relays_resending: [2_055_798],
+    stuck_tasks_leave_room_for_a_trickle: [2_176_550, 8_125_757],
+    a_full_source_searches_for_the_device_that_it_refuses_a_message_for: [6_700_301],
+    readings_pass_a_relay_whose_own_trickle_is_stuck: [6_881_997],
+    new_readings_overtake_those_that_a_destination_has_no_room_to_doubt: [
+        3_166_342, 3_451_937, 3_917_744, 3_942_406, 5_033_127, 6_756_420, 6_879_625
+    ],
+    a_burst_in_doubt_does_not_fill_its_destination_before_it_is_listed: [3_389_975],
+    tasks_that_wait_for_their_turn_do_not_shut_out_readings: [3_624_017],
     a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701],
 }

@@ -47,7 +47,12 @@ pub struct Dealing {
     pub stale_below: Seq,
     /// It had no room to take custody of these, and has not asked for them since.
     pub refused: Ranges,
+    /// What it last said of the pieces that are [blocked](crate::relay), and how long that is believed.
+    pub blocked_below: Seq,
+    pub blocked_until: Instant,
     pub retry_at: [Instant; Purpose::COUNT],
+    /// For the pieces that are set aside, so that their refusal delays no others.
+    pub retry_aside_at: Instant,
     pub refusals: u8,
     pub watched: bool,
 }
@@ -68,7 +73,10 @@ impl Dealing {
             enquired: Fleeting::default(),
             stale_below: 0,
             refused: Ranges::default(),
+            blocked_below: 0,
+            blocked_until: Instant::ZERO,
             retry_at: Default::default(),
+            retry_aside_at: Instant::ZERO,
             refusals: 0,
             watched: false,
         }

@@ -16,7 +16,7 @@ use crate::wire::{MOST_RANGES, Notice};
 
 impl Core {
     /// Whether a former self may have seen what was accepted `earlier_s` before the message with this stamp.
-    pub(super) fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32) -> bool {
+    pub fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32) -> bool {
         self.inbox.lost_at.is_some_and(|lost_at| {
             let (loss, message) = self.clock.ages_together(lost_at, stamp);
             !loss.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))

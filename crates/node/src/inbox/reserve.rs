@@ -66,6 +66,12 @@ impl Core {
         self.inbox.turned_away.get(&id).into_iter().flatten().filter_map(refused)
     }
 
+    /// Those before it are older, and so in doubt too.
+    pub fn last_turned_away_in_doubt(&self, id: FlowId) -> Option<Seq> {
+        let is_refused = |one: &&TurnedAway| one.need.arrival == Arrival::InDoubt && self.place_for(one.need).is_err();
+        self.inbox.turned_away.get(&id)?.iter().filter(is_refused).filter_map(|one| one.pieces.last()).max()
+    }
+
     /// Something has moved in this flow, so what was turned away may now be in turn.
     pub(super) fn reconsider(&mut self, id: FlowId) {
         self.inbox

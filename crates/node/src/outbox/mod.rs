@@ -12,7 +12,7 @@ mod upload;
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq};
+use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
 use crate::api::Report;
 use crate::keys::Keys;
@@ -57,6 +57,8 @@ pub struct Outbox {
     pub outdated: (Vec<Epoch>, Twins),
     /// The pieces still held whose messages have been reported `in_doubt`.
     pub doubted: BTreeMap<FlowId, (Ranges, Twins)>,
+    /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
+    pub refused_until: BTreeMap<NodeId, Instant>,
     /// When the alerts sent so far would have been, at the highest steady rate.
     alerts_paid_until: Instant,
 }
@@ -78,6 +80,7 @@ impl Outbox {
             reports: Log::new(epoch),
             outdated: Default::default(),
             doubted: BTreeMap::new(),
+            refused_until: BTreeMap::new(),
             alerts_paid_until: Instant::ZERO,
         }
     }

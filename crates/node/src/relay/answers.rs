@@ -39,12 +39,20 @@ impl Core {
                 dealing.refused = dealing.refused.intersection(&held).union(pieces);
             }
         }
-        if let Some((reason, _)) = refused {
+        if let Some((reason, pieces)) = &refused {
+            let (reason, is_full) = (*reason, matches!(reason, Reason::StoreFull | Reason::DiskFull));
+            let is_aside =
+                is_full && purpose == Purpose::Forward && pieces.without(&dealing.set_aside(id, now)).is_empty();
+            let retry_at = &mut dealing.retry_at[purpose as usize];
+            let retry_at = if is_aside {
+                *retry_at = now.max(*retry_at);
+                &mut dealing.retry_aside_at
+            } else {
+                retry_at
+            };
             // All that was under way at the first refusal is refused with it, and that says nothing new.
-            dealing.refusals =
-                dealing.refusals.saturating_add(u8::from(now >= dealing.retry_at[purpose as usize])).max(1);
-            dealing.retry_at[purpose as usize] = now + backoff(purpose, reason, dealing.refusals);
-            let is_full = matches!(reason, Reason::StoreFull | Reason::DiskFull);
+            dealing.refusals = dealing.refusals.saturating_add(u8::from(now >= *retry_at)).max(1);
+            *retry_at = now + backoff(purpose, reason, dealing.refusals);
             self.counters.custody_refused_by_neighbours += u64::from(is_full);
             if is_full && purpose == Purpose::Copy && id.class == Class::Reading {
                 neighbour.full_until = now + FULL_FOR;

@@ -81,8 +81,7 @@ impl Core {
         }
         offered.subtract(&self.already_here(id));
         if offered.first().is_some_and(|first| self.admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_ok()) {
-            offered =
-                offered.intersection(&self.turned_away(id).fold(Ranges::default(), |all, (_, one)| all.union(&one)));
+            offered = self.turned_away(id).fold(Ranges::default(), |all, (_, one)| all.union(&one));
         }
         offered.split_lowest(MOST_RANGES)
     }
@@ -147,7 +146,10 @@ impl Core {
                 peers.push(dealing.peer);
             }
         }
-        peers.into_iter().for_each(|peer| self.tell(peer, lane_of(id.class), Record::Arrived(word.clone())));
+        for peer in peers {
+            self.tell_of_blockage(peer, id);
+            self.tell(peer, lane_of(id.class), Record::Arrived(word.clone()));
+        }
     }
 
     fn attestable(&mut self, id: FlowId) -> Ranges {

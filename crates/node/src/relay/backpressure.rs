@@ -141,7 +141,7 @@ impl Core {
         let Some(next) = self.onward(destination) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
         let movable = |flow: &Flow| {
-            if route.is_some() { flow.active() } else { flow.active().without(&flow.spent.pieces) }
+            flow.active().without(&if route.is_some() { flow.blocked(self.now()) } else { flow.spent.pieces.clone() })
         };
         let queued: u64 = flows.map(|(_, flow)| flow.bytes_of(&movable(flow))).sum();
         queued * 100 / next.bytes_in(queue_airtime(class) + 2 * next.round_trip).max(LEAST_QUEUE_BYTES)

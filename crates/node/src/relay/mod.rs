@@ -6,7 +6,7 @@
 //!
 //! | part | files |
 //! | --- | --- |
-//! | deciding what to send | [`plan`], [`outlook`], [`mirror`], [`asking`], [`backpressure`] |
+//! | deciding what to send | [`plan`], [`outlook`], [`mirror`], [`asking`], [`backpressure`], [`overtaking`] |
 //! | one exchange, in order | [`meeting`], [`hellos`], [`send`], [`receive`], [`signals`], [`answers`], [`notices`] |
 //! | when a holder fails or lies | [`partings`], [`chain`], [`probes`], [`suspicion`], [`arrivals`], [`dispute`], [`rechecks`] |
 //! | wholesale copies | [`partners`], [`parcels`], [`wishes`], [`depots`], [`swaps`], [`pages`], [`manifests`], [`bulletins`], [`summary`] |
@@ -25,6 +25,7 @@ mod meeting;
 mod mirror;
 mod notices;
 mod outlook;
+mod overtaking;
 mod pages;
 mod parcels;
 mod partings;

@@ -152,11 +152,15 @@ impl<'a> Outlook<'a> {
                 // In a run with older pieces they would lose their place ahead at every later hop.
                 pieces.subtract(&self.flow.fresh);
             }
-            // A destination refuses message by message, and only a task has to wait for those before it.
-            let has_chosen = |one: &&Dealing| one.peer == self.id.destination && !one.refused.is_empty();
-            let passes = dealing.filter(has_chosen).filter(|_| self.id.class != Class::Task);
-            let untried = passes.and_then(|one| attempt(purpose, &pieces.without(&one.refused), Duration::ZERO));
-            untried.or_else(|| attempt(purpose, &pieces, Duration::ZERO))
+            let aside = dealing.map(|one| one.set_aside(self.id, self.core.now())).unwrap_or_default();
+            let Some(dealing) = dealing.filter(|_| purpose == Purpose::Forward && !aside.is_empty()) else {
+                return attempt(purpose, &pieces, Duration::ZERO);
+            };
+            let overtaking = self.flow.overtaking(self.id, dealing, &in_tier(&pieces), &aside);
+            attempt(purpose, &overtaking, Duration::ZERO).or_else(|| {
+                self.has_come(dealing.retry_aside_at)
+                    .then(|| attempt(purpose, &pieces.intersection(&aside), Duration::ZERO))?
+            })
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
         let copy = || {

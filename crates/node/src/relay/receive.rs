@@ -268,6 +268,9 @@ impl Core {
             self.counters.custody_refused += 1;
             self.evict_spares(0);
             self.note_refusal(peer, answer.terms.flow, refused);
+            if answer.terms.purpose == Purpose::Forward {
+                self.tell_of_blockage(peer, answer.terms.flow);
+            }
         }
         let lane = lane_of(answer.terms.flow.class);
         // A badly fragmented answer goes in several records.
