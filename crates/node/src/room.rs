@@ -93,12 +93,17 @@ impl Core {
             let lowest = flow.and_then(|flow| self.ahead_of(id, flow, first).first());
             bytes < 2 * piece_bytes && lowest.is_none_or(|lowest| first < lowest)
         };
+        // Otherwise a gap that is filled above the level of its followers would be filled one piece to the round trip.
+        let may_follow = || {
+            (id.destination != self.me && self.is_near_the_front(id, first))
+                || self.fits(FILLS_A_GAP, 2 * piece_bytes).is_err()
+        };
         can_move_on
             && id.source != self.me
             && !flow.is_some_and(|flow| flow.held.contains(first))
             && self.vault.can_note(ENTRY_NOTE_BYTES)
             && ((lobby.has_room_for_front(bytes) && is_the_front())
-                || (lobby.has_room_for_followers(bytes) && self.fits(FILLS_A_GAP, 2 * piece_bytes).is_err()))
+                || (lobby.has_room_for_followers(bytes) && may_follow()))
     }
 
     fn admit_to_store(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
@@ -226,11 +231,11 @@ impl Core {
     fn bytes_in_doubt(&self) -> u64 {
         // A burst is stored before any of it is listed.
         let is_old = |flow: &Flow| flow.all().next().is_some_and(|held| self.may_predate_loss(held.stamp, 0));
-        let doubted = |(id, flow): (&FlowId, &Box<Flow>)| match id.class {
+        let doubted = |class, flow: &Flow| match class {
             Class::Reading if is_old(flow) => flow.bytes,
             _ => flow.bytes_of(&flow.in_doubt),
         };
-        self.flows.range(flows_to(self.me)).map(doubted).sum()
+        self.flows.range(flows_to(self.me)).map(|(id, flow)| doubted(id.class, flow)).sum()
     }
 
     /// What waits here, and piece `first` cannot overtake.
