@@ -94,5 +94,6 @@ seeds! {
     a_burst_in_doubt_does_not_fill_its_destination_before_it_is_listed: [3_389_975],
     tasks_that_wait_for_their_turn_do_not_shut_out_readings: [3_624_017],
     a_gap_on_a_small_relay_is_filled_many_pieces_at_a_time: [550_450],
+    a_stale_doubt_does_not_turn_back_what_its_destination_has_asked_for_again: [7_147_620],
     a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701],
 }

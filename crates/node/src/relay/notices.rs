@@ -93,7 +93,7 @@ impl Core {
         if self.tuning.notices {
             self.relay.board.pin(&notice, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
         }
-        let mut settled = tally.arrived();
+        let mut settled = tally.arrived().without(&self.bound_for_a_fresher_answer(id, from, &tally.in_doubt));
         if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(chase_limit(id.class))) {
             self.relay.wishing.chase(&notice, now + span);
         }
@@ -129,6 +129,19 @@ impl Core {
             let signals = self.relay.signals.iter_mut().filter(|((.., terms), _)| terms.flow == id);
             signals.for_each(|(_, pieces)| pieces.subtract(&settled));
         }
+    }
+
+    /// Those of the `doubted` pieces that are about to go by a route that `from` is not on. Its word may be from a
+    /// disk that is lost too, and would turn them back each time.
+    fn bound_for_a_fresher_answer(&self, id: FlowId, from: NodeId, doubted: &Ranges) -> Ranges {
+        let Some(flow) = self.flows.get(&id).filter(|_| !doubted.is_empty()) else { return Ranges::default() };
+        let hops = self.router.downhill(id.destination);
+        if hops.is_empty() || hops.contains(&from) {
+            return Ranges::default();
+        }
+        let leaving = flow.dealings.iter().filter(|dealing| dealing.peer != from);
+        let is_forward = |purpose| purpose == Purpose::Forward;
+        leaving.fold(flow.active(), |all, dealing| all.union(&dealing.open(is_forward))).intersection(doubted)
     }
 
     /// Gives a notice to each neighbour that has to do with the `settled` pieces, except the one it came from.
