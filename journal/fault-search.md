@@ -172,8 +172,8 @@ before it frees any, so a store full of small tasks could not be acknowledged in
 
 ## What is left
 
-Seeds 1,000,000 to 1,099,999 had never been played. At ce5aaa1, 5 of them failed, and 1 of their 33,333 drills. Two are
-mended ([1060998](lost-keys.md), [1001059126](tasks-in-doubt.md)), and four are marked with a star.
+Seeds 1,000,000 to 1,099,999 had never been played. At ce5aaa1, 5 of them failed, and 1 of their 33,333 drills. They are
+mended or listed below: see [lost keys](lost-keys.md), [tasks in doubt](tasks-in-doubt.md) and [full stores](stalls-in-full-stores.md).
 Before this work, seeds 200,000 to 499,999 and their drills failed 25 times, so the rate has hardly
 moved: the tail is long, and each pass finds other kinds. None of these is excused.
 
@@ -181,9 +181,10 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | --- | --- | --- |
 | 3016541 | **Readings are delivered 25 s after their lifetime.** | Both clocks go wrong unseen. It is a limit, and [the argument](clocks-that-jump.md#what-no-node-can-know) is written down. |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
-| 1092058\* | Messages stall. | A 128 kB destination holds 90 kB of its own tasks in doubt and 7 kB of marks, which leaves too little for a step's notes. 1039978\* ends so in 3 timings of 40. Asking for the log's real size, not its largest, cured only 9 of 40, and is not done. |
-| 550450 | Tasks are late. | Six of 64 KiB through a 128 kB relay, at 29% loss on both sides. |
-| 277615, 542844, 683158, 777204, 883421 | Messages are not accepted, or are late. | A small source is full of what it must keep for a destination that lost its disk. |
+| 542844, 683158, 2186102, 2428092, 3624017, 3885538, 4228582, 4276882, 4724360, 5673388, 6295340, 6530386, 7466060, 8521289 | A message is refused for good. | A small source is full of what it must keep after a lost disk, or the message waits behind a 64 KiB task that no longer fits. The checker demands room up to the last byte of the bodies, with none for heads or notes. |
+| 550450, 777204, 5258060, 6784030 | Messages are late, or still moving at the end. | A full 128 kB store passes a few pieces to the round trip. 550450 fails in 2 timings of 40, and 777204 in 5. |
+| 1165903 | **A reading is lost with its source.** | Fresh readings overtake it on a full 50 kbit/s link, so it has no second copy after 52 s. 12 timings of 150. |
+| 8606413 | A radio is busy for 9.04 s of 10. | 20 kbit/s, with four neighbours at 29% loss. One timing of 40. Not traced. |
 | 941725 | `in_doubt` in place of `expired`. | The destination cannot prove how long it was off. See [needless doubt](needless-doubt.md). |
 | 914776 | Half a file is sent again. | The word that it has arrived took over 2.5 s. |
 
@@ -192,17 +193,15 @@ Seed 831835, a late reading, failed once and passed in 40 other timings. It was 
 ### Seeds from 4,000,000
 
 Of 60,000 at e3a9245, 4055640 loses readings with their source, on a 20 kbit/s link that three 64 KiB tasks had filled.
-Of 100,000 from 5,000,000 at 5905029, 5033127 refuses a reading and 5047494 is still on the air.
-Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has [no `overdue`](needless-doubt.md#what-is-left), 7060875 still owes readings at the end, and 7052793 is
-[mended](clocks-that-jump.md). The others were not traced.
+Of 100,000 from 5,000,000 at 5905029, 5033127 is [mended](stalls-in-full-stores.md). In 5047494 a question for a burnt post
+was copied once more in the last minute. That was 1 timing of 40 and is now none, but it was not traced.
+Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has [no `overdue`](needless-doubt.md#what-is-left), and 7052793 is
+[mended](clocks-that-jump.md). So is 7060875, where two neighbours were an hour ahead alike.
 
 ### Seeds from 2,000,000
 
 Seeds 2,000,000 to 2,014,999 were played at 221de8b, those to 2,114,999 with the change of 1c0609c, and those to 2,199,999 at
 e3a9245. Ten of the 200,000 failed, and one of their 66,667 drills. Drills 1,002,200,000 to 1,002,299,999 all passed. No
-message was delivered twice or out of order. Those below are not mended.
-
-| seeds | symptom | cause |
-| --- | --- | --- |
-| 2052459, 2055798, 2128836 | Messages stall, or the air never goes quiet. | Each has a full 128 kB destination. Not traced further. |
-| 2175974, 2176550, 2186102, 2197565 | Messages stall, are not accepted, or stay on the air. | Not traced. |
+message was delivered twice or out of order. Of the stalls, 2052459, 2055798 and 2176550 are
+[mended](stalls-in-full-stores.md), and 2186102 is listed above. 2175974, a task whose age stayed a guess, went with the changes to
+clocks. 2128836 and 2197565 already passed in 40 timings at 8474423, and were not traced.

@@ -19,8 +19,8 @@ one-byte record in the store, so that the rest of the node needs no second kind 
 **What I got wrong.** With no custody signal, the last relay holds the whole message, and a 128 kB relay stopped one piece
 short (33929). It may now use the room that fills gaps, and the destination stores as much as fits (70942).
 
-Relays now use memory too, but only for tasks: the hop before must hold all that is unsigned, which a small one could never do
-for a large file. With only the lowest piece let in, a 64 KiB task took over a minute, since nothing is signed for and the
+Relays now use memory too. At first that was only for tasks, since the hop before must hold all that is unsigned, which a small
+one cannot do for a large file. But refusing the file [stalled it too](stalls-in-full-stores.md). With only the lowest piece let in, a 64 KiB task took over a minute, since nothing is signed for and the
 giver's waits stay at 4 s. So the pieces behind it may take a third of the memory, and the front a second third. The last is
 kept for a message that ends here.
 
