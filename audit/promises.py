@@ -171,7 +171,7 @@ def reports_are_true(history: History) -> Findings:
         ended = min(story.when("skipped"), story.reported("expired"))
         if ended < story.earliest_end - SLACK_S and not may_end_early(history, story):
             yield "expired early", story
-        if story.reported("overdue") < story.earliest_end - SLACK_S:
+        if story.reported("overdue") < _overdue_from(story) - SLACK_S:
             yield "overdue early", story
         # The read that got it began after its lifetime, so no delay explains it.
         if any(each.get("asked", 0) > story.latest_end for each in story.events):
@@ -187,6 +187,14 @@ def reports_are_true(history: History) -> Findings:
                 f"did {each['id']}" for each in story.arrivals
             }:
                 yield "wrong result", story
+
+
+def _overdue_from(story: Story) -> float:
+    """A retry of a try that was skipped ends when that one was cancelled or ran out."""
+    first = story.earlier_try
+    if first and first.skipped < story.reported("overdue"):
+        return min(story.earliest_end, first.earliest_end)
+    return story.earliest_end
 
 
 def _retractions(history: History, story: Story) -> Findings:
