@@ -279,3 +279,16 @@ a median of 1.5102 s, p90 of 2.65 s and p99 of 3.33 s.
 - **It is not as strict as the first limit, nor as it could be.** Airtime explains about 10 ms over 1.5 s, and one lump of credit 16 ms more.
   That supports 1.53 s. The last 20 ms have no reason. The limit is unchanged.
 - A limit of 1.5 s cannot be met with a repair, but it is no physical floor: a link that spared most records the repair would meet it.
+
+## Seed 1 on a starved machine
+
+Some 700 runs of seed 1 passed on a busy machine but for the two faults in [stranded-parts.md](stranded-parts.md) and
+[files-that-restart.md](files-that-restart.md). Then, for two minutes, the machine was so overloaded that calls took about a second, and 37 runs
+failed together. Each cause but the last was staged in `slow_recovery`, where it failed before its fix.
+
+| runs | what happened | cause | fix |
+| --- | --- | --- | --- |
+| 37 | A reading that the application had said it lacked ended `in_doubt`, not `expired`. | Its entry waited behind a backlog and was withdrawn as too old. The source's question then saw only that it was older than the loss. | What has had an entry since the loss is not in doubt. |
+| 3 | A task with an hour to live was skipped after the application asked for it. | The next number was a retry, which took its first try's `delivered` out of turn. That looked like a later task having run. | The ledger remembers such retries. It does so in memory, so a restart in between still skips the task, and reports that truly. |
+| 2 | An issuer's new tasks waited behind a gap to the end of the run. | The first listed a task from the issuer's old disk, which the device's lost disk had run. A relay's notice then settled that one, and the issuer says so only when a task is reported in doubt, which a new one is not. | A device that waits for a task that its lost disk may have run tells the issuer, after 5 s and at doubling waits. Reusing the request for a voucher lost: its answer is about the wrong flow, and is asked for only once. |
+| 3 | The retry of a cancelled task was `overdue` an hour early. | The check was wrong. It let the first id be overdue from its cancellation, and the retry be skipped with it, but not be overdue. | The check dates a retry's end from a first try that was skipped. |

@@ -32,6 +32,8 @@ pub enum Control {
     Vouch { flow: FlowId, asker: Asker },
     /// From that issuer, to that start of the device.
     Vouched { flow: FlowId, asker: Asker, voucher: Voucher },
+    /// From a device that has lost its disk: this task waits for one that is not here.
+    HeldUp(MessageId),
 }
 wire_enum!(Control {
     0 => Close { flow, spans, marked },
@@ -41,6 +43,7 @@ wire_enum!(Control {
     4 => Settled { flow, pieces },
     5 => Vouch { flow, asker },
     6 => Vouched { flow, asker, voucher },
+    7 => HeldUp(task),
 });
 
 impl Core {
@@ -86,6 +89,11 @@ impl Core {
             Ok(Control::Vouch { flow, asker }) if between(&flow, self.me, sender) => self.vouch(flow, asker),
             Ok(Control::Vouched { flow, asker, voucher }) if between(&flow, sender, self.me) => {
                 self.hear_voucher(flow, asker, voucher);
+                true
+            }
+            Ok(Control::HeldUp(task)) if between(&task.flow, self.me, sender) => {
+                let held = self.flows.get(&task.flow).and_then(|flow| flow.get(task.seq)).copied();
+                self.close_settled_predecessors(task.flow, held.as_slice());
                 true
             }
             // The notice goes on to the mirrors, so it must fit in a record.

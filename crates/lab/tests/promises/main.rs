@@ -12,6 +12,7 @@ mod needless_doubt;
 mod old_sources;
 mod reports;
 mod seeds;
+mod slow_recovery;
 mod stranded;
 mod tasks;
 

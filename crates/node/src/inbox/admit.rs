@@ -117,8 +117,9 @@ impl Core {
             done &= self.share_fate(id, held.onward(), double);
             false
         });
+        let had_entry = |seq| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.withdrawn.contains(seq));
         let (old, new): (Vec<Held>, Vec<Held>) =
-            waiting.into_iter().partition(|held| self.may_predate_loss(held.stamp, 0));
+            waiting.into_iter().partition(|held| self.may_predate_loss(held.stamp, 0) && !had_entry(held.seq));
         let old = old.iter().map(Held::onward).collect();
         done &= self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward));
         self.unless_done(done)

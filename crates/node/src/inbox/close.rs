@@ -47,7 +47,9 @@ impl Core {
             let ledger = self.ledger_mut(id);
             let (missing, withdrawn) = (pieces.without(&ledger.placed()), ledger.withdrawn.intersection(&pieces));
             let done = if may_have_arrived {
-                self.pass_in_doubt(id, span.each_message())
+                // What has had an entry here is known not to have been delivered before.
+                self.skip(id, span.each_message().filter(|message| withdrawn.contains(message.start)))
+                    && self.pass_in_doubt(id, span.each_message())
             } else if id.class == Class::Task {
                 self.skip(id, span.each_message())
             } else {

@@ -29,6 +29,8 @@ impl Core {
         // An application that has been served by this start may have had anything that arrived until now.
         let has_served = self.inbox.log.is_open();
         self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
+        // Those entries were made before the loss was known, and so prove nothing.
+        self.inbox.ledgers.values_mut().for_each(|ledger| ledger.withdrawn = Ranges::default());
         let mark = Note::Mark { version: FORMAT_VERSION, lost_at: self.inbox.lost_at };
         self.vault.rewrite(&mut self.inbox.enrolment_twins, &mark);
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 
+use super::held_up::HeldUp;
 use super::vouching::Vouching;
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
@@ -42,7 +43,10 @@ pub struct Ledger {
     pub(super) withdrawn: Ranges,
     /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
     pub untold: Ranges,
+    /// Retries that count as delivered because their first tries were. They have had no turn of their own.
+    pub(super) repeats: Ranges,
     pub(super) vouching: Vouching,
+    pub(super) held_up: Option<HeldUp>,
     pub touched: Stamp,
     twins: Twins,
     notice: Option<SharedNotice>,
@@ -61,7 +65,9 @@ impl Ledger {
             lacked,
             withdrawn,
             untold: Ranges::default(),
+            repeats: Ranges::default(),
             vouching: Vouching::default(),
+            held_up: None,
             touched,
             twins,
             notice,

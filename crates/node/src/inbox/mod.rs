@@ -8,6 +8,7 @@ mod admit;
 mod answers;
 mod close;
 mod doubt;
+mod held_up;
 mod issuers;
 mod ledger;
 mod order;

@@ -102,7 +102,8 @@ impl Core {
             return Turn::Taken;
         }
         let ledger = self.ledger_mut(id);
-        let is_overtaken = is_lacked && ledger.tally.delivered.union(&ledger.queued).last() > Some(task.seq);
+        let is_overtaken =
+            is_lacked && ledger.tally.delivered.without(&ledger.repeats).union(&ledger.queued).last() > Some(task.seq);
         if is_overtaken || word == Word::GivenUp || self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
             // It is cancelled, or a later task has run: on a disk that this node lost, or after its issuer lost one.
             return taken_if(self.skip(id, [task.onward()]));
@@ -139,7 +140,9 @@ impl Core {
         let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
         let wait_ms = (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.proven_age_ms(id.class, task));
         if wait_ms > 0 {
-            return Turn::Waits(Some(now + Duration::from_millis(wait_ms)));
+            let end = now + Duration::from_millis(wait_ms);
+            let may_never_come = may_have_run && !self.has_placed(flow, span);
+            return Turn::Waits(Some(if may_never_come { end.min(self.say_held_up(id, task.seq)) } else { end }));
         }
         let mut suspects =
             order.suspects.iter().filter(|(epoch, one)| *epoch == span.epoch && span.pieces().contains(&one.first));

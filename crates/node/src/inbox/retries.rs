@@ -74,6 +74,9 @@ impl Core {
                 true
             }
             Double::Ended(Ending::Delivered) => {
+                if id.class == Class::Task {
+                    self.ledger_mut(id).repeats.insert(message.clone());
+                }
                 self.amend(id, |tally| tally.delivered.insert(message));
                 true
             }

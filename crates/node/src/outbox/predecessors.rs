@@ -56,11 +56,11 @@ impl Core {
         Ok(Order { uptime_s, follows, issued_s, after, suspects })
     }
 
-    /// A device that has lost its disk waits for all that `doubted` tasks list. Some of that has been settled since,
+    /// A device that has lost its disk waits for all that `waiting` tasks list. Some of that has been settled since,
     /// and will never be sent again. If there is no room to say so, it waits until their lifetimes are over.
-    pub(super) fn close_settled_predecessors(&mut self, id: FlowId, doubted: &[Held]) {
+    pub fn close_settled_predecessors(&mut self, id: FlowId, waiting: &[Held]) {
         let mut listed: BTreeMap<FlowId, Ranges> = BTreeMap::new();
-        for task in doubted.iter().filter(|task| task.origin != Origin::Received) {
+        for task in waiting.iter().filter(|task| task.origin != Origin::Received) {
             for span in self.order_of(task).into_iter().flat_map(|order| order.after) {
                 listed.entry(span.flow(id)).or_default().insert(span.pieces());
             }

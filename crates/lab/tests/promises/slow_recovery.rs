@@ -1,0 +1,66 @@
+//! What the audit found when a lost disk was followed by slow disks and a backlog.
+
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StartApplication, StopApplication};
+use embermesh_node::api::Outcome::{Delivered, Expired};
+
+use crate::*;
+
+#[test]
+fn a_message_that_the_application_lacked_and_did_not_read_in_time_is_reported_expired() {
+    for class in [Class::Reading, Class::Alert] {
+        let mut mesh = pair();
+        let id = mesh.send(2, 1, class, &READING, 200.0).unwrap();
+        mesh.run_for(20.0);
+        mesh.act(1, WIPE);
+        mesh.meet(1, 2, 30.0);
+        mesh.act(1, [StopApplication]);
+        // This ends the read that was left waiting.
+        mesh.run_for(70.0);
+        mesh.call(1, Request::SettleDoubt { had: Vec::new(), lacks: vec![id] });
+        mesh.run_for(85.0);
+        mesh.act(1, [StartApplication]);
+        mesh.run_for(1.0);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!((mesh.outcomes(id).last(), mesh.was_skipped(id)), (Some(&Expired), true), "{class}");
+    }
+}
+
+#[test]
+fn a_retry_of_a_task_that_has_run_does_not_overtake_an_earlier_task_in_doubt() {
+    let mut mesh = pair();
+    let keyed = submit(envelope(2, Class::Task, Some("k")));
+    let first_try = accepted(mesh.call(1, keyed.clone()));
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    let next = mesh.task(1, 2, DAY_S);
+    let retry = accepted(mesh.call(1, keyed));
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.in_doubt(2), [next]);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![next] });
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(retry)), (vec![first_try, next], vec![Delivered]));
+}
+
+#[test]
+fn a_new_task_does_not_wait_for_one_that_a_lost_disk_ran_once_its_issuer_has_heard_so() {
+    for restarts in [false, true] {
+        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let old = mesh.task(1, 2, DAY_S);
+        mesh.act(1, [Snapshot(0)]);
+        mesh.connect(1, 3);
+        mesh.meet(2, 3, 30.0);
+        mesh.cut(1, 3);
+        mesh.act(2, WIPE);
+        mesh.run_for(60.0);
+        mesh.act(1, [Kill, Restore(0), Start]);
+        let new = mesh.task(1, 2, DAY_S);
+        // The drone still has the notice.
+        mesh.meet(1, 3, 30.0);
+        assert!(!mesh.holds(1, old));
+        mesh.act(1, POWER_CUT.into_iter().filter(|_| restarts));
+        mesh.meet(1, 2, 30.0);
+        assert_eq!(mesh.delivered(2), [old, new]);
+    }
+}
