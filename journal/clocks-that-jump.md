@@ -46,7 +46,8 @@ In three of those four, both clocks changed while their nodes were off, or the w
 
 In seed 3016541 a source accepts readings, writes nothing for 50 s, and comes back with its clock 30 s behind, on a disk that
 does not record the jump. Its only neighbour is years ahead. I first thought that the neighbour's reading from before its own jump would
-do, and it does cure the shrunk case. In the whole case that jump also falls while its node is off, and 71 timings of 100 still fail.
+do, and it does cure the shrunk case. In the whole case that jump also falls while its node is off, and 71 timings of 100 still failed.
+None does now that an idle node [writes the time down](needless-doubt.md), but that only shortens the quiet time.
 
 Take two histories in which no clock changes while its node runs, and the neighbour's clock stays years ahead.
 

@@ -179,7 +179,6 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 
 | seeds | symptom | cause |
 | --- | --- | --- |
-| 3016541 | **Readings are delivered 25 s after their lifetime.** | Both clocks go wrong unseen. It is a limit, and [the argument](clocks-that-jump.md#what-no-node-can-know) is written down. |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
 | 542844, 683158, 2186102, 2428092, 3624017, 3885538, 4228582, 4276882, 4724360, 5673388, 6295340, 6530386, 7466060, 8521289 | A message is refused for good. | A small source is full of what it must keep after a lost disk, or the message waits behind a 64 KiB task that no longer fits. The checker demands room up to the last byte of the bodies, with none for heads or notes. |
 | 550450, 777204, 5258060, 6784030, 8768316 | Messages are late, or still moving at the end. | A full 128 kB store passes a few pieces to the round trip. 550450 fails in 2 timings of 40, and 777204 in 5. |
@@ -192,7 +191,7 @@ Seed 831835, a late reading, failed once and passed in 40 other timings. It was 
 
 ### Seeds from 4,000,000
 
-Of 60,000 at e3a9245, 4055640 loses readings with their source, on a 20 kbit/s link that three 64 KiB tasks had filled.
+Of 60,000 at e3a9245, 4055640 loses a 64 KiB task with its source, on a link that [could not have carried everything](second-copies-behind-tasks.md).
 Of 100,000 from 5,000,000 at 5905029, 5033127 is [mended](stalls-in-full-stores.md). In 5047494 a question for a burnt post
 was copied once more in the last minute. That was 1 timing of 40 and is now none, but it was not traced.
 Of 100,000 from 7,000,000 at 5dbc41a, 7038755 has [no `overdue`](needless-doubt.md#what-is-left), and 7052793 is

@@ -257,6 +257,11 @@ impl Flow {
         self.held.without(&self.embargoed).without(&self.in_doubt).without(&self.damaged)
     }
 
+    /// The pieces that no neighbour in earshot is known to have.
+    pub fn on_one_disk(&self) -> Ranges {
+        self.dealings.iter().fold(self.sendable(), |alone, dealing| alone.without(&dealing.has))
+    }
+
     pub fn active(&self) -> Ranges {
         let mut active = self.sendable().without(&self.landed);
         for dealing in &self.dealings {

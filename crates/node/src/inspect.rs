@@ -39,8 +39,7 @@ impl Core {
                 continue;
             }
             if id.source == self.me && id.class != Class::Control {
-                let alone = flow.dealings.iter().fold(flow.sendable(), |alone, dealing| alone.without(&dealing.has));
-                on_one_disk += messages_in(flow, &alone);
+                on_one_disk += messages_in(flow, &flow.on_one_disk());
             }
             let is_long_live =
                 self.relay.reachable_since.get(&id.destination).is_some_and(|&since| now - since > PROMISED);

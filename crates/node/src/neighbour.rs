@@ -11,8 +11,8 @@ use embermesh_routing::{Encounter, Profile};
 
 use crate::wire::{Record, SharedNotice};
 
-use turns::Rota;
 pub use turns::{Errand, Tier, lane_of};
+use turns::{Rota, Spell};
 
 /// Far more than an honest neighbour's offers can cause.
 const MOST_QUEUED_RECORDS: usize = 16_384;
@@ -67,6 +67,7 @@ pub struct Neighbour {
     rotas: [Rota; 4],
     /// The `spent` of the tier that was last served. One that was idle resumes from here.
     pace: u64,
+    spell: Option<Spell>,
 }
 
 impl Neighbour {
@@ -94,6 +95,7 @@ impl Neighbour {
             notices: Default::default(),
             rotas: Default::default(),
             pace: 0,
+            spell: None,
         }
     }
 

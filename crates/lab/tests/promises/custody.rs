@@ -204,3 +204,22 @@ fn status_shows_a_stall() {
     assert!(status.oldest_owed_s.is_some_and(|age_s| (599.0..601.0).contains(&age_s)), "{status:?}");
     assert!(status.neighbours[0].last_progress_s_ago.is_some_and(|ago_s| ago_s > 500.0), "{status:?}");
 }
+
+#[test]
+fn readings_reach_a_second_disk_over_a_slow_link_that_is_full_of_large_tasks() {
+    for (to, both_ways) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut workload = Harness::workload(&[Post, Post, Post]);
+        workload.radios[0].rate_bps = 20_000;
+        let mut mesh = Harness::of(workload, Options::default());
+        for (from, to) in [(2, 1), (1, 2)].into_iter().take(1 + usize::from(both_ways)).flat_map(|ends| [ends; 4]) {
+            mesh.send(from, to, Class::Task, &[1; 65_536], DAY_S).unwrap();
+        }
+        let readings = mesh.readings(2, to, 50);
+        mesh.connect(1, 2);
+        // The readings need 8 s of the radio. Each lane of each end has its turn, and a tenth of the time is left idle.
+        mesh.run_for(30.0 + if both_ways { 48.0 } else { 24.0 });
+        mesh.act(2, [Kill]);
+        mesh.meet(1, 3, 120.0);
+        assert_eq!(mesh.received(to).iter().filter(|id| readings.contains(id)).count(), 50, "{to} {both_ways}");
+    }
+}

@@ -66,7 +66,7 @@ impl Link {
             return None;
         }
         let supply = Supply { source, record: &mut self.scratch };
-        meeting.compose(self.now, (index, radio), session, supply, out).then_some(address)
+        meeting.compose(self.now, turn, (index, radio), session, supply, out).then_some(address)
     }
 
     fn write_greeting(&mut self, index: usize, id: NodeId, out: &mut Vec<u8>) -> Option<SocketAddr> {

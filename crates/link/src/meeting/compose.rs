@@ -8,7 +8,7 @@ use super::receipts::{LEISURE, milliseconds};
 use super::recovery::Sent;
 use super::vigil::Pace;
 use super::{Meeting, OPENING_SPACING};
-use crate::radio::{Channel, Radio, order, streak_after};
+use crate::radio::{Channel, Radio, Turn, order, streak_after};
 use crate::session::Session;
 use crate::wire::{Ack, AckForm, Detail, Flags, Level, Reply, Segment, TAG_BYTES, Truncated};
 use crate::{Lane, Outbound};
@@ -25,6 +25,7 @@ impl Meeting {
     pub fn compose(
         &mut self,
         now: Instant,
+        turn: Turn,
         (index, radio): (usize, &mut Radio),
         session: &Session,
         supply: Supply<impl Outbound>,
@@ -33,7 +34,9 @@ impl Meeting {
         let (channel, number) = (radio.channel, self.last_number + 1);
         let probing = self.vigil.probe_due && index == self.probe_radio();
         let lowest = radio.lowest_lane(now).filter(|_| index == self.send_radio && !probing);
-        let sendable = lowest.map_or([None, None], |lowest| self.sendable(now, number, lowest, &channel));
+        let normal_is_owed = turn == Turn::Send(Lane::Normal) || order(self.urgent_streak)[0] == Lane::Normal;
+        let allowed = lowest.map(|lowest| if normal_is_owed { Lane::Normal } else { lowest });
+        let sendable = allowed.map_or([None, None], |allowed| self.sendable(now, number, allowed, &channel));
         let asking = index == self.send_radio && self.must_ask(now, &channel);
         let ack_due = self.receipts.ack_due.filter(|_| index == self.ack_radio());
         let ack_is_due = ack_due.is_some_and(|due| due <= now);
@@ -132,7 +135,7 @@ impl Meeting {
                 carried[lane as usize] = range;
             }
         }
-        if !self.sending[Lane::Normal as usize].has_work(u64::MAX) {
+        if !self.sending.iter().all(|lane| lane.has_work(u64::MAX)) {
             self.urgent_streak = 0;
         }
         let mut segments = self.sending.iter().zip(carried.clone()).filter(|(_, range)| !range.is_empty()).peekable();

@@ -73,7 +73,7 @@ fn no_frames_panic_a_meeting_or_grow_it_without_bound() {
             meeting.plan(now, &radios, |_, _| ());
             meeting.grant(now, index, &mut radios[index]);
             let supply = Supply { source: &mut Endless, record: &mut Vec::new() };
-            if meeting.compose(now, (index, &mut radios[index]), &session, supply, &mut out) {
+            if meeting.compose(now, Turn::Control, (index, &mut radios[index]), &session, supply, &mut out) {
                 assert!(out.len() <= SPECS[index].mtu);
             }
             fullest = meeting.receiving.iter().map(|lane| lane.early_bytes).fold(fullest, u64::max);

@@ -92,15 +92,17 @@ impl Radio {
             .into_iter()
             .find(|lane| self.waits(Turn::Grant(*lane)) && self.grant_gate(*lane) <= now);
         let lowest = self.lowest_lane(now);
-        let send =
-            order(self.send_streak).into_iter().find(|lane| self.waits(Turn::Send(*lane)) && Some(*lane) <= lowest);
+        // Urgent frames go early and can keep the normal gate shut, so the turn that is owed is one of theirs.
+        let may_send = |lane| Some(lane) <= lowest || (lowest.is_some() && self.waits(Turn::Send(Lane::Urgent)));
+        let send = order(self.send_streak).into_iter().find(|&lane| self.waits(Turn::Send(lane)) && may_send(lane));
         let turn = if self.waits(Turn::Greeting) && lowest == Some(Lane::Normal) {
             Turn::Greeting
         } else if let Some(lane) = grant {
             self.grant_streak = streak_after(lane, self.grant_streak);
             Turn::Grant(lane)
         } else if let Some(lane) = send {
-            self.send_streak = streak_after(lane, self.send_streak);
+            let is_contested = self.waits(Turn::Send(Lane::Normal));
+            self.send_streak = if is_contested { streak_after(lane, self.send_streak) } else { 0 };
             Turn::Send(lane)
         } else if self.airtime.control_gate() <= now {
             Turn::Control

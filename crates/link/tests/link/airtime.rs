@@ -197,6 +197,22 @@ fn an_urgent_flood_goes_first_but_does_not_starve_the_normal_lane() {
 }
 
 #[test]
+fn urgent_floods_both_ways_do_not_starve_the_normal_lane() {
+    for (profile, to) in [FIELD, SLOW, profile(20_000, 2, 576)].into_iter().flat_map(|one| [(one, 1), (one, 2)]) {
+        let mut mesh = Mesh::star(profile, HUB, 2, 0.1);
+        mesh.run_until(30.0);
+        mesh.flood(0, 1, Lane::Urgent);
+        mesh.flood(1, 0, Lane::Urgent);
+        mesh.flood(0, to, Lane::Normal);
+        mesh.run_until(330.0);
+        let count = |lane| mesh.nodes[1..].iter().map(|node| node.waits(lane).len()).sum::<usize>() as f64;
+        let share = count(Lane::Normal) / (count(Lane::Normal) + count(Lane::Urgent));
+        within(&format!("{} bit/s, to {to}, normal share", profile.rate_bps), share, 0.1..0.2);
+        within("busiest", busiest(&mesh.usage()), ..0.9);
+    }
+}
+
+#[test]
 fn a_backlog_costs_under_three_percent_in_both_directions_together() {
     let mut mesh = Mesh::pair(profile(1_000_000, 5, 1400), 0.0);
     mesh.run_until(10.0);

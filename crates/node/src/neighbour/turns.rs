@@ -4,10 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId};
+use embermesh_bundle::{Class, FlowId, Instant};
 use embermesh_link::Lane;
 
 use super::Neighbour;
+
+/// Once urgent traffic has been waiting for this long with no break, readings that are on one disk get as much air.
+const URGENT_ALONE_FOR: Duration = Duration::from_secs(10);
 
 /// The order in which traffic gets the air.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,9 +80,24 @@ impl Rota {
     }
 }
 
+/// A time in which the urgent tier always had something waiting.
+#[derive(Debug)]
+pub(super) struct Spell {
+    began_at: Instant,
+    /// A flow is off its rota from its turn until it is planned again, so a break of no length is none.
+    ended_at: Option<Instant>,
+    /// What readings may send to match the last urgent run.
+    owed_bytes: u64,
+}
+
 impl Neighbour {
     /// Returns whether the flow was not yet waiting for this turn.
-    pub fn enlist(&mut self, tier: Tier, errand: Errand, flow: FlowId) -> bool {
+    pub fn enlist(&mut self, tier: Tier, errand: Errand, flow: FlowId, now: Instant) -> bool {
+        if tier == Tier::Urgent {
+            let going_on = self.spell.take().filter(|spell| spell.ended_at.is_none_or(|at| at == now));
+            let (began_at, owed_bytes) = going_on.map_or((now, 0), |spell| (spell.began_at, spell.owed_bytes));
+            self.spell = Some(Spell { began_at, ended_at: None, owed_bytes });
+        }
         let rota = &mut self.rotas[tier as usize];
         if rota.is_empty() {
             rota.spent = rota.spent.max(self.pace);
@@ -88,9 +106,13 @@ impl Neighbour {
     }
 
     /// Takes the flow whose turn it is off its rota. It is enlisted again if it has more.
-    pub fn next_turn(&mut self, lane: Lane) -> Option<(Tier, FlowId)> {
-        let window = self.bytes_in(2 * self.round_trip + Duration::from_millis(100));
-        let may_offer = self.offered_bytes[lane as usize] <= window;
+    pub fn next_turn(&mut self, lane: Lane, now: Instant) -> Option<(Tier, FlowId)> {
+        if let Some(spell) =
+            self.spell.as_mut().filter(|_| lane == Lane::Urgent && self.rotas[Tier::Urgent as usize].is_empty())
+        {
+            spell.ended_at.get_or_insert(now);
+        }
+        let (window, may_offer) = (self.window(), self.may_offer(lane));
         let errand_for = |rota: &Rota| {
             let [sends, offers] = rota.by_errand.each_ref().map(|circle| !circle.flows.is_empty());
             let offers_now = offers && may_offer && (!sends || rota.lead <= window);
@@ -105,6 +127,30 @@ impl Neighbour {
         circle.flows.take(&circle.last?).map(|flow| (tier, flow))
     }
 
+    /// The flows of readings that could have the next turn on the urgent lane, because it has long been busy.
+    pub fn kept_waiting(&self, now: Instant) -> impl Iterator<Item = (Tier, FlowId)> {
+        let spell = self.spell.as_ref().filter(|spell| spell.ended_at.is_none() && spell.owed_bytes > 0);
+        let is_due = spell.is_some_and(|spell| now - spell.began_at >= URGENT_ALONE_FOR);
+        let tiers = if is_due { Tier::of(Class::Reading) } else { &[] };
+        tiers.iter().flat_map(|&tier| {
+            let [sends, offers] = &self.rotas[tier as usize].by_errand;
+            let offers = offers.flows.iter().filter(|_| self.may_offer(Lane::Normal));
+            sends.flows.iter().chain(offers).map(move |&id| (tier, id))
+        })
+    }
+
+    pub fn note_lent(&mut self, bytes: u64) {
+        self.spell.iter_mut().for_each(|spell| spell.owed_bytes = spell.owed_bytes.saturating_sub(bytes));
+    }
+
+    fn window(&self) -> u64 {
+        self.bytes_in(2 * self.round_trip + Duration::from_millis(100))
+    }
+
+    fn may_offer(&self, lane: Lane) -> bool {
+        self.offered_bytes[lane as usize] <= self.window()
+    }
+
     pub fn note_offered(&mut self, tier: Tier, bytes: u64) {
         self.offered_bytes[tier.lane() as usize] += bytes;
         let rota = &mut self.rotas[tier as usize];
@@ -113,10 +159,12 @@ impl Neighbour {
     }
 
     pub fn note_sent(&mut self, tier: Tier, bytes: u64) {
-        let rota = &mut self.rotas[tier as usize];
-        if tier != Tier::Urgent {
-            self.pace = rota.spent;
+        if tier == Tier::Urgent {
+            self.spell.iter_mut().for_each(|spell| spell.owed_bytes = bytes);
+        } else {
+            self.pace = self.rotas[tier as usize].spent;
         }
+        let rota = &mut self.rotas[tier as usize];
         rota.lead = rota.lead.saturating_sub(bytes);
         rota.spent += bytes * tier.price();
     }

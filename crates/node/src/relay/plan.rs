@@ -78,6 +78,7 @@ impl Core {
     }
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
+        let now = self.now();
         self.review_ages(id);
         let (recheck_at, lapse_at) = (self.recheck_doubts(id), self.review_landed(id));
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
@@ -100,12 +101,12 @@ impl Core {
                 // It must be ahead of the pieces, or the next hop passes them on before it has a trail to leave.
                 self.router.leave_trail(id.source, peer);
             }
-            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id)) {
+            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id, now)) {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }
         if let Some(zeal) = search {
-            self.router.seek(id.destination, self.keyring.is_post(id.destination), zeal, self.clock.now());
+            self.router.seek(id.destination, self.keyring.is_post(id.destination), zeal, now);
         }
         [wake_at, suspicion_at, answer_by, ripe_at, probe_at, recheck_at, lapse_at].into_iter().flatten().min()
     }

@@ -43,9 +43,13 @@ impl Core {
         if let Some(record) = control.or_else(|| self.neighbours.get_mut(&peer)?.next_record(lane)) {
             return record.encode(out);
         }
-        let start = out.len();
+        let (start, now) = (out.len(), self.now());
+        if lane == Lane::Urgent {
+            self.lend_turn(peer, out);
+        }
         while out.len() == start
-            && let Some((tier, id)) = self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.next_turn(lane))
+            && let Some((tier, id)) =
+                self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.next_turn(lane, now))
         {
             self.take_turn(peer, tier, id, out);
         }
@@ -55,6 +59,21 @@ impl Core {
         {
             Record::Gossip(gossip).encode(out);
         }
+    }
+
+    /// Large tasks can fill a slow link for minutes, and this node may burn with the only copy of its readings.
+    fn lend_turn(&mut self, peer: NodeId, out: &mut Vec<u8>) -> Option<()> {
+        let neighbour = self.neighbours.get(&peer)?;
+        let is_only_copy = |&(tier, id): &(Tier, FlowId)| {
+            self.flows.get(&id).filter(|_| id.source == self.me).is_some_and(|flow| {
+                let step = Outlook::new(self, id, flow).step(neighbour, tier);
+                step.is_some_and(|step| !step.pieces.intersection(&flow.on_one_disk()).is_empty())
+            })
+        };
+        let ((tier, id), start) = (neighbour.kept_waiting(self.now()).find(is_only_copy)?, out.len());
+        self.take_turn(peer, tier, id, out)?;
+        self.neighbours.get_mut(&peer)?.note_lent((out.len() - start) as u64);
+        Some(())
     }
 
     fn take_turn(&mut self, peer: NodeId, tier: Tier, id: FlowId, out: &mut Vec<u8>) -> Option<()> {
