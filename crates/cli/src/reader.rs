@@ -1,16 +1,18 @@
 //! Reads the inbox or the reports, and acknowledges only what has been handled.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use embermesh_client::Error;
 use embermesh_client::json::limits::DEFAULT_PAGE_ENTRIES;
 use embermesh_node::api::{Page, Position, Read};
-use tempfile::NamedTempFile;
+use embermesh_trust::Draft;
 
+/// The mode of the files that a reader writes.
+pub const PRIVATE: u32 = 0o600;
 const FOLLOW_WAIT: Duration = Duration::from_secs(30);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
@@ -77,7 +79,7 @@ impl Reader {
         let Some(path) = &self.position else { return Ok(None) };
         let load = || {
             // A folder that cannot be written must show now, not after messages have been printed.
-            NamedTempFile::new_in(folder_of(path))?;
+            Draft::new(path, PRIVATE)?;
             match fs::read_to_string(path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
                 text => Ok(Some(text?.trim().parse()?)),
@@ -88,22 +90,7 @@ impl Reader {
 
     fn save_position(&self, position: &Position) -> Result<()> {
         let Some(path) = &self.position else { return Ok(()) };
-        let save = || {
-            let mut draft = NamedTempFile::new_in(folder_of(path))?;
-            writeln!(draft, "{position}")?;
-            keep(draft, path)
-        };
-        save().with_context(|| path.display().to_string())
+        let draft = Draft::holding(path, PRIVATE, format!("{position}\n").as_bytes());
+        draft.and_then(Draft::keep).with_context(|| path.display().to_string())
     }
-}
-
-/// Puts a finished file in its place, durably.
-pub fn keep(draft: NamedTempFile, path: &Path) -> Result<()> {
-    draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    Ok(fs::File::open(folder_of(path))?.sync_all()?)
-}
-
-fn folder_of(path: &Path) -> PathBuf {
-    path.with_file_name(".")
 }

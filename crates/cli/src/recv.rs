@@ -9,10 +9,10 @@ use anyhow::{Context, Result, bail};
 use bstr::BStr;
 use embermesh_client::{Client, json};
 use embermesh_node::api::Entry;
+use embermesh_trust::Draft;
 use serde::Serialize;
-use tempfile::NamedTempFile;
 
-use crate::reader::{Reader, keep};
+use crate::reader::{PRIVATE, Reader};
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -59,12 +59,12 @@ pub fn run(Args { save, reader, target }: Args) -> Result<ExitCode> {
 async fn save_body(client: &Client, entry: &mut json::Entry, folder: &Path) -> Result<PathBuf> {
     let path = folder.join(entry.id.to_string());
     let save = async {
-        let mut draft = NamedTempFile::new_in(folder)?;
+        let draft = Draft::new(&path, PRIVATE)?;
         match entry.base64.take() {
-            Some(body) => draft.write_all(&body.0)?,
-            None => drop(client.download(entry.id, &mut tokio::fs::File::from_std(draft.reopen()?)).await?),
+            Some(body) => draft.file().write_all(&body.0)?,
+            None => drop(client.download(entry.id, &mut tokio::fs::File::from_std(draft.file().try_clone()?)).await?),
         }
-        keep(draft, &path)
+        anyhow::Ok(draft.keep()?)
     };
     save.await.with_context(|| path.display().to_string())?;
     Ok(path)

@@ -3,17 +3,16 @@
 //! The first three are text, so that they survive pasting: a line such as `embermesh decree 1`, which gives the kind
 //! and the version of its format, and then the content and a checksum in base64.
 
-use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use embermesh_bundle::Wire;
-use tempfile::NamedTempFile;
 
 use crate::keys::{Secret, derive};
-use crate::{Authority, Credentials, Decree};
+use crate::{Authority, Credentials, Decree, Draft};
 
 const VERSION: &str = "1";
 const CHECKSUM_BYTES: usize = 8;
@@ -104,23 +103,14 @@ impl Decree {
 
 impl Kind {
     fn save(self, path: &Path, value: &impl Wire) -> Result<(), FileError> {
-        self.write(path, &self.to_text(value)).map_err(|io| FileError { path: path.to_owned(), problem: io.into() })
+        let keep = if self.replaceable { Draft::keep } else { Draft::keep_as_new };
+        let draft = Draft::holding(path, self.mode, self.to_text(value).as_bytes());
+        draft.and_then(keep).map_err(|io| FileError { path: path.to_owned(), problem: io.into() })
     }
 
     fn load<T: Wire>(self, path: &Path) -> Result<T, FileError> {
         let read = || self.parse(&fs::read_to_string(path)?);
         read().map_err(|problem| FileError { path: path.to_owned(), problem })
-    }
-
-    /// A crash leaves the old file or the new one, and a secret is never readable by others, even briefly.
-    fn write(self, path: &Path, text: &str) -> io::Result<()> {
-        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let mut file = NamedTempFile::new_in(folder)?;
-        file.as_file().set_permissions(Permissions::from_mode(self.mode))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        if self.replaceable { file.persist(path) } else { file.persist_noclobber(path) }?;
-        File::open(folder)?.sync_all()
     }
 
     fn to_text(self, value: &impl Wire) -> String {

@@ -11,13 +11,12 @@ mod member;
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
-use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
-use embermesh_trust::{Authority, Certificate, Roster, Ruling};
+use embermesh_trust::{Authority, Certificate, Draft, Roster, Ruling};
 pub use member::{Member, Position, read_list, read_members};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
@@ -201,15 +200,6 @@ impl Fleet {
     }
 }
 
-/// A crash leaves the old file or the new one.
 fn replace_file(path: &Path, content: &[u8]) -> Result<()> {
-    let write = || {
-        let draft = path.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(content)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(path.with_file_name("."))?.sync_all()
-    };
-    write().with_context(|| path.display().to_string())
+    Draft::holding(path, 0o666, content).and_then(Draft::keep).with_context(|| path.display().to_string())
 }
