@@ -186,7 +186,7 @@ fn losses_on_an_idle_radio_with_a_long_delay_cost_few_round_trips() {
     }
     let waits = mesh.nodes[1].waits(Lane::Normal);
     // The way there, a round trip for credit and one for repairs come to 1.5 s, before any airtime.
-    within("median wait", quantile(&waits, 0.5), ..1.55);
+    within("median wait", quantile(&waits, 0.5), ..1.53);
     within("p90 wait", quantile(&waits, 0.9), ..3.0);
     within("p99 wait", quantile(&waits, 0.99), ..3.5);
 }
