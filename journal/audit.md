@@ -277,7 +277,7 @@ a median of 1.5102 s, p90 of 2.65 s and p99 of 3.33 s.
 - **It is strict enough for what the test claims.** The allowance is at most 3,840 bytes of a 10,000-byte burst, so the median record needs
   credit. With one repair that is five crossings, or 1.5 s. One more crossing (0.3 s) or a delayed acknowledgement (0.45 s) would fail it.
 - **It is not as strict as the first limit, nor as it could be.** Airtime explains about 10 ms over 1.5 s, and one lump of credit 16 ms more.
-  That supports 1.53 s. The last 20 ms have no reason. The limit is unchanged.
+  That supports 1.53 s. The last 20 ms have no reason. The limit has since been tightened to that.
 - A limit of 1.5 s cannot be met with a repair, but it is no physical floor: a link that spared most records the repair would meet it.
 
 ## Seed 1 on a starved machine

@@ -39,7 +39,7 @@ the moment between a flow's turn and its next planning for a break, and started 
 ## What the link could have carried
 
 The radio moves 2,500 bytes a second, for 88% of the time. Less framing and 10% loss, that is about 270 kB in 148 s, and the two nodes have 297 kB for each other.
-Neither knows which will burn, so something must still be on one disk. It is the sensor's second task, and the checker objects in 45 timings of 100, since
+Neither knows which will burn, so something must still be on one disk. It is the sensor's second task, and the checker objects in 61 timings of 100, since
 it allows time only for what a node still holds when it burns. I left the checker alone: counting what had already been delivered would have excused the readings too.
 
 Seed 120750 is different, and is not mended. One task has 85 s from the first hello. It needs 34 s of airtime, or 50 s if the 30% of frames that come
