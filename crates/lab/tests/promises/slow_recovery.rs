@@ -64,3 +64,22 @@ fn a_new_task_does_not_wait_for_one_that_a_lost_disk_ran_once_its_issuer_has_hea
         assert_eq!(mesh.delivered(2), [old, new]);
     }
 }
+
+#[test]
+fn an_old_disk_lets_go_of_a_task_that_it_had_since_told_its_wiped_device_was_settled() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let ran = mesh.task(1, 2, DAY_S);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.meet(1, 3, 30.0);
+    mesh.meet(2, 3, 30.0);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.act(2, WIPE);
+    mesh.meet(1, 3, 30.0);
+    mesh.meet(1, 2, 30.0);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![next] });
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [ran, next]);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.outcomes(ran), mesh.holdings(1)), (vec![Delivered], vec![]));
+}

@@ -79,11 +79,23 @@ impl Core {
             return true;
         }
         let unknown = pieces.without(&self.ledger_mut(id).placed());
-        let done = self.inbox.log.is_open() && self.cast_doubt(id, &unknown);
+        let done = self.inbox.log.is_open() && self.cast_doubt(id, &unknown) && self.raise_floor_over(id, pieces);
         if done {
             self.drop_from_doubt(id, pieces);
         }
         done
+    }
+
+    /// Nobody can settle a doubt that has no message, so an issuer that got these back with an old disk would keep them.
+    fn raise_floor_over(&mut self, id: FlowId, settled: &Ranges) -> bool {
+        let ledger = self.ledger_mut(id);
+        let next = settled.without(&ledger.queued).iter().find(|range| range.contains(&ledger.tally.floor));
+        let Some(Range { end, .. }) = next else { return true };
+        let fits = self.can_amend(id, 1);
+        if fits {
+            self.amend(id, |tally| tally.raise_floor(end));
+        }
+        fits
     }
 
     pub(super) fn drop_from_doubt(&mut self, id: FlowId, pieces: &Ranges) {
