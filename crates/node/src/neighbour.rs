@@ -63,6 +63,8 @@ pub struct Neighbour {
     /// How many flows depend on its still being there.
     pub watchers: usize,
     records: [VecDeque<Record>; 2],
+    /// Copies of urgent pieces, which wait for those that have a route, and for the gossip that finds one.
+    urgent_parcels: VecDeque<Record>,
     notices: [BTreeMap<FlowId, SharedNotice>; 2],
     rotas: [Rota; 4],
     /// The `spent` of the tier that was last served. One that was idle resumes from here.
@@ -92,6 +94,7 @@ impl Neighbour {
             offered_bytes: [0; 2],
             watchers: 0,
             records: Default::default(),
+            urgent_parcels: VecDeque::new(),
             notices: Default::default(),
             rotas: Default::default(),
             pace: 0,
@@ -116,8 +119,12 @@ impl Neighbour {
 
     pub fn queue(&mut self, lane: Lane, record: Record) {
         let most = if record.is_expendable() { MOST_QUEUED_IF_EXPENDABLE } else { MOST_QUEUED_RECORDS };
-        if self.records[lane as usize].len() < most {
-            self.records[lane as usize].push_back(record);
+        let queue = match (lane, &record) {
+            (Lane::Urgent, Record::Parcel(_)) => &mut self.urgent_parcels,
+            _ => &mut self.records[lane as usize],
+        };
+        if queue.len() < most {
+            queue.push_back(record);
         }
     }
 
@@ -129,11 +136,35 @@ impl Neighbour {
     /// Notices go first, so that an answer that rests on one finds it already applied.
     pub fn next_record(&mut self, lane: Lane) -> Option<Record> {
         let notice = self.notices[lane as usize].pop_first().map(|(_, notice)| Record::Notice(notice));
-        let records = &mut self.records[lane as usize];
-        // A fixed neighbour stays for days, and would keep the room of its worst burst.
-        if records.is_empty() {
-            records.shrink_to(USUALLY_QUEUED);
-        }
-        notice.or_else(|| records.pop_front())
+        notice.or_else(|| pop(&mut self.records[lane as usize]))
+    }
+
+    pub fn next_urgent_parcel(&mut self) -> Option<Record> {
+        pop(&mut self.urgent_parcels)
+    }
+}
+
+fn pop(records: &mut VecDeque<Record>) -> Option<Record> {
+    // A fixed neighbour stays for days, and would keep the room of its worst burst.
+    if records.is_empty() {
+        records.shrink_to(USUALLY_QUEUED);
+    }
+    records.pop_front()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::relay::Parcel;
+
+    #[test]
+    fn urgent_parcels_wait_until_they_are_asked_for() {
+        let mut neighbour = Neighbour::new(NodeId(2), Role::Drone, 160_000, Duration::ZERO, Instant::ZERO);
+        let parcel = Record::Parcel(Parcel::empty());
+        let hold = Record::Hold { destination: NodeId(1), class: Class::Reading, held: true };
+        neighbour.queue(Lane::Urgent, parcel.clone());
+        neighbour.queue(Lane::Urgent, hold.clone());
+        assert_eq!([(); 2].map(|()| neighbour.next_record(Lane::Urgent)), [Some(hold), None]);
+        assert_eq!(neighbour.next_urgent_parcel(), Some(parcel));
     }
 }

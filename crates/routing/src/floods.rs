@@ -9,7 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 use smallvec::SmallVec;
 
-use crate::gossip::{MAX_ENTRIES, Seek, SeekId};
+use crate::gossip::{Gossip, MAX_ENTRIES, Nodes, Seek, SeekId};
 
 /// Longer than it takes to meet a new neighbour, or to miss one that does not answer.
 const STANDS_FOR: Duration = Duration::from_secs(8);
@@ -22,12 +22,27 @@ const CALLS_REMEMBERED_FOR: Duration = Duration::from_secs(12);
 const ANSWER_AWAITED_FOR: Duration = Duration::from_secs(30);
 /// A call that is younger by this than one that was answered is no echo of it: the answer has been lost since.
 const NEW_CALL_AFTER: Duration = Duration::from_secs(5);
+/// A heal answers hundreds of calls, and all but the first go on together. This is less than a call waits at each hop.
+const ANSWERS_APART: Duration = Duration::from_millis(60);
 /// So that floods are forgotten in batches, and not each on a timer of its own.
 const FORGET_LATE_BY: Duration = Duration::from_secs(2);
 const MOST_SEARCHES: usize = 2048;
 const MOST_CALLS: usize = 4096;
 /// Above an honest seeker's rate, so that a captured node cannot flood the mesh through its neighbours.
 const MOST_PER_SEEKER_IN_A_SECOND: usize = 40;
+
+/// Every node pays for each search that goes everywhere, so they are rationed to one in this long, whoever makes them.
+const WIDE_SEARCH_EVERY: Duration = Duration::from_millis(500);
+/// How many may come at once before this node makes no more of its own.
+const MOST_WIDE_AT_ONCE: u32 = 8;
+
+/// How much of the mesh a flood crosses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// The links between hubs, and the way to the nearest one. That costs a few percent of the whole.
+    Hubs,
+    Everywhere,
+}
 
 /// How far one flood has got here.
 #[derive(Debug)]
@@ -73,6 +88,8 @@ pub(crate) struct Search {
     pub wave: Wave,
     pub from: NodeId,
     pub hubs_only: bool,
+    /// Less than the seeker asked for, if the ration was used up.
+    pub reach: Reach,
     /// What has not been answered through this node.
     pub wanted: Vec<NodeId>,
 }
@@ -92,6 +109,11 @@ pub(crate) struct Floods {
     pub calls: BTreeMap<NodeId, Call>,
     /// For each call that was forgotten unanswered: when it was heard, and where it had reached.
     lapsed: BTreeMap<NodeId, (Instant, SmallVec<[NodeId; 4]>)>,
+    /// The answers to roll calls that are still to be passed on, and to whom.
+    answers: BTreeMap<NodeId, SmallVec<[NodeId; 4]>>,
+    answers_at: Instant,
+    /// When the searches that went everywhere from here will have been paid for.
+    wide_paid_at: Instant,
     forget_at: Option<Instant>,
     last_heard: Option<Instant>,
 }
@@ -111,9 +133,20 @@ impl Floods {
         }
         seek.wanted.truncate(MAX_ENTRIES);
         let Seek { id, hubs_only, age_ms, wanted } = seek;
-        self.searches.insert(id, Search { wave: Wave::new(from, age_ms, now), from, hubs_only, wanted });
+        // Seekers stop at half of this, so only those that begin together lose by it.
+        let is_wide = !hubs_only && self.wide_paid_at < now + 2 * MOST_WIDE_AT_ONCE * WIDE_SEARCH_EVERY;
+        if is_wide {
+            self.wide_paid_at = self.wide_paid_at.max(now) + WIDE_SEARCH_EVERY;
+        }
+        let reach = if is_wide { Reach::Everywhere } else { Reach::Hubs };
+        self.searches.insert(id, Search { wave: Wave::new(from, age_ms, now), from, hubs_only, reach, wanted });
         self.note_heard(now);
         true
+    }
+
+    /// Whether so many searches have lately gone everywhere that this node should not add to them.
+    pub fn is_loud(&self, now: Instant) -> bool {
+        self.wide_paid_at >= now + MOST_WIDE_AT_ONCE * WIDE_SEARCH_EVERY
     }
 
     /// Returns whether the call is new.
@@ -137,19 +170,48 @@ impl Floods {
         self.calls.contains_key(&destination) || self.lapsed.contains_key(&destination)
     }
 
-    /// Ends the calls for `destination`, and returns the neighbours that still wait for their answer.
-    pub fn answer_calls(&mut self, destination: NodeId) -> SmallVec<[NodeId; 4]> {
-        let mut waiting = SmallVec::new();
+    /// Ends the calls for `destination`, whose answer has come `from` a neighbour and is now owed to the others.
+    pub fn answer_calls(&mut self, destination: NodeId, from: NodeId, now: Instant) {
+        let mut waiting = self.answers.remove(&destination).unwrap_or_default();
         if let Some(call) = self.calls.get_mut(&destination).filter(|call| !call.is_answered) {
             call.is_answered = true;
-            waiting.clone_from(&call.wave.reached);
+            waiting.extend_from_slice(&call.wave.reached);
         }
-        for peer in self.lapsed.remove(&destination).into_iter().flat_map(|(_, reached)| reached) {
-            if !waiting.contains(&peer) {
-                waiting.push(peer);
+        waiting.extend(self.lapsed.remove(&destination).into_iter().flat_map(|(_, reached)| reached));
+        waiting.sort_unstable();
+        waiting.dedup();
+        waiting.retain(|peer| *peer != from);
+        if !waiting.is_empty() {
+            self.answers.insert(destination, waiting);
+            self.answers_at = self.answers_at.max(now);
+        }
+    }
+
+    /// The answers that are due, each with the neighbours that wait for it.
+    pub fn take_answers(&mut self, now: Instant) -> BTreeMap<NodeId, SmallVec<[NodeId; 4]>> {
+        if self.answers.is_empty() || now < self.answers_at {
+            return BTreeMap::new();
+        }
+        self.answers_at = now + ANSWERS_APART;
+        std::mem::take(&mut self.answers)
+    }
+
+    /// What is still worth saying of a record that has `waited` for a link.
+    ///
+    /// A flood whose age left that wait out would seem newer than its own echo, and go round for as long as queues last.
+    pub fn after_wait(&self, mut gossip: Gossip, waited: Duration) -> Option<Gossip> {
+        let age_ms = match &mut gossip {
+            Gossip::Seek(seek) => &mut seek.age_ms,
+            Gossip::RollCall { wanted: Nodes(wanted), age_ms } => {
+                wanted.retain(|destination| self.calls.get(destination).is_none_or(|call| !call.is_answered));
+                wanted.first()?;
+                age_ms
             }
-        }
-        waiting
+            _ => return Some(gossip),
+        };
+        let age = Duration::from_millis((*age_ms).into()) + waited;
+        *age_ms = age.as_millis() as u16;
+        (age < OLDEST).then_some(gossip)
     }
 
     pub fn any_stand(&self, now: Instant) -> bool {
@@ -165,7 +227,7 @@ impl Floods {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.forget_at
+        self.forget_at.into_iter().chain((!self.answers.is_empty()).then_some(self.answers_at)).min()
     }
 
     pub fn forget_old(&mut self, now: Instant) {

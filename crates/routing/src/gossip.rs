@@ -17,10 +17,9 @@ pub enum Gossip {
         hops_left: u8,
     },
     Seek(Seek),
-    /// The sender has a trail to `destination`. One that `answers` a search travels on toward its seeker.
-    Trail {
-        destination: NodeId,
-        cost: u32,
+    /// The sender has these trails. Those that are the answer to a search travel on toward its seeker.
+    Trails {
+        ways: Vec<Way>,
         answers: Option<SeekId>,
     },
     /// The sender has no trail to these.
@@ -36,10 +35,37 @@ wire_enum!(Gossip {
     1 => Retractions(destinations),
     2 => Refresh { destination, serial, hops_left },
     3 => Seek(seek),
-    4 => Trail { destination, cost, answers },
+    4 => Trails { ways, answers },
     5 => TrailsLost(destinations),
     6 => RollCall { wanted, age_ms },
 });
+
+impl Gossip {
+    /// Takes in the entries of `later` if one record can say both. Returns whether it did.
+    pub(crate) fn absorb(&mut self, later: &mut Self) -> bool {
+        fn append<T>(entries: &mut Vec<T>, more: &mut Vec<T>) -> bool {
+            let fits = entries.len() + more.len() <= MAX_ENTRIES;
+            if fits {
+                entries.append(more);
+            }
+            fits
+        }
+        match (self, later) {
+            (Self::TrailsLost(lost), Self::TrailsLost(more)) => append(lost, more),
+            (Self::Trails { ways, answers }, Self::Trails { ways: more, answers: also }) => {
+                answers == also && append(ways, more)
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Way {
+    pub destination: NodeId,
+    pub cost: u32,
+}
+wire_struct!(Way { destination, cost });
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Advert {

@@ -12,7 +12,7 @@ mod router;
 mod table;
 mod trails;
 
-pub use gossip::Gossip;
+pub use gossip::{Gossip, Way};
 pub use policy::{Appetite, Encounter, Policy, Profile, Scheme, Visit};
 pub use quests::Zeal;
 pub use router::{Hop, Router};

@@ -15,7 +15,7 @@ pub(crate) struct Trail {
     pub cost: u32,
     /// The neighbours that know of it, and so must hear when it breaks.
     pub told: SmallVec<[NodeId; 2]>,
-    learnt_at: Instant,
+    pub learnt_at: Instant,
 }
 
 #[derive(Debug)]

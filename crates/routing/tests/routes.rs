@@ -44,7 +44,7 @@ impl Mesh {
             router.settle(self.now);
         }
         for (&(from, to), queue) in &mut self.in_flight {
-            queue.extend(self.routers[from as usize].next_gossip(NodeId(to)));
+            queue.extend(self.routers[from as usize].next_gossip(NodeId(to), self.now));
             if let Some(gossip) = queue.pop_front_if(|_| delivers()) {
                 self.heard += 1;
                 self.routers[to as usize].hear(NodeId(from), gossip, self.now);
@@ -244,4 +244,78 @@ fn a_refresh_for_an_unknown_destination_leaves_nothing_to_remember() {
     let refresh = Gossip::Refresh { destination: NodeId(3), serial: Default::default(), hops_left: 1 };
     router.hear(peer, refresh, Instant::ZERO);
     assert!(router.take_talkative().is_empty());
+}
+
+/// A square of sensors, each linked to the eight around it, under a line of trucks that is numbered first.
+///
+/// Each truck touches every third sensor of one row in three, so some truck knows each sensor.
+fn field(side: u32) -> Mesh {
+    let trucks = side / 3;
+    let mut mesh = Mesh::new([vec![Role::Truck; trucks as usize], vec![Role::Sensor; (side * side) as usize]].concat());
+    let at = |row: u32, column: u32| trucks + row * side + column;
+    for (row, column) in (0..side).flat_map(|row| (0..side).map(move |column| (row, column))) {
+        let onward = [(row, column + 1), (row + 1, column.wrapping_sub(1)), (row + 1, column), (row + 1, column + 1)];
+        for (other_row, other_column) in onward.into_iter().filter(|&(row, column)| row < side && column < side) {
+            mesh.toggle(at(row, column), at(other_row, other_column), 8000);
+        }
+        if row % 3 == 1 && column % 3 == 1 {
+            mesh.toggle(row / 3, at(row, column), 8000);
+        }
+    }
+    (1..trucks).for_each(|truck| mesh.toggle(truck - 1, truck, 400));
+    mesh.run_for(3);
+    mesh
+}
+
+#[test]
+fn many_searches_at_once_do_not_each_cross_the_mesh() {
+    let mut mesh = field(18);
+    let (before, links) = (mesh.heard, mesh.in_flight.len() / 2);
+    let pairs = || (6..106).map(|seeker| (seeker, seeker + 220));
+    pairs().for_each(|(seeker, destination)| mesh.search(seeker, destination, false));
+    mesh.run_for(5);
+    assert!(pairs().all(|(seeker, destination)| mesh.leads(seeker, destination)));
+    assert!(mesh.heard - before < 40 * links, "{} records on {links} links", mesh.heard - before);
+}
+
+#[test]
+fn a_roll_call_that_the_hubs_can_answer_stays_among_them() {
+    let mut mesh = field(18);
+    let before = mesh.heard;
+    mesh.routers[6].seek(NodeId(320), false, Zeal::Patient, mesh.now);
+    mesh.run_for(60);
+    assert!(mesh.leads(6, 320));
+    assert!(mesh.heard - before < 30, "{} records", mesh.heard - before);
+}
+
+#[test]
+fn the_answers_to_many_calls_travel_together() {
+    let mut mesh = Mesh::new([vec![Role::Truck; 20], vec![Role::Sensor; 200]].concat());
+    (1..20).for_each(|truck| mesh.toggle(truck - 1, truck, 400));
+    (20..220).for_each(|sensor| mesh.routers[0].seek(NodeId(sensor), false, Zeal::Patient, Instant::ZERO));
+    mesh.run_for(15);
+    (20..220).for_each(|sensor| mesh.toggle(19, sensor, 8000));
+    mesh.run_for(1);
+    let before = mesh.heard;
+    mesh.run_for(5);
+    assert!((20..220).all(|sensor| mesh.leads(0, sensor)));
+    assert!(mesh.heard - before < 100, "{} records for 200 answers over 19 hops", mesh.heard - before);
+}
+
+#[test]
+fn a_flood_grows_old_while_it_waits_for_a_link() {
+    let sent_after = |seconds| {
+        let (peer, mut router) = (NodeId(2), Router::new(NodeId(1), Role::Truck, 0));
+        router.meet(peer, Role::Truck, 400);
+        router.next_advice(peer);
+        router.seek(NodeId(3), false, Zeal::Patient, Instant::ZERO);
+        let mut now = Instant::ZERO;
+        for _ in 0..2 {
+            now = router.deadline().unwrap();
+            router.handle_timeout(now, |_| true);
+        }
+        router.next_gossip(peer, now + Duration::from_secs(seconds))
+    };
+    assert!(matches!(sent_after(10), Some(Gossip::RollCall { age_ms: 10_000.., .. })));
+    assert_eq!(sent_after(30), None);
 }

@@ -26,11 +26,14 @@ impl Core {
     }
 
     /// For a hub, the depots of the islands that it touches, each with the neighbour that leads there.
+    ///
+    /// One that stays put needs none, since whoever passes those islands can reach the hub itself.
     pub(super) fn depots_in_reach(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         let is_way_in = |peer: &NodeId| {
             self.neighbours.get(peer).is_some_and(|one| one.role == Role::Sensor && one.cost <= DEAREST_LINK)
         };
-        let sensors = self.relay.partners.iter().filter(move |(peer, _)| is_way_in(peer) && self.scheme.uses_depots());
+        let uses_depots = self.scheme.uses_depots() && self.scheme.is_roaming(self.now());
+        let sensors = self.relay.partners.iter().filter(move |(peer, _)| uses_depots && is_way_in(peer));
         sensors.filter_map(move |(&peer, partner)| {
             let depot = partner.island?;
             Some((depot, self.router.route(depot).map(|hop| hop.via).filter(is_way_in).unwrap_or(peer)))

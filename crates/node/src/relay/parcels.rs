@@ -9,13 +9,14 @@ use embermesh_link::Lane;
 
 use super::bulletins::Bulletin;
 use super::manifests::{Cargo, Claim, Manifest};
+use super::send::run_bytes;
 use super::summary::{Bloom, Key};
 use super::swaps::PASS_ON_WITHIN;
 use super::wishes::chase_limit;
 use crate::core::Core;
 use crate::wire::{Purpose, Record, RunReader, SharedNotice, Terms};
 
-const PARCEL_BYTES: u64 = 4 << 10;
+const MOST_PARCEL_BYTES: u64 = 4 << 10;
 pub(super) const MOST_HOPS: usize = 12;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +28,11 @@ pub struct Parcel {
 wire_struct!(Parcel { way, contents });
 
 impl Parcel {
+    #[cfg(test)]
+    pub fn empty() -> Self {
+        Self { way: Vec::new(), contents: Contents::Pieces { takers_ms: 0, transit_ms: 0, runs: Vec::new() } }
+    }
+
     pub fn notice(&self) -> Option<&SharedNotice> {
         if let Contents::Notice { notice, .. } = &self.contents { Some(notice) } else { None }
     }
@@ -84,13 +90,16 @@ impl Core {
 
     /// Sends copies in as few parcels as they fit in.
     pub(super) fn send_copies(&mut self, partner: NodeId, copies: Vec<(FlowId, Ranges)>) {
+        // Nothing can pass a parcel that has begun, so on a slow link it is as short as a run.
+        let first_hop = self.relay.partners.get(&partner).and_then(|partner| self.neighbours.get(partner.way.get(1)?));
+        let most_bytes = first_hop.map_or(MOST_PARCEL_BYTES, |hop| run_bytes(hop).min(MOST_PARCEL_BYTES));
         let mut parcels: Vec<Vec<(FlowId, Ranges)>> = Vec::new();
         // As if a full parcel came before, so that the first piece opens one.
-        let mut bytes = PARCEL_BYTES;
+        let mut bytes = most_bytes;
         for (id, pieces) in copies {
             for held in self.flows.get(&id).into_iter().flat_map(|flow| flow.among(&pieces)) {
                 bytes += u64::from(held.bytes);
-                if bytes > PARCEL_BYTES {
+                if bytes > most_bytes {
                     bytes = held.bytes.into();
                     parcels.push(Vec::new());
                 }

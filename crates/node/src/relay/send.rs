@@ -9,7 +9,7 @@ use super::outlook::{Outlook, Step};
 use super::plan::may_split;
 use crate::core::Core;
 use crate::flow::Flow;
-use crate::neighbour::{Errand, Tier};
+use crate::neighbour::{Errand, Neighbour, Tier};
 use crate::piece::{NO_SHARE, Travel};
 use crate::wire::{MOST_RANGES, Offer, Purpose, Record, RunHeader, RunWriter, Terms};
 
@@ -53,11 +53,9 @@ impl Core {
         {
             self.take_turn(peer, tier, id, out);
         }
-        if out.len() == start
-            && lane == Lane::Urgent
-            && let Some(gossip) = self.router.next_gossip(peer)
-        {
-            Record::Gossip(gossip).encode(out);
+        if out.len() == start && lane == Lane::Urgent {
+            let gossip = self.router.next_gossip(peer, self.clock.now()).map(Record::Gossip);
+            gossip.or_else(|| self.neighbours.get_mut(&peer)?.next_urgent_parcel()).inspect(|last| last.encode(out));
         }
     }
 
@@ -84,7 +82,7 @@ impl Core {
             Errand::Send if tier == Tier::Bulk => {
                 neighbour.bytes_in(FILE_RUN_AIRTIME).clamp(LEAST_RUN_BYTES, MOST_RUN_BYTES)
             }
-            Errand::Send => neighbour.bytes_in(RUN_AIRTIME).clamp(LEAST_RUN_BYTES, MOST_RUN_BYTES),
+            Errand::Send => run_bytes(neighbour),
             Errand::Offer => neighbour.bytes_in(OFFER_AIRTIME).clamp(LEAST_OFFER_BYTES, MOST_OFFER_BYTES),
         };
         let (pieces, bytes) = self.portion(flow, &step, most_bytes);
@@ -186,6 +184,10 @@ impl Core {
         self.lose_to_damage(id, &unreadable);
         Some(withheld.union(&unreadable))
     }
+}
+
+pub(super) fn run_bytes(neighbour: &Neighbour) -> u64 {
+    neighbour.bytes_in(RUN_AIRTIME).clamp(LEAST_RUN_BYTES, MOST_RUN_BYTES)
 }
 
 /// Schemes without a bound never reach the value that means no share.

@@ -3,7 +3,7 @@
 use embermesh_bundle::Class::{Bulk, Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
-use embermesh_routing::Gossip;
+use embermesh_routing::{Gossip, Way};
 
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::{Conduct, Voice, black_hole, numbers};
@@ -94,7 +94,10 @@ fn one_that_claims_a_trail_to_a_device() {
             Record::Gossip(Gossip::Seek(seek)) => Some(seek.id),
             _ => return voice.swallow(from, record, pieces),
         };
-        voice.say(from, &Record::Gossip(Gossip::Trail { destination: NodeId(4), cost: 0, answers }));
+        voice.say(
+            from,
+            &Record::Gossip(Gossip::Trails { ways: vec![Way { destination: NodeId(4), cost: 0 }], answers }),
+        );
     });
     mesh.run_for(30);
     let id = mesh.send(1, 4, Task, b"land");

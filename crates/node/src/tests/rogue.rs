@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use embermesh_bundle::{FlowId, MessageId, NodeId, Now, Ranges, Reader, Role, Wire};
+use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Now, Ranges, Reader, Role, Wire};
 use embermesh_link::{Event, Lane, Link, Outbound, Transmit};
 use embermesh_routing::Router;
 use embermesh_trust::Credentials;
@@ -75,7 +75,7 @@ impl Voice {
     pub fn claim_route(&mut self, to: NodeId, node: NodeId, role: Role) {
         let mut router = Router::new(node, role, 0);
         router.meet(to, Role::Sensor, 0);
-        self.say(to, &Record::Gossip(router.next_gossip(to).unwrap()));
+        self.say(to, &Record::Gossip(router.next_gossip(to, Instant::ZERO).unwrap()));
     }
 
     /// Wants whatever is offered and signals custody of whatever is sent, as an honest node does.

@@ -6,13 +6,15 @@ use embermesh_bundle::{Instant, NodeId, Role, Wire};
 
 use super::outlets::Outlet;
 use super::{Neighbour, Router};
-use crate::floods::{Call, Wave};
+use crate::floods::{Call, Reach, Wave};
 use crate::gossip::{Gossip, MAX_ENTRIES, Nodes, Seek, SeekId};
 use crate::quests::{Stage, Zeal};
 use crate::table::Kind;
 
 /// A roll call waits this long at each hop. Calls merge meanwhile, and an answer catches up with its call.
 const HOLD: Duration = Duration::from_millis(80);
+/// A roll call keeps to the hubs until it is this old. If they can answer, the sensors hear neither call nor answer.
+const HUBS_FIRST: Duration = Duration::from_millis(2000);
 /// Calls whose ages are this close go in one record.
 const SAME_AGE_WITHIN: Duration = Duration::from_secs(1);
 /// Floods get one part in this many of a link's time. Without a limit, a mesh that they slow down loses routes and
@@ -66,14 +68,16 @@ impl Router {
         let is_marooned = self.role == Role::Sensor
             && self.hubs().next().is_none()
             && (1..Kind::Sensor.places()).contains(&self.island().count());
+        let is_loud = self.floods.is_loud(now);
         for (stage, destination) in self.quests.take_due(now, still_wanted) {
             match stage {
+                Stage::Everywhere if is_loud => self.call(destination, self.me, 0, now),
                 Stage::RollCall if is_marooned => {}
                 Stage::AmongHubs => among_hubs.push(destination),
                 Stage::Everywhere => everywhere.push(destination),
                 Stage::RollCall if self.route(destination).is_none() => self.call(destination, self.me, 0, now),
                 // The quest is for a better route, and a roll call would be content with any.
-                Stage::RollCall if may_doubt => {
+                Stage::RollCall if may_doubt && !is_loud => {
                     self.next_doubt_at = now + DOUBTS_APART;
                     everywhere.push(destination);
                 }
@@ -92,7 +96,7 @@ impl Router {
     pub(super) fn hear_seek(&mut self, from: NodeId, seek: Seek, now: Instant) {
         let id = seek.id;
         if self.floods.admit_search(seek, from, now) {
-            self.spread_search(id, &self.outlets(), now);
+            self.spread_search(id, &self.outlets(self.floods.searches[&id].reach), now);
         }
     }
 
@@ -107,19 +111,31 @@ impl Router {
     /// Has the floods that stand here looked at again, since a neighbour or a route has changed.
     pub(super) fn review_floods(&mut self, now: Instant) {
         if self.floods.any_stand(now) {
-            self.spread_at.get_or_insert(now + HOLD);
+            self.spread_by(now + HOLD);
         }
     }
 
     pub(super) fn spread_floods(&mut self, now: Instant) {
-        let outlets = self.outlets();
-        for outlet in &outlets {
-            while self.spread_calls(outlet, now).is_some() {}
+        let [to_hubs, everywhere] = [Reach::Hubs, Reach::Everywhere].map(|reach| self.outlets(reach));
+        let wait = if to_hubs.is_empty() { Duration::ZERO } else { HUBS_FIRST };
+        for (outlets, least_age) in [(&to_hubs, Duration::ZERO), (&everywhere, wait)] {
+            for outlet in outlets {
+                while self.spread_calls(outlet, least_age, now).is_some() {}
+            }
+        }
+        let open = self.floods.calls.values().filter(|call| !call.is_answered);
+        let oldest_waiting = open.map(|call| call.wave.age(now)).filter(|&age| age < wait).max();
+        if let Some(age) = oldest_waiting {
+            self.spread_by(now + (wait - age).max(HOLD));
         }
         let standing = self.floods.searches.iter().filter(|(_, search)| search.wave.stands(now));
-        for id in standing.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.spread_search(id, &outlets, now);
+        for (id, reach) in standing.map(|(&id, search)| (id, search.reach)).collect::<Vec<_>>() {
+            self.spread_search(id, if reach == Reach::Hubs { &to_hubs } else { &everywhere }, now);
         }
+    }
+
+    fn spread_by(&mut self, at: Instant) {
+        self.spread_at = Some(self.spread_at.map_or(at, |planned| planned.min(at)));
     }
 
     fn call(&mut self, destination: NodeId, from: NodeId, age_ms: u16, now: Instant) {
@@ -137,8 +153,10 @@ impl Router {
     }
 
     /// Sends one record of calls, if any are due and the link can take it.
-    fn spread_calls(&mut self, outlet: &Outlet, now: Instant) -> Option<()> {
-        let is_due = |call: &Call| !call.is_answered && outlet.awaits(&call.wave, call.is_unheard, now);
+    fn spread_calls(&mut self, outlet: &Outlet, least_age: Duration, now: Instant) -> Option<()> {
+        let is_due = |call: &Call| {
+            !call.is_answered && call.wave.age(now) >= least_age && outlet.awaits(&call.wave, call.is_unheard, now)
+        };
         let age = self.floods.calls.values().filter(|call| is_due(call)).map(|call| call.wave.age(now)).min()?;
         if !self.may_flood(outlet.peer, now) {
             return None;
@@ -167,7 +185,7 @@ impl Router {
             return None;
         }
         self.floods.searches.get_mut(&id)?.wanted.clone_from(&wanted);
-        for outlet in outlets.iter().filter(|outlet| (outlet.is_hub || !hubs_only) && outlet.peer != id.seeker) {
+        for outlet in outlets.iter().filter(|outlet| outlet.peer != id.seeker) {
             if outlet.awaits(&self.floods.searches.get(&id)?.wave, true, now) && self.may_flood(outlet.peer, now) {
                 let wave = &mut self.floods.searches.get_mut(&id)?.wave;
                 wave.reached.push(outlet.peer);

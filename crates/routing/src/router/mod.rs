@@ -12,7 +12,7 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
 use crate::floods::Floods;
-use crate::gossip::{Distance, Gossip, Serial};
+use crate::gossip::{Distance, Gossip, Serial, Way};
 use crate::gradient::Candidate;
 use crate::quests::Quests;
 use crate::table::{Kind, Table};
@@ -48,8 +48,8 @@ struct Neighbour {
     stale: BTreeSet<NodeId>,
     /// Retractions and refreshes.
     advice: VecDeque<Gossip>,
-    /// Floods and trails.
-    queue: VecDeque<Gossip>,
+    /// Floods and trails, each with when it was queued.
+    queue: VecDeque<(Instant, Gossip)>,
 }
 
 /// One node's view of the paths that exist now.
@@ -215,8 +215,10 @@ impl Router {
             }
             Gossip::Seek(seek) => self.hear_seek(from, seek, now),
             Gossip::RollCall { wanted, age_ms } => self.hear_call(from, wanted, age_ms, now),
-            Gossip::Trail { destination, cost, answers } => {
-                self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, answers, now);
+            Gossip::Trails { ways, answers } => {
+                for Way { destination, cost } in ways {
+                    self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, answers, now);
+                }
             }
             Gossip::TrailsLost(destinations) => {
                 for destination in destinations {
@@ -242,6 +244,7 @@ impl Router {
         if self.spread_at.take_if(|at| *at <= now).is_some() {
             self.spread_floods(now);
         }
+        self.pass_answers(now);
     }
 
     /// Destinations whose next hops have changed.
@@ -255,17 +258,25 @@ impl Router {
     }
 
     /// Any gossip at all. Floods and trails come in bursts, so they should wait for urgent messages.
-    pub fn next_gossip(&mut self, peer: NodeId) -> Option<Gossip> {
-        self.next_advice(peer).or_else(|| self.neighbours.get_mut(&peer)?.queue.pop_front())
+    pub fn next_gossip(&mut self, peer: NodeId, now: Instant) -> Option<Gossip> {
+        self.next_advice(peer).or_else(|| {
+            let queue = &mut self.neighbours.get_mut(&peer)?.queue;
+            std::iter::from_fn(|| queue.pop_front()).find_map(|(at, gossip)| self.floods.after_wait(gossip, now - at))
+        })
     }
 
-    fn say(&mut self, peer: NodeId, gossip: Gossip) {
-        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        let queue = if matches!(gossip, Gossip::Refresh { .. }) { &mut neighbour.advice } else { &mut neighbour.queue };
-        if queue.len() < MOST_QUEUED_GOSSIP {
-            queue.push_back(gossip);
-            self.talkative.insert(peer);
+    fn say(&mut self, peer: NodeId, mut gossip: Gossip) {
+        let Some(Neighbour { advice, queue, .. }) = self.neighbours.get_mut(&peer) else { return };
+        if matches!(gossip, Gossip::Refresh { .. }) {
+            if advice.len() < MOST_QUEUED_GOSSIP {
+                advice.push_back(gossip);
+            }
+        } else if !queue.back_mut().is_some_and(|(_, last)| last.absorb(&mut gossip))
+            && queue.len() < MOST_QUEUED_GOSSIP
+        {
+            queue.push_back((self.now, gossip));
         }
+        self.talkative.insert(peer);
     }
 }
 

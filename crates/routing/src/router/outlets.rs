@@ -7,13 +7,12 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use smallvec::SmallVec;
 
 use super::Router;
-use crate::floods::Wave;
+use crate::floods::{Reach, Wave};
 use crate::table::Kind;
 
 /// A neighbour that a flood must go to, unless it has reached one that leads to the same place.
 pub(super) struct Outlet {
     pub peer: NodeId,
-    pub is_hub: bool,
     met_at: Instant,
     same_island: SmallVec<[NodeId; 4]>,
 }
@@ -27,16 +26,24 @@ impl Outlet {
 }
 
 impl Router {
-    pub(super) fn outlets(&self) -> Vec<Outlet> {
-        let doors = if self.role == Role::Sensor { SmallVec::new() } else { self.doors() };
+    pub(super) fn outlets(&self, reach: Reach) -> Vec<Outlet> {
+        let is_sensor = self.role == Role::Sensor;
+        let doors = match (reach, is_sensor) {
+            (Reach::Hubs, true) => {
+                self.hubs().map(|(_, hop)| hop).min_by_key(|hop| hop.cost).map(|hop| hop.via).into_iter().collect()
+            }
+            (Reach::Everywhere, false) => self.doors(),
+            _ => SmallVec::new(),
+        };
         let outlets = self.neighbours.iter().filter_map(|(&peer, neighbour)| {
             let is_hub = neighbour.role != Role::Sensor;
-            let is_outlet = match self.role {
-                Role::Sensor => !(is_hub && self.defers_for(peer, neighbour.cost)),
-                _ => is_hub || doors.contains(&peer),
+            let is_outlet = match (reach, is_sensor) {
+                (Reach::Everywhere, true) => !(is_hub && self.defers_for(peer, neighbour.cost)),
+                (_, false) if is_hub => true,
+                _ => doors.contains(&peer),
             };
             let same_island = || self.ways_into_island(peer).collect();
-            is_outlet.then(|| Outlet { peer, is_hub, met_at: neighbour.met_at, same_island: same_island() })
+            is_outlet.then(|| Outlet { peer, met_at: neighbour.met_at, same_island: same_island() })
         });
         outlets.collect()
     }

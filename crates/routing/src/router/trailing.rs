@@ -3,7 +3,7 @@
 use embermesh_bundle::{Instant, NodeId};
 
 use super::{Hop, Router};
-use crate::gossip::{Gossip, MAX_ENTRIES, SeekId};
+use crate::gossip::{Gossip, SeekId, Way};
 
 impl Router {
     /// Something from `source` is going to `next`, which can then learn the way back.
@@ -14,7 +14,7 @@ impl Router {
             self.trails.tell(source, next).then(|| self.trails.get(source).map_or(0, |trail| trail.cost))
         };
         if let Some(cost) = cost {
-            self.say(next, Gossip::Trail { destination: source, cost, answers: None });
+            self.say(next, Gossip::Trails { ways: vec![Way { destination: source, cost }], answers: None });
         }
     }
 
@@ -40,7 +40,7 @@ impl Router {
             }
             _ => return false,
         };
-        self.say(asker, Gossip::Trail { destination, cost, answers });
+        self.say(asker, Gossip::Trails { ways: vec![Way { destination, cost }], answers });
         true
     }
 
@@ -49,40 +49,53 @@ impl Router {
         if destination == self.me || (!was_asked_for && self.trails.is_full()) {
             return;
         }
-        let search = answers.and_then(|id| self.floods.searches.get_mut(&id));
-        let back = search.map(|search| {
-            search.wanted.retain(|&wanted| wanted != destination);
-            search.from
+        let search = answers.and_then(|id| self.floods.searches.get_mut(&id)).map(|search| {
+            let is_first = search.wanted.extract_if(.., |wanted| *wanted == destination).count() > 0;
+            (search.from, search.wave.age(now), is_first)
         });
-        if back.is_some() && self.trails.get(destination).map(|trail| trail.via) == back {
-            // The search came from there, so that way leads nowhere.
+        if let Some((back, age, _)) = search
+            && self.trails.get(destination).is_some_and(|trail| trail.via == back && now - trail.learnt_at >= age)
+        {
+            // The search came from there, and began later than the trail, so that way leads nowhere.
             self.drop_trail(destination);
         }
-        self.learn_trail(destination, hop, now);
-        if let Some(back) = back {
+        let is_better = self.learn_trail(destination, hop, now);
+        if let Some((back, _, is_first)) = search
+            && (is_first || is_better)
+        {
             self.answer(back, destination, answers, now);
         }
-        // Nobody knows who made a roll call, so its answer goes wherever it went, and overtakes it.
-        let mut told = Vec::new();
-        for peer in self.floods.answer_calls(destination) {
-            if peer != hop.via && self.ways_into_island(peer).all(|one| !told.contains(&one)) {
-                self.answer(peer, destination, None, now);
-                told.push(peer);
+        self.floods.answer_calls(destination, hop.via, now);
+    }
+
+    /// Nobody knows who made a roll call, so its answer goes wherever it went, and overtakes it.
+    pub(super) fn pass_answers(&mut self, now: Instant) {
+        for (destination, waiting) in self.floods.take_answers(now) {
+            let mut told = Vec::new();
+            for peer in waiting {
+                if self.ways_into_island(peer).all(|one| !told.contains(&one))
+                    && self.answer(peer, destination, None, now)
+                {
+                    told.push(peer);
+                }
             }
         }
     }
 
-    fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) {
+    /// Returns whether it is better than any that was known.
+    fn learn_trail(&mut self, destination: NodeId, hop: Hop, now: Instant) -> bool {
         if self.trails.is_full()
             && self.trails.get(destination).is_none()
             && let Some(oldest) = self.trails.oldest()
         {
             self.drop_trail(oldest);
         }
-        if self.trails.learn(destination, hop.via, hop.cost, now) {
+        let is_better = self.trails.learn(destination, hop.via, hop.cost, now);
+        if is_better {
             self.quests.end(destination);
             self.changed.insert(destination);
         }
+        is_better
     }
 
     /// If the trail to `destination` has broken, by when a search should have mended it. That may be past.
@@ -97,10 +110,7 @@ impl Router {
 
     pub(super) fn drop_trail(&mut self, destination: NodeId) {
         for peer in self.trails.remove(destination).into_iter().flat_map(|trail| trail.told) {
-            match self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.queue.back_mut()) {
-                Some(Gossip::TrailsLost(others)) if others.len() < MAX_ENTRIES => others.push(destination),
-                _ => self.say(peer, Gossip::TrailsLost(vec![destination])),
-            }
+            self.say(peer, Gossip::TrailsLost(vec![destination]));
         }
         self.changed.insert(destination);
     }
