@@ -93,3 +93,6 @@ The position is then past the entry, so every disk from before it shows as old, 
 `expired` at once, which clears the copies. The source believes that only after the lifetime, and before it asks. That also covers a
 source that has forgotten its own cancellation. An answer can now leave messages open, so the source asks again at once only if
 what it awaits has changed.
+
+That alone broke seed 8527239: a task that was issued while the clock was a guess passed its predecessor in doubt just before the question
+came. The question now [clears such a doubt](needless-doubt.md), so the outcome no longer depends on which comes first.

@@ -91,3 +91,15 @@ fn a_node_with_nothing_to_store_writes_the_time_down_ever_more_seldom() {
     });
     assert!(syncs[0] < 120 && (1..15).contains(&syncs[1]), "{syncs:?}");
 }
+
+#[test]
+fn a_task_that_was_passed_in_doubt_on_its_successors_guess_is_reported_expired() {
+    let mut mesh = after_a_loss();
+    let missing = mesh.task(1, 2, 20.0);
+    mesh.run_for(5.0);
+    mesh.act(1, POWER_CUT);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.run_for(60.0);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(missing)), (vec![next], vec![Overdue, Expired]));
+}
