@@ -79,7 +79,7 @@ delivery that the position had recalled.
 **Both disks, for all messages.** The argument above holds once the position is counted in. Any subset of the last 55
 minutes' keyed messages may have been delivered, and each retry must be told apart, so the position would need at least a
 bit for each of them. A position of fixed size can cover only a fixed number. It also fails if the application loses its
-position with the disk.
+position with the disk. Seed 6304337 delivers a reading twice in this way.
 
 **Small readings whose reply is lost after the node has sent it.** The node cannot know which those are, so the
 destination would need a mark for every reading of the last hour: 480,000 for the fleet. That is possible, and I did not pay for it.

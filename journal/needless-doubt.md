@@ -42,6 +42,9 @@ the question names that task's start. The device now keeps a copy whose age is a
 Only the sum of its two times off is confirmed, and the loss lies between them, so neither counts toward the time since the loss. The
 jump that it saw would rule out all but one division of the sum. I did not use that, because the same lower bound deletes messages. The answer is `in_doubt`, which is true.
 
+**6306541.** The two clocks are 30 s wrong in opposite directions and are set right as the issuer restarts, so a task from 45 s after the loss is put in doubt.
+It failed before these changes too, and was shrunk but not traced.
+
 **7038755.** A source starts on an empty disk, accepts a reading, and crashes before its application has read the reports. The position that
 it is then shown comes from before the loss. Now take a copy of that same disk, let the node run on until the application has a final report, and restore
 the copy. The disk is the same, and the position again names a start that it has never heard of. `overdue` is due in the first run, and takes
