@@ -19,6 +19,7 @@ from .record import Recorder, now
 
 ROUND_S = 75
 DAY_S = 86_400
+RESTARTS = DISK_LOSSES | {"kill"}
 
 
 @dataclass(frozen=True)
@@ -90,9 +91,13 @@ class Machine:
             time.sleep(max(0, began + step.at_s - now()))
             start = now()
             self._suffer(step)
+            # A node that is started first could answer before its fault has ended.
+            end = now()
+            if step.fault in RESTARTS:
+                self._process = self._start()
             since = self._copied_at if step.fault == "rollback" else 0
             self._recorder.note(
-                "fault", self._node, what=step.fault, start=start, since=since
+                "fault", self._node, what=step.fault, start=start, t=end, since=since
             )
 
     def kill(self) -> None:
@@ -125,7 +130,6 @@ class Machine:
                 self.kill()
                 self._change_disk(step.fault)
                 time.sleep(step.for_s)
-                self._process = self._start()
 
     def _change_disk(self, fault: str) -> None:
         match fault:

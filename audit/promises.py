@@ -171,7 +171,8 @@ def reports_are_true(history: History) -> Findings:
         ended = min(story.when("skipped"), story.reported("expired"))
         if ended < story.earliest_end - SLACK_S and not may_end_early(history, story):
             yield "expired early", story
-        if story.reported("overdue") < _overdue_from(story) - SLACK_S:
+        overdue = story.reported("overdue")
+        if overdue < _earliest_end(story, overdue) - SLACK_S:
             yield "overdue early", story
         # The read that got it began after its lifetime, so no delay explains it.
         if any(each.get("asked", 0) > story.latest_end for each in story.events):
@@ -189,10 +190,10 @@ def reports_are_true(history: History) -> Findings:
                 yield "wrong result", story
 
 
-def _overdue_from(story: Story) -> float:
+def _earliest_end(story: Story, seen_from: float) -> float:
     """A retry of a try that was skipped ends when that one was cancelled or ran out."""
     first = story.earlier_try
-    if first and first.skipped < story.reported("overdue"):
+    if first and first.skipped < seen_from:
         return min(story.earliest_end, first.earliest_end)
     return story.earliest_end
 
@@ -230,7 +231,8 @@ def reports_come(history: History) -> Findings:
         if history.source_forgot(story):
             continue
         final = story.reported("delivered", "expired")
-        if story.earliest_end < min(history.ended, history.settled(story) + SLACK_S):
+        end = _earliest_end(story, story.reported("in_doubt"))
+        if end < min(history.ended, history.settled(story) + SLACK_S):
             # A doubt that outlasts its message's lifetime is never settled.
             final = min(final, story.reported("in_doubt"))
         if story.delivered == inf:

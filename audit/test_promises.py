@@ -216,13 +216,15 @@ class Checks(unittest.TestCase):
         self.assertEqual(findings([*retry, expired], [FIRST, RECEIPT]), set())
         self.assertEqual(findings(retry, [FIRST, RECEIPT]), {"no final expiry report"})
 
-    def test_a_retry_is_overdue_early_unless_its_first_try_was_cancelled_and_skipped(
+    def test_a_retry_ends_early_only_if_its_first_try_was_cancelled_and_skipped(
         self,
     ) -> None:
         retry = [
             fault("wipe", POST, 20, 21),
             event(42, "accepted", POST, key="first", id="retry", tried=42),
+            event(42.5, "skipped", SENSOR, id="retry"),
             report(43, "retry", "overdue"),
+            report(43, "retry", "in_doubt"),
         ]
         cancel = event(9, "cancel", POST, id="first")
         skipped = event(16, "skipped", SENSOR, id="first")
@@ -233,6 +235,7 @@ class Checks(unittest.TestCase):
         ):
             found = findings([*retry, *more], [FIRST, RECEIPT])
             self.assertEqual("overdue early" in found, is_early)
+            self.assertEqual("no final expiry report" in found, is_early)
 
     def test_an_old_disk_that_still_has_the_task_excuses_no_receipt(self) -> None:
         rollback = fault("rollback", POST, 40, 41)
