@@ -292,3 +292,14 @@ failed together. Each cause but the last was staged in `slow_recovery`, where it
 | 3 | A task with an hour to live was skipped after the application asked for it. | The next number was a retry, which took its first try's `delivered` out of turn. That looked like a later task having run. | The ledger remembers such retries. It does so in memory, so a restart in between still skips the task, and reports that truly. |
 | 2 | An issuer's new tasks waited behind a gap to the end of the run. | The first listed a task from the issuer's old disk, which the device's lost disk had run. A relay's notice then settled that one, and the issuer says so only when a task is reported in doubt, which a new one is not. | A device that waits for a task that its lost disk may have run tells the issuer, after 5 s and at doubling waits. Reusing the request for a voucher lost: its answer is about the wrong flow, and is asked for only once. |
 | 3 | The retry of a cancelled task was `overdue` an hour early. | The check was wrong. It let the first id be overdue from its cancellation, and the retry be skipped with it, but not be overdue. | The check dates a retry's end from a first try that was skipped. |
+
+To bring this about at will, six audits were then pinned to each core. Before the fixes, 12 runs of 12 failed. After them, three more
+causes showed in some 240 runs, half of them pinned.
+
+| runs | what happened | cause | fix |
+| --- | --- | --- | --- |
+| 1 | An issuer on an old disk kept a task that had run, for its whole lifetime. | It had since told its wiped device that the task was settled. The device recorded a doubt with no message, which nobody could settle. | The device raises the flow's floor over such tasks, when nothing open lies below them. |
+| 2 | A neighbour of the source kept readings that had been settled. | A queued notice was replaced by the next for its flow, though an answer speaks only of some pieces. The records show the effect only; the cause was staged in the node's `chains` tests. | The earlier notice goes too if it tells more. Slow probes from the middle of a chain were built first and dropped: they need a route, which a mirror may lack, and cost heal-narrow 0.3% more air. |
+| 2 | The checks misread a retry's last `in_doubt`, and a task that was accepted just as its issuer came back. | The first is the wrong check above, in a second place. In the second, the fault's end was noted after the node had been started. | Both are corrected in the audit. |
+
+Four pinned runs also saw `overdue` 4 to 6 s late. In the three that were examined, calls to nodes were taking up to 18 s at that moment. The limit was left as it is.

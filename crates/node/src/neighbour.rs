@@ -128,9 +128,13 @@ impl Neighbour {
         }
     }
 
-    /// A later notice replaces one that has not gone yet.
+    /// A later notice replaces one that has not gone yet, unless it leaves something out, as an answer or another disk's may.
     pub fn queue_notice(&mut self, notice: SharedNotice) {
-        self.notices[lane_of(notice.0.flow.class) as usize].insert(notice.0.flow, notice);
+        let lane = lane_of(notice.0.flow.class);
+        let earlier = self.notices[lane as usize].insert(notice.0.flow, notice.clone());
+        if let Some(earlier) = earlier.filter(|earlier| earlier.0.tally.tells_more_than(&notice.0.tally)) {
+            self.queue(lane, Record::Notice(earlier));
+        }
     }
 
     /// Notices go first, so that an answer that rests on one finds it already applied.

@@ -1,12 +1,16 @@
 //! Whatever bug breaks a chain of holders, a probe finds the break.
 
+use std::sync::Arc;
+
 use embermesh_bundle::Class::Reading;
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 
 use super::mesh::Mesh;
 use crate::flow::Flow;
+use crate::tally::Tally;
 use crate::vault::Vault;
+use crate::wire::SharedNotice;
 
 /// A reading goes from sensor 4 through sensor 3 to truck 2, where `damage` is done before the post appears.
 #[track_caller]
@@ -32,4 +36,20 @@ fn one_whose_last_holder_has_lost_the_piece() {
 #[test]
 fn one_whose_last_two_holders_wait_for_each_other() {
     is_mended(|flow, _| flow.deal(NodeId(3), 0).shadows = flow.held.clone());
+}
+
+/// An answer to a source speaks only of the pieces that were asked about.
+#[test]
+fn a_mirror_hears_each_of_two_answers_that_its_source_takes_in_at_once() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+    let ids = [b"one", b"two"].map(|body| mesh.send(2, 1, Reading, body));
+    mesh.run_for(30);
+    assert!(ids.iter().all(|&id| mesh.owes(3, id)));
+    for id in ids {
+        let tally = Tally { delivered: (id.seq..id.seq + 1).into(), ..Tally::default() };
+        let notice = mesh.core(1).keyring.sign_notice(id.flow, tally);
+        mesh.core(2).hear_outcomes(SharedNotice(Arc::new(notice)));
+    }
+    mesh.run_for(30);
+    assert_eq!((mesh.core(2).holdings(), mesh.core(3).holdings()), (vec![], vec![]));
 }
