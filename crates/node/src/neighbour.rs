@@ -66,7 +66,7 @@ pub struct Neighbour {
     /// Copies of urgent pieces, which wait for those that have a route, and for the gossip that finds one.
     urgent_parcels: VecDeque<Record>,
     notices: [BTreeMap<FlowId, SharedNotice>; 2],
-    rotas: [Rota; 4],
+    rotas: [Rota; 5],
     /// The `spent` of the tier that was last served. One that was idle resumes from here.
     pace: u64,
     spell: Option<Spell>,

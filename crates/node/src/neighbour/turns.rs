@@ -16,6 +16,8 @@ const URGENT_ALONE_FOR: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tier {
     Urgent,
+    /// Copies of urgent pieces that have no route.
+    Spare,
     Fresh,
     Backlog,
     Bulk,
@@ -23,7 +25,7 @@ pub enum Tier {
 
 impl Tier {
     /// The tiers that share the normal lane.
-    const SHARED: [Self; 3] = [Self::Fresh, Self::Backlog, Self::Bulk];
+    pub const SHARED: [Self; 3] = [Self::Fresh, Self::Backlog, Self::Bulk];
 
     pub fn of(class: Class) -> &'static [Self] {
         match class {
@@ -34,13 +36,13 @@ impl Tier {
     }
 
     pub fn lane(self) -> Lane {
-        if self == Self::Urgent { Lane::Urgent } else { Lane::Normal }
+        if matches!(self, Self::Urgent | Self::Spare) { Lane::Urgent } else { Lane::Normal }
     }
 
     /// When all are busy, each gets air in inverse proportion to this, so that none starves.
     fn price(self) -> u64 {
         match self {
-            Self::Urgent | Self::Fresh => 1,
+            Self::Urgent | Self::Spare | Self::Fresh => 1,
             Self::Backlog => 4,
             Self::Bulk => 32,
         }
@@ -80,7 +82,7 @@ impl Rota {
     }
 }
 
-/// A time in which the urgent tier always had something waiting.
+/// A time in which the urgent lane always had something waiting.
 #[derive(Debug)]
 pub(super) struct Spell {
     began_at: Instant,
@@ -93,7 +95,7 @@ pub(super) struct Spell {
 impl Neighbour {
     /// Returns whether the flow was not yet waiting for this turn.
     pub fn enlist(&mut self, tier: Tier, errand: Errand, flow: FlowId, now: Instant) -> bool {
-        if tier == Tier::Urgent {
+        if tier.lane() == Lane::Urgent {
             let going_on = self.spell.take().filter(|spell| spell.ended_at.is_none_or(|at| at == now));
             let (began_at, owed_bytes) = going_on.map_or((now, 0), |spell| (spell.began_at, spell.owed_bytes));
             self.spell = Some(Spell { began_at, ended_at: None, owed_bytes });
@@ -105,11 +107,11 @@ impl Neighbour {
         rota.by_errand[errand as usize].flows.insert(flow)
     }
 
-    /// Takes the flow whose turn it is off its rota. It is enlisted again if it has more.
-    pub fn next_turn(&mut self, lane: Lane, now: Instant) -> Option<(Tier, FlowId)> {
-        if let Some(spell) =
-            self.spell.as_mut().filter(|_| lane == Lane::Urgent && self.rotas[Tier::Urgent as usize].is_empty())
-        {
+    /// Takes the flow whose turn it is among `tiers` off its rota. It is enlisted again if it has more.
+    pub fn next_turn(&mut self, tiers: &[Tier], now: Instant) -> Option<(Tier, FlowId)> {
+        let lane = tiers.first()?.lane();
+        let is_drained = [Tier::Urgent, Tier::Spare].iter().all(|&tier| self.rotas[tier as usize].is_empty());
+        if let Some(spell) = self.spell.as_mut().filter(|_| lane == Lane::Urgent && is_drained) {
             spell.ended_at.get_or_insert(now);
         }
         let (window, may_offer) = (self.window(), self.may_offer(lane));
@@ -118,7 +120,6 @@ impl Neighbour {
             let offers_now = offers && may_offer && (!sends || rota.lead <= window);
             if offers_now { Some(Errand::Offer) } else { sends.then_some(Errand::Send) }
         };
-        let tiers: &[Tier] = if lane == Lane::Urgent { &[Tier::Urgent] } else { &Tier::SHARED };
         let ready = tiers.iter().filter_map(|&tier| Some((tier, errand_for(&self.rotas[tier as usize])?)));
         let (tier, errand) = ready.min_by_key(|&(tier, _)| self.rotas[tier as usize].spent)?;
         let circle = &mut self.rotas[tier as usize].by_errand[errand as usize];
@@ -159,7 +160,7 @@ impl Neighbour {
     }
 
     pub fn note_sent(&mut self, tier: Tier, bytes: u64) {
-        if tier == Tier::Urgent {
+        if tier.lane() == Lane::Urgent {
             self.spell.iter_mut().for_each(|spell| spell.owed_bytes = bytes);
         } else {
             self.pace = self.rotas[tier as usize].spent;

@@ -140,9 +140,9 @@ impl<'a> Outlook<'a> {
             if !self.is_old_enough(pieces.first()?, min_age) || !self.may_ask(neighbour.node, purpose) {
                 return None;
             }
-            let unasked = self.needing_no_offer(dealing, tier, purpose, &pieces);
+            let unasked = self.needing_no_offer(dealing, purpose, &pieces);
             // A later task that went first could take the room that the earlier one needs.
-            let must_offer = unasked.is_empty() || (tier == Tier::Urgent && unasked.first() > pieces.first());
+            let must_offer = unasked.is_empty() || (self.id.class.is_urgent() && unasked.first() > pieces.first());
             let (errand, pieces) = if must_offer { (Errand::Offer, pieces) } else { (Errand::Send, unasked) };
             Some(Step { errand, purpose, pieces, min_age })
         };
@@ -170,8 +170,14 @@ impl<'a> Outlook<'a> {
         if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy) }
     }
 
+    /// The tier in which a step that was found for `tier` waits.
+    pub fn rank(&self, tier: Tier, step: &Step) -> Tier {
+        let is_spare = self.hops.is_empty() && matches!(step.purpose, Purpose::Copy | Purpose::Move);
+        if tier == Tier::Urgent && is_spare { Tier::Spare } else { tier }
+    }
+
     /// The part of `pieces` that is sent without asking whether the neighbour wants it.
-    fn needing_no_offer(&self, dealing: Option<&Dealing>, tier: Tier, purpose: Purpose, pieces: &Ranges) -> Ranges {
+    fn needing_no_offer(&self, dealing: Option<&Dealing>, purpose: Purpose, pieces: &Ranges) -> Ranges {
         let flow = self.flow;
         match purpose {
             _ if dealing.is_some_and(|dealing| dealing.has_refused(purpose)) => Ranges::default(),
@@ -179,7 +185,7 @@ impl<'a> Outlook<'a> {
             Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.unshared),
             Purpose::Forward => {
                 // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
-                let hurries = tier == Tier::Urgent
+                let hurries = self.id.class.is_urgent()
                     && flow.bytes_of(pieces) < HURRIED_BYTES
                     && dealing.is_none_or(|dealing| dealing.refusals == 0)
                     && pieces.intersection(&flow.attested.pieces).is_empty();

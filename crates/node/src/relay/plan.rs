@@ -90,7 +90,9 @@ impl Core {
         for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
             for &tier in Tier::of(id.class) {
                 turns.extend(
-                    outlook.step(neighbour, tier).map(|step| (neighbour.node, tier, step.errand, step.purpose)),
+                    outlook
+                        .step(neighbour, tier)
+                        .map(|step| (neighbour.node, outlook.rank(tier, &step), step.errand, step.purpose)),
                 );
             }
         }

@@ -43,20 +43,34 @@ impl Core {
         if let Some(record) = control.or_else(|| self.neighbours.get_mut(&peer)?.next_record(lane)) {
             return record.encode(out);
         }
-        let (start, now) = (out.len(), self.now());
-        if lane == Lane::Urgent {
-            self.lend_turn(peer, out);
+        if lane == Lane::Normal {
+            self.serve(peer, &Tier::SHARED, out);
+            return;
         }
+        let start = out.len();
+        self.lend_turn(peer, out);
+        if out.len() > start || self.serve(peer, &[Tier::Urgent], out) {
+            return;
+        }
+        // Copies come in their hundreds at a meeting, and would hold up both a task and the search for its route.
+        if let Some(gossip) = self.router.next_gossip(peer, self.clock.now()) {
+            Record::Gossip(gossip).encode(out);
+        } else if !self.serve(peer, &[Tier::Spare], out)
+            && let Some(parcel) = self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.next_urgent_parcel())
+        {
+            parcel.encode(out);
+        }
+    }
+
+    /// Gives turns to the flows of `tiers` until one has something to send. Returns whether one had.
+    fn serve(&mut self, peer: NodeId, tiers: &[Tier], out: &mut Vec<u8>) -> bool {
+        let (start, now) = (out.len(), self.now());
         while out.len() == start
-            && let Some((tier, id)) =
-                self.neighbours.get_mut(&peer).and_then(|neighbour| neighbour.next_turn(lane, now))
+            && let Some((tier, id)) = self.neighbours.get_mut(&peer).and_then(|one| one.next_turn(tiers, now))
         {
             self.take_turn(peer, tier, id, out);
         }
-        if out.len() == start && lane == Lane::Urgent {
-            let gossip = self.router.next_gossip(peer, self.clock.now()).map(Record::Gossip);
-            gossip.or_else(|| self.neighbours.get_mut(&peer)?.next_urgent_parcel()).inspect(|last| last.encode(out));
-        }
+        out.len() > start
     }
 
     /// Large tasks can fill a slow link for minutes, and this node may burn with the only copy of its readings.
