@@ -1,7 +1,7 @@
-# The whole fleet's heal can collapse on real processes
+# Why the whole fleet's heal collapsed on real processes
 
-This is open. `scenarios/fleet-heal.toml` runs as 4,162 processes on four machines of eight cores, with the emulator on a fifth. In `sim` it
-drains in 24 s on every build below.
+`scenarios/fleet-heal.toml` runs as 4,162 processes on four machines of eight cores, with the emulator on a fifth. In `sim` it
+drained in 24 s on every build below.
 
 | build | machines A: datagrams; drain | machines B, whose emulator has four cores |
 | --- | --- | --- |
@@ -30,11 +30,54 @@ quarter of all datagrams lost:
 
 That was a real fault, but not this one. My first comparison on real processes changed the build and the machines together, and only crossing them showed that.
 
-## What to try
+A second guess, from reading alone, was that planning left too many trails. It left one for each flow and neighbour, as before.
 
-The cause lies between 3532528 and 1da2c68. Every run of a later build with an emulator of eight cores collapsed, so bisect with one of those.
-The changes to routes and the link are 5400388, 695bb6d, 8602636, 2a75c8b, e0e4f63, ce5aaa1 and the rest of 64d8035, and depots are 3c74f23. `sim` missing this
-is a second fault: something in real timing is not in its model.
+## Counting
 
-One lead comes from reading alone, and is untested. Since 8602636, planning leaves a trail toward every neighbour that a flow might use, where before only
-sending did. While routes churn, 4,000 flows are planned again and again, which could be the small datagrams.
+We had planned to bisect. Counting each kind of record in every process, five seconds at a time, took one run:
+
+| 5 s from the heal at | datagrams | meetings ended | searches | trails |
+| --- | --- | --- | --- | --- |
+| 0 s, in `sim` | 0.3 million | 0 | 3,000 | 84,000 |
+| 0 s | 1.2 million | 1,281 | 0.6 million | 98,000 |
+| 5 s | 1.2 million | 7,434 | 3.9 million | 88,000 |
+| 10 s | 0.9 million | 691 | 8.3 million | 0.3 million |
+| 40 s | 1.0 million | 3,401 | 2.4 million | 1.1 million |
+
+The machines carry about 250,000 datagrams a second between them. The 500 tasks are accepted over a longer time than in `sim`, and about 25 searches for them
+went past the hubs into the sensors, at 25,000 records each. That overloaded the machines, so meetings ended and trails broke. Every node that held a task then searched the whole mesh
+for itself, and the overload never ended.
+
+So the trigger belongs to the test machines, which `sim` does not model, but the feedback belongs to the product. Floods were limited to 2% of each *link*, which on a sensor with eight is a third
+of its radio. `sim` shows it once something else pulls the trigger. We added four-second bursts of 90% loss everywhere after the heal ("jam"), and the old build did not finish in seven minutes.
+
+## What was changed
+
+The other two variants issue the tasks before the heal ("early"), and add to the jam radios of 100 kbit/s ("slow"). Figures are thousands of records over the whole run, in `sim`.
+"Quarter" is the same scenario on 1,042 nodes.
+
+| change | measured on | before | after |
+| --- | --- | --- | --- |
+| Searches of the whole mesh are rationed: every node hears them all, so each can keep the count | quarter jam, searches | 1,778 | 309 |
+| A roll call keeps to the hubs for 2 s | jam: trails; datagrams | 9,654; 17,645 | 3,578; 10,604 |
+| Answers to calls go on together, 60 ms apart | early, trails | 8,260 | 720 |
+| A flood's age counts its wait in the queue | quarter slow | over 100 s to simulate | 70 s |
+| A search cannot withdraw a trail that is newer than itself, and only its first or a better answer goes back | quarter slow: withdrawals; answers | 398; 90 | 167; 29 |
+| A hub that stays put stocks no depots | quarter early, MB | 274 | 125 |
+
+The ration and the hubs' head start were enough for the real run. The rest came from the variants, each of which showed a storm that nobody had asked for. In "slow", calls went on for 40 s with no
+caller, because an echo that had waited in a queue looked younger than the call that was answered. In "early", every sensor that was lowest among its 32 nearest had become a depot, and all of them asked about all
+their tasks at the heal.
+
+On ordinary days none of this shows. On four seeds of fire-day, bytes were 619 MB before and 617 after, the readings' ratio 1.117 and 1.108, and the tasks' 1.009 and 1.013. The last is the depots' doing.
+
+| not chosen | result |
+| --- | --- |
+| Answers 200 ms apart | 20% fewer datagrams in quarter slow, but they no longer overtake their calls: in jam, calls rose from 710 to 1,651 |
+| One search a second, three at once | 17% fewer datagrams in quarter slow. A fleet of 4,000 issues half a task a second, so that leaves too little |
+| Answers only to those that asked | On paper: a second caller's wave stops where it meets the first, and telling the two apart needs a name for each caller, which ends the merging |
+
+## What is left
+
+"Early" still overloads the same machines, from the answers to 500 calls that had reached every sensor. It then stays overloaded: a ninth of the readings had arrived after 70 s. In `sim` it drains in 25 s. No node can know that its radios
+share a bottleneck with 4,000 others, and real radios do not. Holding answers for a second where they leave the hubs should cut that burst to a third, and is untried.

@@ -199,3 +199,24 @@ fn a_task_whose_trail_is_not_mended_goes_back_to_a_carrier() {
     mesh.run_for(20.0);
     assert!(mesh.holdings(TRUCK).iter().any(|holding| holding.flow == task.flow && !holding.owed.is_empty()));
 }
+
+/// The relay's way on is slow, so the copies that the post sends the drone queue up there. A parcel takes 2 s.
+#[test]
+fn a_task_with_a_route_passes_the_copies_of_those_with_none() {
+    let (post, relay, drone, device, absent) = (1, 2, 3, 4, 5);
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Drone, Role::Sensor, Role::Sensor]);
+    workload.radios.push(Radio { name: "slow".to_owned(), rate_bps: 20_000, delay_ms: 2.0, mtu: 1200 });
+    workload.nodes.iter_mut().for_each(|node| node.radios = vec![0, 1]);
+    let (a, b) = (NodeId(relay), NodeId(drone));
+    workload.contacts.push(Contact { start_s: 300.0, end_s: f64::INFINITY, a, b, radio: 1, loss: 0.0 });
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.connect(post, relay);
+    mesh.connect(drone, device);
+    (0..200).for_each(|_| _ = mesh.send(post, absent, Class::Task, &[7; 700], DAY_S).unwrap());
+    mesh.run_for(315.0);
+    let task = mesh.send(post, device, Class::Task, b"now", DAY_S).unwrap();
+    let delay_s = delay_s(&mut mesh, task, 120.0).unwrap();
+    let copies: u64 = mesh.holdings(drone).iter().map(|holding| holding.held.count()).sum();
+    assert!((10..200).contains(&copies), "the copies must still be coming, but there are {copies}");
+    assert!(delay_s < 8.0, "{delay_s} s");
+}

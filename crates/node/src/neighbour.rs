@@ -155,20 +155,3 @@ fn pop(records: &mut VecDeque<Record>) -> Option<Record> {
     }
     records.pop_front()
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::relay::Parcel;
-
-    #[test]
-    fn urgent_parcels_wait_until_they_are_asked_for() {
-        let mut neighbour = Neighbour::new(NodeId(2), Role::Drone, 160_000, Duration::ZERO, Instant::ZERO);
-        let parcel = Record::Parcel(Parcel::empty());
-        let hold = Record::Hold { destination: NodeId(1), class: Class::Reading, held: true };
-        neighbour.queue(Lane::Urgent, parcel.clone());
-        neighbour.queue(Lane::Urgent, hold.clone());
-        assert_eq!([(); 2].map(|()| neighbour.next_record(Lane::Urgent)), [Some(hold), None]);
-        assert_eq!(neighbour.next_urgent_parcel(), Some(parcel));
-    }
-}

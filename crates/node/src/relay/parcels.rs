@@ -28,11 +28,6 @@ pub struct Parcel {
 wire_struct!(Parcel { way, contents });
 
 impl Parcel {
-    #[cfg(test)]
-    pub fn empty() -> Self {
-        Self { way: Vec::new(), contents: Contents::Pieces { takers_ms: 0, transit_ms: 0, runs: Vec::new() } }
-    }
-
     pub fn notice(&self) -> Option<&SharedNotice> {
         if let Contents::Notice { notice, .. } = &self.contents { Some(notice) } else { None }
     }
