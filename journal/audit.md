@@ -302,4 +302,9 @@ causes showed in some 240 runs, half of them pinned.
 | 2 | A neighbour of the source kept readings that had been settled. | A queued notice was replaced by the next for its flow, though an answer speaks only of some pieces. The records show the effect only; the cause was staged in the node's `chains` tests. | The earlier notice goes too if it tells more. Slow probes from the middle of a chain were built first and dropped: they need a route, which a mirror may lack, and cost heal-narrow 0.3% more air. |
 | 2 | The checks misread a retry's last `in_doubt`, and a task that was accepted just as its issuer came back. | The first is the wrong check above, in a second place. In the second, the fault's end was noted after the node had been started. | Both are corrected in the audit. |
 
-Four pinned runs also saw `overdue` 4 to 6 s late. In the three that were examined, calls to nodes were taking up to 18 s at that moment. The limit was left as it is.
+With up to ten audits on a core, calls to nodes took as long as 26 s, and 28 runs saw `overdue` later than the 4 s that the check allows.
+The limit was left as it is. Three of those runs broke other checks too. In two, the client seems to have read a reply only after its
+node had lost its disk and come back, so that the message looked newer than the loss. In the third, a source on an old disk reported
+`expired` and then `in_doubt` after its destination was replaced. That one was not traced.
+
+With all the fixes, none of 201 runs failed, of which 45 were pinned three to a core.
