@@ -80,4 +80,4 @@ On ordinary days none of this shows. On four seeds of fire-day, bytes were 619 M
 ## What is left
 
 "Early" still overloads the same machines, from the answers to 500 calls that had reached every sensor. It then stays overloaded: a ninth of the readings had arrived after 70 s. In `sim` it drains in 25 s. No node can know that its radios
-share a bottleneck with 4,000 others, and real radios do not. Holding answers for a second where they leave the hubs should cut that burst to a third, and is untried.
+share a bottleneck with 4,000 others, and real radios do not. Holding answers for 1.5 s where they leave the hubs halved the trails in `sim`, from 687 to 366. The real run still did not recover, with two fifths delivered, so that is not done.

@@ -21,6 +21,11 @@ impl Instant {
     pub const fn as_millis(self) -> u64 {
         self.0 / 1000
     }
+
+    /// Makes `deadline` no later than this.
+    pub fn bring_forward(self, deadline: &mut Option<Self>) {
+        *deadline = Some(deadline.map_or(self, |planned| planned.min(self)));
+    }
 }
 
 impl Add<Duration> for Instant {

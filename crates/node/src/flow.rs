@@ -318,7 +318,7 @@ impl Flow {
     }
 
     pub fn sweep_by(&mut self, at: Instant) {
-        self.sweep_at = Some(self.sweep_at.map_or(at, |planned| planned.min(at)));
+        at.bring_forward(&mut self.sweep_at);
     }
 
     /// The whole messages within `set`, each as its first piece.

@@ -250,7 +250,7 @@ impl Floods {
     fn note_heard(&mut self, now: Instant) {
         self.last_heard = Some(now);
         let soonest = now + CALLS_REMEMBERED_FOR + FORGET_LATE_BY;
-        self.forget_at = Some(self.forget_at.map_or(soonest, |at| at.min(soonest)));
+        soonest.bring_forward(&mut self.forget_at);
     }
 }
 

@@ -87,7 +87,7 @@ impl Quests {
         };
         let soonest = quest.due.max(self.last_sent + BATCH);
         self.by_destination.insert(destination, quest);
-        self.due = Some(self.due.map_or(soonest, |due| due.min(soonest)));
+        soonest.bring_forward(&mut self.due);
     }
 
     /// Makes the next eager [`Quests::begin`] a search.

@@ -257,7 +257,7 @@ impl Host {
     }
 
     pub fn prompt_application(&mut self, at: Instant) {
-        self.application_due = Some(self.application_due.map_or(at, |due| due.min(at)));
+        at.bring_forward(&mut self.application_due);
     }
 
     pub fn start(&mut self, world: &mut World) -> Result<(), Stuck> {

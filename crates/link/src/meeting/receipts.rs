@@ -77,7 +77,7 @@ impl Receipts {
             Reply::Now => self.reported_at.map_or(now, |at| at + self.answer_spacing(radio)),
             _ => now,
         };
-        self.ack_due = Some(self.ack_due.map_or(due, |earlier| earlier.min(due)));
+        due.bring_forward(&mut self.ack_due);
     }
 
     fn answer_spacing(&self, radio: &Radio) -> Duration {

@@ -97,7 +97,7 @@ impl Core {
     pub fn inquire_within(&mut self, id: FlowId, delay: Duration) {
         let due = self.now() + delay;
         self.outbox.inquiries.entry(id).or_insert(Inquiry { due, ..Inquiry::default() });
-        self.outbox.close_at = Some(self.outbox.close_at.map_or(due, |planned| planned.min(due)));
+        due.bring_forward(&mut self.outbox.close_at);
     }
 
     /// Asks now, even if an earlier question is still on its way.

@@ -131,10 +131,9 @@ impl Core {
     }
 
     pub(super) fn review_swaps_within(&mut self, cargo: Cargo, span: Duration) {
-        let (at, review_at) = (self.now() + span, &mut self.relay.swaps[cargo as usize].review_at);
         let is_swapped = cargo == Cargo::Urgent || self.scheme.swaps_readings();
         if is_swapped && !self.flows.is_empty() && !self.relay.partners.is_empty() {
-            *review_at = Some(review_at.map_or(at, |planned| planned.min(at)));
+            (self.now() + span).bring_forward(&mut self.relay.swaps[cargo as usize].review_at);
         }
     }
 

@@ -118,8 +118,7 @@ impl Core {
     }
 
     pub(super) fn wish_within(&mut self, span: Duration) {
-        let (at, next_at) = (self.now() + span, &mut self.relay.wishing.next_at);
-        *next_at = Some(next_at.map_or(at, |planned| planned.min(at)));
+        (self.now() + span).bring_forward(&mut self.relay.wishing.next_at);
     }
 
     /// The first hub that a wish reaches takes it, since that hub has its own dealings with the rest.

@@ -111,7 +111,7 @@ impl Router {
     /// Has the floods that stand here looked at again, since a neighbour or a route has changed.
     pub(super) fn review_floods(&mut self, now: Instant) {
         if self.floods.any_stand(now) {
-            self.spread_by(now + HOLD);
+            (now + HOLD).bring_forward(&mut self.spread_at);
         }
     }
 
@@ -126,16 +126,12 @@ impl Router {
         let open = self.floods.calls.values().filter(|call| !call.is_answered);
         let oldest_waiting = open.map(|call| call.wave.age(now)).filter(|&age| age < wait).max();
         if let Some(age) = oldest_waiting {
-            self.spread_by(now + (wait - age).max(HOLD));
+            (now + (wait - age).max(HOLD)).bring_forward(&mut self.spread_at);
         }
         let standing = self.floods.searches.iter().filter(|(_, search)| search.wave.stands(now));
         for (id, reach) in standing.map(|(&id, search)| (id, search.reach)).collect::<Vec<_>>() {
             self.spread_search(id, if reach == Reach::Hubs { &to_hubs } else { &everywhere }, now);
         }
-    }
-
-    fn spread_by(&mut self, at: Instant) {
-        self.spread_at = Some(self.spread_at.map_or(at, |planned| planned.min(at)));
     }
 
     fn call(&mut self, destination: NodeId, from: NodeId, age_ms: u16, now: Instant) {
