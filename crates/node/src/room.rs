@@ -31,6 +31,8 @@ const URGENT: u64 = 91;
 const FILLS_A_GAP: u64 = 94;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
+/// In a small store that is a piece or two to the round trip, so this many of a flow's pieces may be in memory besides.
+const WINDOW_PIECES: u64 = 16;
 /// What may wait ahead of a piece of a task that is taken to fill a gap.
 const FRONT_SHARE: u64 = 20;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
@@ -71,8 +73,26 @@ impl Core {
         match self.admit_to_store(id, purpose, first, bytes) {
             Ok(()) => Ok(Berth::Store),
             Err(_) if purpose == Purpose::Forward && self.may_pass_through(id, first, bytes) => Ok(Berth::Lobby),
+            Err(_) if bytes < 2 * PIECE_BYTES as u64 && self.window(id, purpose, first) > 0 => Ok(Berth::Lobby),
             Err(full) => Err(full),
         }
+    }
+
+    /// How many more pieces from `first` on may pass through memory, wherever they stand in their flow. Those that have
+    /// got stuck there count, or a blocked backlog would fill it.
+    pub fn window(&self, id: FlowId, purpose: Purpose, first: u64) -> u64 {
+        let pieces = WINDOW_PIECES.saturating_sub(self.vault.lobby.pieces_of(id).count());
+        let is_open = purpose == Purpose::Forward
+            && matches!(id.class, Class::Reading | Class::Task)
+            && ![id.source, id.destination].contains(&self.me)
+            && self.router.route(id.destination).is_some()
+            && !self
+                .flows
+                .get(&id)
+                .is_some_and(|flow| flow.held.contains(first) || flow.blocked(self.now()).contains(first))
+            && self.vault.can_note(ENTRY_NOTE_BYTES)
+            && self.vault.lobby.has_room_for_followers(pieces * PIECE_BYTES as u64);
+        if is_open { pieces } else { 0 }
     }
 
     /// What can move on needs no room in the store. So whatever has filled that, and whatever it is waiting for, the
@@ -135,6 +155,7 @@ impl Core {
     pub fn admit_whole(&self, arrival: Arrival, bytes: u64) -> Result<(), Full> {
         let level = match arrival {
             Arrival::InDoubt if self.bytes_in_doubt() + bytes < self.share(PASSING_SHARE) => URGENT,
+            Arrival::InDoubt if self.would_shut_out_own_task(bytes) => return Err(Full::Cap),
             Arrival::InDoubt => MIRRORS,
             Arrival::Ordinary => PASSING,
             Arrival::Urgent => URGENT,

@@ -23,7 +23,7 @@ const FRESH_WINDOW: Duration = Duration::from_secs(5);
 const ALERTS_APART: Duration = Duration::from_secs(1);
 const ALERT_BURST: u32 = 30;
 /// What storing a piece adds to its body, apart from a certificate or a list of predecessors.
-const PIECE_OVERHEAD: u64 = 128;
+pub const PIECE_OVERHEAD: u64 = 128;
 
 /// A message that has its numbers, and whose pieces are being written.
 #[derive(Debug)]

@@ -20,7 +20,7 @@ use crate::log::Log;
 use crate::piece::messages_of;
 use crate::tally::Tally;
 use crate::vault::Twins;
-pub use accept::Draft;
+pub use accept::{Draft, PIECE_OVERHEAD};
 pub use awaited::Awaited;
 use awaited::Inquiry;
 pub use lineage::Lineage;
@@ -59,6 +59,8 @@ pub struct Outbox {
     pub doubted: BTreeMap<FlowId, (Ranges, Twins)>,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     pub refused_until: BTreeMap<NodeId, Instant>,
+    /// The bytes of the largest task that was lately refused for lack of room, and until when it counts as waiting.
+    pub refused_task: Option<(u64, Instant)>,
     /// When the alerts sent so far would have been, at the highest steady rate.
     alerts_paid_until: Instant,
 }
@@ -81,6 +83,7 @@ impl Outbox {
             outdated: Default::default(),
             doubted: BTreeMap::new(),
             refused_until: BTreeMap::new(),
+            refused_task: None,
             alerts_paid_until: Instant::ZERO,
         }
     }

@@ -169,6 +169,9 @@ impl Core {
         while count > 1 && self.admit(terms.flow, terms.purpose, first, count.saturating_mul(bytes_each)).is_err() {
             count /= 2;
         }
+        if count < missing.count() {
+            count = count.max(self.window(terms.flow, terms.purpose, first)).min(missing.count());
+        }
         let end = if count == missing.count() { u64::MAX } else { first + count };
         (missing.extract(&(first..end).into()), missing)
     }

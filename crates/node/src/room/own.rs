@@ -9,13 +9,18 @@ use embermesh_store::Full;
 use super::{FILLS_A_GAP, HALF_OF_THE_CAP, OWN, PASSING, URGENT};
 use crate::core::Core;
 use crate::flow::Flow;
+use crate::outbox::PIECE_OVERHEAD;
+use crate::status::PIECE_BYTES;
 
-/// What tasks leave for messages to a destination that can be reached.
+/// What large tasks leave for messages to a destination that can be reached.
 const TRICKLE_BYTES: u64 = 6 << 10;
+/// A small task may be such a message itself. It leaves room for one piece.
+const LEAST_TRICKLE_BYTES: u64 = PIECE_BYTES as u64 + PIECE_OVERHEAD + QUESTION_BYTES;
 /// What a trickle leaves for a question to its destination.
 const QUESTION_BYTES: u64 = 256;
 const RECENT_MS: u64 = 30_000;
-const SOUGHT_FOR: Duration = Duration::from_secs(30);
+/// How long a refused message is taken to be waiting.
+const RETRIED_WITHIN: Duration = Duration::from_secs(30);
 const MOST_SOUGHT: usize = 16;
 
 impl Core {
@@ -25,28 +30,45 @@ impl Core {
     }
 
     pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let level = match id.class {
-            Class::Control => FILLS_A_GAP,
-            Class::Task | Class::Alert => self.level_for_own_tasks(bytes),
-            Class::Reading | Class::Bulk => OWN,
+        let (level, left_bytes) = match id.class {
+            Class::Control => (FILLS_A_GAP, 0),
+            Class::Task | Class::Alert => (URGENT, self.left_by_own_task(bytes)),
+            Class::Reading | Class::Bulk => (OWN, 0),
+        };
+        let fits = |core: &Self| match core.fits(FILLS_A_GAP, bytes + left_bytes) {
+            Err(Full::Cap) => Err(Full::Cap),
+            _ => core.fits(level, bytes),
         };
         // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
-        self.fits(level, bytes).or_else(|_| self.fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
+        let verdict = fits(self).or_else(|_| self.fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
             self.evict_spares(bytes);
-            self.fits_as_own_trickle(id, bytes).or_else(|_| self.fits(level, bytes))
-        })
+            self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self))
+        });
+        if verdict.is_err() && id.class == Class::Task && bytes >= self.refused_task_bytes() {
+            self.outbox.refused_task = Some((bytes, self.now() + RETRIED_WITHIN));
+        }
+        verdict
+    }
+
+    /// Whether `bytes` more in doubt, which may stay for weeks, would take the room that a refused task is waiting for.
+    pub(super) fn would_shut_out_own_task(&self, bytes: u64) -> bool {
+        let task_bytes = self.refused_task_bytes();
+        let room_bytes = self.share(OWN).checked_sub(self.bytes_in_doubt() + task_bytes);
+        task_bytes > 0 && room_bytes.is_some_and(|room_bytes| bytes > room_bytes)
+    }
+
+    fn refused_task_bytes(&self) -> u64 {
+        self.outbox.refused_task.filter(|&(_, until)| until > self.now()).map_or(0, |(bytes, _)| bytes)
     }
 
     /// In a small store, what lies above the usual level is too few bytes for a trickle and its keys. So tasks that
     /// have had more than their own margin stop sooner.
-    fn level_for_own_tasks(&self, bytes: u64) -> u64 {
-        let is_tight = self.fits(OWN, bytes).is_err();
-        if !is_tight || self.urgent_bytes() + bytes <= self.share(URGENT - OWN) {
-            return URGENT;
+    fn left_by_own_task(&self, bytes: u64) -> u64 {
+        if self.fits(OWN, bytes).is_ok() || self.urgent_bytes() + bytes <= self.share(URGENT - OWN) {
+            return 0;
         }
-        let left_bytes = TRICKLE_BYTES + self.outbox.keys.bytes_to_come(&self.vault);
-        let top_bytes = self.share(FILLS_A_GAP).min(self.ceiling_bytes());
-        (top_bytes.saturating_sub(left_bytes) / self.share(1).max(1)).clamp(OWN, URGENT)
+        let trickle_bytes = if bytes > TRICKLE_BYTES { TRICKLE_BYTES } else { LEAST_TRICKLE_BYTES };
+        trickle_bytes + self.outbox.keys.bytes_to_come(&self.vault)
     }
 
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
@@ -73,7 +95,7 @@ impl Core {
         sought.retain(|_, until| *until > now);
         if self.router.route(destination).is_none() && (sought.len() < MOST_SOUGHT || sought.contains_key(&destination))
         {
-            sought.insert(destination, now + SOUGHT_FOR);
+            sought.insert(destination, now + RETRIED_WITHIN);
             self.router.seek(destination, self.keyring.is_post(destination), Zeal::Eager, now);
         }
     }
