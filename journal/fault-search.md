@@ -180,8 +180,11 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | seeds | symptom | cause |
 | --- | --- | --- |
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
-| 542844, 683158, 2186102, 2428092, 3624017, 3885538, 4228582, 4276882, 4724360, 5673388, 6295340, 6530386, 7466060, 8521289 | A message is refused for good. | A small source is full of what it must keep after a lost disk, or the message waits behind a 64 KiB task that no longer fits. The checker demands room up to the last byte of the bodies, with none for heads or notes. |
-| 550450, 777204, 5258060, 6784030, 8768316 | Messages are late, or still moving at the end. | A full 128 kB store passes a few pieces to the round trip. 550450 fails in 2 timings of 40, and 777204 in 5. |
+| 3885538 | A task is refused until a lifetime ends. | A source that lost its disk is handed back 20 of the 32 pieces of its old task, and keeps them. Its next 64 KiB task does not fit. 26 timings of 40. |
+| 542844 | A reading is refused for good. | The source is full. One timing of 40, probably because the checker counts only what is kept to the end. |
+| 550450 | The last of six 64 KiB tasks is seconds late. | Two hops at 29% loss through a 128 kB relay. 9 timings of 200, so its seed test depends on its timing. |
+| 6784030, 8493133 | Pieces are still on air at the end. | In 6784030 a source full of doubt sends two readings to a round trip of a minute. 8493133 fails one timing of 40, and is not traced. |
+| 8815414 | The same. | A device goes on asking an issuer that lost its disk, ever more slowly, and one question falls in the last minute. Not traced further. |
 | 1165903 | **A reading is lost with its source.** | Fresh readings overtake it on a full 50 kbit/s link, so it has no second copy after 52 s. 12 timings of 150. |
 | 8606413 | A radio is busy for 9.04 s of 10. | 20 kbit/s, with four neighbours at 29% loss. One timing of 40. Not traced. |
 | 941725 | `in_doubt` in place of `expired`. | The destination cannot prove how long it was off. See [needless doubt](needless-doubt.md). |

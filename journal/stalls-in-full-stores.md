@@ -51,8 +51,37 @@ backlog, again and again, so the destination never saw the rest. That was the sa
 - Letting followers into the store up to 86% left 550450 late in 7 timings of 20. Through memory it was 0.
 - Lowering the level of all tasks and alerts would have left a small sensor that is full of readings 2 kB for alerts.
 
-## The price
+## The price, and getting it back
 
-A source that is full of stuck tasks refuses the next one sooner, from 82% of a 128 kB store. The checker demands that it be
-taken, so 3624017 went from 6 timings of 40 to 17. In return the same source can still send to others. 2428092 went from 1 of 20
-to 9: its source now holds 34 kB in doubt, and then has no room for a 64 KiB task. I did not find which change did that.
+| cause | cure | seed: failed of 40, before and after |
+| --- | --- | --- |
+| A source full of stuck tasks refused a small one from 82%, to keep the 6 KiB that is meant for such a message. | A small task leaves only one piece. | 3624017: 17, 0 |
+| Between one 64 KiB task's receipt and the retry of the next, readings in doubt took the room for weeks. It was a race. | For 30 s after refusing a task, a node takes only as much doubt as leaves it room. | 2428092: 12, 0 |
+| A trickle is 3% of the store, so one or two pieces to the round trip. | 16 more pieces of a flow may be in a relay's memory. | 5258060: 33, 0. 777204: 5, 0 |
+
+Always leaving room for the largest task would end the race too, but a 128 kB device could then never list such a task as in doubt.
+
+My first window counted only the pieces that could move. Each became blocked in turn and made way for the next, until 259 filled
+the memory and nothing passed. Now all count.
+
+550450 is rarer but not mended. Its failures in 300 timings:
+
+| option | failed |
+| --- | --- |
+| No window for tasks | 22 |
+| Refuse the later offers of a backlog once the first is cut short | 23, and 38 if runs are cut too |
+| **A window of 16 pieces** | 5 with a limit on how far ahead they may be, 6 with the cut above. As built, 9 of 200. |
+| A window of 32 | 18 |
+
+## When a source may refuse
+
+Fourteen seeds ended with a message refused for good. The design says that a full node refuses and never evicts, and that what
+is in doubt is kept. So the question was whether these stores were full. Two were not, and are mended above. In most of the rest,
+what the source had to keep and the message at the head of the queue came to 88% to over 100% of the room for records. The checker was wrong in three ways:
+
+- It counted bodies only, with no heads, keys, marks or room to recover.
+- It left out what the source holds in doubt as a destination.
+- It took any loss of the source's disk to free a message, though an old disk may have it, or the new one may have accepted it.
+
+It now does that sum from the workload and the reports. It also used to demand nothing for a message of over a quarter of the cap,
+which is what was at the head of most of these queues. It now demands every one that fits.

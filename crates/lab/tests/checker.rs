@@ -295,10 +295,41 @@ fn a_source_may_refuse_only_what_cannot_fit_beside_all_that_it_must_keep() {
         let run = if is_delivered { run.add(110.0, Delivered, 4) } else { run };
         run.broken().contains(&"never accepted on a connected path")
     };
-    assert!(never_accepted(79_700, 10.0, false));
-    assert!(!never_accepted(79_701, 10.0, false));
-    assert!(never_accepted(79_701, 10.0, true));
-    assert!(never_accepted(79_701, 300.0, false));
+    // Of 80,000 bytes for records, 9,920 are for notes. The reading and these 32 pieces leave 20.
+    assert!(never_accepted(65_536, 10.0, false));
+    assert!(!never_accepted(65_537, 10.0, false));
+    assert!(never_accepted(65_537, 10.0, true));
+    assert!(never_accepted(65_537, 300.0, false));
+}
+
+/// Whether the sensor, with a store of 128 kB, is blamed for refusing a task of 64 KiB after message 4 was accepted.
+fn is_blamed_for_a_large_task(from: NodeId, to: NodeId, kept_bytes: u64, trouble: impl FnOnce(Run) -> Run) -> bool {
+    let run = faultless().with(|run| {
+        run.workload.nodes[2].storage_bytes = 128_000;
+        let row = run.workload.traffic[READING as usize];
+        run.workload.traffic.push(Traffic { from, to, kind: Class::Bulk, bytes: kept_bytes, ..row });
+        run.workload.traffic.push(Traffic { at_s: 50.0, kind: Class::Task, bytes: 65_536, ..row });
+    });
+    trouble(run.add(10.0, Accepted, 4)).broken().contains(&"never accepted on a connected path")
+}
+
+#[test]
+fn a_large_task_must_be_taken_unless_what_its_source_keeps_leaves_no_room() {
+    let sensor_loses = |kind, value| {
+        move |run: Run| {
+            run.with(|run| run.workload.faults.push(Fault { at_s: 40.0, node: SENSOR, kind, for_s: 1.0, value }))
+        }
+    };
+    assert!(is_blamed_for_a_large_task(SENSOR, POST, 14_336, |run| run));
+    assert!(!is_blamed_for_a_large_task(SENSOR, POST, 14_337, |run| run));
+    assert!(is_blamed_for_a_large_task(SENSOR, POST, 30_000, sensor_loses(FaultKind::Wipe, 0.0)));
+    assert!(is_blamed_for_a_large_task(SENSOR, POST, 30_000, sensor_loses(FaultKind::Rollback, 35.0)));
+    assert!(!is_blamed_for_a_large_task(SENSOR, POST, 30_000, sensor_loses(FaultKind::Rollback, 25.0)));
+
+    let wiped = sensor_loses(FaultKind::Wipe, 0.0);
+    assert!(is_blamed_for_a_large_task(POST, SENSOR, 30_000, wiped));
+    assert!(!is_blamed_for_a_large_task(POST, SENSOR, 30_000, |run| wiped(run).add(105.0, ReportInDoubt, 4)));
+    assert!(is_blamed_for_a_large_task(POST, SENSOR, 30_000, |run| run.add(105.0, ReportInDoubt, 4)));
 }
 
 #[test]

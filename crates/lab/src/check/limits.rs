@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
+use embermesh_node::status::PIECE_BYTES;
 use embermesh_radio::WINDOW;
 use embermesh_workload::Message;
 use rustc_hash::FxHashMap;
@@ -16,6 +17,12 @@ const MOST_BUSY: f64 = 0.9;
 const PATIENCE_S: f64 = 30.0;
 /// The rest of a store's cap is for compacting its log.
 const RECORDS_PERCENT: u64 = 80;
+/// What a store keeps for keys, marks and the notes that let it recover: a part of its records, and a fixed amount.
+const NOTES_PERCENT: u64 = 6;
+const NOTES_BYTES: u64 = 5 << 10;
+const HEAD_BYTES: u64 = 128;
+/// What a larger task leaves for messages to other destinations.
+const TRICKLE_BYTES: u64 = 6 << 10;
 
 pub(super) fn check(case: &Case, findings: &mut Findings) {
     let workload = &case.script.workload;
@@ -58,20 +65,26 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 /// An application submits in order, so that holds too for those behind it, to the same node and of the same kind.
 pub(super) fn out_of_room_s(case: &Case) -> FxHashMap<Msg, f64> {
     let mut kept: BTreeMap<NodeId, Vec<(f64, u64)>> = BTreeMap::new();
-    let mut accepted: Vec<Story> = case.accepted().filter(|story| is_kept_to_the_end(case, story)).collect();
-    accepted.sort_by(|one, other| one.life.accepted_s.total_cmp(&other.life.accepted_s));
-    for story in accepted {
-        kept.entry(story.sent.from).or_default().push((story.life.accepted_s, story.sent.bytes));
+    for story in case.accepted().filter(|story| is_open_at_the_end(case, story)) {
+        let (Message { from, to, bytes, .. }, accepted_s) = (story.sent, story.life.accepted_s);
+        if case.troubles.source_keeps(&story) {
+            kept.entry(from).or_default().push((accepted_s, stored_bytes(bytes)));
+        }
+        if story.life.in_doubt {
+            let since_s = case.troubles.destination_lost_s(&story).max(accepted_s);
+            kept.entry(to).or_default().push((since_s, stored_bytes(bytes)));
+        }
     }
+    kept.values_mut().for_each(|messages| messages.sort_by(|one, other| one.0.total_cmp(&other.0)));
     let mut waiting: Vec<Story> = case.stories().filter(|story| story.life.accepted_s.is_infinite()).collect();
     waiting.sort_by(|one, other| one.sent.at_s.total_cmp(&other.sent.at_s));
     let mut queues = BTreeMap::new();
     let stuck_s = |Story { msg, sent, .. }| {
-        let room_bytes = case.script.node(sent.from).map_or(0, |node| node.storage_bytes) * RECORDS_PERCENT / 100;
+        let room_bytes = room_bytes(case, &sent);
         let since_s = queues.entry((sent.from, sent.to, sent.kind)).or_insert(f64::INFINITY);
         // One that is too large for an empty store is refused for good, and holds nothing up.
-        if must_be_taken(&sent) && sent.bytes <= room_bytes {
-            let mut needed_bytes = sent.bytes;
+        if fits_an_empty_store(case, &sent) {
+            let mut needed_bytes = stored_bytes(sent.bytes);
             let filled = kept.get(&sent.from).into_iter().flatten().find(|(_, bytes)| {
                 needed_bytes += bytes;
                 needed_bytes > room_bytes
@@ -83,14 +96,32 @@ pub(super) fn out_of_room_s(case: &Case) -> FxHashMap<Msg, f64> {
     waiting.into_iter().map(stuck_s).collect()
 }
 
-fn is_kept_to_the_end(case: &Case, story: &Story) -> bool {
+pub(super) fn fits_an_empty_store(case: &Case, message: &Message) -> bool {
+    must_be_taken(message) && stored_bytes(message.bytes) <= room_bytes(case, message)
+}
+
+/// What `message` and all that its source keeps may take together.
+fn room_bytes(case: &Case, message: &Message) -> u64 {
+    let record_bytes = case.script.node(message.from).map_or(0, |node| node.storage_bytes) * RECORDS_PERCENT / 100;
+    let is_large_task = message.kind == Class::Task && stored_bytes(message.bytes) > TRICKLE_BYTES;
+    let left_bytes = NOTES_BYTES + if is_large_task { TRICKLE_BYTES } else { 0 };
+    (record_bytes * (100 - NOTES_PERCENT) / 100).saturating_sub(left_bytes)
+}
+
+fn stored_bytes(body_bytes: u64) -> u64 {
+    body_bytes + body_bytes.div_ceil(PIECE_BYTES as u64).max(1) * HEAD_BYTES
+}
+
+/// One that was delivered or cancelled can still be in doubt, and then only its lifetime ends it.
+fn is_open_at_the_end(case: &Case, story: &Story) -> bool {
     let has_outcome = story.delivered() || story.life.expired_s.min(story.life.skipped_s).is_finite();
-    let outlasts_the_run = story.earliest_end_s() > case.script.workload.duration_s;
-    !has_outcome && outlasts_the_run && case.troubles.source_lost_s(story).is_infinite()
+    let end_s = case.script.workload.duration_s;
+    let stays_in_doubt = story.life.in_doubt && story.life.offered_s + story.sent.lifetime_s > end_s;
+    stays_in_doubt || (!has_outcome && story.earliest_end_s() > end_s)
 }
 
 /// Whether lack of room is the only reason to refuse it. Alerts are also limited by rate.
-pub(super) fn must_be_taken(message: &Message) -> bool {
+fn must_be_taken(message: &Message) -> bool {
     let most_bytes = if message.kind == Class::Task { MAX_INLINE_BYTES } else { MAX_MESSAGE_BYTES };
     let lifetimes = 1.0..=MAX_LIFETIME.as_secs_f64();
     message.kind != Class::Alert && message.bytes <= most_bytes && lifetimes.contains(&message.lifetime_s)

@@ -8,7 +8,7 @@ use embermesh_node::status::PIECE_BYTES;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::limits::{must_be_taken, out_of_room_s};
+use super::limits::{fits_an_empty_store, out_of_room_s};
 use super::topology::{HOPELESS_LOSS, for_each_era, links};
 use super::troubles::{Span, without};
 use super::{Case, Findings, Promise, SLACK_S};
@@ -121,8 +121,7 @@ fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Du
         });
     };
     if life.accepted_s.is_infinite() {
-        let store_bytes = case.script.node(story.sent.from).map_or(0, |node| node.storage_bytes);
-        if story.sent.bytes < store_bytes / 4 && must_be_taken(&story.sent) {
+        if fits_an_empty_store(case, &story.sent) {
             owe("never accepted on a connected path", story.sent.at_s.max(0.0) + PATH_AGE_S, f64::INFINITY, true);
         }
         return;

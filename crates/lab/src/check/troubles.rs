@@ -26,6 +26,8 @@ pub(super) struct Troubles {
 struct Trouble {
     kind: FaultKind,
     span: Span,
+    /// For a rollback, how old the disk is that comes back.
+    value: f64,
 }
 
 impl Trouble {
@@ -43,9 +45,12 @@ impl Troubles {
         let mut faults = faults.to_vec();
         faults.sort_by(|one, other| one.at_s.total_cmp(&other.at_s));
         let mut troubles = Self { by_node: FxHashMap::default(), disk_losses: Vec::new(), unmeasured_s: 0.0 };
-        for &Fault { at_s, node, kind, for_s, .. } in &faults {
-            let trouble =
-                Trouble { kind, span: at_s..if kind == FaultKind::Destroy { f64::INFINITY } else { at_s + for_s } };
+        for &Fault { at_s, node, kind, for_s, value } in &faults {
+            let trouble = Trouble {
+                kind,
+                value,
+                span: at_s..if kind == FaultKind::Destroy { f64::INFINITY } else { at_s + for_s },
+            };
             troubles.disk_losses.extend(trouble.loses_disk().then_some((at_s, node)));
             troubles.by_node.entry(node).or_default().push(trouble);
         }
@@ -94,6 +99,15 @@ impl Troubles {
     pub fn source_lost_s(&self, story: &Story) -> f64 {
         let mut losses = self.of(story.sent.from).filter(|trouble| trouble.loses_disk());
         losses.find(|loss| story.life.offered_s <= loss.span.start).map_or(f64::INFINITY, |loss| loss.span.start)
+    }
+
+    /// Whether the source's disk still has an accepted message after all its losses.
+    pub fn source_keeps(&self, story: &Story) -> bool {
+        let accepted_s = story.life.accepted_s;
+        self.of(story.sent.from).filter(|trouble| trouble.loses_disk()).all(|loss| {
+            accepted_s > loss.span.end
+                || (loss.kind == FaultKind::Rollback && accepted_s < (loss.span.start - loss.value).max(0.0))
+        })
     }
 
     /// When the destination first lost a disk that, for all it can tell afterwards, had delivered the message.

@@ -14,6 +14,35 @@ macro_rules! seeds {
     )*};
 }
 
+/// The same case with other seeds for the air and the nodes, for a bug that shows in only some timings.
+fn passes_in_many_timings(seed: u64) {
+    for timing in 0..20 {
+        let mut case = Case::from_seed(seed, Tuning::default());
+        case.workload.seed += timing;
+        assert_eq!(case.symptoms(), [], "seed {seed}, timing {timing}");
+    }
+}
+
+#[test]
+fn a_small_task_may_use_the_room_that_large_ones_leave() {
+    passes_in_many_timings(3_624_017);
+}
+
+#[test]
+fn arrivals_in_doubt_do_not_take_the_room_that_a_refused_task_waits_for() {
+    passes_in_many_timings(2_428_092);
+}
+
+#[test]
+fn readings_pass_a_small_full_relay_many_at_a_time() {
+    [777_204, 5_258_060].into_iter().for_each(passes_in_many_timings);
+}
+
+#[test]
+fn a_notice_is_not_replaced_by_one_that_tells_less_on_its_way_to_a_mirror() {
+    passes_in_many_timings(8_806_281);
+}
+
 seeds! {
     a_short_task_is_not_waited_for_as_long_as_its_neighbours: [231],
     a_cancelled_message_is_overdue_at_its_deadline: [3767],
@@ -96,5 +125,5 @@ seeds! {
     tasks_that_wait_for_their_turn_do_not_shut_out_readings: [3_624_017],
     a_gap_on_a_small_relay_is_filled_many_pieces_at_a_time: [550_450],
     a_stale_doubt_does_not_turn_back_what_its_destination_has_asked_for_again: [7_147_620],
-    a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701],
+    a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701, 683_158, 2_186_102, 5_673_388, 6_530_386, 8_428_907],
 }
