@@ -68,7 +68,9 @@ impl Path {
         self.last_call.is_some_and(stale) && (in_meeting || now < self.heard + COUNTER_LIFE)
     }
 
-    pub fn called(&mut self, now: Instant, call: &Call) {
+    /// Returns how many beacons seem to have been lost before this call.
+    pub fn called(&mut self, now: Instant, call: &Call) -> u32 {
+        let mut lost = 0;
         if call.is_beacon() {
             let intervals = (now - self.beaconed).div_duration_f32(self.beacon_interval).round() as u32;
             // More than a few in a row were no chance loss.
@@ -77,12 +79,14 @@ impl Path {
                     self.beacon_loss += (f32::from(missed > 0) - self.beacon_loss) / BEACON_MEMORY;
                 }
             }
+            lost = intervals.saturating_sub(1).min(4);
             self.beaconed = now;
         }
         self.heard = now;
         self.beacon_interval = call.interval();
         self.crowd = call.crowd();
         self.last_call = Some((call.incarnation, call.counter));
+        lost
     }
 
     pub fn is_lossy(&self) -> bool {

@@ -42,8 +42,9 @@ impl Link {
             if hears_only_this_stranger {
                 radio.beacons.defer(now, &call, &radio.channel, &mut self.dice);
             }
-            if let Some(path) = self.locate(id, route) {
-                path.called(now, &call);
+            let lost_beacons = self.locate(id, route).map_or(0, |path| path.called(now, &call));
+            if call.is_beacon() {
+                self.radios[route.radio].heard_beacon(now, &call, lost_beacons);
             }
         }
         // Before the greeting is prompted, so that it heeds the latest crowd, and again in case it is new.

@@ -18,8 +18,7 @@ impl Link {
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         self.now = self.now.max(now);
         let transmit = self.write_beacon(out).or_else(|| self.write_for_peer(source, out))?;
-        let radio = &mut self.radios[transmit.radio];
-        radio.airtime.sent(self.now, radio.channel.airtime(out.len()));
+        self.radios[transmit.radio].sent(self.now, out.len());
         Some(transmit)
     }
 
@@ -76,7 +75,9 @@ impl Link {
         greeting.sent(self.now, radio.crowd);
         let (address, incarnation) = (greeting.route.address, greeting.incarnation);
         // The reply is booked too, or a crowd's replies would all be on their way before the first was counted.
-        radio.airtime.book(self.now, radio.channel.airtime(HANDSHAKE_BYTES));
+        let reply = radio.channel.airtime(HANDSHAKE_BYTES);
+        radio.airtime.book(self.now, reply);
+        radio.airtime.fear(self.now, reply / 2);
         match &greeting.step {
             Step::Offering(offer) => offer.datagram.clone_into(out),
             Step::Answering(answer) => answer.datagram.clone_into(out),

@@ -105,7 +105,9 @@ impl Meeting {
 
     fn account(&mut self, now: Instant, number: u64, bytes: usize, frame: &Frame, radios: &mut [Radio]) {
         let radio = &mut radios[self.receive_radio];
-        self.grant.redeem(now, number - self.receipts.largest - 1, bytes, !frame.segments.is_empty(), radio);
+        let missing = number - self.receipts.largest - 1;
+        radio.hearing.heard_frame(now, missing > 0, &radio.channel);
+        self.grant.redeem(now, missing, bytes, !frame.segments.is_empty(), radio);
         self.grant.wanted = frame.flags.wants;
         if frame.flags.wants.is_none() {
             self.grant.cancel(radio);

@@ -62,6 +62,7 @@ impl Meeting {
         let credited = self.credit.covers(number);
         if has_data {
             self.credit.spend(now, number, bytes);
+            radio.hearing.sent_data(channel.airtime(bytes));
             radio.airtime.sent_data(channel.airtime(bytes), lowest == Some(Lane::Normal));
             // Only sensors form long chains, along which the waits in their queues add up.
             if [radio.role, session.certificate.role] == [Role::Sensor; 2] {
@@ -87,6 +88,10 @@ impl Meeting {
         self.last_number = number;
         if probing && index != self.send_radio {
             self.tried_radio = Some(index);
+        }
+        if probing && self.vigil.probes > 0 {
+            // The peer may be both answering and probing, unheard.
+            radio.airtime.fear(now, 2 * channel.airtime(bytes));
         }
         self.await_reply(now, reply, probing, radio);
         if reply != Reply::Never {

@@ -25,8 +25,8 @@ use self::lane::{ReceiveLane, SendLane};
 use self::receipts::{LEISURE, Receipts};
 pub use self::recovery::HEAVY_LOSS;
 use self::recovery::Recovery;
-pub use self::vigil::PATIENCE;
 use self::vigil::Vigil;
+pub use self::vigil::{EAGER_INTERVAL, PATIENCE};
 use crate::radio::{Channel, Radio, Turn};
 use crate::{Event, Lane};
 

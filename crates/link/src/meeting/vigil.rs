@@ -14,7 +14,7 @@ const STALL_PROBES: u32 = 4;
 /// A backlog's probes are so close together that a busy radio can hold them all up.
 const SHORTEST_STALL: Duration = Duration::from_millis(400);
 /// A backlog resumes this soon after a cut.
-const EAGER_INTERVAL: Duration = Duration::from_millis(30);
+pub const EAGER_INTERVAL: Duration = Duration::from_millis(30);
 /// Where much is lost, and as the unit of backing off.
 const BRISK_INTERVAL: Duration = Duration::from_millis(45);
 const LAZIEST_INTERVAL: Duration = Duration::from_millis(450);

@@ -1,9 +1,10 @@
 //! Keeps one radio below saturation and its queue nearly empty.
 //!
-//! Three clocks run ahead of real time as airtime is spent, and each gate waits for some of them to be caught up:
+//! Four clocks run ahead of real time as airtime is spent, and each gate waits for some of them to be caught up:
 //!
 //! - `queue` estimates when the radio will have sent all that it was given.
 //! - `used` counts what was sent and heard against the radio's share. It enforces the limit, with a ledger's help.
+//! - `feared` adds a guess at what was on air but lost. Only acknowledgements and probes may ignore it.
 //! - `booked` counts credit when it is granted, which makes senders take turns. It is against the whole radio, not
 //!   the share, so that credit which goes unused does not leave the radio idle.
 
@@ -45,6 +46,7 @@ pub struct Airtime {
     channel: Channel,
     queue: Nanos,
     used: Nanos,
+    feared: Nanos,
     booked: Nanos,
     /// Counts the calls that were heard against their own share.
     calls: Nanos,
@@ -71,6 +73,7 @@ impl Airtime {
             channel,
             queue: 0,
             used: nanos(now),
+            feared: nanos(now),
             booked: nanos(now),
             calls: 0,
             calls_paced_at: now,
@@ -125,17 +128,24 @@ impl Airtime {
             self.calls_paced_at = now;
         } else if now < self.calls_paced_at + WINDOW {
             self.book(now, 2 * airtime);
+            self.fear(now, airtime);
         }
     }
 
     pub fn spend(&mut self, now: Instant, airtime: Nanos) {
+        self.fear(now, airtime);
+        self.used = charge(self.used, now, self.savings, self.stretched(airtime));
+    }
+
+    /// Counts airtime that may have been taken. A datagram that is lost occupies its receiver all the same.
+    pub fn fear(&mut self, now: Instant, airtime: Nanos) {
         if self.ledger.advance(nanos(now)) {
             // Savings that would overfill a window are given up, and a burst that has done so is paid back.
             let limit = WINDOW.as_nanos() as Nanos * 1024 / self.stretch;
-            self.used = self.used.max((nanos(now) + self.ledger.committed()).saturating_sub(limit));
+            self.feared = self.feared.max((nanos(now) + self.ledger.committed()).saturating_sub(limit));
         }
         self.ledger.add(airtime);
-        self.used = charge(self.used, now, self.savings, self.stretched(airtime));
+        self.feared = charge(self.feared, now, self.savings, self.stretched(airtime));
     }
 
     pub fn book(&mut self, now: Instant, airtime: Nanos) {
@@ -152,6 +162,7 @@ impl Airtime {
         self.refund(airtime);
         self.ledger.take_back(airtime);
         self.used = self.used.saturating_sub(self.stretched(airtime));
+        self.feared = self.feared.saturating_sub(self.stretched(airtime));
     }
 
     pub fn granted(&mut self, now: Instant, airtime: Nanos) {
@@ -200,17 +211,17 @@ impl Airtime {
         if self.rushed >= self.channel.batch_airtime() {
             return self.normal_gate();
         }
-        instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.used.saturating_sub(URGENT_OVERDRAFT)))
+        instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.feared.saturating_sub(URGENT_OVERDRAFT)))
     }
 
     pub fn normal_gate(&self) -> Instant {
         let booked = if self.tide.is_ebbing() { 0 } else { self.booked };
-        instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.used).max(booked).max(self.spaced_until))
+        instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.feared).max(booked).max(self.spaced_until))
     }
 
     pub fn grant_gate(&self, lane: Lane) -> Instant {
         let awaits_credit = lane == Lane::Normal && self.tide.is_ebbing() && self.owes_sending(lane);
-        instant(self.used.max(self.booked).max(if awaits_credit { self.stalls_at } else { 0 }))
+        instant(self.feared.max(self.booked).max(if awaits_credit { self.stalls_at } else { 0 }))
     }
 
     /// When a grant can be expected with `turns` others ahead of it.

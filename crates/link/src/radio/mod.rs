@@ -3,6 +3,7 @@
 mod airtime;
 mod beacons;
 mod channel;
+mod hearing;
 mod ledger;
 mod recent;
 mod tide;
@@ -15,6 +16,9 @@ use embermesh_bundle::{Instant, NodeId, Role};
 use self::airtime::Airtime;
 use self::beacons::Beacons;
 pub use self::channel::Channel;
+use self::hearing::Hearing;
+use crate::meeting::EAGER_INTERVAL;
+use crate::wire::{CALL_BYTES, Call};
 use crate::{Lane, RadioSpec};
 
 /// How many turns in a row go to the urgent lane while the normal one waits.
@@ -50,6 +54,7 @@ pub struct Radio {
     pub channel: Channel,
     pub airtime: Airtime,
     pub beacons: Beacons,
+    pub hearing: Hearing,
     /// The neighbours in earshot.
     pub crowd: u32,
     /// That of the node that it belongs to.
@@ -67,6 +72,7 @@ impl Radio {
             channel,
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, now),
+            hearing: Hearing::default(),
             crowd: 0,
             role,
             queues: Default::default(),
@@ -77,6 +83,22 @@ impl Radio {
 
     pub fn is_better_than(&self, other: &Self) -> bool {
         self.channel.cost(0.0) < other.channel.cost(0.0)
+    }
+
+    pub fn sent(&mut self, now: Instant, datagram_bytes: usize) {
+        let airtime = self.channel.airtime(datagram_bytes);
+        self.airtime.sent(now, airtime);
+        if self.hearing.is_deaf(now, self.crowd, &self.channel) {
+            // A crowd whose probes can take their full quarter of the radio is left half of it, and a smaller one less.
+            let fullness = self.channel.probe_spacing(self.crowd).div_duration_f32(EAGER_INTERVAL).min(1.0);
+            self.airtime.fear(now, (airtime as f32 * fullness) as u64);
+        }
+    }
+
+    /// `lost` of the caller's beacons went missing before this one.
+    pub fn heard_beacon(&mut self, now: Instant, call: &Call, lost: u32) {
+        self.hearing.heard_beacon(now, call.interval());
+        self.airtime.fear(now, u64::from(lost) * self.channel.airtime(CALL_BYTES));
     }
 
     pub fn enqueue(&mut self, turn: Turn, peer: NodeId) {

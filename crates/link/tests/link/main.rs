@@ -8,3 +8,4 @@ mod lanes;
 mod mesh;
 mod radios;
 mod security;
+mod unheard;
