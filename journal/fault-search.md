@@ -186,7 +186,6 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | 8835362 | A reading stays in doubt, though it is newer than the loss. | Its destination lost its disk, and its clock then went wrong twice. 8 timings of 40. Not traced. |
 | 8815414 | The same. | A device goes on asking an issuer that lost its disk, ever more slowly, and one question falls in the last minute. Not traced further. |
 | 1165903 | **A reading is lost with its source.** | Fresh readings overtake it on a full 50 kbit/s link, so it has no second copy after 52 s. 12 timings of 150. |
-| 8606413 | A radio is busy for 9.04 s of 10. | 20 kbit/s, with four neighbours at 29% loss. One timing of 40. Not traced. |
 | 941725 | `in_doubt` in place of `expired`. | The destination cannot prove how long it was off. See [needless doubt](needless-doubt.md). |
 | 914776 | Half a file is sent again. | The word that it has arrived took over 2.5 s. |
 

@@ -57,4 +57,5 @@ six minutes. We had feared for carriers between two sites, but on slow-day seeds
 ## What is left
 
 A hub that is 88% busy has no room for a burst that it cannot foresee. With a backlog both ways, 200 strangers take it
-over 90% in 2 to 10 runs of 20, and in 14 with 1 s of delay.
+over 90% in 2 to 10 runs of 20, and in 14 with 1 s of delay. [Counting lost calls](link-unheard.md) has since mended that
+at 50 kbit/s and more.
