@@ -42,6 +42,9 @@ Runs over 90%, and the busiest 10 s of any. The cases are those of `tests/link/u
 | jammed at 90%, 130 at 100 kbit/s | 2 of 20, 90.2% | 0, 87.1% |
 | jammed at 99%, 130 at 1 Mbit/s | 16 of 20, 92.0% | 0, 85.4% |
 
+The price is at 20 kbit/s. A hub meets 200 strangers in 84 s where it took 73, and at 30% loss in 145 where it took 127. One
+that sends to four at 30% loss moves 12% less. Thirteen other pairs and stars, of 20 kbit/s to 1 Mbit/s, lost 3% at most.
+
 ## What was tried and dropped
 
 - *Letting the ledger, guesses and all, hold back acknowledgements.* 100 arriving carriers ended the hub's meeting with its
