@@ -59,3 +59,13 @@ that sends to four at 30% loss moves 12% less. Thirteen other pairs and stars, o
 200 strangers still take a loaded hub at 20 kbit/s over 90%, in 4 to 7 runs of 20, and to 96% at worst. The hub falls silent
 within a second. Their first beacons take 2 to 4.5 s, and their hellos 2.4 s, sometimes twice, before its beacon can tell them of
 the crowd. To absorb 7 s of that it would have to keep to 66% at all times.
+
+## The reference workloads
+
+Means of seeds 51 to 53 under `embermesh sim`, before and after. The differences are smaller than those between seeds.
+
+| | drain, or last file | bytes | task p99 |
+| --- | --- | --- | --- |
+| heal-storm | 48.5, 48.6 s | 760.5, 760.5 MB | 0.49, 0.51 s |
+| heal-narrow | 312.2, 312.0 s | 1,074.5, 1,074.3 MB | 0.55, 0.52 s |
+| flap | 280.2, 281.2 s | 52.7, 52.7 MB | 3.52, 3.54 s |
