@@ -182,7 +182,7 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | 120750 | **A 64 KiB task is lost:** no second copy in 92 s. | 20 kbit/s, with 30% of datagrams up to 20 s late. The link takes those for losses and moves 890 bytes a second. It was 744 while late frames were charged twice. Waiting for them gave 1,090, and 87% still failed, since meeting and choosing a mirror take up to a minute. |
 | 3885538 | A task is refused until a lifetime ends. | A source that lost its disk is handed back 20 of the 32 pieces of its old task, and keeps them. Its next 64 KiB task does not fit. 19 timings of 40. |
 | 550450 | The last of six 64 KiB tasks is seconds late. | Two hops at 29% loss through a 128 kB relay. 9 timings of 200, so its seed test depends on its timing. |
-| 6784030, 8174418 | Pieces are still on air at the end. | In 6784030 a source full of doubt sends two readings to a round trip of a minute. 8174418, two large tasks for a device that was rolled back, fails 14 timings of 40 and is not traced. |
+| 6784030, 8174418 | Pieces are still on air at the end. | In 6784030 a source full of doubt sends two readings to a round trip of a minute. In 8174418 (14 timings of 40) a nearly empty 128 kB device refuses a 42 kB task in doubt until it expires, probably because it also keeps room for a cancelled predecessor. |
 | 8835362 | A reading stays in doubt, though it is newer than the loss. | Its destination lost its disk, and its clock then went wrong twice. 8 timings of 40. Not traced. |
 | 8815414 | The same. | A device goes on asking an issuer that lost its disk, ever more slowly, and one question falls in the last minute. Not traced further. |
 | 1165903 | **A reading is lost with its source.** | Fresh readings overtake it on a full 50 kbit/s link, so it has no second copy after 52 s. 12 timings of 150. |
