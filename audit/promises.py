@@ -171,6 +171,8 @@ def reports_are_true(history: History) -> Findings:
         ended = min(story.when("skipped"), story.reported("expired"))
         if ended < story.earliest_end - SLACK_S and not may_end_early(history, story):
             yield "expired early", story
+        if _is_cancelled_unseen(history, story):
+            yield "cancellation confirmed before it was read", story
         overdue = story.reported("overdue")
         if overdue < _earliest_end(story, overdue) - SLACK_S:
             yield "overdue early", story
@@ -188,6 +190,15 @@ def reports_are_true(history: History) -> Findings:
                 f"did {each['id']}" for each in story.arrivals
             }:
                 yield "wrong result", story
+
+
+def _is_cancelled_unseen(history: History, story: Story) -> bool:
+    """Within its lifetime, `expired` must wait until the application has had `skipped`."""
+    expired = story.reported("expired")
+    full_end = story.tried + story.offer["lifetime_s"]
+    return story.when("cancel") < expired < min(
+        story.skipped, full_end - SLACK_S
+    ) and not may_end_early(history, story)
 
 
 def _earliest_end(story: Story, seen_from: float) -> float:

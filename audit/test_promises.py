@@ -87,6 +87,10 @@ class Checks(unittest.TestCase):
             "receipt before delivery": ([RECEIPT | {"t": 9}], [RECEIPT]),
             "delivered, and reported expired": ([delivered(9, "short")], [SKIPPED]),
             "expired early": ([SKIPPED | {"t": 9}], [SKIPPED]),
+            "cancellation confirmed before it was read": (
+                [event(4, "cancel", POST, id="short"), EXPIRED | {"t": 6}],
+                [OVERDUE, EXPIRED],
+            ),
             "overdue early": ([OVERDUE | {"t": 9}], [OVERDUE]),
             "overdue raised late": ([], [OVERDUE]),
             "in doubt, with no disk lost": ([report(9, "first", "in_doubt")], []),

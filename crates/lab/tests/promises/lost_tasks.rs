@@ -106,6 +106,7 @@ fn a_cancelled_task_does_not_run_though_its_device_lost_the_cancellation_and_the
         let next = mesh.task(1, 2, DAY_S);
         mesh.meet(1, 2, 30.0);
         assert_eq!((mesh.delivered(2), mesh.holdings(2)), (vec![next], vec![]));
+        assert_eq!((mesh.outcomes(cancelled).pop(), mesh.was_skipped(cancelled)), (Some(Expired), true), "{was_read}");
     }
 }
 
