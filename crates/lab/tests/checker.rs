@@ -330,6 +330,10 @@ fn a_large_task_must_be_taken_unless_what_its_source_keeps_leaves_no_room() {
     assert!(is_blamed_for_a_large_task(POST, SENSOR, 30_000, wiped));
     assert!(!is_blamed_for_a_large_task(POST, SENSOR, 30_000, |run| wiped(run).add(105.0, ReportInDoubt, 4)));
     assert!(is_blamed_for_a_large_task(POST, SENSOR, 30_000, |run| run.add(105.0, ReportInDoubt, 4)));
+
+    // Doubt alone never fills a store, however much of it is reported.
+    let shrunk = |run: Run| run.with(|run| run.workload.traffic[5].bytes = 300);
+    assert!(is_blamed_for_a_large_task(POST, SENSOR, 100_000, |run| shrunk(wiped(run)).add(105.0, ReportInDoubt, 4)));
 }
 
 #[test]

@@ -20,6 +20,8 @@ const RECORDS_PERCENT: u64 = 80;
 /// What a store keeps for keys, marks and the notes that let it recover: a part of its records, and a fixed amount.
 const NOTES_PERCENT: u64 = 6;
 const NOTES_BYTES: u64 = 5 << 10;
+/// What is in doubt beyond this part of a destination's records waits with its custodians.
+const DOUBT_PERCENT: u64 = 68;
 const HEAD_BYTES: u64 = 128;
 /// What a larger task leaves for messages to other destinations.
 const TRICKLE_BYTES: u64 = 6 << 10;
@@ -65,6 +67,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 /// An application submits in order, so that holds too for those behind it, to the same node and of the same kind.
 pub(super) fn out_of_room_s(case: &Case) -> FxHashMap<Msg, f64> {
     let mut kept: BTreeMap<NodeId, Vec<(f64, u64)>> = BTreeMap::new();
+    let mut room_for_doubt = BTreeMap::new();
     for story in case.accepted().filter(|story| is_open_at_the_end(case, story)) {
         let (Message { from, to, bytes, .. }, accepted_s) = (story.sent, story.life.accepted_s);
         if case.troubles.source_keeps(&story) {
@@ -72,7 +75,10 @@ pub(super) fn out_of_room_s(case: &Case) -> FxHashMap<Msg, f64> {
         }
         if story.life.in_doubt {
             let since_s = case.troubles.destination_lost_s(&story).max(accepted_s);
-            kept.entry(to).or_default().push((since_s, stored_bytes(bytes)));
+            let left_bytes = room_for_doubt.entry(to).or_insert(record_bytes(case, to) * DOUBT_PERCENT / 100);
+            let held_bytes = stored_bytes(bytes).min(*left_bytes);
+            *left_bytes -= held_bytes;
+            kept.entry(to).or_default().push((since_s, held_bytes));
         }
     }
     kept.values_mut().for_each(|messages| messages.sort_by(|one, other| one.0.total_cmp(&other.0)));
@@ -102,10 +108,13 @@ pub(super) fn fits_an_empty_store(case: &Case, message: &Message) -> bool {
 
 /// What `message` and all that its source keeps may take together.
 fn room_bytes(case: &Case, message: &Message) -> u64 {
-    let record_bytes = case.script.node(message.from).map_or(0, |node| node.storage_bytes) * RECORDS_PERCENT / 100;
     let is_large_task = message.kind == Class::Task && stored_bytes(message.bytes) > TRICKLE_BYTES;
     let left_bytes = NOTES_BYTES + if is_large_task { TRICKLE_BYTES } else { 0 };
-    (record_bytes * (100 - NOTES_PERCENT) / 100).saturating_sub(left_bytes)
+    (record_bytes(case, message.from) * (100 - NOTES_PERCENT) / 100).saturating_sub(left_bytes)
+}
+
+fn record_bytes(case: &Case, node: NodeId) -> u64 {
+    case.script.node(node).map_or(0, |node| node.storage_bytes) * RECORDS_PERCENT / 100
 }
 
 fn stored_bytes(body_bytes: u64) -> u64 {
