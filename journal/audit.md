@@ -280,6 +280,29 @@ a median of 1.5102 s, p90 of 2.65 s and p99 of 3.33 s.
   That supports 1.53 s. The last 20 ms have no reason. The limit has since been tightened to that.
 - A limit of 1.5 s cannot be met with a repair, but it is no physical floor: a link that spared most records the repair would meet it.
 
+### A fifth review
+
+It covers the changes since `8474423`. Nothing in `.ci/` or `clients/` changed, and no kept seed was dropped.
+
+| change | verdict | now |
+| --- | --- | --- |
+| The search's checker adds heads, 6% and 5 KiB of notes to what a refusing source must keep (`acce495`). | **Loosened, with reason.** A store of 100 kB may refuse beside 65.5 kB, where it was 79.7. The old sum was wrong, as no store holds bodies alone. The figures are the node's own, so the search cannot say that they are too generous. It is stricter on messages of over a quarter of the cap, which were never demanded. | Kept. Of 92 seeds that the journals name, 9 pass only by this row and the next two. In seeds 3,000,000 to 3,059,999 they change no verdict. |
+| It lets a task of over 6 KiB leave 6 KiB. | Loosened. Seeds 277615 and 8521289 pass by it: a second task of 43 kB is refused though it would just fit. In the first, taking it had shut out readings for a reachable node, which the design forbids. | Kept, and a stated limit. |
+| It counts what the source holds in doubt as a destination. | **Loosened beyond its reason.** It counted all that was reported in doubt, so enough of that excused any refusal. A destination holds at most 68%. | At most 68%. It still counts from the loss, not from each arrival. |
+| `a_task_reported_expired_does_not_run…` was replaced, as an unread cancellation is no longer confirmed (`d4a270b`). | The test was wrong for the new promise, and both cases keep its last assertion. But the unread case no longer demanded any report. | Both must end `expired`, with a `skipped` entry. |
+| The order test's late device reads and acknowledges its `skipped` entry (`713116f`). | It follows the same promise, and now asserts the entry. `reports` has a test that the report waits, and comes at the lifetime's end anyway. | |
+| The audit dates a retry's `overdue` and last `in_doubt` from a first try that was skipped (`b9893e4`, `178e4b9`). | The check was wrong: the two ids are one message. It applies only after the skip was seen, and never before the first try's own end. | |
+| The audit ends a fault before it starts the node. | Stricter by milliseconds. | |
+| `fill_with_tasks` in `full_stores`. | As strict: the same two lines, moved. | |
+| The link's median limit went to 1.53 s. | Stricter. | |
+| The clock's bench, the rogue and the link's fuzzer follow new signatures. | As strict. | |
+
+Two tests in `crates/cli/tests/node` failed once each at a load average near 400, and were neither changed nor traced. In
+`the_post_learns_from_its_applications_reads…` the map lagged the read. In `readers_that_take_no_reply…` the extra reader was not refused.
+
+The audit had no check of one new promise, that a cancellation is confirmed only after the application has had `skipped`. The new check
+fails on two records of `5905029`, for 3 and 4 tasks, as it should.
+
 ## Seed 1 on a starved machine
 
 Some 700 runs of seed 1 passed on a busy machine but for the two faults in [stranded-parts.md](stranded-parts.md) and
