@@ -206,3 +206,22 @@ e3a9245. Ten of the 200,000 failed, and one of their 66,667 drills. Drills 1,002
 message was delivered twice or out of order. Of the stalls, 2052459, 2055798 and 2176550 are
 [mended](stalls-in-full-stores.md), and 2186102 is listed above. 2175974, a task whose age stayed a guess, went with the changes to
 clocks. 2128836 and 2197565 already passed in 40 timings at 8474423, and were not traced.
+
+### Seeds from 9,000,000
+
+The 100,000 seeds from 9,000,000 gave four failures at ea7907d. Three seeds are known. The fourth failure is either a seed
+whose number is not recorded here, or 9097719 again, which fails under two headings.
+
+| seed | symptom | cause |
+| --- | --- | --- |
+| 9097719 | **Three readings are lost with their source,** after 39 s beside a neighbour with room. | Mended, as below. |
+| 9022162 | A piece is on air in the last minute. | A post on an old disk has tasks in doubt, and sends their issuer a control message ever more slowly. One falls at 615 s of 670. It looks like 8815414. Not mended. |
+| 9087595 | A reading stays in doubt, though it is 20 s newer than the loss. | Its destination lost its disk on a clock 30 s ahead, and its source restarted with no neighbour. It looks like 8835362. Not mended. |
+
+In 9097719 the source chose as its mirror a neighbour that had gone out of earshot 7 s before. The link had stalled, so the flow
+never had its turn. A parting replanned only the flows that had a dealing with that neighbour, and a dealing begins at the first
+turn. With no route and no alarm, the flow never looked at its other neighbour. The first suspect was the passing of pieces
+through a full relay's memory, but no store was full, and no piece was ever sent.
+
+A parting now also replans every flow that was waiting for a turn with that neighbour, whatever for. Replanning all flows would do
+too, but a carrier holds thousands and parts from sensors all the time.

@@ -85,6 +85,27 @@ fn a_message_is_on_a_second_disk_within_thirty_seconds() {
 }
 
 #[test]
+fn a_second_copy_goes_elsewhere_if_the_chosen_neighbour_has_silently_left() {
+    for source in [Drone, Sensor] {
+        for leaves_after_s in 0..12 {
+            let mut mesh = Harness::new(&[Post, source, Sensor, Sensor]);
+            mesh.connect(2, 3);
+            mesh.run_for(20.0);
+            // The newer neighbour is the first choice.
+            mesh.connect(2, 4);
+            mesh.run_for(20.0);
+            let id = mesh.reading(2, 1, DAY_S);
+            mesh.run_for(leaves_after_s.into());
+            mesh.cut(2, 4);
+            mesh.run_for(30.0 - f64::from(leaves_after_s));
+            mesh.act(2, [Kill]);
+            mesh.meet(1, 3, 60.0);
+            assert_eq!(mesh.delivered(1), [id], "a {source:?} whose neighbour left after {leaves_after_s} s");
+        }
+    }
+}
+
+#[test]
 fn a_lost_second_copy_is_made_again_whichever_end_is_left() {
     for (first, second) in [(2, 3), (3, 2)] {
         let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor]);

@@ -107,6 +107,11 @@ impl Neighbour {
         rota.by_errand[errand as usize].flows.insert(flow)
     }
 
+    /// The flows that are waiting for a turn.
+    pub fn enlisted(&self) -> impl Iterator<Item = FlowId> {
+        self.rotas.iter().flat_map(|rota| &rota.by_errand).flat_map(|circle| &circle.flows).copied()
+    }
+
     /// Takes the flow whose turn it is among `tiers` off its rota. It is enlisted again if it has more.
     pub fn next_turn(&mut self, tiers: &[Tier], now: Instant) -> Option<(Tier, FlowId)> {
         let lane = tiers.first()?.lane();

@@ -108,7 +108,10 @@ impl Core {
 
     fn part(&mut self, peer: NodeId) {
         tracing::debug!(%peer, "a meeting ends");
-        self.neighbours.remove(&peer);
+        if let Some(neighbour) = self.neighbours.remove(&peer) {
+            // A flow that never had its turn has no dealing with the neighbour, and no alarm to make it choose another.
+            self.dirty.extend(neighbour.enlisted());
+        }
         self.router.part(peer, self.now());
         self.forget_old_partners();
         self.relay.signals.retain(|&(_, to, _), _| to != peer);
