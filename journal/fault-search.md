@@ -225,3 +225,10 @@ through a full relay's memory, but no store was full, and no piece was ever sent
 
 A parting now also replans every flow that was waiting for a turn with that neighbour, whatever for. Replanning all flows would do
 too, but a carrier holds thousands and parts from sensors all the time.
+
+With that mended, 1 of the 40,000 seeds from 8,960,000 failed, as it did at ea7907d. In 8984859 **two tasks are lost with their
+source.** It chose as its mirror a neighbour behind 60% loss and 1 s of delay. The meeting went on, no answer came before the source burnt, and
+an open request kept it from asking its other neighbour. Now one that answers nothing for 10 s is passed over, and none of the
+40,000 fails. Beside one good link and one such, a reading was on one disk after 30 s in 3 timings of 100, and is now in none.
+The price is a spare mirror when the answer was only late. The two changes together add 0.2% to the bytes on air in
+copy-pressure and 0.5% in slow-day, and nothing in flap, valley, heal-storm or heal-narrow (seed 51 of each).

@@ -51,6 +51,8 @@ pub struct Neighbour {
     /// Whether this node's last hello said that it was roaming.
     pub told_roaming: bool,
     pub last_progress: Option<Instant>,
+    /// When it was first asked to mirror something, if it has answered nothing since.
+    pub mirror_asked_at: Option<Instant>,
     /// Since when it has had custody on a live route with no notice coming back through it.
     pub unanswered_since: Option<Instant>,
     pub suspect: bool,
@@ -87,6 +89,7 @@ impl Neighbour {
             greeted_at: now,
             told_roaming: false,
             last_progress: None,
+            mirror_asked_at: None,
             unanswered_since: None,
             suspect: false,
             on_probation_until: now,

@@ -106,6 +106,27 @@ fn a_second_copy_goes_elsewhere_if_the_chosen_neighbour_has_silently_left() {
 }
 
 #[test]
+fn a_second_copy_goes_elsewhere_if_the_chosen_neighbour_is_heard_but_does_not_answer() {
+    // A carrier's first choice is a post, however poor the link to it.
+    let mut workload = Harness::workload(&[Post, Drone, Sensor, Post]);
+    workload.radios[0].delay_ms = 1000.0;
+    let mut on_one_disk = Vec::new();
+    for seed in 0..100 {
+        workload.seed = seed;
+        let mut mesh = Harness::of(workload.clone(), Options::default());
+        mesh.connect(2, 3);
+        mesh.connect_with_loss(2, 4, 0.6);
+        mesh.run_for(120.0);
+        let id = mesh.reading(2, 1, DAY_S);
+        mesh.run_for(30.0);
+        if !mesh.holds(3, id) && !mesh.holds(4, id) {
+            on_one_disk.push(seed);
+        }
+    }
+    assert_eq!(on_one_disk, [0; 0]);
+}
+
+#[test]
 fn a_lost_second_copy_is_made_again_whichever_end_is_left() {
     for (first, second) in [(2, 3), (3, 2)] {
         let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor]);

@@ -127,4 +127,5 @@ seeds! {
     a_stale_doubt_does_not_turn_back_what_its_destination_has_asked_for_again: [7_147_620],
     a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701, 683_158, 2_186_102, 5_673_388, 6_530_386, 8_428_907],
     a_flow_that_waited_for_a_neighbour_that_left_finds_another_mirror: [9_097_719],
+    a_mirror_whose_link_carries_no_answer_is_passed_over: [8_984_859],
 }

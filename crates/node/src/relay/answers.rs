@@ -14,6 +14,7 @@ impl Core {
     pub(super) fn hear_answer(&mut self, from: NodeId, answer: Answer) -> Option<()> {
         let (Terms { flow: id, purpose, round }, now) = (answer.terms, self.now());
         let (neighbour, lane) = (self.neighbours.get_mut(&from)?, lane_of(id.class));
+        neighbour.mirror_asked_at = None;
         let offered_bytes = &mut neighbour.offered_bytes[lane as usize];
         *offered_bytes = offered_bytes.saturating_sub(answer.offered_bytes.into());
         self.link_calls.push(LinkCall::Wake(from, lane));

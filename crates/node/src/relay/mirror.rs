@@ -20,6 +20,8 @@ const REPLACE_AFTER: Duration = Duration::from_secs(70);
 const CARRIER_PROVEN_AFTER: Duration = Duration::from_secs(8);
 /// After a start, the neighbour that was the mirror before needs time to turn up.
 const START_GRACE: Duration = Duration::from_secs(10);
+/// A link can be too lossy to carry an answer, and yet never end. This leaves time to ask another within the 30 s.
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const MOST_ABSENCES: usize = 4;
 
 /// How many mirrors a source may make. Each may make one fewer, so `n` allows at most `2^n` keepers.
@@ -85,6 +87,7 @@ impl Outlook<'_> {
             let is_source = neighbour.node == self.id.source;
             let is_partner = flow.dealing(neighbour.node).is_some_and(|dealing| !dealing.mirrors.is_empty());
             (
+                !self.is_unresponsive(neighbour.node),
                 is_source,
                 lasting,
                 has_it,
@@ -97,12 +100,20 @@ impl Outlook<'_> {
         core.neighbours.values().map(Box::as_ref).filter(willing).max_by_key(merit).map(|partner| partner.node)
     }
 
+    fn is_unresponsive(&self, peer: NodeId) -> bool {
+        let asked_at = self.core.neighbours.get(&peer).and_then(|neighbour| neighbour.mirror_asked_at);
+        asked_at.is_some_and(|at| self.has_come(at + ANSWER_WITHIN))
+    }
+
     fn unpaired(&self, pieces: &Ranges) -> Ranges {
         let mut unpaired =
             pieces.without(&self.flow.embargoed).without(&self.flow.damaged).without(&self.flow.in_doubt);
         for dealing in &self.flow.dealings {
             unpaired.subtract(&dealing.mirrors);
-            unpaired.subtract(&dealing.open(|purpose| purpose == Purpose::Mirror));
+            let asked = dealing.open(|purpose| purpose == Purpose::Mirror);
+            if !asked.is_empty() && !self.is_unresponsive(dealing.peer) {
+                unpaired.subtract(&asked);
+            }
             if dealing.peer == self.id.destination {
                 unpaired.subtract(&dealing.succeeds);
             }

@@ -104,6 +104,9 @@ impl Core {
         let dealing = self.flows.get_mut(&id)?.deal(peer, self.relay.rounds);
         dealing.transfer(step.purpose).open.add(&pieces);
         let terms = Terms { flow: id, purpose: step.purpose, round: dealing.round };
+        if step.purpose == Purpose::Mirror {
+            self.neighbours.get_mut(&peer)?.mirror_asked_at.get_or_insert(self.clock.now());
+        }
         if step.errand == Errand::Offer {
             self.neighbours.get_mut(&peer)?.note_offered(tier, bytes);
             Record::Offer(Offer { terms, pieces, bytes: bytes as u32, mirrors }).encode(out);
