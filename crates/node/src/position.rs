@@ -1,6 +1,7 @@
 //! What an application keeps for its node. It is the only state that outlives a lost disk.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::str::FromStr;
 
 use embermesh_bundle::{BadName, Class, Epoch, NodeId, wire_struct};
@@ -49,15 +50,16 @@ pub struct Had {
     pub source: NodeId,
     pub epoch: Epoch,
     pub mark: Mark,
-    /// In Unix time, at the earliest.
-    pub accepted_s: u32,
+    /// In Unix time, at the earliest and at the latest. They differ if the wall clock had left the calendar.
+    /// Never zero, which keeps a position small: a page holds one for each entry.
+    pub accepted_s: [NonZeroU32; 2],
 }
 
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}.{}.{}", self.place.epoch, self.place.revision, self.place.index)?;
-        self.last_keyed.each().try_for_each(|(class, Had { source, epoch, mark, accepted_s })| {
-            write!(f, ".{class}.{source}.{epoch}.{:x}.{accepted_s}", u64::from_be_bytes(mark))
+        self.last_keyed.each().try_for_each(|(class, Had { source, epoch, mark, accepted_s: [earliest, latest] })| {
+            write!(f, ".{class}.{source}.{epoch}.{:x}.{earliest}.{latest}", u64::from_be_bytes(mark))
         })
     }
 }
@@ -67,18 +69,18 @@ impl FromStr for Position {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let parse = || {
-            let parts: Vec<&str> = text.splitn(3 + 5 * CLASSES_RECALLED.len(), '.').collect();
+            let parts: Vec<&str> = text.splitn(3 + 6 * CLASSES_RECALLED.len(), '.').collect();
             let ([epoch, revision, index], rest) = parts.split_first_chunk()?;
             let place =
                 Place { epoch: epoch.parse().ok()?, revision: revision.parse().ok()?, index: index.parse().ok()? };
             let mut last_keyed = LastKeyed::default();
-            for fields in rest.chunks(5) {
-                let [class, source, epoch, mark, accepted_s] = fields else { return None };
+            for fields in rest.chunks(6) {
+                let [class, source, epoch, mark, earliest, latest] = fields else { return None };
                 *last_keyed.slot(class.parse().ok()?)? = Some(Had {
                     source: NodeId(source.parse().ok()?),
                     epoch: epoch.parse().ok()?,
                     mark: u64::from_str_radix(mark, 16).ok()?.to_be_bytes(),
-                    accepted_s: accepted_s.parse().ok()?,
+                    accepted_s: [earliest.parse().ok()?, latest.parse().ok()?],
                 });
             }
             Some(Self { place, last_keyed })
@@ -108,7 +110,8 @@ mod tests {
     #[test]
     fn a_position_survives_its_text_form_and_one_that_is_cut_short_is_refused() {
         let place = Place { epoch: Epoch::new(7), index: 3, revision: 2 };
-        let had = Had { source: NodeId(9), epoch: Epoch::new(8), mark: [0, 1, 2, 3, 4, 5, 6, 255], accepted_s: 5 };
+        let accepted_s = [NonZeroU32::MIN, NonZeroU32::MAX];
+        let had = Had { source: NodeId(9), epoch: Epoch::new(8), mark: [0, 1, 2, 3, 4, 5, 6, 255], accepted_s };
         for last_keyed in [[None, None], [Some(had), None], [None, Some(had)], [Some(had); 2]].map(LastKeyed) {
             let text = Position { place, last_keyed }.to_string();
             assert_eq!(text.parse().ok(), Some(Position { place, last_keyed }));

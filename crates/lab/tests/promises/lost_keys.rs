@@ -1,6 +1,7 @@
 //! A retry whose key was lost with the disk is still one message.
 
 use embermesh_bundle::Role::{Drone, Post};
+use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start};
 use embermesh_lab::sim::Harness;
 use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::Request;
@@ -48,6 +49,37 @@ fn a_retry_of_the_last_task_that_ran_is_known_though_both_ends_have_lost_their_d
         mesh.meet(1, 2, 40.0);
         let tasks = mesh.delivered(2).into_iter().filter(|id| id.flow.class == Class::Task);
         assert_eq!((tasks.count(), mesh.outcomes(retry)), (runs, vec![Delivered]));
+    }
+}
+
+#[test]
+fn a_device_whose_clock_had_jumped_before_a_task_ran_tells_its_retry_from_a_later_use_of_the_key() {
+    let (wipe, rollback) = (WIPE.to_vec(), vec![Kill, Restore(0), Start]);
+    for (loss, jump_s, at_loss_s) in [
+        (&rollback, DAY_S, DAY_S),
+        (&rollback, DAY_S, 0.0),
+        (&wipe, DAY_S, DAY_S),
+        (&wipe, DAY_S, 0.0),
+        (&wipe, -DAY_S, -DAY_S),
+        (&wipe, -DAY_S, 0.0),
+    ] {
+        for (after_s, runs) in [(0.0, 1), (HOUR_S, 2)] {
+            let mut mesh = pair();
+            mesh.meet(1, 2, 10.0);
+            mesh.act(2, [Snapshot(0), SetClock { offset_s: jump_s }]);
+            keyed_task(&mut mesh, 30 * 86_400);
+            mesh.meet(1, 2, 30.0);
+            assert_eq!(mesh.delivered(2).len(), 1);
+            mesh.act(2, [SetClock { offset_s: at_loss_s }]);
+            mesh.run_for(after_s);
+            mesh.act(2, loss.clone());
+            mesh.act(1, WIPE);
+            mesh.meet(1, 2, 90.0);
+            let retry = keyed_task(&mut mesh, 30 * 86_400);
+            mesh.meet(1, 2, 40.0);
+            let case = format!("{loss:?}, {jump_s} then {at_loss_s}, after {after_s}");
+            assert_eq!((mesh.delivered(2).len(), mesh.outcomes(retry)), (runs, vec![Delivered]), "{case}");
+        }
     }
 }
 

@@ -100,6 +100,7 @@ seeds! {
     a_full_node_can_still_hear_how_its_messages_ended: [794_683],
     a_relay_does_not_ask_for_more_while_what_it_has_is_refused: [446_217, 529_575, 713_354],
     a_retry_is_known_though_the_clock_reads_earlier_than_its_task: [1_000_036_897],
+    a_retry_is_known_though_the_clock_had_jumped_before_its_task_ran: [1_009_055_824],
     a_relay_lets_go_of_a_file_that_arrived_by_another_way: [29641],
     a_source_searches_for_the_receipt_of_a_file_that_has_landed: [933_106],
     a_clock_that_returns_from_a_shared_error_deletes_nothing: [870_533, 1_000_866_004],

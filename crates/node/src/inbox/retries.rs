@@ -1,6 +1,7 @@
 //! Two messages from different starts of a source that bear the same mark are one message and its retry. Whichever
 //! comes second shares the fate of the first.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq, wire_enum, wire_struct};
@@ -147,15 +148,20 @@ impl Core {
     pub(super) fn describe_marked(&self, id: MessageId) -> Option<Had> {
         let mark = *self.inbox.marks.get(&id)?;
         let age_ms = self.clock.age(self.flows.get(&id.flow)?.get(id.seq)?.stamp).most;
-        let accepted_s = u32::try_from(self.clock.date_ms().start().saturating_sub_unsigned(age_ms) / 1000).ok()?;
+        let accepted_s = <[i64; 2]>::from(self.clock.date_ms().into_inner())
+            .map(|date_ms| u32::try_from(date_ms.saturating_sub_unsigned(age_ms).max(0) / 1000).unwrap_or(u32::MAX))
+            .map(|date_s| NonZeroU32::new(date_s).unwrap_or(NonZeroU32::MIN));
         Some(Had { source: id.flow.source, epoch: id.flow.epoch, mark, accepted_s })
     }
 
-    /// The disk that knew of this message is lost. Only the date says how old it is, so a clock far ahead lets a retry in.
+    /// The disk that knew of this message is lost. Only the date says how old it is, so a jump since then lets a retry in.
     pub(super) fn recall(&mut self, class: Class, had: &Had) {
         let id = FlowId { destination: self.me, source: had.source, class, epoch: had.epoch };
-        // A date from before the message is wrong, and no reason to think that it is old.
-        let age_ms = self.clock.date_ms().end().saturating_sub(i64::from(had.accepted_s) * 1000).max(0).unsigned_abs();
+        // The clock may have kept to either reading. A date before both is wrong, and no reason to think it old.
+        let since = |date_s: &NonZeroU32| {
+            u64::try_from(self.clock.date_ms().end().saturating_sub(i64::from(date_s.get()) * 1000)).ok()
+        };
+        let age_ms = had.accepted_s.iter().filter_map(since).min().unwrap_or(0);
         if self.can_amend(id, 8) {
             self.note_fates(id, [(had.mark, self.clock.stamp(Age::default().plus(age_ms)))], Ending::Delivered);
         }
