@@ -232,3 +232,15 @@ an open request kept it from asking its other neighbour. Now one that answers no
 40,000 fails. Beside one good link and one such, a reading was on one disk after 30 s in 3 timings of 100, and is now in none.
 The price is a spare mirror when the answer was only late. The two changes together add 0.2% to the bytes on air in
 copy-pressure and 0.5% in slow-day, and nothing in flap, valley, heal-storm or heal-narrow (seed 51 of each).
+
+### Seeds from 9,200,000
+
+These failed among the 100,000 seeds from 9,200,000 at ea7907d, and were not traced.
+
+| seeds | symptom |
+| --- | --- |
+| 9256737, 9257405 | Still on air at the end. |
+| 9260912 | No final expiry report. |
+
+Seed 3020622 was still on air at the end at 6971a3d, and was not traced either. Drill 1009055824, in which **an order ran twice,**
+is [mended](lost-keys.md#a-clock-that-had-already-jumped).

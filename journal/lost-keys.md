@@ -57,6 +57,23 @@ I looked again at putting the retry in doubt, narrowed to messages from a source
 minutes. Neither end can tell a retry from a new alert then, so the first new alerts after a double loss would wait for an
 operator. And it would not help: the application has never seen the retry's id, says that it lacks it, and gets it twice.
 
+### A clock that had already jumped
+
+Drill 1009055824 ran an order twice at ea7907d. The device's wall clock was 19 years ahead from before the order until after
+both ends had rolled back. The position took its date from the earlier of the calendar and the wall clock, and the restarted
+device read it against the later, so a task of 4 s ago looked 19 years old. That was so from the first version. The stated limit
+covered it, but the clock had not moved in between, so the device could know.
+
+| option | verdict |
+| --- | --- |
+| Read against the earlier | An old disk's calendar stops at the copy, so a key used again hours later would lose its task. |
+| Write the later | Once the clock is put right, the task looks new until the true date catches up, with the same loss. |
+| **Write both, and count from the later one that has passed** | Chosen. It costs 11 characters for each of the two messages in a position. |
+
+A clock that is ahead by a day and then put right makes the task look new again for 55 minutes, a day later. Two cases still
+let a retry in, by reading and not by a seed: a jump forward after the first try, and a jump back between an old disk's copy and
+the first try. The second could be closed if the position said which of its dates was the wall clock's.
+
 ## A first try that is skipped
 
 The audit (`--seed 207 --rounds 3 --outage-s 130`) saw a first try served as `skipped`, and its retry run 10 ms later. A new task from
