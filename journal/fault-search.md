@@ -185,11 +185,10 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | 6784030, 8174418 | Pieces are still on air at the end. | In 6784030 a source full of doubt sends two readings to a round trip of a minute. In 8174418 (14 timings of 40) a nearly empty 128 kB device refuses a 42 kB task in doubt until it expires, probably because it also keeps room for a cancelled predecessor. |
 | 8835362 | A reading stays in doubt, though it is newer than the loss. | Its destination lost its disk, and its clock then went wrong twice. 8 timings of 40. Not traced. |
 | 8815414 | The same. | A device goes on asking an issuer that lost its disk, ever more slowly, and one question falls in the last minute. Not traced further. |
-| 1165903 | **A reading is lost with its source.** | Fresh readings overtake it on a full 50 kbit/s link, so it has no second copy after 52 s. 12 timings of 150. |
 | 941725 | `in_doubt` in place of `expired`. | The destination cannot prove how long it was off. See [needless doubt](needless-doubt.md). |
 | 914776 | Half a file is sent again. | The word that it has arrived took over 2.5 s. |
 
-Seed 831835, a late reading, failed once and passed in 40 other timings. It was not traced.
+Seed 1165903 is [mended](second-copies-behind-fresh-readings.md). Seed 831835, a late reading, failed once and passed in 40 other timings. It was not traced.
 
 ### Seeds from 4,000,000
 

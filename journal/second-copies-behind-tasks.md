@@ -44,4 +44,5 @@ it allows time only for what a node still holds when it burns. I left the checke
 
 Seed 120750 is different, and is not mended. One task has 85 s from the first hello. It needs 34 s of airtime, or 50 s if the 30% of frames that come
 up to 20 s late are all sent again. The sender fills only half of the radio, as credit comes slowly over a round trip of 2 s with that much missing, and three pieces
-went to a second neighbour that then left. About 25 pieces of 32 arrive. A cure lies in the link's credit, for delays twenty times those that it is built for.
+went to a second neighbour that then left. About 25 pieces of 32 arrive. I took the cure to lie in the link's credit, but with three times as much
+outstanding, all of 100 timings still fail.

@@ -72,6 +72,8 @@ pub struct Neighbour {
     /// The `spent` of the tier that was last served. One that was idle resumes from here.
     pace: u64,
     spell: Option<Spell>,
+    /// Fresh bytes that have gone ahead of this node's only copies at the usual price.
+    overtaking_bytes: u64,
 }
 
 impl Neighbour {
@@ -102,6 +104,7 @@ impl Neighbour {
             rotas: Default::default(),
             pace: 0,
             spell: None,
+            overtaking_bytes: 0,
         }
     }
 

@@ -265,3 +265,25 @@ fn readings_reach_a_second_disk_over_a_slow_link_that_is_full_of_large_tasks() {
         assert_eq!(mesh.received(to).iter().filter(|id| readings.contains(id)).count(), 50, "{to} {both_ways}");
     }
 }
+
+#[test]
+fn fresh_readings_do_not_keep_older_ones_from_a_second_disk() {
+    let mut workload = Harness::workload(&[Post, Sensor]);
+    workload.radios[0].rate_bps = 20_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    let send = |mesh: &mut Harness| mesh.send(2, 1, Class::Reading, &[1; 1000], DAY_S).unwrap();
+    let older: Vec<_> = (0..60).map(|_| send(&mut mesh)).collect();
+    mesh.run_for(60.0);
+    mesh.connect(1, 2);
+    // The older ones need 24 s of the radio, so they are due in 54 s. The fresh ones would fill half of it.
+    let mut fresh = Vec::new();
+    for _ in 0..67 {
+        fresh.push(send(&mut mesh));
+        mesh.run_for(0.8);
+    }
+    mesh.act(2, [Kill]);
+    let delivered = mesh.delivered(1);
+    assert_eq!(older.iter().filter(|id| delivered.contains(id)).count(), older.len());
+    let position = |id| delivered.iter().position(|one| one == id).unwrap();
+    assert!(position(&fresh[4]) < position(&older[59]), "fresh readings still have their turns");
+}

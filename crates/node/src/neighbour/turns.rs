@@ -11,6 +11,12 @@ use super::Neighbour;
 
 /// Once urgent traffic has been waiting for this long with no break, readings that are on one disk get as much air.
 const URGENT_ALONE_FOR: Duration = Duration::from_secs(10);
+/// For this much airtime, fresh readings overtake those that are on one disk at the usual price.
+const FREE_OVERTAKING: Duration = Duration::from_secs(3);
+/// After that they get one byte at the usual price for this many of backlog, and one more at a high price.
+/// So a trickle is never slowed, and a flood has a fifth of the air.
+const BACKLOG_TO_OVERTAKING: u64 = 8;
+const OVERTAKING_PRICE: u64 = BACKLOG_TO_OVERTAKING * Tier::Backlog.price();
 
 /// The order in which traffic gets the air.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +46,7 @@ impl Tier {
     }
 
     /// When all are busy, each gets air in inverse proportion to this, so that none starves.
-    fn price(self) -> u64 {
+    const fn price(self) -> u64 {
         match self {
             Self::Urgent | Self::Spare | Self::Fresh => 1,
             Self::Backlog => 4,
@@ -138,11 +144,25 @@ impl Neighbour {
         let spell = self.spell.as_ref().filter(|spell| spell.ended_at.is_none() && spell.owed_bytes > 0);
         let is_due = spell.is_some_and(|spell| now - spell.began_at >= URGENT_ALONE_FOR);
         let tiers = if is_due { Tier::of(Class::Reading) } else { &[] };
-        tiers.iter().flat_map(|&tier| {
-            let [sends, offers] = &self.rotas[tier as usize].by_errand;
-            let offers = offers.flows.iter().filter(|_| self.may_offer(Lane::Normal));
-            sends.flows.iter().chain(offers).map(move |&id| (tier, id))
-        })
+        tiers.iter().flat_map(|&tier| self.waiting_in(tier).map(move |id| (tier, id)))
+    }
+
+    /// The flows that could use a turn in `tier` now.
+    pub fn waiting_in(&self, tier: Tier) -> impl Iterator<Item = FlowId> {
+        let [sends, offers] = &self.rotas[tier as usize].by_errand;
+        let offers = offers.flows.iter().filter(move |_| self.may_offer(tier.lane()));
+        sends.flows.iter().chain(offers).copied()
+    }
+
+    /// Follows [`Self::note_sent`] for fresh `bytes`. Those that overtake no only copy earn back free overtaking.
+    pub fn note_fresh(&mut self, bytes: u64, overtakes: bool) {
+        if !overtakes {
+            self.overtaking_bytes = self.overtaking_bytes.saturating_sub(bytes);
+        } else if self.overtaking_bytes < self.bytes_in(FREE_OVERTAKING) {
+            self.overtaking_bytes += bytes;
+        } else {
+            self.rotas[Tier::Fresh as usize].spent += bytes * (OVERTAKING_PRICE - Tier::Fresh.price());
+        }
     }
 
     pub fn note_lent(&mut self, bytes: u64) {
@@ -169,6 +189,9 @@ impl Neighbour {
             self.spell.iter_mut().for_each(|spell| spell.owed_bytes = bytes);
         } else {
             self.pace = self.rotas[tier as usize].spent;
+        }
+        if tier == Tier::Backlog {
+            self.overtaking_bytes = self.overtaking_bytes.saturating_sub(bytes / BACKLOG_TO_OVERTAKING);
         }
         let rota = &mut self.rotas[tier as usize];
         rota.lead = rota.lead.saturating_sub(bytes);

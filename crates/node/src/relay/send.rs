@@ -76,15 +76,28 @@ impl Core {
     /// Large tasks can fill a slow link for minutes, and this node may burn with the only copy of its readings.
     fn lend_turn(&mut self, peer: NodeId, out: &mut Vec<u8>) -> Option<()> {
         let neighbour = self.neighbours.get(&peer)?;
-        let is_only_copy = |&(tier, id): &(Tier, FlowId)| {
-            self.flows.get(&id).filter(|_| id.source == self.me).is_some_and(|flow| {
-                let step = Outlook::new(self, id, flow).step(neighbour, tier);
-                step.is_some_and(|step| !step.pieces.intersection(&flow.on_one_disk()).is_empty())
-            })
-        };
+        let is_only_copy = |&(tier, id): &(Tier, FlowId)| self.has_only_copy_for(neighbour, tier, id);
         let ((tier, id), start) = (neighbour.kept_waiting(self.now()).find(is_only_copy)?, out.len());
         self.take_turn(peer, tier, id, out)?;
         self.neighbours.get_mut(&peer)?.note_lent((out.len() - start) as u64);
+        Some(())
+    }
+
+    /// Whether the flow is this node's own, and its next turn in `tier` is for pieces that are on one disk.
+    fn has_only_copy_for(&self, neighbour: &Neighbour, tier: Tier, id: FlowId) -> bool {
+        id.source == self.me
+            && self.flows.get(&id).is_some_and(|flow| {
+                let step = Outlook::new(self, id, flow).step(neighbour, tier);
+                step.is_some_and(|step| !step.pieces.intersection(&flow.on_one_disk()).is_empty())
+            })
+    }
+
+    /// Fresh readings can fill most of a slow link for good, and this node may burn with the only copy of older ones.
+    fn charge_for_overtaking(&mut self, peer: NodeId, bytes: u64) -> Option<()> {
+        let neighbour = self.neighbours.get(&peer)?;
+        let overtakes =
+            neighbour.waiting_in(Tier::Backlog).any(|id| self.has_only_copy_for(neighbour, Tier::Backlog, id));
+        self.neighbours.get_mut(&peer)?.note_fresh(bytes, overtakes);
         Some(())
     }
 
@@ -112,6 +125,9 @@ impl Core {
             Record::Offer(Offer { terms, pieces, bytes: bytes as u32, mirrors }).encode(out);
         } else {
             self.neighbours.get_mut(&peer)?.note_sent(tier, bytes);
+            if tier == Tier::Fresh {
+                self.charge_for_overtaking(peer, bytes);
+            }
             self.write_run(peer, terms, &pieces, out);
         }
         Some(())
