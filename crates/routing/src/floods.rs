@@ -33,6 +33,8 @@ const MOST_PER_SEEKER_IN_A_SECOND: usize = 40;
 
 /// Every node pays for each search that goes everywhere, so they are rationed to one in this long, whoever makes them.
 const WIDE_SEARCH_EVERY: Duration = Duration::from_millis(500);
+/// A search costs more in a larger mesh, and a node knows its size by the posts in reach. It counts once for this many.
+const POSTS_PER_PRICE: usize = 3;
 /// How many may come at once before this node makes no more of its own.
 const MOST_WIDE_AT_ONCE: u32 = 8;
 
@@ -120,7 +122,7 @@ pub(crate) struct Floods {
 
 impl Floods {
     /// Returns whether the search is new, and within its seeker's rate.
-    pub fn admit_search(&mut self, mut seek: Seek, from: NodeId, now: Instant) -> bool {
+    pub fn admit_search(&mut self, mut seek: Seek, from: NodeId, posts: usize, now: Instant) -> bool {
         if let Some(known) = self.searches.get_mut(&seek.id) {
             known.wave.note(from);
             return false;
@@ -136,7 +138,8 @@ impl Floods {
         // Seekers stop at half of this, so only those that begin together lose by it.
         let is_wide = !hubs_only && self.wide_paid_at < now + 2 * MOST_WIDE_AT_ONCE * WIDE_SEARCH_EVERY;
         if is_wide {
-            self.wide_paid_at = self.wide_paid_at.max(now) + WIDE_SEARCH_EVERY;
+            self.wide_paid_at =
+                self.wide_paid_at.max(now) + WIDE_SEARCH_EVERY * posts.div_ceil(POSTS_PER_PRICE).max(1) as u32;
         }
         let reach = if is_wide { Reach::Everywhere } else { Reach::Hubs };
         self.searches.insert(id, Search { wave: Wave::new(from, age_ms, now), from, hubs_only, reach, wanted });
@@ -263,11 +266,30 @@ mod tests {
         let id = |seeker| SeekId { seeker: NodeId(seeker), number: 1 };
         let seek = |seeker| Seek { id: id(seeker), hubs_only: false, age_ms: 0, wanted: vec![] };
         let mut floods = Floods::default();
-        let admitted = (0..5000).filter(|&seeker| floods.admit_search(seek(seeker), NodeId(1), Instant::ZERO)).count();
+        let admitted =
+            (0..5000).filter(|&seeker| floods.admit_search(seek(seeker), NodeId(1), 0, Instant::ZERO)).count();
         assert_eq!(admitted, MOST_SEARCHES);
-        assert!(!floods.admit_search(seek(0), NodeId(2), Instant::ZERO));
+        assert!(!floods.admit_search(seek(0), NodeId(2), 0, Instant::ZERO));
         let later = Instant::ZERO + 2 * SEARCHES_REMEMBERED_FOR;
         floods.forget_old(later);
-        assert!(floods.admit_search(seek(4999), NodeId(1), later));
+        assert!(floods.admit_search(seek(4999), NodeId(1), 0, later));
+    }
+
+    #[test]
+    fn a_larger_mesh_lets_fewer_searches_go_everywhere() {
+        let wide_of_a_hundred = |posts| {
+            let mut floods = Floods::default();
+            for seeker in 0..100 {
+                let id = SeekId { seeker: NodeId(seeker), number: 1 };
+                floods.admit_search(
+                    Seek { id, hubs_only: false, age_ms: 0, wanted: vec![] },
+                    NodeId(1),
+                    posts,
+                    Instant::ZERO,
+                );
+            }
+            floods.searches.values().filter(|search| search.reach == Reach::Everywhere).count()
+        };
+        assert_eq!([0, 3, 12].map(wide_of_a_hundred), [16, 16, 4]);
     }
 }

@@ -95,7 +95,7 @@ impl Router {
 
     pub(super) fn hear_seek(&mut self, from: NodeId, seek: Seek, now: Instant) {
         let id = seek.id;
-        if self.floods.admit_search(seek, from, now) {
+        if self.floods.admit_search(seek, from, self.reachable_posts().count(), now) {
             self.spread_search(id, &self.outlets(self.floods.searches[&id].reach), now);
         }
     }
