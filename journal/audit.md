@@ -58,8 +58,8 @@ Both findings follow one sequence: the issuer crashes, a device returns on an ol
 
 | seed | finding | outcome |
 | --- | --- | --- |
-| 207 | **One key had two fates.** A task accepted at 41.4 s waited behind tasks in doubt. At 47.35 s the new issuer sent a new task and then the retry. The device served the first try as `skipped`, and delivered the retry 10 ms later. It ran once, and the issuer's report was true. | Not fixed, and not traced in the node. The older checks fail on it too. |
-| 210 | **Tasks waited for up to 127 s**, and ran 88.5 s after their path was whole, where 90 are allowed. An earlier task was missing, and may have run on the lost disk. The device waits 120 s past its end for the issuer's question, which a replaced issuer never asks. | Not fixed. The run passed only because other faults cut the path until 214 s. |
+| 207 | **One key had two fates.** A task accepted at 41.4 s waited behind tasks in doubt. At 47.35 s the new issuer sent a new task and then the retry. The device served the first try as `skipped`, and delivered the retry 10 ms later. It ran once, and the issuer's report was true. | Fixed in `f84e729`. The older checks fail on it too. |
+| 210 | **Tasks waited for up to 127 s**, and ran 88.5 s after their path was whole, where 90 are allowed. An earlier task was missing, and may have run on the lost disk. The device waits 120 s past its end for the issuer's question, which a replaced issuer never asks. | Fixed in `f84e729`. The run passed only because other faults cut the path until 214 s. |
 
 I looked at seed 210 while it was stalled, and took it for a retry and its first try waiting on each other. A test of that passed,
 and the run then cleared, 128.5 s after the missing task of 8 s was accepted.
@@ -81,8 +81,33 @@ After the change to when a stalled link is abandoned, six runs went side by side
 `--rounds 3`, and 207 with `--rounds 3 --outage-s 130`. All six exited 0. That makes one failure in 31 runs.
 
 **Seed 207's pass is not a fix.** The change does not touch retries, and a seed fixes the faults but not the timing of real
-processes. Both findings above stand. Only that run held fresh messages to the 30 s, 3,831 of them. The audit's links are not
+processes. Both findings above still stood. Only that run held fresh messages to the 30 s, 3,831 of them. The audit's links are not
 congested, so it does not show that the change works, only that these runs broke no promise.
+
+## The audits of `ea7907d` and `5c0bad4`
+
+On one machine, seeds 207, 210 and 301 to 308 ran side by side with `--rounds 3 --outage-s 130`. Fixes from the fault search
+landed in between, so they ran at three commits, once at each. All 30 runs exited 0, with the check of cancellations added.
+
+| commit | accepted | delivered | sent along a path 60 s old | stranded: promised a second disk | retries under a new id | of those, a second message |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ea7907d` | 431,525 | 396,817 | 47,072 | 1,599 | 610 | 91 |
+| `9f8edb5` | 431,130 | 396,364 | 46,803 | 1,619 | 611 | 96 |
+| `5c0bad4` | 431,762 | 396,919 | 47,275 | 1,609 | 610 | 93 |
+
+At `5c0bad4` the second messages were 82 small readings whose first try was answered, and 11 files of which both ends had lost
+their disks. Both are stated limits. None was among the 360 tasks or 60 alerts.
+
+Both findings of `5905029` have been fixed since, and neither showed. At `5c0bad4`, ten tasks were retried whose first try was skipped, and none ran.
+The longest that a task waited on a whole path was 6.0 s, in seed 210, where it had been 88.5 s. 436 cancellations were confirmed within
+their lifetimes.
+
+On separate machines the network and the faults were those of `5905029`, and the load ran for 400 s. The machines had two cores. Each commit
+was run once.
+
+| commit | accepted | delivered | sent along a path 60 s old | stranded: promised, arrived | refusals: store, disk | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `ea7907d` | 52,670 | 51,030 | 23,570 | 831: 283, 655 | 57, 7 | kept |
 
 ## In doubt after a final report
 
@@ -300,6 +325,8 @@ It covers the changes since `8474423`. Nothing in `.ci/` or `clients/` changed, 
 Two tests in `crates/cli/tests/node` failed once each at a load average near 400, and were neither changed nor traced. In
 `the_post_learns_from_its_applications_reads…` the map lagged the read. In `readers_that_take_no_reply…` the extra reader was not refused.
 
+The fixes from `9f8edb5` to `5c0bad4` only add tests, and give one a new argument.
+
 The audit had no check of one new promise, that a cancellation is confirmed only after the application has had `skipped`. The new check
 fails on two records of `5905029`, for 3 and 4 tasks, as it should.
 
@@ -328,6 +355,8 @@ causes showed in some 240 runs, half of them pinned.
 With up to ten audits on a core, calls to nodes took as long as 26 s, and 28 runs saw `overdue` later than the 4 s that the check allows.
 The limit was left as it is. Three of those runs broke other checks too. In two, the client seems to have read a reply only after its
 node had lost its disk and come back, so that the message looked newer than the loss. In the third, a source on an old disk reported
-`expired` and then `in_doubt` after its destination was replaced. That one was not traced.
+`expired` and then `in_doubt` after its destination was replaced. That too was the client's delay. It noted the `expired` 4 to 7 s after
+the source had restarted, but it was still working through reports of the lost disk: it had noted the two before them while the node was down, and the
+restarted node later repeated the eight that followed. So both ends lost their disks after the final report, which is the stated exception.
 
 With all the fixes, none of 201 runs failed, of which 45 were pinned three to a core.
