@@ -102,12 +102,14 @@ Both findings of `5905029` have been fixed since, and neither showed. At `5c0bad
 The longest that a task waited on a whole path was 6.0 s, in seed 210, where it had been 88.5 s. 436 cancellations were confirmed within
 their lifetimes.
 
-On separate machines the network and the faults were those of `5905029`, and the load ran for 400 s. The machines had two cores. Each commit
-was run once.
+On separate machines the network and the faults were those of `5905029`, and the load ran for 400 s. Each commit below was run once.
 
 | commit | accepted | delivered | sent along a path 60 s old | stranded: promised, arrived | refusals: store, disk | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
 | `ea7907d` | 52,670 | 51,030 | 23,570 | 831: 283, 655 | 57, 7 | kept |
+| `5c0bad4` | 53,172 | 51,498 | 23,943 | 837: 280, 663 | 49, 5 | kept |
+
+Of the messages other than files that were accepted from 60 s after the last fault, 99% arrived within 0.32 s and all within 0.6 s.
 
 ## In doubt after a final report
 
