@@ -26,3 +26,5 @@ In the test `a_task_with_a_route_passes_the_copies_of_those_with_none` the task 
 ## What is left
 
 The two late tasks that we traced afterwards (seeds 202 and 232) were on paths of about 20 full hops, which broke twice under them. Each search took 5 to 12 s to cross.
+Of 60 more seeds, 302 and 331 are worse: dozens of tasks that had waited for a path are up to minutes late on it. On 302 it is again about 20 hops, and breaks every 10 to 20 s.
+The code from before this work has 44 late there, and 1 on 331, where builds that differ in any detail have from 2 to 39.

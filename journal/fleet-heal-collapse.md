@@ -69,7 +69,7 @@ The ration and the hubs' head start were enough for the real run. The rest came 
 caller, because an echo that had waited in a queue looked younger than the call that was answered. In "early", every sensor that was lowest among its 32 nearest had become a depot, and all of them asked about all
 their tasks at the heal.
 
-On ordinary days none of this shows. On four seeds of fire-day, bytes were 619 MB before and 617 after, the readings' ratio 1.117 and 1.108, and the tasks' 1.009 and 1.013. The last is the depots' doing.
+On ordinary days none of this shows. On four seeds of fire-day, bytes were 619 MB before and 617 after, the readings' ratio 1.117 and 1.108, and the tasks' 1.009 and 1.013. The last is the depots' doing: on fire-day seed 103, which was not used here, the tasks' p99 over the floor went from 421 s to 656.
 
 | not chosen | result |
 | --- | --- |
