@@ -188,7 +188,7 @@ moved: the tail is long, and each pass finds other kinds. None of these is excus
 | 941725 | `in_doubt` in place of `expired`. | The destination cannot prove how long it was off. See [needless doubt](needless-doubt.md). |
 | 914776 | Half a file is sent again. | The word that it has arrived took over 2.5 s. |
 
-Seed 1165903 is [mended](second-copies-behind-fresh-readings.md). Seed 831835, a late reading, failed once and passed in 40 other timings. It was not traced.
+Seed 1165903 is [mended](second-copies-behind-fresh-readings.md). Seed 831835, a late reading, has failed on two builds, and passed in 40 other timings. It was not traced.
 
 ### Seeds from 4,000,000
 
@@ -243,3 +243,8 @@ These failed among the 100,000 seeds from 9,200,000 at ea7907d, and were not tra
 
 Seed 3020622 was still on air at the end at 6971a3d, and was not traced either. Drill 1009055824, in which **an order ran twice,**
 is [mended](lost-keys.md#a-clock-that-had-already-jumped).
+
+### Seeds from 9,400,000
+
+Five of 100,000 failed at 5c0bad4, and none was traced. 9409527, 9433427, 9447994 and 9497599 are still on air at the end, the first with 84 kB
+in its last minute. In 9441580 a 64 KiB task is never accepted.

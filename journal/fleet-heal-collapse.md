@@ -65,7 +65,7 @@ The other two variants issue the tasks before the heal ("early"), and add to the
 | A search cannot withdraw a trail that is newer than itself, and only its first or a better answer goes back | quarter slow: withdrawals; answers | 398; 90 | 167; 29 |
 | A hub that stays put stocks no depots | quarter early, MB | 274 | 125 |
 
-The ration and the hubs' head start were enough for the real run. The rest came from the variants, each of which showed a storm that nobody had asked for. In "slow", calls went on for 40 s with no
+The ration and the hubs' head start were enough for one real run, and we took that for the cure. The rest came from the variants, each of which showed a storm that nobody had asked for. In "slow", calls went on for 40 s with no
 caller, because an echo that had waited in a queue looked younger than the call that was answered. In "early", every sensor that was lowest among its 32 nearest had become a depot, and all of them asked about all
 their tasks at the heal.
 
@@ -77,7 +77,23 @@ On ordinary days none of this shows. On four seeds of fire-day, bytes were 619 M
 | One search a second, three at once | 17% fewer datagrams in quarter slow. A fleet of 4,000 issues half a task a second, so that leaves too little |
 | Answers only to those that asked | On paper: a second caller's wave stops where it meets the first, and telling the two apart needs a name for each caller, which ends the merging |
 
+## It was not the cure
+
+With all of that, two of the next three real runs collapsed. A burst of 16 searches was still near what the machines could carry, so a search now counts once for every three posts in reach, which
+makes the burst 4 here. That cut the searches at the heal from about 300,000 records to 60,000. Then:
+
+| build | runs | collapsed |
+| --- | --- | --- |
+| the smaller burst | 6, on three sets of machines | 4 |
+| the same with counters, on a 130 s cut of the scenario | 3 | 0 |
+| and hubs that take 40 s to settle and ignore old neighbours met again | 4 | 1, from the start, before any task |
+| 5c0bad4, whose routing is that of the first row | 6, on two of those sets | 0 |
+
+We cannot say why the first and last rows differ, and do not claim that the collapse is gone. The run that collapsed from the start shows that searches are not needed for it: there, refreshes and adverts kept the machines full.
+Starting 4,162 nodes at once already ends thousands of meetings. A truck that meets its neighbours again after its first 15 s believes that it is roaming, and leaves copies on them. That is the likely
+reason that good runs put between 0.55 and 2.1 GB on air, where `sim` puts 0.47. The third row tried to stop that, in too few runs to judge.
+
 ## What is left
 
-"Early" still overloads the same machines, from the answers to 500 calls that had reached every sensor. It then stays overloaded: a ninth of the readings had arrived after 70 s. In `sim` it drains in 25 s. No node can know that its radios
+"Early" still overloads the same machines, from the answers to 500 calls that had reached every sensor. It then stays overloaded: a ninth of the readings had arrived after 70 s. In `sim` it drains in 25 s. Nodes do not slow their gossip when many meetings end together, and that is what to try next. No node can know that its radios
 share a bottleneck with 4,000 others, and real radios do not. Holding answers for 1.5 s where they leave the hubs halved the trails in `sim`, from 687 to 366. The real run still did not recover, with two fifths delivered, so that is not done.
