@@ -44,8 +44,8 @@ We had planned to bisect. Counting each kind of record in every process, five se
 | 10 s | 0.9 million | 691 | 8.3 million | 0.3 million |
 | 40 s | 1.0 million | 3,401 | 2.4 million | 1.1 million |
 
-The machines carry about 250,000 datagrams a second between them. The 500 tasks are accepted over a longer time than in `sim`, and about 25 searches for them
-went past the hubs into the sensors, at 25,000 records each. That overloaded the machines, so meetings ended and trails broke. Every node that held a task then searched the whole mesh
+The machines carry about 250,000 datagrams a second between them. The 500 tasks are accepted over a longer time than in `sim`, and searches for them
+went past the hubs into the sensors. Later counts put one such search at 12,000 records before the heal and about 15,000 after it, so there were some 40. That overloaded the machines, so meetings ended and trails broke. Every node that held a task then searched the whole mesh
 for itself, and the overload never ended.
 
 So the trigger belongs to the test machines, which `sim` does not model, but the feedback belongs to the product. Floods were limited to 2% of each *link*, which on a sensor with eight is a third
@@ -86,7 +86,7 @@ makes the burst 4 here. That cut the searches at the heal from about 300,000 rec
 | --- | --- | --- |
 | the smaller burst | 6, on three sets of machines | 4 |
 | the same with counters, on a 130 s cut of the scenario | 3 | 0 |
-| and hubs that take 40 s to settle and ignore old neighbours met again | 4 | 1, from the start, before any task |
+| and hubs that take 40 s to settle and ignore old neighbours met again; in two runs, also the 1.5 s hold below | 4 | 1 of those two, from the start, before the heal |
 | 5c0bad4, whose routing is that of the first row | 6, on two of those sets | 0 |
 
 We cannot say why the first and last rows differ, and do not claim that the collapse is gone. The run that collapsed from the start shows that searches are not needed for it: there, refreshes and adverts kept the machines full.
