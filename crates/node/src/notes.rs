@@ -1,5 +1,7 @@
 //! What the node keeps on disk: pieces, and notes of everything else.
 
+pub mod v1;
+
 use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Wire, wire_enum};
 use embermesh_trust::Decree;
 
@@ -13,7 +15,9 @@ use crate::outbox::Awaited;
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
 
-pub const FORMAT_VERSION: u16 = 1;
+/// Raised in each release that adds a tag, so that the one before refuses the store by name. [`v1`] says how to change
+/// a note.
+pub const FORMAT_VERSION: u16 = 2;
 
 #[derive(Clone, Debug)]
 pub enum Note {
@@ -87,12 +91,15 @@ wire_enum!(Note {
 impl Note {
     /// A hash of the note's `bytes` if a message could be delivered wrongly without it, and otherwise zero.
     pub fn fingerprint(&self, bytes: &[u8]) -> u32 {
-        match self {
-            Self::Calendar(_) | Self::Ledger { .. } | Self::Issuer(_) | Self::InboxMarks(_) | Self::InboxRun { .. } => {
-                blake3::hash(bytes).as_bytes()[..4].iter().fold(0, |bits, &byte| bits << 8 | u32::from(byte))
-            }
-            _ => 0,
-        }
+        let counts = match bytes[0] {
+            tag @ ..=v1::LAST_TAG => v1::IN_CENSUS.contains(&tag),
+            _ => matches!(
+                self,
+                Self::Calendar(_) | Self::Ledger { .. } | Self::Issuer(_) | Self::InboxMarks(_) | Self::InboxRun { .. }
+            ),
+        };
+        let hash = || blake3::hash(bytes).as_bytes()[..4].iter().fold(0, |bits, &byte| bits << 8 | u32::from(byte));
+        if counts { hash() } else { 0 }
     }
 
     /// The steady time in the note, which the clock must start after.

@@ -13,7 +13,7 @@ use crate::core::Core;
 use crate::flow::{Flow, Held};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
-use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece};
+use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
 use crate::outbox::{Lineage, Outbox, unanswered};
 use crate::piece::{Mark, NO_SHARE};
 use crate::relay::Relay;
@@ -22,7 +22,7 @@ use crate::vault::{Twins, Vault};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("the data folder has format {found}, and this release reads only {FORMAT_VERSION}; use a newer release")]
+    #[error("the data folder has format {found}, and this release reads 1 to {FORMAT_VERSION}; use a newer release")]
     Version { found: u16 },
     #[error("the data folder belongs to node {owner}; give this node its own")]
     WrongOwner { owner: NodeId },
@@ -90,7 +90,7 @@ impl Contents {
 }
 
 fn decode_note((bytes, mut twins): (Vec<u8>, Twins)) -> (Result<Note, Malformed>, Twins) {
-    let note = Note::from_bytes(&bytes);
+    let note = v1::read(&bytes);
     twins.fingerprint = note.as_ref().map_or(0, |note| note.fingerprint(&bytes));
     (note, twins)
 }
@@ -99,12 +99,11 @@ impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
         let Contents { pieces, notes, mut marks, surplus, unreadable } = Contents::read(&mut *store);
         let notes: Vec<_> = notes.into_iter().map(decode_note).collect();
-        for (note, _) in &notes {
-            if let Ok(Note::Mark { version, .. }) = note
-                && *version != FORMAT_VERSION
-            {
-                return Err(OpenError::Version { found: *version });
-            }
+        let version_of =
+            |(note, _): &(_, _)| if let Ok(Note::Mark { version, .. }) = note { Some(*version) } else { None };
+        let version = notes.iter().filter_map(version_of).max().unwrap_or(FORMAT_VERSION);
+        if version > FORMAT_VERSION {
+            return Err(OpenError::Version { found: version });
         }
         unreadable.map_or(Ok(()), Err)?;
         let notes: Vec<_> =
@@ -144,6 +143,10 @@ impl Core {
         }
         if has_lost {
             core.note_loss();
+        } else if version < FORMAT_VERSION && core.vault.has_room_for(32) {
+            // A store with no room even for this must still open, since that is how it empties.
+            let mark = Note::Mark { version: FORMAT_VERSION, lost_at: core.inbox.lost_at };
+            core.vault.rewrite(&mut core.inbox.enrolment_twins, &mark);
         }
         core.save_calendar();
         core.outbox.has_a_past = is_owned || has_lost;

@@ -1,0 +1,20 @@
+//! The notes of version 1 (release 0.2.0) whose layouts are no longer written.
+//!
+//! A released tag keeps its layout for ever. To change a note, give it a new tag in [`Note`], and add the old tag to
+//! [`read`], with a copy here of any type that changes. An old note stays on disk until its owner next writes it.
+
+use embermesh_bundle::{Malformed, Wire};
+
+use super::Note;
+
+pub const LAST_TAG: u8 = 24;
+/// The tags that count toward the census. It is a sum over the bytes on disk, whatever they are read as.
+pub const IN_CENSUS: [u8; 5] = [3, 7, 8, 9, 10];
+
+/// Today's note for a stored one. One that is needed no more becomes a [`Note::Placeholder`], which a start erases.
+pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {
+    Ok(match bytes {
+        [16] => Note::Placeholder,
+        _ => Note::from_bytes(bytes)?,
+    })
+}
