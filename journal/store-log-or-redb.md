@@ -11,7 +11,7 @@ nothing. Is the rest worth writing a store for?
 `LogStore`, and `RedbStore` (redb 5.0.1) behind the same trait. Both keep changes in memory and commit them in one
 transaction. redb has ascending keys, its best case, a 4 MiB cache, and default durability. fjall was not tried.
 
-`cargo build --release --features redb` gives a binary whose real nodes run on redb; the default build does not link it.
+With `experiments/redb-store.patch` applied, `cargo build --release --features redb` gives a binary whose real nodes run on redb.
 redb's file is on the same `Disk` as the log, so `run` can cut its power. The two builds cannot read each other's
 folders. `sim` always uses the log, since a simulated commit takes the same time whatever is in it.
 

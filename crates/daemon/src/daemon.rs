@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use axum::Router;
 use embermesh_node::{Config, Node};
-use embermesh_store::{FolderDisk, NodeStore};
+use embermesh_store::{FolderDisk, LogStore};
 use embermesh_trust::{Credentials, ensure_private};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
@@ -151,7 +151,7 @@ fn open_node(settings: &Settings, credentials: &Credentials, clock: &Clock) -> R
         if let Some(journal) = &settings.faults.undo_journal {
             disk = disk.with_undo_journal(journal)?;
         }
-        let store = NodeStore::open(disk, settings.storage_bytes)?;
+        let store = LogStore::open(disk, settings.storage_bytes)?;
         anyhow::Ok(Node::open(config, Box::new(store), clock.now(), rand::random())?)
     };
     open().with_context(|| format!("cannot open the data folder {}", settings.data.display()))

@@ -1,6 +1,6 @@
-//! Measures a store on a real disk. Each run is one experiment, so that the process's memory and I/O are its alone.
+//! Measures the store on a real disk. Each run is one experiment, so that the process's memory and I/O are its alone.
 //!
-//! `cargo run --release -p embermesh-store --features redb --example measure -- FOLDER log sensor`
+//! `cargo run --release -p embermesh-store --example measure -- FOLDER sensor`
 
 use std::collections::VecDeque;
 use std::fs;
@@ -20,7 +20,6 @@ const READING: [u8; 350] = [0x5A; 350];
 struct Args {
     /// Empty or missing, except for `reopen`.
     folder: PathBuf,
-    engine: Engine,
     experiment: Experiment,
     #[arg(long, default_value_t = 1 << 30)]
     cap_bytes: u64,
@@ -29,13 +28,6 @@ struct Args {
     count: Option<usize>,
     #[arg(long, default_value_t = 1000)]
     batch: usize,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum Engine {
-    Log,
-    #[cfg(feature = "redb")]
-    Redb,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -54,13 +46,9 @@ fn main() -> Result<()> {
     let args = Args::parse();
     fs::create_dir_all(&args.folder)?;
     let (heap_kib, started) = (own_figure("status", "RssAnon")?, Instant::now());
-    let mut store: Box<dyn Store> = match args.engine {
-        Engine::Log => Box::new(LogStore::open(FolderDisk::open(&args.folder)?, args.cap_bytes)?),
-        #[cfg(feature = "redb")]
-        Engine::Redb => Box::new(embermesh_store::RedbStore::open(FolderDisk::open(&args.folder)?, args.cap_bytes)?),
-    };
+    let mut store = LogStore::open(FolderDisk::open(&args.folder)?, args.cap_bytes)?;
     let mut run =
-        Run { store: &mut *store, args: &args, commit_micros: Vec::new(), peak_bytes: 0, observing: Duration::ZERO };
+        Run { store: &mut store, args: &args, commit_micros: Vec::new(), peak_bytes: 0, observing: Duration::ZERO };
     let records = match args.experiment {
         Experiment::Batch => run.batch(args.count.unwrap_or(1_000_000))?,
         Experiment::Reopen => run.scan(),

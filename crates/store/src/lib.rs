@@ -23,19 +23,9 @@
 mod api;
 mod disk;
 mod log;
-#[cfg(feature = "redb")]
-mod redb_store;
 
 pub use api::{
     Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Store,
 };
 pub use disk::{Disk, DiskStats, FolderDisk, Loss, SimDisk};
 pub use log::{FORMAT_VERSION, LogStore, MIN_CAP_BYTES};
-#[cfg(feature = "redb")]
-pub use redb_store::RedbStore;
-
-/// The store in a real node's data folder.
-#[cfg(not(feature = "redb"))]
-pub type NodeStore = LogStore;
-#[cfg(feature = "redb")]
-pub type NodeStore = RedbStore;

@@ -13,7 +13,7 @@ use embermesh_daemon::enrol::create_data_folder;
 use embermesh_daemon::settings::Settings;
 use embermesh_lab::faults::Action;
 use embermesh_node::status::Holding;
-use embermesh_store::{FolderDisk, NodeStore};
+use embermesh_store::{FolderDisk, LogStore};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
@@ -113,7 +113,7 @@ impl Host {
 
     /// What the stopped node would find on its disk.
     pub fn holdings(&self) -> Result<Vec<Holding>> {
-        let open = || NodeStore::open(FolderDisk::open(&self.settings.data)?, self.settings.storage_bytes);
+        let open = || LogStore::open(FolderDisk::open(&self.settings.data)?, self.settings.storage_bytes);
         let mut store = open().with_context(|| format!("cannot read the disk of node {}", self.node))?;
         Ok(embermesh_node::holdings_on(&mut store))
     }
