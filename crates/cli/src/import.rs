@@ -95,7 +95,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Format::Gpx { files, range_m, common } => (Input::Gpx { files, range_m: range_m.into() }, common),
     };
     let Common { out, rate_bps, delay_ms, mtu, loss, posts, readings, tasks, duration_s, seed } = common;
-    let radio = Radio { name: "field".to_owned(), rate_bps, delay_ms, mtu };
+    let radio = Radio::ideal("field", rate_bps, delay_ms, mtu);
     let posts = posts.into_iter().map(NodeId).collect();
     let imported = import(&input, &Options { radio, loss, posts, readings, tasks, duration_s, seed })?;
     for note in &imported.notes {

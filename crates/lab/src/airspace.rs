@@ -32,13 +32,11 @@ impl Airspace {
         let (mut air, mut radios, mut owners) = (Air::new(workload.seed), FxHashMap::default(), Vec::new());
         for node in &workload.nodes {
             for &channel in &node.radios {
-                let radio = &workload.radios[channel];
-                let profile = Profile { rate_bps: radio.rate_bps, delay: delay(radio), mtu: radio.mtu };
-                radios.insert((node.id, channel), air.add_radio(profile));
+                radios.insert((node.id, channel), air.add_radio(profile(&workload.radios[channel])));
                 owners.push((node.id, channel));
             }
         }
-        let least_delay = workload.radios.iter().map(delay).min().unwrap_or_default();
+        let least_delay = workload.radios.iter().map(|radio| profile(radio).delay).min().unwrap_or_default();
         // The hosts' clock counts whole microseconds.
         let least_delay = Duration::from_micros(least_delay.as_micros() as u64);
         let mut airspace = Self { air, radios: Arc::new(radios), owners: owners.into(), least_delay };
@@ -138,8 +136,11 @@ impl Airspace {
     }
 }
 
-fn delay(radio: &workload::Radio) -> Duration {
-    Duration::from_secs_f64(radio.delay_ms / 1000.0)
+pub(crate) fn profile(radio: &workload::Radio) -> Profile {
+    let &workload::Radio { rate_bps, mtu, shared, loss_by_length, .. } = radio;
+    let [delay, overhead, queue] =
+        [radio.delay_ms / 1e3, radio.overhead_us / 1e6, radio.queue_ms / 1e3].map(Duration::from_secs_f64);
+    Profile { rate_bps, delay, mtu, shared, overhead, loss_by_length, queue }
 }
 
 fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {
@@ -152,6 +153,7 @@ fn rows(owners: &[(NodeId, usize)], usage: Vec<Usage>) -> Vec<AirRow> {
             busy_s: usage.busy.as_secs_f64(),
             sent_bytes: usage.sent_bytes,
             dropped: usage.dropped as u32,
+            overheard_s: usage.overheard.as_secs_f64(),
         }
     };
     usage.into_iter().map(row).collect()

@@ -12,6 +12,8 @@ use crate::{Msg, Script};
 
 const EVENT_COLUMNS: [&str; 5] = ["t_s", "event", "node", "msg", "value"];
 const AIR_COLUMNS: [&str; 6] = ["start_s", "node", "radio", "busy_s", "sent_bytes", "dropped"];
+/// A last column, which older records lack.
+const OVERHEARD: &str = "overheard_s";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Record {
@@ -83,6 +85,8 @@ pub struct AirRow {
     pub busy_s: f64,
     pub sent_bytes: u64,
     pub dropped: u32,
+    /// The further time for which a shared channel silenced it.
+    pub overheard_s: f64,
 }
 
 impl Record {
@@ -92,11 +96,13 @@ impl Record {
             self.events.iter().try_for_each(|event| write_event(out, event))
         })?;
         write_file(folder, "air.csv", |out| {
-            writeln!(out, "{}", AIR_COLUMNS.join(","))?;
-            self.air.iter().try_for_each(|&AirRow { start_s, node, radio, busy_s, sent_bytes, dropped }| {
-                let radio = &script.workload.radios[radio as usize].name;
-                writeln!(out, "{start_s},{node},{radio},{busy_s:.6},{sent_bytes},{dropped}")
-            })
+            writeln!(out, "{},{OVERHEARD}", AIR_COLUMNS.join(","))?;
+            self.air.iter().try_for_each(
+                |&AirRow { start_s, node, radio, busy_s, sent_bytes, dropped, overheard_s }| {
+                    let radio = &script.workload.radios[radio as usize].name;
+                    writeln!(out, "{start_s},{node},{radio},{busy_s:.6},{sent_bytes},{dropped},{overheard_s:.6}")
+                },
+            )
         })
     }
 
@@ -158,6 +164,7 @@ fn read_air(script: &Script, row: &Row) -> Result<AirRow, Error> {
         busy_s: row.number("busy_s")?,
         sent_bytes: row.whole("sent_bytes")?,
         dropped: row.whole("dropped")? as u32,
+        overheard_s: row.optional(OVERHEARD).map_or(Ok(0.0), |_| row.number(OVERHEARD))?,
     })
 }
 

@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::check::{Finding, Inside, Life, Promise, check};
 use crate::record::write_file;
-use crate::{Record, Script};
+use crate::{AirRow, Record, Script};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
@@ -58,6 +58,8 @@ pub struct AirFigures {
     pub per_delivered_byte_and_link: f64,
     /// The largest share of a window for which any radio was busy.
     pub busiest_radio: f64,
+    /// The same, with the time for which a shared channel silenced it.
+    pub busiest_channel: f64,
     pub queue_drops: u64,
 }
 
@@ -159,11 +161,14 @@ impl AirFigures {
             carried += sent.bytes * u64::from(life.hops);
         }
         let bytes = record.air.iter().map(|row| row.sent_bytes).sum();
+        let busiest =
+            |seconds: fn(&AirRow) -> f64| record.air.iter().map(seconds).fold(0.0, f64::max) / WINDOW.as_secs_f64();
         Self {
             bytes,
             per_delivered_byte: bytes as f64 / payload.max(1) as f64,
             per_delivered_byte_and_link: bytes as f64 / carried.max(1) as f64,
-            busiest_radio: record.air.iter().map(|row| row.busy_s).fold(0.0, f64::max) / WINDOW.as_secs_f64(),
+            busiest_radio: busiest(|row| row.busy_s),
+            busiest_channel: busiest(|row| row.busy_s + row.overheard_s),
             queue_drops: record.air.iter().map(|row| u64::from(row.dropped)).sum(),
         }
     }
@@ -204,7 +209,11 @@ impl fmt::Display for AirFigures {
         let (megabytes, percent) = (self.bytes as f64 / 1e6, 100.0 * self.busiest_radio);
         let (per_byte, per_link) = (self.per_delivered_byte, self.per_delivered_byte_and_link);
         writeln!(f, "On air: {megabytes:.2} MB; {per_byte:.2} bytes a byte delivered, {per_link:.2} a byte and link.")?;
-        write!(f, "The busiest radio reached {percent:.0}%; queues dropped {} datagrams.", self.queue_drops)
+        write!(f, "The busiest radio reached {percent:.0}%")?;
+        if self.busiest_channel > self.busiest_radio {
+            write!(f, ", and the busiest channel {:.0}%", 100.0 * self.busiest_channel)?;
+        }
+        write!(f, "; queues dropped {} datagrams.", self.queue_drops)
     }
 }
 

@@ -45,7 +45,15 @@ fn faultless() -> Run {
         row(12.0, POST, SENSOR, Class::Task, 3600.0),
         row(13.0, POST, SENSOR, Class::Task, 3600.0),
     ];
-    let air = vec![AirRow { start_s: 100, node: RELAY, radio: 0, busy_s: 0.5, sent_bytes: 3600, dropped: 0 }];
+    let air = vec![AirRow {
+        start_s: 100,
+        node: RELAY,
+        radio: 0,
+        busy_s: 0.5,
+        sent_bytes: 3600,
+        dropped: 0,
+        overheard_s: 0.0,
+    }];
     let mut run = Run { workload, record: Record { events: Vec::new(), air }, inside: Inside::default() };
     for (msg, sent) in (0..).zip(run.workload.messages()) {
         run.record.events.push(Event {

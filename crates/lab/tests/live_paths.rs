@@ -144,7 +144,7 @@ fn a_sensors_backlog_is_not_held_behind_a_trunks() {
     let (post, gate, near, far, sensor) = (1, 2, 3, 4, 5);
     let mut workload = Harness::workload(&[Role::Post, Role::Truck, Role::Truck, Role::Truck, Role::Sensor]);
     for (name, rate_bps) in [("trunk", 20_000_000), ("narrow", 2_000_000)] {
-        workload.radios.push(Radio { name: name.to_owned(), rate_bps, delay_ms: 2.0, mtu: 1400 });
+        workload.radios.push(Radio::ideal(name, rate_bps, 2.0, 1400));
     }
     workload.nodes.iter_mut().for_each(|node| (node.radios, node.storage_bytes) = (vec![0, 1, 2], 100_000_000));
     for (a, b, radio) in [(post, gate, 2), (gate, near, 1), (near, far, 1), (near, sensor, 0)] {
@@ -205,7 +205,7 @@ fn a_task_whose_trail_is_not_mended_goes_back_to_a_carrier() {
 fn a_task_with_a_route_passes_the_copies_of_those_with_none() {
     let (post, relay, drone, device, absent) = (1, 2, 3, 4, 5);
     let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Drone, Role::Sensor, Role::Sensor]);
-    workload.radios.push(Radio { name: "slow".to_owned(), rate_bps: 20_000, delay_ms: 2.0, mtu: 1200 });
+    workload.radios.push(Radio::ideal("slow", 20_000, 2.0, 1200));
     workload.nodes.iter_mut().for_each(|node| node.radios = vec![0, 1]);
     let (a, b) = (NodeId(relay), NodeId(drone));
     workload.contacts.push(Contact { start_s: 300.0, end_s: f64::INFINITY, a, b, radio: 1, loss: 0.0 });

@@ -1,7 +1,7 @@
 //! Queues, turns on air, and datagrams in flight.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -10,13 +10,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
-use crate::contacts::Contacts;
+use crate::contacts::{Contacts, Hearer};
 use crate::flights::Flights;
-use crate::meter::Meter;
+use crate::station::{Queued, Station, Ticket};
 use crate::{Contact, Nanos, Profile, RadioId, Usage, instant, nanos};
-
-const QUEUE_AIRTIME: Nanos = 200_000_000;
-const QUEUE_DATAGRAMS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a datagram of {len} bytes exceeds the radio's MTU of {mtu}")]
@@ -54,25 +51,8 @@ pub struct Air {
     closed: Vec<Usage>,
     dice: SmallRng,
     mischief: Option<Mischief>,
-}
-
-/// Orders datagrams by how long they have waited. It follows the clock, so it holds across parts.
-pub(crate) type Ticket = u64;
-
-struct Radio {
-    profile: Profile,
-    idle_at: Nanos,
-    queue: VecDeque<Queued>,
-    queued_airtime: Nanos,
-    meter: Meter,
-}
-
-#[derive(Clone, Copy)]
-struct Queued {
-    ticket: Ticket,
-    to: Option<RadioId>,
-    airtime: Nanos,
-    slot: usize,
+    /// Those who would hear the datagram whose turn it is. Kept only for its allocation.
+    earshot: Vec<Hearer>,
 }
 
 impl Air {
@@ -87,15 +67,13 @@ impl Air {
             closed: Vec::new(),
             dice: SmallRng::seed_from_u64(seed),
             mischief: None,
+            earshot: Vec::new(),
         }
     }
 
     pub fn add_radio(&mut self, profile: Profile) -> RadioId {
         let id = RadioId(self.radios.0.len() as u32);
-        self.radios.0.insert(
-            id,
-            Radio { profile, idle_at: 0, queue: VecDeque::new(), queued_airtime: 0, meter: Meter::default() },
-        );
+        self.radios.0.insert(id, Station::new(id, profile));
         id
     }
 
@@ -123,15 +101,13 @@ impl Air {
             return Err(TooLarge { len: datagram.len(), mtu: radio.profile.mtu });
         }
         let airtime = radio.profile.airtime_ns(datagram.len());
-        if radio.queue.len() >= QUEUE_DATAGRAMS && radio.queued_airtime + airtime > QUEUE_AIRTIME {
+        if !radio.has_room_for(airtime) {
             radio.meter.close(now, from, &mut self.closed);
             radio.meter.window(now).dropped += 1;
             return Ok(());
         }
         self.tickets = now.max(self.tickets + 1);
-        radio.queue.push_back(Queued { ticket: self.tickets, to, airtime, slot: self.flights.load(from, datagram) });
-        radio.queued_airtime += airtime;
-        if radio.queue.len() == 1 {
+        if radio.push(now, Queued { ticket: self.tickets, to, airtime, slot: self.flights.load(from, datagram) }) {
             self.take_turn(now, from);
         }
         Ok(())
@@ -192,10 +168,7 @@ impl Air {
         self.contacts.deal(until, &mut parts.iter_mut().map(|part| &mut part.contacts).collect::<Vec<_>>(), &part_of);
         for (id, mut radio) in self.radios.0.drain() {
             let part = &mut parts[part_of(id)];
-            radio
-                .queue
-                .iter_mut()
-                .for_each(|queued| queued.slot = part.flights.load(id, &self.flights.slots[queued.slot].bytes));
+            radio.slots_mut().for_each(|slot| *slot = part.flights.load(id, &self.flights.slots[*slot].bytes));
             part.radios.0.insert(id, radio);
             part.tickets = part.tickets.max(self.tickets);
         }
@@ -230,38 +203,82 @@ impl Air {
         }
     }
 
-    /// Puts the first datagram of a queue on air, or sets a turn for when both of its ends will be idle.
+    /// Puts the first datagram of a queue on air, or sets a turn for when that may next be possible.
     fn take_turn(&mut self, now: Nanos, from: RadioId) {
-        let first = self.radios[from].queue[0];
+        let sender = &self.radios[from];
+        let (first, shared) = (sender.first().expect("only a radio with a queue has a turn"), sender.profile.shared);
         let receiver = first.to.and_then(|to| self.contacts.hearer(now, from, to));
-        let receiver_idle_at = receiver.map_or(0, |hearer| self.radios[hearer.radio].idle_at);
-        let sender = &mut self.radios[from];
-        let both_idle_at = sender.idle_at.max(receiver_idle_at);
+        let both_idle_at = sender.idle_at().max(receiver.map_or(0, |hearer| self.radios[hearer.radio].idle_at()));
         if both_idle_at > now {
-            self.turns.push(Reverse((both_idle_at, first.ticket, from)));
-            return;
+            return self.set_turn(now, from, both_idle_at);
         }
-
-        sender.queue.pop_front();
-        sender.queued_airtime -= first.airtime;
-        sender.occupy(now, first.airtime, from, &mut self.closed);
-        let window = sender.meter.window(now);
-        window.sent_bytes += self.flights.slots[first.slot].bytes.len() as u64;
-        window.sent_datagrams += 1;
-        if let Some(next) = sender.queue.front() {
-            self.turns.push(Reverse((sender.idle_at, next.ticket, from)));
+        self.earshot.clear();
+        if shared || first.to.is_none() {
+            self.earshot.extend(self.contacts.hearers(now, from));
         }
-
-        let last_bit_at = sender.idle_at;
-        let lands_at = last_bit_at + sender.profile.delay.as_nanos() as Nanos;
-        let everyone = first.to.is_none().then(|| self.contacts.hearers(now, from));
-        for hearer in everyone.into_iter().flatten().chain(receiver) {
-            self.radios[hearer.radio].occupy(now, first.airtime, hearer.radio, &mut self.closed);
-            if hearer.receives(last_bit_at, self.dice.random()) {
-                self.flights.slots[first.slot].receivers.push(hearer.radio);
+        if shared {
+            receiver.iter().for_each(|receiver| self.earshot.extend(self.contacts.hearers(now, receiver.radio)));
+            if let Some(elder) = self.starved_in_earshot(now, first.ticket, from) {
+                return self.set_turn(now, from, self.radios[elder].turn_at);
             }
         }
-        self.launch(lands_at, first);
+        self.transmit(now, from, first, receiver);
+    }
+
+    /// The sender of an older datagram that has waited long for one of the radios in `earshot`.
+    fn starved_in_earshot(&mut self, now: Nanos, ticket: Ticket, from: RadioId) -> Option<RadioId> {
+        self.earshot.iter().find_map(|&Hearer { radio, .. }| {
+            let station = &self.radios[radio];
+            if station.has_right_of_way(now, ticket, from) {
+                return Some(radio);
+            }
+            station.callers.iter().copied().find(|&caller| {
+                self.radios.is_calling(caller, radio)
+                    && self.radios[caller].has_right_of_way(now, ticket, from)
+                    && self.contacts.hearer(now, caller, radio).is_some()
+            })
+        })
+    }
+
+    fn set_turn(&mut self, now: Nanos, from: RadioId, at: Nanos) {
+        let sender = &mut self.radios[from];
+        let Some(first) = sender.first() else { return };
+        sender.turn_at = at;
+        self.turns.push(Reverse((at, first.ticket, from)));
+        if sender.profile.shared
+            && let Some(to) = first.to
+            && self.radios.0.get(&to).is_some_and(|receiver| !receiver.callers.contains(&from))
+            && self.contacts.hearer(now, from, to).is_some()
+        {
+            let mut callers = std::mem::take(&mut self.radios[to].callers);
+            callers.retain(|&caller| self.radios.is_calling(caller, to));
+            callers.push(from);
+            self.radios[to].callers = callers;
+        }
+    }
+
+    fn transmit(&mut self, now: Nanos, from: RadioId, datagram: Queued, receiver: Option<Hearer>) {
+        let (slot, sender) = (&mut self.flights.slots[datagram.slot], &mut self.radios[from]);
+        sender.transmit(now, slot.bytes.len(), &mut self.closed);
+        let (profile, last_bit_at) = (sender.profile, sender.idle_at());
+        let hearers = if datagram.to.is_none() { &self.earshot } else { receiver.as_slice() };
+        for hearer in hearers {
+            let station = &mut self.radios[hearer.radio];
+            if profile.shared && station.idle_at() > now {
+                continue;
+            }
+            station.occupy(now, datagram.airtime, &mut self.closed);
+            if hearer.receives(last_bit_at, profile.exposure(slot.bytes.len()), self.dice.random()) {
+                slot.receivers.push(hearer.radio);
+            }
+        }
+        if profile.shared {
+            self.earshot
+                .iter()
+                .for_each(|hearer| self.radios[hearer.radio].silence(now, last_bit_at, &mut self.closed));
+        }
+        self.set_turn(now, from, last_bit_at);
+        self.launch(last_bit_at + profile.delay.as_nanos() as Nanos, datagram);
     }
 
     fn launch(&mut self, mut lands_at: Nanos, datagram: Queued) {
@@ -278,29 +295,26 @@ impl Air {
     }
 }
 
-impl Radio {
-    fn occupy(&mut self, now: Nanos, airtime: Nanos, id: RadioId, closed: &mut Vec<Usage>) {
-        let from = self.idle_at.max(now);
-        self.idle_at = from + airtime;
-        self.meter.close(now, id, closed);
-        self.meter.book(from, self.idle_at);
+/// A map, since a part of the air has only some of the radios.
+#[derive(Default)]
+struct Radios(FxHashMap<RadioId, Station>);
+
+impl Radios {
+    fn is_calling(&self, caller: RadioId, callee: RadioId) -> bool {
+        self.0.get(&caller).and_then(Station::first).is_some_and(|first| first.to == Some(callee))
     }
 }
 
-/// A map, since a part of the air has only some of the radios.
-#[derive(Default)]
-struct Radios(FxHashMap<RadioId, Radio>);
-
 impl Index<RadioId> for Radios {
-    type Output = Radio;
+    type Output = Station;
 
-    fn index(&self, id: RadioId) -> &Radio {
+    fn index(&self, id: RadioId) -> &Station {
         &self.0[&id]
     }
 }
 
 impl IndexMut<RadioId> for Radios {
-    fn index_mut(&mut self, id: RadioId) -> &mut Radio {
+    fn index_mut(&mut self, id: RadioId) -> &mut Station {
         self.0.get_mut(&id).expect("the radio is in this air")
     }
 }

@@ -8,6 +8,8 @@ use rustc_hash::FxHashMap;
 
 use crate::{Nanos, RadioId, nanos};
 
+const DICE_SIDES: f64 = (1u64 << 32) as f64;
+
 /// From `start` until `end`, two radios hear each other. Where contacts overlap, the one with less loss counts.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Contact {
@@ -32,14 +34,17 @@ impl Contact {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Hearer {
     pub radio: RadioId,
-    /// A datagram gets through if a random `u32` is below this. The most reliable contact sorts first.
+    /// A full datagram gets through if a random `u32` is below this. The most reliable contact sorts first.
     passes: Reverse<u64>,
     end: Nanos,
 }
 
 impl Hearer {
-    pub fn receives(&self, last_bit_at: Nanos, dice: u32) -> bool {
-        last_bit_at <= self.end && u64::from(dice) < self.passes.0
+    pub fn receives(&self, last_bit_at: Nanos, exposure: f64, dice: u32) -> bool {
+        // No datagram fares worse than a full one, which spares most of them the power.
+        let passes = u64::from(dice) < self.passes.0
+            || f64::from(dice) / DICE_SIDES < (self.passes.0 as f64 / DICE_SIDES).powf(exposure);
+        last_bit_at <= self.end && passes
     }
 }
 
@@ -55,7 +60,7 @@ pub(crate) struct Contacts {
 
 impl Contacts {
     pub fn add(&mut self, contact: Contact) {
-        let passes = Reverse(((1.0 - contact.loss) * 2f64.powi(32)) as u64);
+        let passes = Reverse(((1.0 - contact.loss) * DICE_SIDES) as u64);
         let hearer = Hearer { radio: contact.b, passes, end: nanos(contact.end) };
         self.future.push(Reverse((nanos(contact.start), contact.a, hearer, !contact.one_way)));
     }

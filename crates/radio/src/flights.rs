@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::air::Ticket;
+use crate::station::Ticket;
 use crate::{Arrival, Nanos, RadioId, instant};
 
 #[derive(Default)]

@@ -1,17 +1,23 @@
 //! The radio model, free of I/O: contacts and datagrams go in; arrivals and airtime figures come out.
 //!
-//! - A datagram of `n` bytes takes `(n + 16) * 8 / rate` seconds of airtime, and arrives `delay` later.
+//! - A datagram of `n` bytes takes `overhead + (n + 16) * 8 / rate` seconds of airtime, and arrives `delay` later.
 //! - A radio is half duplex. A datagram occupies both ends, and goes on air once both are idle, longest-waiting first.
 //! - A broadcast occupies the sender, and adds its airtime to every radio in contact with it.
-//! - Each radio queues 200 ms of airtime or four datagrams, whichever is more, and drops the rest.
+//! - Each radio queues some airtime or four datagrams, whichever is more, and drops the rest.
 //! - A datagram with no contact, or cut by the end of one, uses the sender's airtime and is lost.
+//!
+//! A [shared](Profile::shared) channel works as under RTS/CTS, so nothing collides:
+//!
+//! - A datagram also silences every radio in contact with either end, and waits until neither end is silenced.
+//! - Once one has been first in its queue for 100 ms, no younger one may silence either of its ends.
+//! - A radio that is busy or silenced misses a broadcast.
 //!
 //! ```
 //! # use std::time::Duration;
 //! # use embermesh_bundle::Instant;
 //! # use embermesh_radio::{Air, Contact, Profile};
 //! let mut air = Air::new(1);
-//! let profile = Profile { rate_bps: 1_000_000, delay: Duration::from_millis(5), mtu: 1200 };
+//! let profile = Profile::ideal(1_000_000, Duration::from_millis(5), 1200);
 //! let (a, b) = (air.add_radio(profile), air.add_radio(profile));
 //! air.add_contact(Contact::lasting(a, b, Instant::ZERO));
 //! air.send(Instant::ZERO, a, Some(b), b"hello").unwrap();
@@ -28,6 +34,7 @@ mod air;
 mod contacts;
 mod flights;
 mod meter;
+mod station;
 
 use std::time::Duration;
 
@@ -53,17 +60,38 @@ pub struct Profile {
     pub rate_bps: u64,
     pub delay: Duration,
     pub mtu: usize,
+    /// All in earshot use one channel.
+    pub shared: bool,
+    /// Added to each datagram's airtime: preamble, back-off, link acknowledgement, IP and UDP.
+    pub overhead: Duration,
+    /// A contact's loss is that of a full datagram, and shorter ones fare better.
+    pub loss_by_length: bool,
+    /// The airtime that the radio queues.
+    pub queue: Duration,
 }
 
 impl Profile {
     const FRAMING_BYTES: u64 = 16;
+
+    /// A radio whose links each have their own channel, and whose frames cost only their bytes.
+    pub const fn ideal(rate_bps: u64, delay: Duration, mtu: usize) -> Self {
+        let (overhead, queue) = (Duration::ZERO, Duration::from_millis(200));
+        Self { rate_bps, delay, mtu, shared: false, overhead, loss_by_length: false, queue }
+    }
 
     pub fn airtime(&self, len: usize) -> Duration {
         Duration::from_nanos(self.airtime_ns(len))
     }
 
     fn airtime_ns(&self, len: usize) -> Nanos {
-        ((len as u64 + Self::FRAMING_BYTES) * 8 * 1_000_000_000).div_ceil(self.rate_bps)
+        let bits = (len as u64 + Self::FRAMING_BYTES) * 8;
+        self.overhead.as_nanos() as Nanos + (bits * 1_000_000_000).div_ceil(self.rate_bps)
+    }
+
+    /// How much of a contact's risk a datagram runs: the power to which its chance of passing is raised.
+    fn exposure(&self, len: usize) -> f64 {
+        let framed = |len: usize| (len as u64 + Self::FRAMING_BYTES) as f64;
+        if self.loss_by_length { framed(len) / framed(self.mtu) } else { 1.0 }
     }
 }
 

@@ -14,6 +14,8 @@ pub struct Usage {
     pub radio: RadioId,
     /// Airtime spent sending or receiving.
     pub busy: Duration,
+    /// The further time for which a shared channel silenced it.
+    pub overheard: Duration,
     /// Every datagram put on air, without framing.
     pub sent_bytes: u64,
     pub sent_datagrams: u64,
@@ -23,7 +25,8 @@ pub struct Usage {
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Window {
-    busy: Nanos,
+    pub busy: Nanos,
+    pub overheard: Nanos,
     pub sent_bytes: u64,
     pub sent_datagrams: u64,
     pub dropped: u64,
@@ -49,10 +52,10 @@ impl Meter {
         &mut self.later[index]
     }
 
-    pub fn book(&mut self, mut from: Nanos, until: Nanos) {
+    pub fn book(&mut self, mut from: Nanos, until: Nanos, account: impl Fn(&mut Window) -> &mut Nanos) {
         while from < until {
             let edge = until.min(window_start(from) + WINDOW_NS);
-            self.window(from).busy += edge - from;
+            *account(self.window(from)) += edge - from;
             from = edge;
         }
     }
@@ -61,10 +64,11 @@ impl Meter {
     #[inline]
     pub fn close(&mut self, now: Nanos, radio: RadioId, closed: &mut Vec<Usage>) {
         while now.saturating_sub(self.start) >= WINDOW_NS {
-            let Window { busy, sent_bytes, sent_datagrams, dropped } = self.first;
+            let Window { busy, overheard, sent_bytes, sent_datagrams, dropped } = self.first;
             if self.first != Window::default() {
-                let (start_s, busy) = (self.start / 1_000_000_000, Duration::from_nanos(busy));
-                closed.push(Usage { start_s, radio, busy, sent_bytes, sent_datagrams, dropped });
+                let (start_s, [busy, overheard]) =
+                    (self.start / 1_000_000_000, [busy, overheard].map(Duration::from_nanos));
+                closed.push(Usage { start_s, radio, busy, overheard, sent_bytes, sent_datagrams, dropped });
             }
             (self.start, self.first) = if self.later.is_empty() {
                 (window_start(now), Window::default())

@@ -15,7 +15,7 @@ fn ms(millis: u64) -> Instant {
 fn air(seed: u64, pairs: &[(RadioId, RadioId)]) -> Air {
     let mut air = Air::new(seed);
     for _ in 0..3 {
-        air.add_radio(Profile { rate_bps: 800_000, delay: Duration::from_millis(5), mtu: 1200 });
+        air.add_radio(Profile::ideal(800_000, Duration::from_millis(5), 1200));
     }
     pairs.iter().for_each(|&(a, b)| air.add_contact(Contact::lasting(a, b, Instant::ZERO)));
     air
@@ -61,7 +61,7 @@ fn a_broadcast_does_not_wait_for_its_hearers_but_adds_to_their_airtime() {
 fn a_queue_holds_200_ms_or_four_datagrams() {
     for (rate_bps, queued) in [(800_000, 20), (20_000, 4)] {
         let mut air = Air::new(1);
-        let radio = air.add_radio(Profile { rate_bps, delay: Duration::ZERO, mtu: 1200 });
+        let radio = air.add_radio(Profile::ideal(rate_bps, Duration::ZERO, 1200));
         (0..30).for_each(|_| air.send(ms(0), radio, None, &frame(0)).unwrap());
         let usage = air.finish(ms(9000))[0];
         assert_eq!(

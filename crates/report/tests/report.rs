@@ -37,7 +37,15 @@ fn record(delivered_at_s: &[f64]) -> Record {
     let mut events = vec![event(20.0, EventKind::Accepted, 1, Some(0), 20.0)];
     events.extend(delivered_at_s.iter().map(|&at_s| event(at_s, EventKind::Delivered, 3, Some(0), 2.0)));
     events.extend((1..=3).map(|node| event(90.0, EventKind::Disk, node, None, 1e6)));
-    let air = vec![AirRow { start_s: 40, node: NodeId(2), radio: 0, busy_s: 2.5, sent_bytes: 900, dropped: 0 }];
+    let air = vec![AirRow {
+        start_s: 40,
+        node: NodeId(2),
+        radio: 0,
+        busy_s: 2.5,
+        sent_bytes: 900,
+        dropped: 0,
+        overheard_s: 0.0,
+    }];
     Record { events, air }
 }
 

@@ -119,7 +119,7 @@ impl Trace {
                 name: format!("{rate_bps}bps-{delay_ms}ms"),
                 rate_bps,
                 delay_ms: delay_ms as f64,
-                mtu: options.radio.mtu,
+                ..options.radio.clone()
             },
         };
         let qualities: BTreeSet<_> = self.links.keys().map(|&(_, quality)| quality).collect();

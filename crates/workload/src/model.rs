@@ -32,6 +32,16 @@ pub struct Radio {
     pub rate_bps: u64,
     pub delay_ms: f64,
     pub mtu: usize,
+    /// All in earshot use one channel.
+    pub shared: bool,
+    /// Added to each datagram's airtime.
+    pub overhead_us: f64,
+    /// A contact's loss is that of a full datagram, and shorter ones fare better.
+    pub loss_by_length: bool,
+    /// The airtime that a radio queues.
+    pub queue_ms: f64,
+    /// The rate in the nodes' settings, if it is not the true one.
+    pub told_bps: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -129,6 +139,31 @@ pub(crate) fn sort_contacts(contacts: &mut [Contact]) {
 }
 
 impl Radio {
+    /// One whose links each have their own channel, whose frames cost only their bytes, and whose nodes know its rate.
+    pub fn ideal(name: &str, rate_bps: u64, delay_ms: f64, mtu: usize) -> Self {
+        let (name, queue_ms) = (name.to_owned(), Self::usual_queue_ms());
+        Self {
+            name,
+            rate_bps,
+            delay_ms,
+            mtu,
+            shared: false,
+            overhead_us: 0.0,
+            loss_by_length: false,
+            queue_ms,
+            told_bps: None,
+        }
+    }
+
+    /// The rate in the nodes' settings.
+    pub fn nominal_bps(&self) -> u64 {
+        self.told_bps.unwrap_or(self.rate_bps)
+    }
+
+    pub(crate) fn usual_queue_ms() -> f64 {
+        200.0
+    }
+
     pub(crate) fn check(&self) -> Result<(), String> {
         let plain = |c: char| c.is_alphanumeric() || "_-.".contains(c);
         if self.name.is_empty() || !self.name.chars().all(plain) {
@@ -136,6 +171,9 @@ impl Radio {
         }
         within("rate_bps", self.rate_bps as f64, 1.0, 1e12)?;
         within("delay_ms", self.delay_ms, 0.0, 1e7)?;
+        within("overhead_us", self.overhead_us, 0.0, 1e7)?;
+        within("queue_ms", self.queue_ms, 0.0, 1e7)?;
+        within("told_bps", self.nominal_bps() as f64, 1.0, 1e12)?;
         within("mtu", self.mtu as f64, 240.0, 1400.0)
     }
 }

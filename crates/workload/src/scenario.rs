@@ -88,8 +88,20 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let spec: Spec = source.parse_toml()?;
     let mut allowance = limits::RADIOS;
     let radios = spec.radios.iter().map(|(name, entry)| {
-        let spec = entry.get_ref();
-        let radio = Radio { name: name.clone(), rate_bps: spec.rate_bps, delay_ms: spec.delay_ms, mtu: spec.mtu };
+        let &spec::RadioSpec {
+            rate_bps, delay_ms, mtu, shared, overhead_us, loss_by_length, queue_ms, told_bps, ..
+        } = entry.get_ref();
+        let radio = Radio {
+            name: name.clone(),
+            rate_bps,
+            delay_ms,
+            mtu,
+            shared,
+            overhead_us,
+            loss_by_length,
+            queue_ms,
+            told_bps,
+        };
         radio.check().and_then(|()| allowance.spend(1)).map_err(|cause| source.error_at(entry.span().start, cause))?;
         Ok(radio)
     });

@@ -77,12 +77,12 @@ struct Draw {
 impl Draw {
     fn mesh(&mut self) {
         for index in 0..self.pick(&[1, 1, 2]) {
-            let radio = Radio {
-                name: format!("radio{index}"),
-                rate_bps: self.pick(&[20_000, 50_000, 250_000, 1_000_000, 1_000_000, 20_000_000, 100_000_000]),
-                delay_ms: self.pick(&[0.0, 2.0, 5.0, 5.0, 50.0, 300.0, 1000.0]),
-                mtu: self.pick(&[240, 576, 1200, 1400]),
-            };
+            let radio = Radio::ideal(
+                &format!("radio{index}"),
+                self.pick(&[20_000, 50_000, 250_000, 1_000_000, 1_000_000, 20_000_000, 100_000_000]),
+                self.pick(&[0.0, 2.0, 5.0, 5.0, 50.0, 300.0, 1000.0]),
+                self.pick(&[240, 576, 1200, 1400]),
+            );
             self.workload.radios.push(radio);
         }
         let (count, sparse) = (self.pick(&[2, 3, 3, 4, 4, 5, 6, 8]), self.chance(0.2));

@@ -63,7 +63,7 @@ impl Harness {
         };
         Workload {
             seed: 1,
-            radios: vec![Radio { name: "field".to_owned(), rate_bps: 1_000_000, delay_ms: 5.0, mtu: 1200 }],
+            radios: vec![Radio::ideal("field", 1_000_000, 5.0, 1200)],
             // A row of tasks, even an empty one, makes its sender an issuer.
             traffic: nodes.iter().filter(|node| node.role == Role::Post).map(no_tasks).collect(),
             nodes,

@@ -18,7 +18,7 @@ pub const FOREVER: f64 = 1e6;
 const STAMP_BYTES: usize = 12;
 
 pub const fn profile(rate_bps: u64, delay_ms: u64, mtu: usize) -> Profile {
-    Profile { rate_bps, delay: Duration::from_millis(delay_ms), mtu }
+    Profile::ideal(rate_bps, Duration::from_millis(delay_ms), mtu)
 }
 
 pub fn at(seconds: f64) -> Instant {

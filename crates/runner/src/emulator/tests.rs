@@ -14,7 +14,7 @@ fn workload() -> Workload {
     let node = |id| Node { id: NodeId(id), role: Role::Sensor, radios: vec![0], storage_bytes: 1 << 20 };
     Workload {
         duration_s: 4.0,
-        radios: vec![Radio { name: "field".into(), rate_bps: 100_000, delay_ms: 100.0, mtu: 1000 }],
+        radios: vec![Radio::ideal("field", 100_000, 100.0, 1000)],
         nodes: (1..=3).map(node).collect(),
         contacts: vec![Contact { start_s: 0.0, end_s: 4.0, a: NodeId(1), b: NodeId(2), radio: 0, loss: 0.0 }],
         ..Workload::default()

@@ -29,6 +29,15 @@ struct RadioSettings {
     rate_bps: u64,
     delay_ms: f64,
     mtu: usize,
+    #[serde(default)]
+    shared: bool,
+    #[serde(default)]
+    overhead_us: f64,
+    #[serde(default)]
+    loss_by_length: bool,
+    #[serde(default = "Radio::usual_queue_ms")]
+    queue_ms: f64,
+    told_bps: Option<u64>,
 }
 
 impl Workload {
@@ -60,8 +69,9 @@ fn read_settings(source: &Source) -> Result<Workload, Error> {
     within("duration_s", *duration_s.get_ref(), 0.001, limits::SECONDS)
         .map_err(|cause| source.error_at(duration_s.span().start, cause))?;
     let radios = radios.into_iter().map(|(name, settings)| {
-        let &RadioSettings { rate_bps, delay_ms, mtu } = settings.get_ref();
-        let radio = Radio { name, rate_bps, delay_ms, mtu };
+        let &RadioSettings { rate_bps, delay_ms, mtu, shared, overhead_us, loss_by_length, queue_ms, told_bps } =
+            settings.get_ref();
+        let radio = Radio { name, rate_bps, delay_ms, mtu, shared, overhead_us, loss_by_length, queue_ms, told_bps };
         radio.check().map_err(|cause| source.error_at(settings.span().start, cause))?;
         Ok(radio)
     });

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::values::{Area, Coordinates, Length, Line, Loss, Named, Place, Positive, Selector, Spread, Time};
-use crate::FaultKind;
+use crate::{FaultKind, Radio};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,6 +45,15 @@ pub struct RadioSpec {
     pub rate_bps: u64,
     pub delay_ms: f64,
     pub mtu: usize,
+    #[serde(default)]
+    pub shared: bool,
+    #[serde(default)]
+    pub overhead_us: f64,
+    #[serde(default)]
+    pub loss_by_length: bool,
+    #[serde(default = "Radio::usual_queue_ms")]
+    pub queue_ms: f64,
+    pub told_bps: Option<u64>,
     pub range_m: Option<Length>,
     #[serde(default)]
     pub loss: Loss,

@@ -38,7 +38,7 @@ pub const AS_SOCIOPATTERNS: Format = |list| Input::SocioPatterns { list };
 pub const AS_GPX: Format = |file| Input::Gpx { files: vec![file], range_m: 100.0 };
 
 pub fn imported(format: Format, content: impl AsRef<[u8]>) -> Result<Imported, Error> {
-    let radio = Radio { name: "field".to_owned(), rate_bps: 1_000_000, delay_ms: 5.0, mtu: 1200 };
+    let radio = Radio::ideal("field", 1_000_000, 5.0, 1200);
     let options = Options { radio, loss: 0.0, posts: vec![], readings: 50, tasks: 5, duration_s: None, seed: 1 };
     import(&format(Files::new(&[("trace", content)]).path("trace")), &options)
 }
