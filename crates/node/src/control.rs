@@ -19,7 +19,9 @@ const RESULT_MIRRORS: u8 = 2;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Control {
     /// From a source: these messages are over. Deliver none that has not been, and say how they ended.
-    Close { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
+    Close { flow: FlowId, spans: Vec<Span> },
+    /// The same, as 0.2.0 wrote it. One may have been on its way during an upgrade.
+    CloseV1 { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
     /// From a destination: how some messages ended. The source passes it on to its mirrors.
     Outcomes(SharedNotice),
     /// From a device: its application has finished a task.
@@ -36,7 +38,7 @@ pub enum Control {
     HeldUp(MessageId),
 }
 wire_enum!(Control {
-    0 => Close { flow, spans, marked },
+    0 => CloseV1 { flow, spans, marked },
     1 => Outcomes(notice),
     2 => Finished { task, result },
     3 => Plan(visits),
@@ -44,6 +46,7 @@ wire_enum!(Control {
     5 => Vouch { flow, asker },
     6 => Vouched { flow, asker, voucher },
     7 => HeldUp(task),
+    8 => Close { flow, spans },
 });
 
 impl Core {
@@ -80,8 +83,10 @@ impl Core {
     pub fn obey_control(&mut self, sender: NodeId, body: &[u8], sent: Stamp) -> bool {
         let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
         match Control::from_bytes(body) {
-            Ok(Control::Close { flow, spans, marked }) if between(&flow, sender, self.me) => {
-                self.close(flow, &spans, &marked, sent)
+            Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
+                if between(&flow, sender, self.me) =>
+            {
+                self.close(flow, &spans, sent)
             }
             Ok(Control::Settled { flow, pieces }) if between(&flow, sender, self.me) => {
                 self.stop_awaiting(flow, &pieces)

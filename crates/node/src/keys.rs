@@ -1,5 +1,5 @@
 //! A bounded, durable memory by idempotency key. A source has one, so that a retry after a lost reply or a crash
-//! yields the same message. A destination has one for the retries that its sources could not recognise.
+//! yields the same message.
 
 use std::collections::{HashMap, VecDeque};
 

@@ -7,7 +7,7 @@ use embermesh_bundle::{Epoch, Instant, Wire, wire_struct};
 
 use crate::api::{Page, Position, Read, RequestId};
 use crate::notes::Note;
-use crate::position::{LastKeyed, Place};
+use crate::position::Place;
 use crate::vault::{Ticket, Twins, Vault};
 
 const MOST_STARTS: usize = 24;
@@ -68,14 +68,12 @@ pub struct Log<B> {
     /// No position is handed out before this is synced.
     ready: Ticket,
     pub waiter: Option<Waiter>,
-    /// From the position that was last presented, to go in those that follow it.
-    last_keyed: LastKeyed,
 }
 
 impl<B: Batch> Log<B> {
     pub fn new(epoch: Epoch) -> Self {
-        let (marks, marks_twins, batches, ready, last_keyed) = Default::default();
-        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None, last_keyed }
+        let (marks, marks_twins, batches, ready) = Default::default();
+        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None }
     }
 
     /// Damage can bring older marks back, and batches that were acknowledged.
@@ -128,7 +126,6 @@ impl<B: Batch> Log<B> {
 
     /// Starts a read, and returns the index before which everything is acknowledged by it.
     pub fn present(&mut self, read: &Read, vault: &mut Vault) -> u64 {
-        self.last_keyed = read.from.map(|position| position.last_keyed).unwrap_or_default();
         let place = read.from.map(|position| position.place);
         let foreign = place.filter(|_| read.from.is_some_and(|position| self.is_foreign(position)));
         let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != place);
@@ -169,12 +166,8 @@ impl<B: Batch> Log<B> {
         self.waiter.as_ref().filter(|_| vault.is_synced(self.ready)).map(|waiter| waiter.until)
     }
 
-    pub fn last_keyed(&self) -> LastKeyed {
-        self.last_keyed
-    }
-
     pub fn position(&self, index: u64) -> Position {
-        Position { place: self.place(index), last_keyed: self.last_keyed }
+        Position { place: self.place(index) }
     }
 
     fn place(&self, index: u64) -> Place {

@@ -8,7 +8,7 @@ use embermesh_trust::Decree;
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp};
 use crate::flight_plan::FlightPlan;
-use crate::inbox::{Fate, Issuer, Run};
+use crate::inbox::{Issuer, Run};
 use crate::keys::KeyBatch;
 use crate::log::Marks;
 use crate::outbox::Awaited;
@@ -31,7 +31,6 @@ pub enum Note {
     /// This node is a mirror of what it holds of this flow.
     Keeping(FlowId),
     Keys(KeyBatch<MessageId>),
-    Fates(KeyBatch<Fate>),
     Awaited(Awaited),
     Ledger {
         flow: FlowId,
@@ -71,7 +70,6 @@ wire_enum!(Note {
     3 => Calendar(calendar),
     4 => Keeping(flow),
     5 => Keys(batch),
-    6 => Awaited(awaited),
     7 => Ledger { flow, tally, touched },
     8 => Issuer(issuer),
     9 => InboxMarks(marks),
@@ -82,10 +80,10 @@ wire_enum!(Note {
     14 => Census(sum),
     15 => FlightPlan(plan),
     16 => Placeholder,
-    17 => Fates(batch),
     18 => Outdated(epochs),
     19 => Doubted { flow, pieces },
     24 => Lineage(starts),
+    40 => Awaited(awaited),
 });
 
 impl Note {
@@ -107,7 +105,6 @@ impl Note {
         match self {
             Self::Mark { lost_at, .. } => lost_at.map(|stamp| stamp.at),
             Self::Keys(batch) => Some(batch.steady_ms),
-            Self::Fates(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
             Self::Ledger { touched, .. } => Some(touched.at),
             Self::Issuer(issuer) => Some(issuer.task.at),

@@ -129,12 +129,6 @@ pub struct Marked {
 }
 wire_struct!(Marked { first, pieces, mark, age_ms });
 
-impl Marked {
-    pub fn message(&self) -> Range<Seq> {
-        self.first..self.first.saturating_add(self.pieces.into())
-    }
-}
-
 /// Consecutive messages of one size, as another message describes them. Times count from that one's acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, NodeId, Now, Ranges, Wire};
+use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Now, Ranges, Wire};
 use embermesh_routing::Router;
 use embermesh_store::{Failed, Full, RecordId, Store};
 
@@ -14,8 +14,8 @@ use crate::flow::{Flow, Held};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
-use crate::outbox::{Lineage, Outbox, unanswered};
-use crate::piece::{Mark, NO_SHARE};
+use crate::outbox::{Lineage, Outbox};
+use crate::piece::NO_SHARE;
 use crate::relay::Relay;
 use crate::status::{Counters, Holding};
 use crate::vault::{Twins, Vault};
@@ -62,7 +62,6 @@ struct Contents {
     pieces: BTreeMap<FlowId, Vec<Held>>,
     /// By their bytes, which is how the two copies of each find one another.
     notes: BTreeMap<Vec<u8>, Twins>,
-    marks: BTreeMap<MessageId, Mark>,
     /// Third and later copies.
     surplus: Vec<RecordId>,
     unreadable: Option<Malformed>,
@@ -77,8 +76,6 @@ impl Contents {
             }
             match StoredPiece::decode(bytes) {
                 Ok(stored) => {
-                    let id = MessageId { flow: stored.flow, seq: stored.piece.seq };
-                    contents.marks.extend(stored.piece.head.mark.map(|mark| (id, mark)));
                     contents.pieces.entry(stored.flow).or_default().push(Held::new(&stored, record, bytes.len()))
                 }
                 Err(error) => contents.unreadable = Some(error),
@@ -97,7 +94,7 @@ fn decode_note((bytes, mut twins): (Vec<u8>, Twins)) -> (Result<Note, Malformed>
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let Contents { pieces, notes, mut marks, surplus, unreadable } = Contents::read(&mut *store);
+        let Contents { pieces, notes, surplus, unreadable } = Contents::read(&mut *store);
         let notes: Vec<_> = notes.into_iter().map(decode_note).collect();
         let version_of =
             |(note, _): &(_, _)| if let Ok(Note::Mark { version, .. }) = note { Some(*version) } else { None };
@@ -127,10 +124,6 @@ impl Core {
             core.recover_flow(id, pieces);
         }
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
-        let keys = notes.iter().filter_map(|(note, _)| if let Note::Keys(batch) = note { Some(batch) } else { None });
-        let unanswered = unanswered(keys.collect());
-        marks.retain(|id, _| id.flow.destination == core.me);
-        core.inbox.marks = marks;
         notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
         core.recover_inbox();
         core.outbox.reports.finish_recovery(&mut core.vault);
@@ -150,7 +143,6 @@ impl Core {
         }
         core.save_calendar();
         core.outbox.has_a_past = is_owned || has_lost;
-        core.mark_all(&unanswered);
         core.vault.sync();
         Ok(core)
     }
@@ -228,7 +220,6 @@ impl Core {
             },
             Note::Lineage(starts) => self.outbox.lineage = Lineage::recovered(starts, twins),
             Note::Keys(batch) => self.outbox.keys.recover(batch, twins),
-            Note::Fates(batch) => self.inbox.fates.recover(batch, twins),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
                 self.outbox.awaited.insert(awaited.id, (awaited, twins));

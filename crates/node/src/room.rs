@@ -37,9 +37,7 @@ const WINDOW_PIECES: u64 = 16;
 const FRONT_SHARE: u64 = 20;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
-/// Enough to give a message its entry or obey a control message, and for the placeholders of a task in the lobby.
-const FINISHING_BYTES: u64 = 3584;
-/// The part of that which the placeholders must leave, besides what any step asks for.
+/// What the placeholders of pieces in the lobby must leave for an entry, besides what any step asks for.
 const ENTRY_NOTE_BYTES: usize = 640;
 
 /// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
@@ -286,13 +284,6 @@ impl Core {
         self.vault.store().capacity_bytes() / 100 * percent
     }
 
-    /// Whatever the level, nothing that may stay goes above this. A delivery from memory frees nothing and may leave a
-    /// mark, so the marks have their room before they come.
-    fn ceiling_bytes(&self) -> u64 {
-        let finishing_bytes = FINISHING_BYTES + self.inbox.fates.bytes_to_come(&self.vault);
-        self.vault.store().capacity_bytes().saturating_sub(finishing_bytes)
-    }
-
     fn fits(&self, level: u64, bytes: u64) -> Result<(), Full> {
         self.fits_beside(self.bytes_still_to_come(), level, bytes)
     }
@@ -302,7 +293,7 @@ impl Core {
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
-        if store.used_bytes() + bytes > self.share(level).min(self.ceiling_bytes()) {
+        if store.used_bytes() + bytes > self.share(level) {
             Err(Full::Cap)
         } else if store.free_bytes() < bytes + kept_back {
             Err(store.limit())

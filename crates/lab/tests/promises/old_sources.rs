@@ -38,11 +38,15 @@ fn an_old_disk_at_the_source_takes_back_no_final_report_however_much_has_happene
         mesh.act(1, [Kill, Restore(0), Start]);
         mesh.run_for(1.0);
         mesh.act(1, POWER_CUT.into_iter().filter(|_| restarts));
-        let brief = Envelope { lifetime: Duration::from_secs(5), ..envelope(2, Class::Task, Some("k")) };
-        let new = accepted(mesh.call(1, submit(brief)));
+        let new = mesh.task(1, 2, 5.0);
         mesh.run_for(60.0);
         mesh.meet(1, 2, 60.0);
-        assert_eq!((mesh.outcomes(first), mesh.outcomes(new)), (before, vec![Overdue, Expired]));
+        // After a restart the source cannot say that this never left, so it has to warn.
+        let later = mesh.task(1, 2, 5.0);
+        mesh.act(1, POWER_CUT);
+        mesh.run_for(60.0);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!([first, new, later].map(|id| mesh.outcomes(id)), [before, vec![Expired], vec![Overdue, Expired]]);
         assert_eq!((mesh.status(1).reports_unread, mesh.holdings(1)), (0, vec![]));
     }
 }

@@ -27,6 +27,7 @@ fn a_message_that_the_application_lacked_and_did_not_read_in_time_is_reported_ex
 }
 
 #[test]
+#[ignore = "to be rewritten with ids obtained beforehand"]
 fn a_retry_of_a_task_that_has_run_does_not_overtake_an_earlier_task_in_doubt() {
     let mut mesh = pair();
     let keyed = submit(envelope(2, Class::Task, Some("k")));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
 use super::{Run, largest_of};
 use crate::clock::Age;
@@ -45,7 +45,6 @@ impl Core {
         {
             self.vault.lobby.leave_out(id, piece.seq);
         }
-        self.inbox.marks.extend(piece.head.mark.map(|mark| (MessageId { flow: id, seq: piece.seq }, mark)));
         Ok(())
     }
 
@@ -111,17 +110,12 @@ impl Core {
     }
 
     fn admit_unordered(&mut self, id: FlowId) -> Option<Instant> {
-        let (mut waiting, mut done) = (self.waiting(id, usize::MAX), true);
-        waiting.retain(|held| {
-            let Some(double) = self.double_of(id, held.seq) else { return true };
-            done &= self.share_fate(id, held.onward(), double);
-            false
-        });
+        let waiting = self.waiting(id, usize::MAX);
         let had_entry = |seq| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.withdrawn.contains(seq));
         let (old, new): (Vec<Held>, Vec<Held>) =
             waiting.into_iter().partition(|held| self.may_predate_loss(held.stamp, 0) && !had_entry(held.seq));
         let old = old.iter().map(Held::onward).collect();
-        done &= self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward));
+        let done = self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward));
         self.unless_done(done)
     }
 

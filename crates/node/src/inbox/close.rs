@@ -4,18 +4,17 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
-use super::retries::Ending;
 use crate::clock::Stamp;
 use crate::core::{Core, every_epoch_of};
 use crate::flow::Held;
-use crate::piece::{Marked, Span};
+use crate::piece::Span;
 
 /// More than an honest source can have awaited in one question.
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;
 
 impl Core {
     /// Answers a source's question. Returns false if it has to wait for the application or for room.
-    pub fn close(&mut self, id: FlowId, spans: &[Span], marked: &[Marked], asked_at: Stamp) -> bool {
+    pub fn close(&mut self, id: FlowId, spans: &[Span], asked_at: Stamp) -> bool {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return true;
         }
@@ -30,16 +29,12 @@ impl Core {
             }
             let pieces = Ranges::from(span.pieces());
             let may_have_arrived = self.may_predate_loss(asked_at, span.oldest_s);
-            let marked = marked.iter().filter(|marked| pieces.contains(marked.first));
-            if !(marked.clone().all(|one| self.close_marked(id, one, asked_at, may_have_arrived))
-                && self.end_doubt(id, &pieces))
-            {
+            if !self.end_doubt(id, &pieces) {
                 return false;
             }
             if !may_have_arrived && span.ends_in_s == 0 {
-                // Looser bounds on their ages put these in doubt. A retry is still as doubtful as its first try.
-                let mut cleared = self.ledger_mut(id).tally.in_doubt.intersection(&pieces);
-                marked.filter(|one| self.has_double(id, one, asked_at)).for_each(|one| cleared.remove(one.message()));
+                // Looser bounds on their ages put these in doubt.
+                let cleared = self.ledger_mut(id).tally.in_doubt.intersection(&pieces);
                 if !self.expire(id, &cleared, span.each_message().filter(|one| cleared.contains(one.start)).count()) {
                     return false;
                 }
@@ -125,7 +120,7 @@ impl Core {
         if pieces.is_empty() {
             return true;
         }
-        let fits = self.note_marks_ended(id, pieces, Ending::Expired) && self.can_amend(id, pieces.iter().len());
+        let fits = self.can_amend(id, pieces.iter().len());
         if fits {
             self.counters.expired += messages as u64;
             self.amend(id, |tally| tally.expired.add(pieces));

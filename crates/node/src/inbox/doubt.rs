@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
-use super::retries::Ending;
 use crate::api::Refusal;
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, flows_to};
@@ -112,9 +111,7 @@ impl Core {
             missing.insert(message.clone());
             tasks.extend((id.class == Class::Task).then_some(message));
         }
-        let done = self.note_marks_ended(id, &missing, Ending::Unknown)
-            && self.skip_in_doubt(id, tasks)
-            && self.cast_doubt(id, &missing);
+        let done = self.skip_in_doubt(id, tasks) && self.cast_doubt(id, &missing);
         if done {
             self.release(id, &missing);
         }
@@ -130,9 +127,7 @@ impl Core {
         let lacked = self.ledger_mut(id).lacked.intersection(pieces);
         let unsettled = doubted.without(&lacked);
         let tasks = self.messages_among(id, &unsettled).into_iter().filter(|_| id.class == Class::Task);
-        let done = self.note_marks_ended(id, &unsettled, Ending::Unknown)
-            && self.skip_in_doubt(id, tasks.collect())
-            && self.skip(id, self.messages_among(id, &lacked));
+        let done = self.skip_in_doubt(id, tasks.collect()) && self.skip(id, self.messages_among(id, &lacked));
         if done {
             self.release(id, &doubted);
             self.wake_other_epochs(id);
@@ -218,7 +213,6 @@ impl Core {
         if id.class == Class::Task {
             self.note_run_before_loss(id, one);
         }
-        self.note_marks_delivered(id, pieces);
         self.amend(id, |tally| tally.delivered.add(pieces));
     }
 }

@@ -24,7 +24,7 @@ const NOTICE_AT_PIECES: u64 = 96;
 /// A notice takes the place of one that is still queued, so the pages of a long tally are spaced out.
 const PAGES_APART: Duration = Duration::from_millis(500);
 /// By now no copy of anything in the flow can be alive.
-pub(super) const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
 
 #[derive(Debug)]
 pub struct Ledger {
@@ -43,8 +43,6 @@ pub struct Ledger {
     pub(super) withdrawn: Ranges,
     /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
     pub untold: Ranges,
-    /// Retries that count as delivered because their first tries were. They have had no turn of their own.
-    pub(super) repeats: Ranges,
     pub(super) vouching: Vouching,
     pub(super) held_up: Option<HeldUp>,
     pub touched: Stamp,
@@ -65,7 +63,6 @@ impl Ledger {
             lacked,
             withdrawn,
             untold: Ranges::default(),
-            repeats: Ranges::default(),
             vouching: Vouching::default(),
             held_up: None,
             touched,
@@ -150,7 +147,6 @@ impl Core {
         flow.in_doubt = tally.in_doubt.intersection(&flow.held);
         flow.written = self.vault.ticket();
         self.dirty.insert(id);
-        self.drop_marks(id, &closed);
         self.after_sync(Effect::Publish(id, tally));
         if !resolved.is_empty() {
             // If this finds no room, the source's own question at the end of the lifetime settles it.
@@ -203,7 +199,6 @@ impl Core {
         {
             self.vault.erase(ledger.twins);
         }
-        self.forget_old_marks();
         self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.contains_key(id));
     }
 }

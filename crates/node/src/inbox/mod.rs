@@ -14,7 +14,6 @@ mod ledger;
 mod order;
 mod quota;
 mod reserve;
-mod retries;
 mod serve;
 mod stranded;
 mod vouching;
@@ -26,17 +25,14 @@ use std::ops::Range;
 use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Seq, wire_struct};
 
 use crate::clock::Stamp;
-use crate::keys::Keys;
 use crate::log::{Batch, Log, Marks};
 use crate::notes::Note;
-use crate::piece::Mark;
 use crate::vault::Twins;
 pub use issuers::Issuer;
 pub use ledger::Ledger;
 pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
 use reserve::{Arriving, TurnedAway};
-pub use retries::Fate;
 use stranded::Stranded;
 pub use vouching::{Asker, Voucher};
 
@@ -84,9 +80,6 @@ pub struct Inbox {
     pub lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
     pub enrolment_twins: Twins,
-    /// Of the messages here that bear a mark, by which a [retry](retries) is known.
-    pub marks: BTreeMap<MessageId, Mark>,
-    pub fates: Keys<Fate>,
     /// What the last page held. The application may or may not have it, until it reads again.
     handed_out: BTreeMap<FlowId, Ranges>,
     arriving: BTreeMap<MessageId, Arriving>,
@@ -96,16 +89,13 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(epoch: Epoch) -> Self {
-        let (ledgers, issuers, lost_at, enrolment_twins, marks, fates, handed_out, arriving, turned_away) =
-            Default::default();
+        let (ledgers, issuers, lost_at, enrolment_twins, handed_out, arriving, turned_away) = Default::default();
         Self {
             log: Log::new(epoch),
             ledgers,
             issuers,
             lost_at,
             enrolment_twins,
-            marks,
-            fates,
             handed_out,
             arriving,
             turned_away,

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
-use super::retries::{Double, Ending};
 use super::vouching::Word;
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
@@ -47,21 +46,10 @@ impl Core {
 
     /// Tells the application that those of `messages` that have no entry never will, and promises their source the same.
     pub(super) fn skip(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
-        let (placed, mut missing) = (self.ledger_mut(id).placed(), Vec::new());
-        for message in messages.into_iter().filter(|message| !placed.contains(message.start)) {
-            match self.double_of(id, message.start) {
-                Some(double @ (Double::Queued | Double::Ended(Ending::Delivered | Ending::Unknown))) => {
-                    if !self.share_fate(id, message, double) {
-                        return false;
-                    }
-                }
-                _ => missing.push(message),
-            }
-        }
+        let placed = self.ledger_mut(id).placed();
+        let missing: Vec<_> = messages.into_iter().filter(|message| !placed.contains(message.start)).collect();
         missing.chunks(16).all(|batch| {
-            let fits = self.note_marks_ended(id, &batch.iter().cloned().collect(), Ending::Expired)
-                && self.can_amend(id, 20 * batch.len())
-                && self.enter(id, batch.iter().cloned());
+            let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
             if fits {
                 self.counters.expired += batch.len() as u64;
                 self.amend(id, |tally| batch.iter().for_each(|message| tally.expired.insert(message.clone())));
@@ -85,9 +73,6 @@ impl Core {
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
         let now = self.now();
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
-        if let Some(double) = self.double_of(id, task.seq) {
-            return taken_if(self.share_fate(id, task.onward(), double));
-        }
         let is_lacked = self.ledger_mut(id).lacked.contains(task.seq);
         if !is_lacked && self.may_predate_loss(task.stamp, 0) {
             return taken_if(self.cast_doubt(id, &task.onward().into()));
@@ -102,8 +87,7 @@ impl Core {
             return Turn::Taken;
         }
         let ledger = self.ledger_mut(id);
-        let is_overtaken =
-            is_lacked && ledger.tally.delivered.without(&ledger.repeats).union(&ledger.queued).last() > Some(task.seq);
+        let is_overtaken = is_lacked && ledger.tally.delivered.union(&ledger.queued).last() > Some(task.seq);
         if is_overtaken || word == Word::GivenUp || self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
             // It is cancelled, or a later task has run: on a disk that this node lost, or after its issuer lost one.
             return taken_if(self.skip(id, [task.onward()]));
@@ -112,7 +96,7 @@ impl Core {
             return Turn::Waits(None);
         }
         for span in &order.after {
-            if let Turn::Waits(until) = self.pass_predecessors(id, task, &order, span) {
+            if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
                 return Turn::Waits(until);
             }
         }
@@ -122,16 +106,12 @@ impl Core {
         if !(order.after.iter().all(|span| self.skip_forsaken(span.flow(id), span)) && self.can_amend(id, 32)) {
             return taken_if(false);
         }
-        if let Some(double) = self.double_of(id, task.seq) {
-            // Its own first try was among those that it has just passed.
-            return taken_if(self.share_fate(id, task.onward(), double));
-        }
         self.note_issuer(id, task, &order);
         taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
     }
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or has come to the end of its lifetime.
-    fn pass_predecessors(&mut self, id: FlowId, task: &Held, order: &Order, span: &Span) -> Turn {
+    fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
         let (flow, now) = (span.flow(id), self.now());
         if self.is_past(flow, span) {
             return Turn::Taken;
@@ -144,10 +124,7 @@ impl Core {
             let may_never_come = may_have_run && !self.has_placed(flow, span);
             return Turn::Waits(Some(if may_never_come { end.min(self.say_held_up(id, task.seq)) } else { end }));
         }
-        let mut suspects =
-            order.suspects.iter().filter(|(epoch, one)| *epoch == span.epoch && span.pieces().contains(&one.first));
-        let passed = suspects.all(|(_, suspect)| self.close_marked(flow, suspect, task.stamp, may_have_run))
-            && self.end_doubt(flow, &span.pieces().into())
+        let passed = self.end_doubt(flow, &span.pieces().into())
             && if may_have_run {
                 self.pass_in_doubt(flow, span.each_message())
             } else {

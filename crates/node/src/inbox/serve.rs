@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
-use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Refusal, Reply, RequestId};
+use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Read, Refusal, Reply, RequestId};
 use crate::core::{Core, flows_to};
 use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
@@ -26,12 +26,11 @@ impl Core {
     pub fn read_inbox(&mut self, request: RequestId, read: &Read) -> Result<(), Refusal> {
         self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
         let was_open = self.inbox.log.is_open();
-        if let Some(position) = read.from.filter(|&position| self.inbox.log.is_foreign(position)) {
+        if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
             self.drop_old_parts();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
-            position.last_keyed.each().for_each(|(class, had)| self.recall(class, &had));
         }
         let index = self.inbox.log.present(read, &mut self.vault);
         self.pass_entries(index, Self::mark_delivered)?;
@@ -58,18 +57,14 @@ impl Core {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
         let (mut items, mut bytes) = (Vec::new(), 0);
-        let mut last_keyed = log.last_keyed();
         for (index, id, pieces) in entries.take(most).collect::<Vec<_>>() {
             match self.standing(id, pieces.clone()) {
                 Standing::Ready(entry) => {
                     if let Entry::Message(delivery) = &entry {
                         self.inbox.handed_out.entry(id).or_default().insert(pieces);
                         bytes += delivery.len.min(MAX_INLINE_BYTES);
-                        if let Some(last) = last_keyed.slot(id.class) {
-                            *last = self.describe_marked(delivery.id).or(*last);
-                        }
                     }
-                    items.push((entry, Position { last_keyed, ..self.inbox.log.position(index + 1) }));
+                    items.push((entry, self.inbox.log.position(index + 1)));
                 }
                 Standing::Passed => {}
                 Standing::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
@@ -167,16 +162,9 @@ impl Core {
             return true;
         }
         let messages = self.flows.get(&id).map_or(0, |flow| flow.whole_messages(pieces).count());
-        if !self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len()) + self.fates_bytes(id, pieces)) {
-            // The first half frees the room that the second needs for its marks.
-            let flow = self.flows.get(&id).filter(|_| messages > 1);
-            let Some(middle) = flow.and_then(|flow| flow.whole_messages(pieces).nth(messages / 2)) else {
-                return false;
-            };
-            let earlier = pieces.intersection(&(0..middle.seq).into());
-            return self.mark_delivered(id, &earlier) && self.mark_delivered(id, &pieces.without(&earlier));
+        if !self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len())) {
+            return false;
         }
-        self.note_marks_delivered(id, pieces);
         self.counters.delivered += messages as u64;
         self.amend(id, |tally| {
             tally.delivered.add(pieces);

@@ -6,6 +6,7 @@
 use embermesh_bundle::{Malformed, Wire};
 
 use super::Note;
+use crate::outbox::Awaited;
 
 pub const LAST_TAG: u8 = 24;
 /// The tags that count toward the census. It is a sum over the bytes on disk, whatever they are read as.
@@ -14,7 +15,13 @@ pub const IN_CENSUS: [u8; 5] = [3, 7, 8, 9, 10];
 /// Today's note for a stored one. One that is needed no more becomes a [`Note::Placeholder`], which a start erases.
 pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {
     Ok(match bytes {
-        [16] => Note::Placeholder,
+        [6, rest @ ..] => {
+            let ((id, pieces), ((stamp, lifetime_ms), (_mark, told))): (_, (_, (Option<[u8; 8]>, _))) =
+                Wire::from_bytes(rest)?;
+            Note::Awaited(Awaited { id, pieces, stamp, lifetime_ms, told })
+        }
+        // Tag 17 held the marks by which a destination guessed at retries.
+        [16] | [17, ..] => Note::Placeholder,
         _ => Note::from_bytes(bytes)?,
     })
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
-use super::retries::mark_of;
 use crate::api::{Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
@@ -32,8 +31,6 @@ pub struct Draft {
     pub mirrors: u8,
     pub(super) head: Head,
     pub(super) next_seq: Seq,
-    /// The key to mark its first piece with.
-    pub(super) marked_key: Option<Digest>,
     origin: Origin,
     stamp: Stamp,
 }
@@ -58,7 +55,6 @@ impl Core {
             let behind = refused.iter().find(|(to, class, _)| (*to, *class) == (envelope.to, envelope.class));
             let outcome = behind.map_or(Ok(()), |(.., refusal)| Err(refusal.clone())).and_then(|()| {
                 let mut draft = self.vet(&envelope, body.len() as u64)?;
-                self.consider_marking(&mut draft, key, results.len() as u64);
                 self.write_whole(&mut draft, &body).map(|()| draft)
             });
             match &outcome {
@@ -137,9 +133,7 @@ impl Core {
     pub fn draft(&mut self, to: NodeId, class: Class, lifetime: Duration, len: u64) -> Result<Draft, Refusal> {
         let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
         let order = (class == Class::Task).then(|| self.order_for(flow)).transpose()?.map(Box::new);
-        let extra = order
-            .as_ref()
-            .map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len() + 24 * order.suspects.len()) as u64);
+        let extra = order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64);
         self.admit_own(flow, len + pieces_in(len) * (PIECE_OVERHEAD + extra))?;
         self.room_to_note(BATCH_BYTES.min(self.outbox.keys.unwritten_bytes() + 64))?;
         let floor = self.outbox.floor(flow, self.flows.get(&flow).map(|flow| &flow.held));
@@ -152,7 +146,6 @@ impl Core {
             mirrors: mirrors_for(class),
             head: Head { lifetime_ms, floor, len, first, order, mark: None, seal: self.keyring.seal_kind(&flow) },
             next_seq: seq,
-            marked_key: None,
             origin: Origin::Accepted,
             stamp: self.clock.stamp(Age::default()),
         })
@@ -167,8 +160,7 @@ impl Core {
     pub(super) fn write_piece(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {
         let (id, seq, now) = (draft.id.flow, draft.next_seq, self.now());
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
-        let head =
-            Head { mark: draft.marked_key.take().map(|key| mark_of(&key, draft.head.len, body)), ..draft.head.clone() };
+        let head = draft.head.clone();
         self.keyring.seal(&id, seq, &head, body, &mut sealed);
         let travel = Travel { hops: 0, depth: 0, mirrors: draft.mirrors };
         let piece = Piece { seq, head, travel, sealed: &sealed };

@@ -7,12 +7,12 @@ use embermesh_bundle::{FlowId, Instant, MessageId, Seq, wire_enum, wire_struct};
 
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
-use crate::clock::{Clock, Stamp};
+use crate::clock::Stamp;
 use crate::control::Control;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::Note;
-use crate::piece::{Mark, Marked, Span};
+use crate::piece::Span;
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// A review reads all that is awaited in its flow.
@@ -31,19 +31,14 @@ pub struct Awaited {
     pub id: MessageId,
     pub pieces: u32,
     pub stamp: Stamp,
-    pub(super) lifetime_ms: u32,
-    mark: Option<Mark>,
+    pub lifetime_ms: u32,
     pub told: Told,
 }
-wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, mark, told });
+wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, told });
 
 impl Awaited {
     pub fn pieces(&self) -> Range<Seq> {
         self.id.seq..self.id.seq + u64::from(self.pieces)
-    }
-
-    pub(super) fn marked(&self, clock: &Clock) -> Option<Marked> {
-        Some(Marked { first: self.id.seq, pieces: self.pieces, mark: self.mark?, age_ms: clock.age(self.stamp).least })
     }
 }
 
@@ -81,9 +76,7 @@ impl Core {
         let id = MessageId { flow, seq: first.seq };
         if !self.is_given_up(id) {
             let Held { to_end: pieces, stamp, lifetime_ms, .. } = *first;
-            let still_held = self.flows.get(&flow).and_then(|flow| flow.get(first.seq));
-            let mark = still_held.and_then(|held| self.vault.get_piece(held.record)?.piece.head.mark);
-            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, mark, told });
+            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, told });
         }
         self.flows.entry(flow).or_default().discard(&first.onward().into(), &mut self.vault);
         self.dirty.insert(flow);
@@ -168,7 +161,7 @@ impl Core {
     }
 
     fn question_about(&self, id: FlowId) -> Option<Control> {
-        let (mut spans, mut marked): (Vec<Span>, Vec<Marked>) = Default::default();
+        let mut spans: Vec<Span> = Vec::new();
         let is_due = |one: &&Awaited| match one.told {
             Told::Hearsay => self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
             Told::InDoubt => !self.clock.is_unsure_of(one.stamp),
@@ -185,12 +178,8 @@ impl Core {
                 }
                 spans.push(span);
             }
-            marked.extend(awaited.marked(&self.clock));
-            if marked.len() == SPANS_PER_QUESTION {
-                break;
-            }
         }
-        (!spans.is_empty()).then_some(Control::Close { flow: id, spans, marked })
+        (!spans.is_empty()).then_some(Control::Close { flow: id, spans })
     }
 
     fn save_awaited(&mut self, awaited: Awaited) {

@@ -7,7 +7,6 @@ mod outcomes;
 mod overdue;
 mod predecessors;
 mod reports;
-mod retries;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -24,7 +23,6 @@ pub use accept::{Draft, PIECE_OVERHEAD};
 pub use awaited::Awaited;
 use awaited::Inquiry;
 pub use lineage::Lineage;
-pub use retries::unanswered;
 use upload::{Gathering, Upload};
 
 /// A flow that this start of the node is numbering.
@@ -33,8 +31,6 @@ struct Outflow {
     next_seq: Seq,
     /// When the present allowance of fresh bytes began, and how much of it is used.
     fresh: (Instant, u64),
-    /// The first pieces of the messages that may be retries of what a lost disk had accepted.
-    suspects: Ranges,
 }
 
 pub struct Outbox {

@@ -90,8 +90,7 @@ impl Core {
     /// old disk would not know.
     fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
         let Some(flow) = self.flows.get(&id).filter(|_| id.epoch == self.epoch) else { return Ranges::default() };
-        let (unshared, suspects) = (pieces.intersection(&flow.unshared), self.suspects(id));
-        flow.whole_messages(&unshared).filter(|held| !suspects.contains(held.seq)).map(Held::onward).collect()
+        flow.whole_messages(&pieces.intersection(&flow.unshared)).map(Held::onward).collect()
     }
 
     /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.

@@ -15,7 +15,7 @@ use crate::piece::{Order, Span};
 use crate::wire::MOST_RANGES;
 
 /// The latest predecessors are listed one by one. Older ones are merged, since their own successors know better.
-pub(super) const LISTED_SINGLY: usize = 4;
+const LISTED_SINGLY: usize = 4;
 const MOST_SPANS: usize = 256;
 const MOST_UNSETTLED: usize = 10_000;
 
@@ -38,7 +38,6 @@ impl Core {
             return Err(Refusal::TooManyUnsettled);
         }
         open.sort_unstable_by_key(|span| (span.epoch.is_none(), span.epoch, span.first));
-        let suspects = self.suspects_among(flow, &open);
         let merged_until = open.len().saturating_sub(LISTED_SINGLY);
         let mut after: Vec<Span> = Vec::new();
         for (index, span) in open.into_iter().enumerate() {
@@ -53,7 +52,7 @@ impl Core {
         }
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
         let (uptime_s, follows) = (self.clock.uptime().as_secs() as u32, self.extend_lineage());
-        Ok(Order { uptime_s, follows, issued_s, after, suspects })
+        Ok(Order { uptime_s, follows, issued_s, after, ..Order::default() })
     }
 
     /// A device that has lost its disk waits for all that `waiting` tasks list. Some of that has been settled since,

@@ -47,9 +47,8 @@ impl Core {
             return self.gather(request, id, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);
         }
         match self.vet(&envelope, len) {
-            Ok(mut draft) => {
+            Ok(draft) => {
                 let id = draft.id;
-                self.consider_marking(&mut draft, key, 0);
                 self.outbox.uploads.insert(id, Upload { draft, key, received: 0, partial: Vec::new() });
                 self.continue_upload(request, id, &[])
             }
