@@ -1,8 +1,9 @@
-//! The Noise handshake: an offer and an answer, each with its sender's certificate, each within the smallest MTU.
+//! The Noise handshake: an offer and an answer, each within the smallest MTU. Each carries its sender's certificate, and
+//! the versions and features that it speaks.
 //!
 //! The fleet key comes first in it (`psk0`), so an outsider learns no identity and costs no Diffie-Hellman.
 
-use embermesh_bundle::{NodeId, Wire};
+use embermesh_bundle::{NodeId, Reader, Wire, wire_struct};
 use embermesh_trust::{Certificate, Credentials};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -11,14 +12,33 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 
-use crate::MIN_MTU;
 use crate::session::Session;
 use crate::wire::{HANDSHAKE_ANSWER, HANDSHAKE_OFFER, Incarnation, VERSION};
+use crate::{Dialect, MIN_MTU};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_SHA256";
 
 /// The usual length of an offer or an answer.
-pub const HANDSHAKE_BYTES: usize = 201;
+pub const HANDSHAKE_BYTES: usize = 204;
+
+/// What one build speaks.
+#[derive(Clone, Copy)]
+struct Repertoire {
+    oldest: u8,
+    newest: u8,
+    features: u64,
+}
+wire_struct!(Repertoire { oldest, newest, features });
+
+impl Repertoire {
+    const OWN: Self = Self { oldest: VERSION, newest: VERSION, features: 0 };
+
+    fn agree(self, other: Self) -> Option<Dialect> {
+        let version = self.newest.min(other.newest);
+        (version >= self.oldest.max(other.oldest))
+            .then_some(Dialect { version, features: self.features & other.features })
+    }
+}
 
 /// One start of one node. A handshake is bound to both, so none can be replayed after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +51,7 @@ pub struct Party {
 pub struct Identity {
     pub credentials: Credentials,
     pub party: Party,
+    repertoire: Repertoire,
     secrets: ChaCha20Rng,
 }
 
@@ -51,7 +72,7 @@ pub struct Answer {
 impl Identity {
     pub fn new(credentials: Credentials, mut secrets: ChaCha20Rng) -> Self {
         let party = Party { node: credentials.certificate().node, incarnation: secrets.random() };
-        Self { credentials, party, secrets }
+        Self { credentials, party, repertoire: Repertoire::OWN, secrets }
     }
 
     pub fn offer(&mut self, peer: Party) -> Offer {
@@ -61,18 +82,18 @@ impl Identity {
 
     pub fn answer(&mut self, peer: Party, offer: &[u8]) -> Option<Answer> {
         let mut noise = self.begin(peer, false);
-        let certificate = self.read(peer, offer, &mut noise)?;
+        let terms = self.read(peer, offer, &mut noise)?;
         let datagram = self.write(HANDSHAKE_ANSWER, &mut noise);
         let (receive_key, send_key) = noise.dangerously_get_raw_split();
-        let session = Session::new(certificate, peer.incarnation, send_key, receive_key);
+        let session = Session::new(terms, peer.incarnation, send_key, receive_key);
         Some(Answer { datagram, session, offer: blake3::hash(offer) })
     }
 
     /// A datagram that is not the answer leaves the offer standing.
     pub fn conclude(&self, peer: Party, offer: &mut Offer, answer: &[u8]) -> Option<Session> {
-        let certificate = self.read(peer, answer, &mut offer.noise)?;
+        let terms = self.read(peer, answer, &mut offer.noise)?;
         let (send_key, receive_key) = offer.noise.dangerously_get_raw_split();
-        Some(Session::new(certificate, peer.incarnation, send_key, receive_key))
+        Some(Session::new(terms, peer.incarnation, send_key, receive_key))
     }
 
     fn begin(&mut self, peer: Party, offering: bool) -> HandshakeState {
@@ -92,19 +113,21 @@ impl Identity {
 
     fn write(&self, kind: u8, noise: &mut HandshakeState) -> Vec<u8> {
         let mut datagram = vec![kind; MIN_MTU];
-        let len = noise.write_message(&self.credentials.certificate().to_bytes(), &mut datagram[1..]);
+        let len = noise
+            .write_message(&(self.credentials.certificate().clone(), self.repertoire).to_bytes(), &mut datagram[1..]);
         datagram.truncate(1 + len.expect("a certificate fits the smallest MTU"));
         datagram
     }
 
-    fn read(&self, peer: Party, datagram: &[u8], noise: &mut HandshakeState) -> Option<Certificate> {
+    fn read(&self, peer: Party, datagram: &[u8], noise: &mut HandshakeState) -> Option<(Certificate, Dialect)> {
         let mut payload = [0; MIN_MTU];
         let len = noise.read_message(datagram.get(1..).filter(|rest| rest.len() < MIN_MTU)?, &mut payload).ok()?;
-        let certificate = Certificate::from_bytes(&payload[..len]).ok()?;
+        // A later version may append fields.
+        let (certificate, theirs): (Certificate, _) = Reader::new(&payload[..len]).get().ok()?;
         let genuine = certificate.node == peer.node
             && noise.get_remote_static()? == certificate.exchange_key()
             && self.credentials.vouches_for(&certificate);
-        genuine.then_some(certificate)
+        genuine.then_some(certificate).zip(self.repertoire.agree(theirs))
     }
 }
 
@@ -161,6 +184,23 @@ mod tests {
     }
 
     #[test]
+    fn two_builds_agree_on_the_newest_version_and_the_features_that_both_have() {
+        let agreed = |ours: (u8, u8, u64), theirs: (u8, u8, u64)| {
+            let [mut a, mut b] = [(u32::MAX, ours), (2, theirs)].map(|(node, (oldest, newest, features))| Identity {
+                repertoire: Repertoire { oldest, newest, features },
+                ..identity(node)
+            });
+            let mut offer = a.offer(b.party);
+            let answer = b.answer(a.party, &offer.datagram)?;
+            assert_eq!(a.conclude(b.party, &mut offer, &answer.datagram)?.dialect, answer.session.dialect);
+            Some(answer.session.dialect)
+        };
+        assert_eq!(agreed((2, 4, u64::MAX), (2, 2, 0)), Some(Dialect { version: 2, features: 0 }));
+        assert_eq!(agreed((2, 4, 0b011), (3, 5, 0b110)), Some(Dialect { version: 4, features: 0b010 }));
+        assert_eq!(agreed((2, 2, 0), (3, 4, 0)), None);
+    }
+
+    #[test]
     fn a_captured_node_cannot_pass_for_another() {
         let (mut captured, mut honest) = (identity(1), identity(2));
         captured.party.node = NodeId(3);
@@ -169,7 +209,8 @@ mod tests {
         // Nor with the other's certificate, which is public.
         let mut noise = captured.begin(honest.party, true);
         let mut offer = [HANDSHAKE_OFFER; MIN_MTU];
-        let len = noise.write_message(&identity(3).credentials.certificate().to_bytes(), &mut offer[1..]).unwrap();
+        let payload = (identity(3).credentials.certificate().clone(), Repertoire::OWN).to_bytes();
+        let len = noise.write_message(&payload, &mut offer[1..]).unwrap();
         assert!(honest.answer(captured.party, &offer[..=len]).is_none());
     }
 }

@@ -10,6 +10,7 @@
 //! | `greeting` | an attempt to reach a meeting |
 //! | `meeting` | lanes, acknowledgements and credit between two nodes |
 //! | `peer` | what is known of one neighbour, in a meeting or not |
+//! | `strangers` | who is heard and cannot be met: other fleets, other versions and clones |
 //! | `radio` | one radio's airtime, beacons and queues |
 //! | `link` | the tables and timers that join them |
 
@@ -21,9 +22,12 @@ mod meeting;
 mod peer;
 mod radio;
 mod session;
+mod strangers;
 mod wire;
 
 pub use api::{Event, Lane, MAX_PEERS, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit};
 pub use link::Link;
 #[cfg(feature = "fuzzing")]
 pub use link::fuzzing;
+pub use session::Dialect;
+pub use strangers::{Oddity, Stranger};

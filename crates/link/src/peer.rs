@@ -10,6 +10,7 @@ use crate::greeting::Greeting;
 use crate::meeting::{HEAVY_LOSS, Meeting, PATIENCE};
 use crate::radio::{Radio, Turn};
 use crate::session::Session;
+use crate::strangers::Starts;
 use crate::wire::{Call, Incarnation};
 
 /// The longest cut of a flapping link, and a little more.
@@ -119,6 +120,7 @@ pub struct Peer {
     pub meeting: Option<Box<Meeting>>,
     /// It runs beside a meeting when the peer seems to have restarted. A replayed call thus ends nothing.
     pub greeting: Option<Box<Greeting>>,
+    pub starts: Starts,
     pub watched: bool,
     /// Its entry among the link's timers.
     pub timer: Option<Instant>,

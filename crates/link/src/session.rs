@@ -14,8 +14,17 @@ const PROOF_NUMBER: u64 = u64::MAX;
 type Cipher = ccm::Ccm<Aes128Enc, U8, U12>;
 type Key = [u8; 16];
 
+/// What both ends of a session speak. It covers the records in their lanes too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Dialect {
+    pub version: u8,
+    /// A bit for each optional feature that both have. Version 2 began with none.
+    pub features: u64,
+}
+
 pub struct Session {
     pub certificate: Certificate,
+    pub dialect: Dialect,
     pub incarnation: Incarnation,
     /// The meeting in progress, or else the next. It only rises, and is part of every nonce.
     pub meeting: u32,
@@ -24,9 +33,14 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(certificate: Certificate, incarnation: Incarnation, send_key: [u8; 32], receive_key: [u8; 32]) -> Self {
+    pub fn new(
+        (certificate, dialect): (Certificate, Dialect),
+        incarnation: Incarnation,
+        send_key: [u8; 32],
+        receive_key: [u8; 32],
+    ) -> Self {
         let [send_key, receive_key] = [send_key, receive_key].map(|key| std::array::from_fn(|index| key[index]));
-        Self { certificate, incarnation, meeting: 0, send_key, receive_key }
+        Self { certificate, dialect, incarnation, meeting: 0, send_key, receive_key }
     }
 
     /// Encrypts what follows the header, and appends the tag.

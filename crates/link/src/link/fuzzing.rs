@@ -5,11 +5,11 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use embermesh_bundle::fuzzing::Dice;
-use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_trust::{Authority, Credentials, Roster};
 
 use super::Link;
-use crate::wire::{CALL, Call, Header};
+use crate::wire::{Header, VERSION, call_version};
 use crate::{Event, Lane, MAX_RECORD_BYTES, Outbound, RadioSpec};
 
 const RADIOS: [RadioSpec; 2] = [RadioSpec { rate_bps: 1_000_000, mtu: 1200 }, RadioSpec { rate_bps: 20_000, mtu: 240 }];
@@ -76,11 +76,10 @@ pub fn converse(bytes: &[u8]) -> usize {
 /// Spoils a call or a frame inside its encryption.
 fn reseal(links: &[Link; 2], from: usize, mut datagram: Vec<u8>, dice: &mut Dice) -> Option<Vec<u8>> {
     let mut forged = Vec::new();
-    if datagram[0] == CALL {
-        let mut call = links[from].seal.open(&mut datagram[1..])?.to_bytes();
+    if call_version(datagram[0]) == Some(VERSION) {
+        let mut call = links[from].seal.open(&mut datagram)?.to_vec();
         dice.spoil(&mut call);
-        links[from].seal.seal(&Call::from_bytes(&call).ok()?, &mut forged);
-        return Some(forged);
+        return Some(links[from].seal.seal(&call));
     }
     let session = |end: usize| links[end].peers.get(&NodeId(1 - end as u32))?.session.as_ref();
     let numbered = |frame: &[u8]| Header::parse(frame).map(|header| (header.number.at_least(0), header.bytes()));

@@ -10,21 +10,28 @@
 use embermesh_bundle::NodeId;
 
 use super::Link;
-use crate::MAX_PEERS;
 use crate::greeting::{Greeting, Step};
 use crate::handshake::Party;
 use crate::meeting::PATIENCE;
 use crate::peer::{Path, Route};
 use crate::session::Session;
 use crate::wire::{Call, Incarnation, Purpose};
+use crate::{MAX_PEERS, Oddity};
 
 impl Link {
     pub(super) fn handle_call(&mut self, route: Route, call: Call) {
         let (id, now) = (call.node, self.now);
-        if id == self.identity.party.node || !self.admit(id, route) {
+        let me = self.identity.party;
+        if id == me.node && call.incarnation != me.incarnation {
+            self.strangers.note(now, route, Oddity::Clone { node: id });
+        }
+        if id == me.node || !self.admit(id, route) {
             return;
         }
         let peer = self.peers.entry(id).or_default();
+        if peer.starts.runs_twice(&call) {
+            self.strangers.note(now, route, Oddity::Clone { node: id });
+        }
         let in_meeting = peer.meeting.is_some();
         let restarted = in_meeting && peer.session_with(call.incarnation).is_none();
         if peer.path(route.radio).is_some_and(|path| path.is_replay(now, &call, in_meeting)) {

@@ -18,8 +18,9 @@ use crate::handshake::Identity;
 use crate::meeting::Meeting;
 use crate::peer::{Path, Peer, Route};
 use crate::radio::{Radio, Turn};
-use crate::wire::CallSeal;
-use crate::{Event, Lane, RadioSpec};
+use crate::strangers::Strangers;
+use crate::wire::{CallSeal, VERSION};
+use crate::{Dialect, Event, Lane, RadioSpec, Stranger};
 
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
 const MAX_ABSENT_PEERS: usize = 1024;
@@ -43,6 +44,7 @@ pub struct Link {
     absent: BTreeSet<(Instant, NodeId)>,
     /// The highest generation of each node that is revoked.
     banned: BTreeMap<NodeId, u16>,
+    strangers: Strangers,
     events: VecDeque<Event>,
     scratch: Vec<u8>,
 }
@@ -56,7 +58,7 @@ impl Link {
         let mut radios: Vec<_> = radios.iter().map(|spec| Radio::new(*spec, role, now)).collect();
         radios.iter_mut().for_each(|radio| radio.beacons.stagger(&radio.channel, spread));
         Self {
-            seal: CallSeal::new(&credentials.fleet_key()),
+            seal: CallSeal::new(&credentials.fleet_key(), VERSION),
             identity: Identity::new(credentials, ChaCha20Rng::from_rng(&mut dice)),
             role,
             calls_made: 0,
@@ -69,6 +71,7 @@ impl Link {
             timers: BTreeSet::new(),
             absent: BTreeSet::new(),
             banned: BTreeMap::new(),
+            strangers: Strangers::default(),
             events: VecDeque::new(),
             scratch: Vec::new(),
         }
@@ -113,6 +116,16 @@ impl Link {
             self.end_meeting(node);
             self.forget(node);
         }
+    }
+
+    /// What was agreed with a peer at the handshake. It is known from `Up` on.
+    pub fn dialect(&self, peer: NodeId) -> Option<Dialect> {
+        Some(self.peers.get(&peer)?.session.as_ref()?.dialect)
+    }
+
+    /// Those heard in the last few minutes with whom no sound meeting is possible.
+    pub fn strangers(&self, now: Instant) -> impl Iterator<Item = &Stranger> {
+        self.strangers.recent(now)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -2,19 +2,20 @@
 
 use std::net::SocketAddr;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Reader};
 
 use super::Link;
+use crate::Oddity;
 use crate::greeting::Step;
 use crate::meeting::Arrival;
 use crate::peer::Route;
-use crate::wire::{CALL, FIRST_FRAME, HANDSHAKE_ANSWER, HANDSHAKE_OFFER};
+use crate::wire::{CallSeal, FIRST_FRAME, HANDSHAKE_ANSWER, HANDSHAKE_OFFER, VERSION, call_version};
 
 /// No UDP datagram is longer.
 const LONGEST_DATAGRAM: usize = u16::MAX as usize;
 
 impl Link {
-    /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped in silence.
+    /// Takes any bytes at all, and may overwrite them. Whatever is not genuine and fresh is dropped.
     pub fn handle_datagram(&mut self, now: Instant, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
         self.now = self.now.max(now);
         let Some(receiver) = self.radios.get_mut(radio).filter(|_| datagram.len() <= LONGEST_DATAGRAM) else { return };
@@ -23,11 +24,9 @@ impl Link {
         self.heard_at = self.now;
 
         let route = Route { radio, address: from };
-        let Some((&mut kind, rest)) = datagram.split_first_mut() else { return };
-        if kind == CALL {
-            if let Some(call) = self.seal.open(rest) {
-                self.handle_call(route, call);
-            }
+        let Some(&kind) = datagram.first() else { return };
+        if let Some(version) = call_version(kind) {
+            self.open_call(route, version, datagram);
         } else if let Some(&id) = self.routes.get(&route) {
             match kind {
                 HANDSHAKE_OFFER => self.handle_offer(id, route, datagram),
@@ -36,6 +35,24 @@ impl Link {
                 _ => return,
             }
             self.plan(id);
+        }
+    }
+
+    fn open_call(&mut self, route: Route, version: u8, datagram: &mut [u8]) {
+        let body = match version {
+            VERSION => self.seal.open(datagram),
+            _ => CallSeal::new(&self.identity.credentials.fleet_key(), version).open(datagram),
+        };
+        let Some(mut body) = body.map(Reader::new) else {
+            return self.strangers.note(self.now, route, Oddity::OtherFleet);
+        };
+        if version == VERSION {
+            // A later version may append fields.
+            if let Ok(call) = body.get() {
+                self.handle_call(route, call);
+            }
+        } else if let Ok(node) = body.get() {
+            self.strangers.note(self.now, route, Oddity::OtherVersion { node, version });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use embermesh_bundle::{Instant, NodeId};
+use embermesh_bundle::{Instant, NodeId, Wire};
 use rand::Rng;
 
 use super::Link;
@@ -101,7 +101,6 @@ impl Link {
             crowd: Level::at_least(radio.crowd),
             purpose,
         };
-        out.clear();
-        self.seal.seal(&call, out);
+        self.seal.seal(&call.to_bytes()).clone_into(out);
     }
 }

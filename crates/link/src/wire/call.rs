@@ -1,18 +1,21 @@
 //! Calls: the datagrams that need only the fleet key. They find neighbours and open meetings.
+//!
+//! Three things are frozen, so that any version can name a neighbour of any other: the first byte of a call is four
+//! times its version, the rest is sealed as by [`CallSeal`], and it starts with the caller's node number.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Malformed, NodeId, Reader, Wire, wire_struct};
 use subtle::ConstantTimeEq;
 
-use super::{CALL, TAG_BYTES};
+use super::TAG_BYTES;
+use crate::MIN_MTU;
 
 /// The usual length of a beacon.
 pub const CALL_BYTES: usize = 14;
 /// The largest [`Level`] that fits in six bits, 960. A crowd slows its neighbours' beacons, so that bounds a lie too.
 const LARGEST_CROWD: u8 = 0x3f;
 const SEAL_BYTES: usize = 4;
-const MAX_BODY_BYTES: usize = 64;
 
 /// Names one start of a node. Sessions do not outlive it.
 pub type Incarnation = [u8; 3];
@@ -113,29 +116,30 @@ impl Level {
 ///
 /// A cipher with a nonce and a full tag would more than double a beacon. A forged call can only cause a greeting.
 pub struct CallSeal {
+    first: u8,
     tag_key: [u8; 32],
     mask_key: [u8; 32],
 }
 
 impl CallSeal {
-    pub fn new(fleet_key: &[u8; 32]) -> Self {
-        let derive = |context| blake3::derive_key(context, &[&fleet_key[..], &[CALL]].concat());
-        Self { tag_key: derive("embermesh link call tag"), mask_key: derive("embermesh link call mask") }
+    pub fn new(fleet_key: &[u8; 32], version: u8) -> Self {
+        let first = version << 2;
+        let derive = |context| blake3::derive_key(context, &[&fleet_key[..], &[first]].concat());
+        Self { first, tag_key: derive("embermesh link call tag"), mask_key: derive("embermesh link call mask") }
     }
 
-    pub fn seal(&self, call: &Call, out: &mut Vec<u8>) {
-        out.push(CALL);
-        call.encode(out);
-        let tag = self.tag(&out[1..]);
-        self.mask(&tag, &mut out[1..]);
-        out.extend_from_slice(&tag);
+    pub fn seal(&self, body: &[u8]) -> Vec<u8> {
+        let tag = self.tag(body);
+        let mut datagram = [&[self.first], body, &tag].concat();
+        self.mask(&tag, &mut datagram[1..=body.len()]);
+        datagram
     }
 
-    /// `sealed` is the datagram without its first byte.
-    pub fn open(&self, sealed: &mut [u8]) -> Option<Call> {
-        let (body, tag) = sealed.split_last_chunk_mut().filter(|(body, _)| body.len() <= MAX_BODY_BYTES)?;
+    /// Returns the body of a call that was sealed with this key and version.
+    pub fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (body, tag) = datagram.get_mut(1..)?.split_last_chunk_mut().filter(|(body, _)| body.len() < MIN_MTU)?;
         self.mask(tag, body);
-        bool::from(self.tag(body).ct_eq(tag)).then(|| Call::from_bytes(body).ok())?
+        bool::from(self.tag(body).ct_eq(tag)).then_some(body)
     }
 
     fn tag(&self, body: &[u8]) -> [u8; SEAL_BYTES] {

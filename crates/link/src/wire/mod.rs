@@ -12,11 +12,15 @@ pub use call::{CALL_BYTES, Call, CallSeal, Incarnation, Level, Proof, Purpose};
 pub use frame::{AckForm, FRAME_OVERHEAD, Flags, Frame, Header, Reply, Segment, TAG_BYTES};
 pub use number::Truncated;
 
-/// Nodes of different versions ignore each other. Frames carry none, since their keys are bound to it.
-pub const VERSION: u8 = 1;
+/// The oldest version that this build speaks, in which it calls and shakes hands. The handshake may agree on a later one.
+pub const VERSION: u8 = 2;
 
-pub const CALL: u8 = VERSION << 2;
 pub const HANDSHAKE_OFFER: u8 = VERSION << 2 | 1;
 pub const HANDSHAKE_ANSWER: u8 = VERSION << 2 | 2;
 /// From here on, the first byte is the [`Flags`] of a frame.
 pub const FIRST_FRAME: u8 = 0x40;
+
+/// The version of a datagram that starts with this byte, if it is a call.
+pub fn call_version(first: u8) -> Option<u8> {
+    (first < FIRST_FRAME && first.is_multiple_of(4)).then_some(first >> 2)
+}

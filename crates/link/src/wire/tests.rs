@@ -62,13 +62,13 @@ proptest! {
         let (interval, crowd) = (Level::at_least(50), Level::at_least(3));
         let purpose = Purpose::Open { meeting, proof: [7; 8] };
         let call = Call { node: NodeId(node), incarnation: [1; 3], counter, interval, crowd, purpose };
-        let (seal, mut datagram) = (CallSeal::new(&[1; 32]), Vec::new());
-        seal.seal(&call, &mut datagram);
-        let sealed = &mut datagram[1..];
+        let seal = CallSeal::new(&[1; 32], VERSION);
+        let mut datagram = seal.seal(&call.to_bytes());
 
-        prop_assert_eq!(seal.open(&mut sealed.to_vec()), Some(call));
-        prop_assert_eq!(CallSeal::new(&[2; 32]).open(&mut sealed.to_vec()), None);
-        *flipped.get_mut(sealed) ^= 1;
-        prop_assert_eq!(seal.open(sealed), None);
+        prop_assert_eq!(seal.open(&mut datagram.clone()).map(Call::from_bytes), Some(Ok(call)));
+        prop_assert!(CallSeal::new(&[2; 32], VERSION).open(&mut datagram.clone()).is_none());
+        prop_assert!(CallSeal::new(&[1; 32], VERSION + 1).open(&mut datagram.clone()).is_none());
+        *flipped.get_mut(&mut datagram[1..]) ^= 1;
+        prop_assert_eq!(seal.open(&mut datagram), None);
     }
 }

@@ -8,4 +8,5 @@ mod lanes;
 mod mesh;
 mod radios;
 mod security;
+mod strangers;
 mod unheard;

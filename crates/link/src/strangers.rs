@@ -1,0 +1,96 @@
+//! Those who are heard, and with whom no sound meeting is possible. Only an operator can mend that, so they are reported.
+
+use std::fmt;
+use std::mem::discriminant;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+
+use crate::peer::Route;
+use crate::wire::{Call, Incarnation, VERSION};
+
+/// One odd call may be noise, or have been overtaken by its sender's restart.
+const LEAST_CALLS: u32 = 3;
+const REMEMBERED_FOR: Duration = Duration::from_secs(300);
+/// Of each kind, so that another fleet's crowd cannot hide a clone.
+const MOST_STRANGERS: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Oddity {
+    /// Its calls do not open with this fleet's key.
+    OtherFleet,
+    OtherVersion {
+        node: NodeId,
+        version: u8,
+    },
+    /// Two starts of one node are calling at once.
+    Clone {
+        node: NodeId,
+    },
+}
+
+impl fmt::Display for Oddity {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::OtherFleet => write!(f, "a neighbour was enrolled in another fleet"),
+            Self::OtherVersion { node, version } => {
+                let older = if version < VERSION { "that node" } else { "this node" };
+                write!(f, "node {node} speaks wire version {version}, not {VERSION}: upgrade {older}")
+            }
+            Self::Clone { node } => write!(f, "two machines are running as node {node}: stop one"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Stranger {
+    pub oddity: Oddity,
+    pub address: SocketAddr,
+    pub heard_at: Instant,
+    calls: u32,
+}
+
+#[derive(Default)]
+pub struct Strangers(Vec<Stranger>);
+
+impl Strangers {
+    pub fn note(&mut self, now: Instant, Route { address, .. }: Route, oddity: Oddity) {
+        self.0.retain(|one| now - one.heard_at < REMEMBERED_FOR);
+        let is_same =
+            |one: &&mut Stranger| one.oddity == oddity && (oddity != Oddity::OtherFleet || one.address == address);
+        if let Some(known) = self.0.iter_mut().find(is_same) {
+            *known = Stranger { oddity, address, heard_at: now, calls: known.calls.saturating_add(1) };
+            if known.calls == LEAST_CALLS {
+                tracing::warn!(%address, "{oddity}");
+            }
+        } else if self.0.iter().filter(|one| discriminant(&one.oddity) == discriminant(&oddity)).count()
+            < MOST_STRANGERS
+        {
+            self.0.push(Stranger { oddity, address, heard_at: now, calls: 1 });
+        }
+    }
+
+    pub fn recent(&self, now: Instant) -> impl Iterator<Item = &Stranger> {
+        self.0.iter().filter(move |one| one.calls >= LEAST_CALLS && now - one.heard_at < REMEMBERED_FOR)
+    }
+}
+
+/// The last two starts of one peer that were heard, the latest first, each with its highest counter.
+#[derive(Default)]
+pub struct Starts([(Incarnation, u32); 2]);
+
+impl Starts {
+    /// Whether this is a new call from a start that another had followed. After a true restart the old one is silent.
+    pub fn runs_twice(&mut self, call: &Call) -> bool {
+        let ([latest, former], heard) = (self.0, (call.incarnation, call.counter));
+        let is_former = call.incarnation == former.0;
+        if call.incarnation == latest.0 {
+            self.0[0] = heard.max(latest);
+        } else if !is_former || heard > former {
+            self.0 = [heard, latest];
+            return is_former;
+        }
+        false
+    }
+}
