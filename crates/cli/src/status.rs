@@ -68,5 +68,7 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         (status.time_is_guessed, "no neighbour has yet confirmed how long this node was off"),
     ];
     let counted = counted.into_iter().filter(|&(count, _)| count > 0).map(|(count, what)| format!("{what}: {count}"));
-    counted.chain(flagged.into_iter().filter(|&(raised, _)| raised).map(|(_, what)| what.to_owned()))
+    let faults =
+        status.faults.iter().map(|it| format!("{} has been failing for {}: {}", it.part, span(it.for_s), it.cause));
+    faults.chain(counted).chain(flagged.into_iter().filter(|&(raised, _)| raised).map(|(_, what)| what.to_owned()))
 }

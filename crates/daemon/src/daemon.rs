@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use axum::Router;
-use embermesh_node::{Config, Node};
-use embermesh_store::{FolderDisk, LogStore};
+use embermesh_node::Node;
+use embermesh_node::api::{Reply, Request};
+use embermesh_node::status::Status;
 use embermesh_trust::{Credentials, ensure_private};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
@@ -15,11 +16,13 @@ use tracing::{error, info, warn};
 
 use crate::alarm::Alarm;
 use crate::clock::Clock;
+use crate::data::{DataFolder, may_pass};
 use crate::driver::{Driver, Halt, Surroundings};
+use crate::handle::Call;
 use crate::http::{Server, Token};
 use crate::radio::Radio;
 use crate::settings::Settings;
-use crate::{Handle, Observer};
+use crate::{Fault, Handle, Observer};
 
 const REOPEN_EVERY: Duration = Duration::from_secs(2);
 /// Time for the last replies to reach their clients.
@@ -29,7 +32,9 @@ const LINGER: Duration = Duration::from_millis(20);
 pub struct Daemon {
     settings: Settings,
     credentials: Credentials,
-    node: Node,
+    data: DataFolder,
+    /// `None` while the disk is failing.
+    node: Option<Node>,
     world: Surroundings,
     handle: Handle,
     server: Server,
@@ -47,12 +52,7 @@ impl Daemon {
     pub fn check(settings: &Settings) -> Result<Credentials> {
         ensure_private(&settings.credentials)?;
         let credentials = Credentials::load(&settings.credentials)?;
-        // A mistyped path or an unmounted disk must not pass for a lost one.
-        ensure!(
-            settings.data.is_dir(),
-            "{}: there is no such data folder; if its disk is lost for good, create it empty",
-            settings.data.display()
-        );
+        DataFolder::new(settings, &credentials)?;
         Server::check(&settings.api)?;
         Ok(credentials)
     }
@@ -68,16 +68,21 @@ impl Daemon {
             services.spawn(follow_clock_offset(clock.clone(), path, signal(SignalKind::user_defined1())?));
         }
         // First, since its lock is what keeps a second process away from the first one's sockets.
-        let node = open_node(&settings, &credentials, &clock)?;
+        let (mut data, mut disk) = (DataFolder::new(&settings, &credentials)?, Fault::new("disk"));
+        let node = match data.open_node(clock.now()) {
+            Err(failure) if !may_pass(&failure) => return Err(failure),
+            opened => disk.note(opened),
+        };
         let me = credentials.certificate();
         let radios = settings.radios.iter().map(|(name, radio)| Radio::open(name, radio, me.node));
         let (handle, calls) = Handle::new();
         let (alarm, radios) = (Alarm::new()?, radios.collect::<Result<_>>()?);
-        let world = Surroundings { clock, alarm, radios, calls, observers: Vec::new(), requests_made: 0 };
+        let (disk_space, observers) = (Fault::new("disk space"), Vec::new());
+        let world = Surroundings { clock, alarm, radios, calls, observers, requests_made: 0, disk, disk_space };
         let server = Server::bind(&settings.api, handle.clone())?;
         info!(node = %me.node, role = %me.role, socket = %settings.api.socket.display(), "started");
         settings.warnings().iter().for_each(|warning| warn!("{warning}"));
-        Ok(Self { settings, credentials, node, world, handle, server, services, stop_signals })
+        Ok(Self { settings, credentials, data, node, world, handle, server, services, stop_signals })
     }
 
     pub fn handle(&self) -> Handle {
@@ -120,20 +125,20 @@ impl Daemon {
 
     /// Returns after SIGTERM or SIGINT.
     pub async fn run(self) -> Result<()> {
-        let Self { settings, credentials, mut node, mut world, server, mut services, mut stop_signals, .. } = self;
+        let Self { credentials, mut data, mut node, mut world, server, mut services, mut stop_signals, .. } = self;
         let _socket_file = server.start(&mut services);
         let _services = tokio::spawn(log_failures(services));
+        let mut last = Status::unopened(credentials.certificate().node, credentials.certificate().role);
         loop {
+            if node.is_none() {
+                node = until_stopped(&mut stop_signals, await_disk(&mut data, &mut world, last)).await;
+            }
+            let Some(node) = node.take() else { break };
             let mut driver = Driver::new(node, &mut world);
             match until_stopped(&mut stop_signals, driver.run()).await {
                 None => break driver.finish().await?,
-                Some(Halt::Store(failure)) => error!(%failure, "closing the store"),
+                Some(Halt::Store(failure)) => last = driver.abandon(failure),
                 Some(other) => return Err(other.into()),
-            }
-            drop(driver);
-            match until_stopped(&mut stop_signals, reopen_node(&settings, &credentials, &mut world)).await {
-                Some(reopened) => node = reopened,
-                None => break,
             }
         }
         drop(world);
@@ -143,30 +148,24 @@ impl Daemon {
     }
 }
 
-fn open_node(settings: &Settings, credentials: &Credentials, clock: &Clock) -> Result<Node> {
-    let radios = settings.radios.values().map(|radio| radio.spec()).collect();
-    let config = Config { credentials: credentials.clone(), radios, tuning: settings.tuning };
-    let open = || {
-        let mut disk = FolderDisk::open(&settings.data)?;
-        if let Some(journal) = &settings.faults.undo_journal {
-            disk = disk.with_undo_journal(journal)?;
-        }
-        let store = LogStore::open(disk, settings.storage_bytes)?;
-        anyhow::Ok(Node::open(config, Box::new(store), clock.now(), rand::random())?)
-    };
-    open().with_context(|| format!("cannot open the data folder {}", settings.data.display()))
-}
-
-/// Only a fresh recovery can tell what a failed commit left on the disk. Until then, requests fail as unavailable.
-async fn reopen_node(settings: &Settings, credentials: &Credentials, world: &mut Surroundings) -> Node {
+/// Only a fresh recovery can tell what a failed commit left on the disk. Until then, all that the node can do is to
+/// give its `last` status.
+async fn await_disk(data: &mut DataFolder, world: &mut Surroundings, mut last: Status) -> Node {
+    let (closed_at, uptime_s) = (world.clock.now().mono, last.uptime_s);
+    (last.store_free_bytes, last.neighbours, last.reachable_posts) = Default::default();
     loop {
-        let _ = timeout(REOPEN_EVERY, async { while world.calls.recv().await.is_some() {} }).await;
-        match open_node(settings, credentials, &world.clock) {
-            Ok(node) => {
-                info!("reopened the store");
-                return node;
+        let answering = async {
+            while let Some(Call { request, reply }) = world.calls.recv().await {
+                if matches!(request, Request::Status) {
+                    last.uptime_s = uptime_s + (world.clock.now().mono - closed_at).as_secs_f64();
+                    let _ = reply.send(Reply::Status(Box::new(Status { faults: world.faults(), ..last.clone() })));
+                }
             }
-            Err(failure) => error!("{failure:#}"),
+        };
+        let _ = timeout(REOPEN_EVERY, answering).await;
+        match data.open_node(world.clock.now()) {
+            Ok(node) => return node,
+            Err(failure) => world.disk.fail(failure),
         }
     }
 }

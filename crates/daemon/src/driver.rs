@@ -8,10 +8,12 @@ use std::task::{Context, Poll};
 
 use embermesh_node::Node;
 use embermesh_node::api::{Reply, Request, RequestId};
+use embermesh_node::status::{FaultStatus, Status};
 use embermesh_store::{Committed, Failed};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{self, JoinHandle};
 
+use crate::Fault;
 use crate::alarm::Alarm;
 use crate::clock::Clock;
 use crate::handle::{Call, Observer};
@@ -28,6 +30,23 @@ pub struct Surroundings {
     pub calls: mpsc::UnboundedReceiver<Call>,
     pub observers: Vec<Box<dyn Observer>>,
     pub requests_made: u64,
+    /// It ends with a commit, since a disk that lets the store open may still take no write.
+    pub disk: Fault,
+    pub disk_space: Fault,
+}
+
+impl Surroundings {
+    pub fn faults(&self) -> Vec<FaultStatus> {
+        [&self.disk, &self.disk_space].into_iter().filter_map(Fault::status).collect()
+    }
+
+    fn watch_disk_space(&mut self, node: &Node) {
+        self.disk_space.note(if node.disk_is_full() {
+            Err("the disk has no blocks or no inodes left")
+        } else {
+            Ok(())
+        });
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -90,6 +109,12 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
+    /// Closes a node whose commit has failed, and returns what it last knew.
+    pub fn abandon(self, failure: Failed) -> Status {
+        self.world.disk.fail(failure);
+        self.node.status()
+    }
+
     /// Feeds the node all that is ready, so that one commit and one round of signals cover it.
     fn poll_inputs(&mut self, cx: &mut Context) -> Poll<Result<(), Halt>> {
         let mut fed = false;
@@ -131,8 +156,12 @@ impl<'a> Driver<'a> {
     /// Returns whether there were any.
     fn send_replies(&mut self) -> bool {
         let mut any = false;
-        while let Some((id, reply)) = self.node.poll_reply() {
+        while let Some((id, mut reply)) = self.node.poll_reply() {
             any = true;
+            if let Reply::Status(status) = &mut reply {
+                self.world.watch_disk_space(&self.node);
+                status.faults = self.world.faults();
+            }
             self.world.observers.iter_mut().for_each(|observer| observer.reply(id, &reply));
             if let Some(Err(Reply::Uploading(upload))) = self.waiting.remove(&id).map(|caller| caller.send(reply)) {
                 // The caller left without learning the upload's name, so nobody else can free its space.
@@ -158,6 +187,9 @@ impl<'a> Driver<'a> {
     }
 
     fn end_commit(&mut self, done: Result<Committed, task::JoinError>) -> Result<(), Failed> {
-        self.node.handle_committed(self.world.clock.now(), done.map_err(io::Error::other)?)
+        self.node.handle_committed(self.world.clock.now(), done.map_err(io::Error::other)?)?;
+        self.world.disk.clear();
+        self.world.watch_disk_space(&self.node);
+        Ok(())
     }
 }

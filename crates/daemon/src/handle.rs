@@ -14,7 +14,7 @@ pub(crate) struct Call {
 
 /// The request may have taken effect. Repeat a submission under the same key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the node is stopping, or is reopening its store after a disk error")]
+#[error("the node is stopping, or its disk is failing and `status` says how")]
 pub struct Unavailable;
 
 /// Sees every request and reply, so that a service can follow the inbox without being its one reader.

@@ -6,9 +6,11 @@
 mod alarm;
 mod clock;
 mod daemon;
+mod data;
 mod driver;
 pub mod emulated;
 pub mod enrol;
+mod fault;
 pub mod fleet;
 mod handle;
 pub mod http;
@@ -16,4 +18,5 @@ mod radio;
 pub mod settings;
 
 pub use daemon::Daemon;
+pub use fault::Fault;
 pub use handle::{Handle, Observer, Unavailable};

@@ -72,6 +72,7 @@ impl Core {
             reachable_posts: self.router.reachable_posts().collect(),
             neighbours: neighbours.collect(),
             counters: self.counters.clone(),
+            faults: Vec::new(),
         }
     }
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, Now};
 use embermesh_link::{Link, Transmit};
-use embermesh_store::{Commit, Committed, Failed, Store};
+use embermesh_store::{Commit, Committed, Failed, Full, Store};
 
 use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
 use crate::recover::{self, OpenError};
-use crate::status::{Counters, Holding};
+use crate::status::{Counters, Holding, Status};
 
 /// After any `handle_` call, drain [`Node::poll_reply`], [`Node::poll_transmit`] and [`Node::poll_commit`] in that
 /// order, then call [`Node::handle_timeout`] at [`Node::poll_deadline`]. Time must never run backward.
@@ -87,6 +87,17 @@ impl Node {
 
     pub fn poll_deadline(&self) -> Option<Instant> {
         self.link.poll_deadline().into_iter().chain(self.core.deadline()).min()
+    }
+
+    /// It may be asked even after a commit has failed.
+    pub fn status(&self) -> Status {
+        self.core.status()
+    }
+
+    /// Whether the store takes no more because of the disk under it, rather than its cap.
+    pub fn disk_is_full(&self) -> bool {
+        let store = self.core.vault.store();
+        store.free_bytes() == 0 && store.limit() == Full::Disk
     }
 
     pub fn counters(&self) -> &Counters {

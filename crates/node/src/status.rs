@@ -29,6 +29,43 @@ pub struct Status {
     pub reachable_posts: Vec<NodeId>,
     pub neighbours: Vec<NeighbourStatus>,
     pub counters: Counters,
+    /// What is failing now. While the disk is, the other figures are the last that were known.
+    pub faults: Vec<FaultStatus>,
+}
+
+impl Status {
+    /// The status of a node that has not been able to read its disk.
+    pub fn unopened(node: NodeId, role: Role) -> Self {
+        Self {
+            node,
+            role,
+            uptime_s: 0.0,
+            store_capacity_bytes: 0,
+            store_free_bytes: 0,
+            damaged_records: 0,
+            owed: Vec::new(),
+            oldest_owed_s: None,
+            on_one_disk: 0,
+            in_doubt: 0,
+            tasks_behind_a_gap: 0,
+            inbox_unread: 0,
+            reports_unread: 0,
+            over_capacity: false,
+            time_is_guessed: false,
+            reachable_posts: Vec::new(),
+            neighbours: Vec::new(),
+            counters: Counters::default(),
+            faults: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FaultStatus {
+    /// Such as `disk`, `disk space` or `radio field`.
+    pub part: String,
+    pub cause: String,
+    pub for_s: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -12,14 +12,14 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use crate::rig::{BINARY, PATIENCE, Rig, eventually, reading};
 use crate::shell::{attempt, fails, run};
 
-fn keyed(number: usize) -> Submission {
+pub fn keyed(number: usize) -> Submission {
     let mut submission = reading(1, format!("{number:0300}").as_bytes());
     submission.envelope.key = Some(number.to_string());
     submission
 }
 
 /// Asserts that the post gets exactly these messages, each with the body that was submitted.
-async fn assert_arrive(post: &Client, accepted: &[MessageId]) {
+pub async fn assert_arrive(post: &Client, accepted: &[MessageId]) {
     let (mut from, mut arrived) = (None, Vec::new());
     while arrived.len() < accepted.len() {
         let page = post.inbox(Read { from, max_entries: 1000, wait: PATIENCE }).await.unwrap();

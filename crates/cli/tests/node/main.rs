@@ -1,9 +1,11 @@
 //! The `embermesh` binary as its users meet it: real processes, sockets and disks.
 
+mod disks;
 mod enrolment;
 mod interface;
 mod keys;
 mod life;
+mod namespace;
 mod plain_udp;
 mod plans;
 mod post;

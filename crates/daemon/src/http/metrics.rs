@@ -51,6 +51,7 @@ fn add_gauges(registry: &mut Registry, status: &Status) {
     add("over_capacity", "1 if a live path has not cleared its queue in 30 s", status.over_capacity.into());
     add("time_is_guessed", "1 until a neighbour confirms how long it was off", status.time_is_guessed.into());
     add("reachable_posts", "Posts that it has a live route to", status.reachable_posts.len() as f64);
+    add("faults", "Parts that are failing now, such as the disk or a radio", status.faults.len() as f64);
     add("neighbours", "Nodes in contact", status.neighbours.len() as f64);
 }
 
@@ -67,6 +68,9 @@ fn add_families(registry: &mut Registry, status: &Status) {
     add("owed_messages", "Messages that it must keep", "class", messages.collect());
     let bytes = owed.map(|it| (it.class.to_string(), it.bytes as f64));
     add("owed_bytes", "Bytes that it must keep", "class", bytes.collect());
+
+    let faults = status.faults.iter().map(|it| (it.part.clone(), it.for_s));
+    add("fault_seconds", "How long a part has been failing", "part", faults.collect());
 
     let neighbours = status.neighbours.iter();
     let idle = neighbours.clone().map(|it| (it.node.to_string(), it.last_progress_s_ago.unwrap_or(it.met_s_ago)));

@@ -24,11 +24,10 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_io_timeout::TimeoutWriter;
-use tracing::warn;
 
 use super::{Failure, Token};
-use crate::Handle;
 use crate::settings::Api;
+use crate::{Fault, Handle};
 
 /// Bounds a request's headers, and each chunk of an upload.
 const CONNECTION_BUFFER_BYTES: usize = 128 << 10;
@@ -91,7 +90,7 @@ impl Server {
     pub fn start(self, services: &mut JoinSet<Result<()>>) -> SocketFile {
         if let Some((listener, token)) = self.tcp {
             let guarded = self.routes.clone().route_layer(middleware::from_fn_with_state(token, require_token));
-            let door = Door::new(guarded.merge(self.routes_without_token.clone()));
+            let mut door = Door::new(guarded.merge(self.routes_without_token.clone()));
             services.spawn(async move {
                 loop {
                     let stream = listener.accept().await.map(|(stream, _)| stream);
@@ -99,7 +98,7 @@ impl Server {
                 }
             });
         }
-        let door = Door::new(self.routes.merge(self.routes_without_token));
+        let mut door = Door::new(self.routes.merge(self.routes_without_token));
         services.spawn(async move {
             loop {
                 door.admit(self.unix.accept().await.map(|(stream, _)| stream)).await;
@@ -140,6 +139,7 @@ struct Door {
     routes: Router,
     places: Arc<Semaphore>,
     refusals: Arc<Semaphore>,
+    accepting: Fault,
 }
 
 impl Door {
@@ -150,17 +150,16 @@ impl Door {
         let routes = routes
             .fallback(no_such(StatusCode::NOT_FOUND))
             .method_not_allowed_fallback(no_such(StatusCode::METHOD_NOT_ALLOWED));
-        Self { routes, places: Semaphore::new(MAX_CONNECTIONS).into(), refusals: Semaphore::new(MAX_REFUSALS).into() }
+        Self {
+            routes,
+            places: Semaphore::new(MAX_CONNECTIONS).into(),
+            refusals: Semaphore::new(MAX_REFUSALS).into(),
+            accepting: Fault::new("accepting connections"),
+        }
     }
 
-    async fn admit(&self, accepted: io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>) {
-        let stream = match accepted {
-            Ok(stream) => stream,
-            Err(error) => {
-                warn!(%error, "cannot accept a connection");
-                return sleep(REFUSAL_PATIENCE).await;
-            }
-        };
+    async fn admit(&mut self, accepted: io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>) {
+        let Some(stream) = self.accepting.note(accepted) else { return sleep(REFUSAL_PATIENCE).await };
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_CONNECTION).max_buf_size(CONNECTION_BUFFER_BYTES);
         let (place, routes) = if let Ok(place) = self.places.clone().try_acquire_owned() {

@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use super::journal::UndoJournal;
 use super::unsynced::{self, Change};
-use super::{Disk, Loss, lock};
+use super::{Disk, Loss, lock, spares};
 use crate::{FORMAT_VERSION, OpenError};
 
 const RESERVE_NAME: &str = "reserve";
@@ -47,6 +47,7 @@ impl FolderDisk {
         if let Some(&(found, _)) = segments_in(path).map_err(unusable)?.iter().find(|name| name.0 != FORMAT_VERSION) {
             return Err(OpenError::Version { path: path.into(), found });
         }
+        spares::stock(path);
         Ok(Self {
             path: path.into(),
             folder,
@@ -84,6 +85,15 @@ impl FolderDisk {
         }
         open_files.push((file, handle.clone()));
         Ok(handle)
+    }
+
+    /// What is written to a folder that was moved, unmounted or mounted over is not there at the next start.
+    fn ensure_in_place(&self) -> io::Result<()> {
+        let identity = |facts: fs::Metadata| (facts.dev(), facts.ino());
+        if fs::metadata(&self.path).map(identity).ok() == Some(identity(self.folder.metadata()?)) {
+            return Ok(());
+        }
+        Err(io::Error::other("its folder is no longer the one that it opened"))
     }
 
     fn note(&self, change: impl FnOnce() -> io::Result<Change>) -> io::Result<()> {
@@ -125,7 +135,8 @@ impl Disk for FolderDisk {
 
     fn create(&self, file: u64) -> io::Result<()> {
         self.note(|| Ok(Change::Created { file }))?;
-        create_private(&self.path_of(file)).map(drop)
+        self.ensure_in_place()?;
+        spares::create(&self.path, &self.path_of(file))
     }
 
     fn write(&self, file: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -140,6 +151,10 @@ impl Disk for FolderDisk {
 
     fn sync(&self, file: u64) -> io::Result<()> {
         self.handle(file)?.sync_data()?;
+        self.ensure_in_place()?;
+        if !self.path_of(file).try_exists()? {
+            return Err(io::Error::other("its files were deleted"));
+        }
         self.forget_available();
         self.note(|| Ok(Change::Synced { file }))
     }
@@ -147,7 +162,8 @@ impl Disk for FolderDisk {
     fn remove(&self, file: u64) -> io::Result<()> {
         self.note(|| Change::before_remove(&self, file))?;
         lock(&self.open_files).retain(|open| open.0 != file);
-        fs::remove_file(self.path_of(file))
+        self.ensure_in_place()?;
+        spares::remove(&self.path, &self.path_of(file))
     }
 
     fn sync_folder(&self) -> io::Result<()> {
@@ -161,9 +177,12 @@ impl Disk for FolderDisk {
         match *available {
             Some((measured, bytes)) if measured.elapsed() < AVAILABLE_FRESH_FOR => bytes,
             _ => {
-                // A file system that reports no size gets the benefit of the doubt: its writes can still fail.
-                let space = rustix::fs::fstatvfs(&self.folder).ok().filter(|space| space.f_blocks > 0);
-                let bytes = space.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize));
+                let bytes = rustix::fs::fstatvfs(&self.folder).map_or(u64::MAX, |space| {
+                    // A file system that reports no total gets the benefit of the doubt: its writes can still fail.
+                    let left = |total, free: u64, bytes| if total > 0 { free.saturating_mul(bytes) } else { u64::MAX };
+                    let in_blocks = left(space.f_blocks, space.f_bavail, space.f_frsize);
+                    in_blocks.min(left(space.f_files, space.f_favail, SEGMENT_FLOOR_BYTES))
+                });
                 *available = Some((Instant::now(), bytes));
                 bytes
             }
@@ -175,6 +194,7 @@ impl Disk for FolderDisk {
     }
 
     fn set_reserve(&self, bytes: u64) -> io::Result<()> {
+        self.ensure_in_place()?;
         let reserve = create_private(&self.path.join(RESERVE_NAME))?;
         // Where it is supported, fallocate takes the space without wearing the flash.
         let allocated = bytes > self.reserve_bytes()
@@ -240,6 +260,11 @@ fn segments_in(path: &Path) -> io::Result<Vec<(u32, u64)>> {
     Ok(segments)
 }
 
+/// A folder that cannot be listed is left for [`FolderDisk::open`] to report.
+pub(super) fn holds_a_store(path: &Path) -> bool {
+    segments_in(path).map_or_else(|error| error.kind() != ErrorKind::NotFound, |segments| !segments.is_empty())
+}
+
 /// A folder that a power cut could take away would take its synced files with it.
 fn create_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
@@ -249,7 +274,7 @@ fn create_durably(path: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all()
 }
 
-fn create_private(path: &Path) -> io::Result<File> {
+pub(super) fn create_private(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 

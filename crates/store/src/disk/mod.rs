@@ -4,6 +4,8 @@ mod folder;
 mod journal;
 mod memory;
 mod sim;
+mod site;
+mod spares;
 mod unsynced;
 
 use std::io;
@@ -11,6 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use folder::FolderDisk;
 pub use sim::{DiskStats, SimDisk};
+pub use site::{Finding, LOST_NAME, Site, Unmounted};
 pub use unsynced::Loss;
 
 /// A folder of numbered files. Reads come from the node's thread while a commit writes from another.

@@ -1,0 +1,70 @@
+//! The data folder: opening the node that is in it, and only that one.
+
+use std::io::{self, ErrorKind};
+
+use anyhow::{Context, Result, ensure};
+use embermesh_bundle::Now;
+use embermesh_node::{Config, Node};
+use embermesh_store::{Finding, FolderDisk, LOST_NAME, LogStore, Site, Unmounted};
+use embermesh_trust::Credentials;
+use tracing::warn;
+
+use crate::settings::Settings;
+
+/// A node on a bare mount point would lose all that it accepted, once the disk was back.
+#[derive(Debug, thiserror::Error)]
+#[error("it holds no store; mount its disk, or if that is lost for good, create the file `{LOST_NAME}` in it")]
+struct Unexplained;
+
+pub struct DataFolder {
+    settings: Settings,
+    config: Config,
+    site: Site,
+}
+
+impl DataFolder {
+    pub fn new(settings: &Settings, credentials: &Credentials) -> Result<Self> {
+        // A mistyped path must not pass for a lost disk.
+        ensure!(
+            settings.data.is_dir(),
+            "{}: there is no such data folder; mount its disk, or if that is lost for good, create it empty",
+            settings.data.display()
+        );
+        let radios = settings.radios.values().map(|radio| radio.spec()).collect();
+        let config = Config { credentials: credentials.clone(), radios, tuning: settings.tuning };
+        Ok(Self { site: Site::new(&settings.data, &settings.credentials)?, settings: settings.clone(), config })
+    }
+
+    pub fn open_node(&mut self, now: Now) -> Result<Node> {
+        let node = self.recover(now);
+        let node = node.with_context(|| format!("cannot open the data folder {}", self.settings.data.display()))?;
+        if let Err(error) = self.site.remember() {
+            warn!(
+                "cannot record where the store is, so an emptied data folder will need a file `{LOST_NAME}`: {error}"
+            );
+        }
+        Ok(node)
+    }
+
+    fn recover(&self, now: Now) -> Result<Node> {
+        ensure!(self.site.look()? != Finding::Unexplained, Unexplained);
+        let mut disk = FolderDisk::open(&self.settings.data)?;
+        if let Some(journal) = &self.settings.faults.undo_journal {
+            disk = disk.with_undo_journal(journal)?;
+        }
+        let store = LogStore::open(disk, self.settings.storage_bytes)?;
+        Ok(Node::open(self.config.clone(), Box::new(store), now, rand::random())?)
+    }
+}
+
+/// Whether the disk is at fault, and so worth waiting for. Anything else is a mistake, and stops a starting node.
+pub fn may_pass(failure: &anyhow::Error) -> bool {
+    let of_the_disk = |error: &io::Error| error.kind() != ErrorKind::PermissionDenied;
+    match (failure.downcast_ref(), failure.downcast_ref()) {
+        (Some(embermesh_store::OpenError::Io(cause) | embermesh_store::OpenError::Folder { cause, .. }), _) => {
+            of_the_disk(cause)
+        }
+        (_, Some(embermesh_node::OpenError::NoRoom | embermesh_node::OpenError::Store(_))) => true,
+        _ => failure.is::<Unmounted>() || failure.is::<Unexplained>(),
+    }
+}
