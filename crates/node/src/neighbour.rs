@@ -12,7 +12,7 @@ use embermesh_routing::{Encounter, Profile};
 use crate::wire::{Record, SharedNotice};
 
 pub use turns::{Errand, Tier, lane_of};
-use turns::{Rota, Spell};
+use turns::{Pipe, Turns};
 
 /// Far more than an honest neighbour's offers can cause.
 const MOST_QUEUED_RECORDS: usize = 16_384;
@@ -60,20 +60,13 @@ pub struct Neighbour {
     pub on_probation_until: Instant,
     /// Destinations for which it wants no more backlog just now.
     pub holds: BTreeSet<(NodeId, Class)>,
-    /// Bytes offered on each lane and not yet answered.
-    pub offered_bytes: [u64; 2],
+    pub turns: Turns,
     /// How many flows depend on its still being there.
     pub watchers: usize,
     records: [VecDeque<Record>; 2],
     /// Copies of urgent pieces, which wait for those that have a route, and for the gossip that finds one.
     urgent_parcels: VecDeque<Record>,
     notices: [BTreeMap<FlowId, SharedNotice>; 2],
-    rotas: [Rota; 5],
-    /// The `spent` of the tier that was last served. One that was idle resumes from here.
-    pace: u64,
-    spell: Option<Spell>,
-    /// Fresh bytes that have gone ahead of this node's only copies at the usual price.
-    overtaking_bytes: u64,
 }
 
 impl Neighbour {
@@ -96,15 +89,11 @@ impl Neighbour {
             suspect: false,
             on_probation_until: now,
             holds: BTreeSet::new(),
-            offered_bytes: [0; 2],
+            turns: Turns::default(),
             watchers: 0,
             records: Default::default(),
             urgent_parcels: VecDeque::new(),
             notices: Default::default(),
-            rotas: Default::default(),
-            pace: 0,
-            spell: None,
-            overtaking_bytes: 0,
         }
     }
 
@@ -120,7 +109,11 @@ impl Neighbour {
 
     /// How many bytes the link carries in `span`.
     pub fn bytes_in(&self, span: Duration) -> u64 {
-        span.as_micros() as u64 * 1000 / u64::from(self.cost.max(1))
+        self.pipe().bytes_in(span)
+    }
+
+    pub fn pipe(&self) -> Pipe {
+        Pipe { cost: self.cost, round_trip: self.round_trip }
     }
 
     pub fn queue(&mut self, lane: Lane, record: Record) {

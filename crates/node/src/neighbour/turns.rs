@@ -1,38 +1,66 @@
-//! Which flow has the next turn on the link to a neighbour.
+//! What has the next turn on the link to a neighbour: deficit round robin over classes, then round robin over flows.
+//!
+//! Each lane serves its classes in order of rank. A class that is passed over earns a *deficit*, in proportion to its
+//! weight, and goes ahead of its rank once that exceeds its grace. So the first in rank pass at once while they are
+//! few, and no class starves when they are many.
 
 use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant};
+use embermesh_bundle::{Class, FlowId};
 use embermesh_link::Lane;
+use smallvec::SmallVec;
 
-use super::Neighbour;
-
-/// Once urgent traffic has been waiting for this long with no break, readings that are on one disk get as much air.
-const URGENT_ALONE_FOR: Duration = Duration::from_secs(10);
-/// For this much airtime, fresh readings overtake those that are on one disk at the usual price.
-const FREE_OVERTAKING: Duration = Duration::from_secs(3);
-/// After that they get one byte at the usual price for this many of backlog, and one more at a high price.
-/// So a trickle is never slowed, and a flood has a fifth of the air.
-const BACKLOG_TO_OVERTAKING: u64 = 8;
-const OVERTAKING_PRICE: u64 = BACKLOG_TO_OVERTAKING * Tier::Backlog.price();
-
-/// The order in which traffic gets the air.
+/// A class of traffic, as the scheduler sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tier {
+    /// Hellos, routes, notices and answers.
+    Control,
     Urgent,
-    /// Copies of urgent pieces that have no route.
+    /// Searches, and copies of urgent pieces that have no route.
     Spare,
     Fresh,
+    /// This node's readings that no other disk has. They also wait as `Fresh` or `Backlog`, and only their deficit
+    /// earns them turns here.
+    OnlyCopy,
     Backlog,
     Bulk,
 }
 
-impl Tier {
-    /// The tiers that share the normal lane.
-    pub const SHARED: [Self; 3] = [Self::Fresh, Self::Backlog, Self::Bulk];
+/// A tier's terms on one lane.
+struct Share {
+    tier: Tier,
+    /// When two tiers are both busy, they get air in the ratio of their weights.
+    weight: i64,
+    /// How much airtime the tier may be owed before it goes ahead of its rank.
+    grace_ms: u64,
+}
 
+const fn share(tier: Tier, weight: i64, grace_ms: u64) -> Share {
+    Share { tier, weight, grace_ms }
+}
+
+const RANKS: usize = 5;
+/// By lane, in order of rank. Large tasks or fresh readings can fill a slow link for minutes, and this node may burn
+/// meanwhile, so only copies have a share of both lanes.
+const SHARES: [&[Share]; 2] = [
+    &[
+        share(Tier::Control, 1, 0),
+        share(Tier::Urgent, 1, 250),
+        share(Tier::Spare, 0, 0),
+        share(Tier::OnlyCopy, 1, 3000),
+    ],
+    &[
+        share(Tier::Control, 128, 0),
+        share(Tier::Fresh, 32, 250),
+        share(Tier::OnlyCopy, 128, 12_000),
+        share(Tier::Backlog, 8, 0),
+        share(Tier::Bulk, 1, 0),
+    ],
+];
+
+impl Tier {
     pub fn of(class: Class) -> &'static [Self] {
         match class {
             Class::Task | Class::Alert | Class::Control => &[Self::Urgent],
@@ -41,17 +69,9 @@ impl Tier {
         }
     }
 
+    /// The lane to wake for a flow in this tier.
     pub fn lane(self) -> Lane {
         if matches!(self, Self::Urgent | Self::Spare) { Lane::Urgent } else { Lane::Normal }
-    }
-
-    /// When all are busy, each gets air in inverse proportion to this, so that none starves.
-    const fn price(self) -> u64 {
-        match self {
-            Self::Urgent | Self::Spare | Self::Fresh => 1,
-            Self::Backlog => 4,
-            Self::Bulk => 32,
-        }
     }
 }
 
@@ -66,6 +86,25 @@ pub enum Errand {
     Offer,
 }
 
+/// What a link carries.
+#[derive(Clone, Copy, Debug)]
+pub struct Pipe {
+    /// Microseconds of airtime for 1,000 bytes.
+    pub cost: u32,
+    pub round_trip: Duration,
+}
+
+impl Pipe {
+    pub fn bytes_in(self, span: Duration) -> u64 {
+        span.as_micros() as u64 * 1000 / u64::from(self.cost.max(1))
+    }
+
+    /// How far offers may run ahead of their answers, and of the data that they lead to.
+    fn window(self) -> u64 {
+        self.bytes_in(2 * self.round_trip + Duration::from_millis(100))
+    }
+}
+
 /// Flows that take turns.
 #[derive(Debug, Default)]
 struct Circle {
@@ -73,128 +112,116 @@ struct Circle {
     last: Option<FlowId>,
 }
 
+impl Circle {
+    fn take_next(&mut self) -> Option<FlowId> {
+        let after = self.last.map_or(Bound::Unbounded, Bound::Excluded);
+        self.last = self.flows.range((after, Bound::Unbounded)).next().or(self.flows.first()).copied();
+        self.flows.take(&self.last?)
+    }
+}
+
 /// The flows of one tier that have something for the neighbour.
 #[derive(Debug, Default)]
-pub(super) struct Rota {
-    by_errand: [Circle; 2],
+struct Rota {
+    sends: Circle,
+    offers: Circle,
     /// Bytes offered beyond those sent. It stops offers from running far ahead of a busy link.
     lead: u64,
-    spent: u64,
 }
 
 impl Rota {
     fn is_empty(&self) -> bool {
-        self.by_errand.iter().all(|circle| circle.flows.is_empty())
+        self.sends.flows.is_empty() && self.offers.flows.is_empty()
     }
 }
 
-/// A time in which the urgent lane always had something waiting.
-#[derive(Debug)]
-pub(super) struct Spell {
-    began_at: Instant,
-    /// A flow is off its rota from its turn until it is planned again, so a break of no length is none.
-    ended_at: Option<Instant>,
-    /// What readings may send to match the last urgent run.
-    owed_bytes: u64,
+#[derive(Debug, Default)]
+pub struct Turns {
+    /// For each tier after `Control`, which has no flows.
+    rotas: [Rota; 6],
+    /// Bytes, by lane and rank. One is negative after a turn that was longer than what the tier was owed.
+    deficits: [[i32; RANKS]; 2],
+    /// Bytes offered on each lane and not yet answered.
+    unanswered: [u64; 2],
+    /// The flow whose turn has yet to be charged.
+    serving: Option<FlowId>,
 }
 
-impl Neighbour {
+impl Turns {
     /// Returns whether the flow was not yet waiting for this turn.
-    pub fn enlist(&mut self, tier: Tier, errand: Errand, flow: FlowId, now: Instant) -> bool {
-        if tier.lane() == Lane::Urgent {
-            let going_on = self.spell.take().filter(|spell| spell.ended_at.is_none_or(|at| at == now));
-            let (began_at, owed_bytes) = going_on.map_or((now, 0), |spell| (spell.began_at, spell.owed_bytes));
-            self.spell = Some(Spell { began_at, ended_at: None, owed_bytes });
-        }
-        let rota = &mut self.rotas[tier as usize];
-        if rota.is_empty() {
-            rota.spent = rota.spent.max(self.pace);
-        }
-        rota.by_errand[errand as usize].flows.insert(flow)
+    pub fn enlist(&mut self, tier: Tier, errand: Errand, flow: FlowId) -> bool {
+        let rota = self.rota(tier);
+        if errand == Errand::Send { rota.sends.flows.insert(flow) } else { rota.offers.flows.insert(flow) }
     }
 
     /// The flows that are waiting for a turn.
     pub fn enlisted(&self) -> impl Iterator<Item = FlowId> {
-        self.rotas.iter().flat_map(|rota| &rota.by_errand).flat_map(|circle| &circle.flows).copied()
+        self.rotas.iter().flat_map(|rota| rota.sends.flows.iter().chain(&rota.offers.flows)).copied()
     }
 
-    /// Takes the flow whose turn it is among `tiers` off its rota. It is enlisted again if it has more.
-    pub fn next_turn(&mut self, tiers: &[Tier], now: Instant) -> Option<(Tier, FlowId)> {
-        let lane = tiers.first()?.lane();
-        let is_drained = [Tier::Urgent, Tier::Spare].iter().all(|&tier| self.rotas[tier as usize].is_empty());
-        if let Some(spell) = self.spell.as_mut().filter(|_| lane == Lane::Urgent && is_drained) {
-            spell.ended_at.get_or_insert(now);
+    /// The order in which to try the tiers for the lane's next record: those past their grace, then all by rank.
+    pub fn order(&self, lane: Lane, pipe: Pipe) -> SmallVec<[Tier; 2 * RANKS]> {
+        let shares = SHARES[lane as usize].iter().zip(self.deficits[lane as usize]);
+        let owed = shares.clone().filter(|(share, deficit)| is_owed(share, *deficit, pipe));
+        let by_rank = shares.filter(|(share, _)| share.tier != Tier::OnlyCopy);
+        owed.chain(by_rank).map(|(share, _)| share.tier).collect()
+    }
+
+    /// Takes the tier's next flow off its rota. Planning enlists the flow again if it has more.
+    pub fn next_flow(&mut self, tier: Tier, pipe: Pipe) -> Option<FlowId> {
+        let may_offer = self.unanswered[tier.lane() as usize] <= pipe.window();
+        let rota = self.rota(tier);
+        let offers_now = may_offer && (rota.sends.flows.is_empty() || rota.lead <= pipe.window());
+        self.serving = offers_now.then(|| rota.offers.take_next()).flatten().or_else(|| rota.sends.take_next());
+        self.serving
+    }
+
+    /// `tier` has written a record of `bytes` to `lane`.
+    pub fn charge(&mut self, lane: Lane, tier: Tier, bytes: usize, pipe: Pipe) {
+        let shares = SHARES[lane as usize];
+        let rank = shares.iter().position(|share| share.tier == tier).expect("a lane serves only its own tiers");
+        let (bytes, deficits) = (bytes as i32, &mut self.deficits[lane as usize]);
+        // A turn that came by rank took nothing from anyone, so it leaves no debt.
+        let least = if is_owed(&shares[rank], deficits[rank], pipe) { i32::MIN } else { deficits[rank].min(0) };
+        deficits[rank] = (deficits[rank] - bytes).max(least);
+        for (passed_over, deficit) in shares.iter().zip(deficits).skip(rank + 1) {
+            let earned = (i64::from(bytes) * passed_over.weight / shares[rank].weight.max(1)) as i32;
+            if self.rotas[passed_over.tier as usize - 1].is_empty() {
+                // Slowly, since a flow is also off its rota while it waits for an answer.
+                *deficit -= (*deficit).clamp(-earned, earned / 8);
+            } else if !is_owed(passed_over, *deficit, pipe) {
+                *deficit = deficit.saturating_add(earned);
+            }
         }
-        let (window, may_offer) = (self.window(), self.may_offer(lane));
-        let errand_for = |rota: &Rota| {
-            let [sends, offers] = rota.by_errand.each_ref().map(|circle| !circle.flows.is_empty());
-            let offers_now = offers && may_offer && (!sends || rota.lead <= window);
-            if offers_now { Some(Errand::Offer) } else { sends.then_some(Errand::Send) }
-        };
-        let ready = tiers.iter().filter_map(|&tier| Some((tier, errand_for(&self.rotas[tier as usize])?)));
-        let (tier, errand) = ready.min_by_key(|&(tier, _)| self.rotas[tier as usize].spent)?;
-        let circle = &mut self.rotas[tier as usize].by_errand[errand as usize];
-        let after = circle.last.map_or(Bound::Unbounded, Bound::Excluded);
-        circle.last = circle.flows.range((after, Bound::Unbounded)).next().or(circle.flows.first()).copied();
-        circle.flows.take(&circle.last?).map(|flow| (tier, flow))
-    }
-
-    /// The flows of readings that could have the next turn on the urgent lane, because it has long been busy.
-    pub fn kept_waiting(&self, now: Instant) -> impl Iterator<Item = (Tier, FlowId)> {
-        let spell = self.spell.as_ref().filter(|spell| spell.ended_at.is_none() && spell.owed_bytes > 0);
-        let is_due = spell.is_some_and(|spell| now - spell.began_at >= URGENT_ALONE_FOR);
-        let tiers = if is_due { Tier::of(Class::Reading) } else { &[] };
-        tiers.iter().flat_map(|&tier| self.waiting_in(tier).map(move |id| (tier, id)))
-    }
-
-    /// The flows that could use a turn in `tier` now.
-    pub fn waiting_in(&self, tier: Tier) -> impl Iterator<Item = FlowId> {
-        let [sends, offers] = &self.rotas[tier as usize].by_errand;
-        let offers = offers.flows.iter().filter(move |_| self.may_offer(tier.lane()));
-        sends.flows.iter().chain(offers).copied()
-    }
-
-    /// Follows [`Self::note_sent`] for fresh `bytes`. Those that overtake no only copy earn back free overtaking.
-    pub fn note_fresh(&mut self, bytes: u64, overtakes: bool) {
-        if !overtakes {
-            self.overtaking_bytes = self.overtaking_bytes.saturating_sub(bytes);
-        } else if self.overtaking_bytes < self.bytes_in(FREE_OVERTAKING) {
-            self.overtaking_bytes += bytes;
-        } else {
-            self.rotas[Tier::Fresh as usize].spent += bytes * (OVERTAKING_PRICE - Tier::Fresh.price());
+        // The turn may have sent the flow's only copies. If it has more, planning enlists it again.
+        if let Some(flow) = self.serving.take() {
+            let Rota { sends, offers, .. } = self.rota(Tier::OnlyCopy);
+            sends.flows.remove(&flow);
+            offers.flows.remove(&flow);
         }
-    }
-
-    pub fn note_lent(&mut self, bytes: u64) {
-        self.spell.iter_mut().for_each(|spell| spell.owed_bytes = spell.owed_bytes.saturating_sub(bytes));
-    }
-
-    fn window(&self) -> u64 {
-        self.bytes_in(2 * self.round_trip + Duration::from_millis(100))
-    }
-
-    fn may_offer(&self, lane: Lane) -> bool {
-        self.offered_bytes[lane as usize] <= self.window()
     }
 
     pub fn note_offered(&mut self, tier: Tier, bytes: u64) {
-        self.offered_bytes[tier.lane() as usize] += bytes;
-        let rota = &mut self.rotas[tier as usize];
-        let link_was_idle = rota.by_errand[Errand::Send as usize].flows.is_empty();
-        rota.lead = if link_was_idle { bytes } else { rota.lead + bytes };
+        self.unanswered[tier.lane() as usize] += bytes;
+        let rota = self.rota(tier);
+        rota.lead = if rota.sends.flows.is_empty() { bytes } else { rota.lead + bytes };
+    }
+
+    pub fn note_answered(&mut self, lane: Lane, offered_bytes: u64) {
+        self.unanswered[lane as usize] = self.unanswered[lane as usize].saturating_sub(offered_bytes);
     }
 
     pub fn note_sent(&mut self, tier: Tier, bytes: u64) {
-        if tier.lane() == Lane::Urgent {
-            self.spell.iter_mut().for_each(|spell| spell.owed_bytes = bytes);
-        } else {
-            self.pace = self.rotas[tier as usize].spent;
-        }
-        if tier == Tier::Backlog {
-            self.overtaking_bytes = self.overtaking_bytes.saturating_sub(bytes / BACKLOG_TO_OVERTAKING);
-        }
-        let rota = &mut self.rotas[tier as usize];
+        let rota = self.rota(tier);
         rota.lead = rota.lead.saturating_sub(bytes);
-        rota.spent += bytes * tier.price();
     }
+
+    fn rota(&mut self, tier: Tier) -> &mut Rota {
+        assert_ne!(tier, Tier::Control, "control has no flows");
+        &mut self.rotas[tier as usize - 1]
+    }
+}
+
+fn is_owed(share: &Share, deficit: i32, pipe: Pipe) -> bool {
+    deficit > 0 && deficit as u64 > pipe.bytes_in(Duration::from_millis(share.grace_ms))
 }

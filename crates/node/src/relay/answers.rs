@@ -15,8 +15,7 @@ impl Core {
         let (Terms { flow: id, purpose, round }, now) = (answer.terms, self.now());
         let (neighbour, lane) = (self.neighbours.get_mut(&from)?, lane_of(id.class));
         neighbour.mirror_asked_at = None;
-        let offered_bytes = &mut neighbour.offered_bytes[lane as usize];
-        *offered_bytes = offered_bytes.saturating_sub(answer.offered_bytes.into());
+        neighbour.turns.note_answered(lane, answer.offered_bytes.into());
         self.link_calls.push(LinkCall::Wake(from, lane));
         let flow = self.flows.get_mut(&id)?;
         let held = answer.refused.as_ref().map(|_| flow.held.clone()).unwrap_or_default();

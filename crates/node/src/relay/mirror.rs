@@ -58,8 +58,9 @@ impl Outlook<'_> {
         }
         // Only a source has pieces that were never mirrored, and those are in order of age.
         if self.id.source == core.me {
+            let after_ms = MIRROR_AFTER_MS.saturating_sub(self.airtime_ms(&due));
             let wait_ms =
-                |seq| flow.get(seq).map_or(0, |held| MIRROR_AFTER_MS.saturating_sub(core.clock.age(held.stamp).least));
+                |seq| flow.get(seq).map_or(0, |held| after_ms.saturating_sub(core.clock.age(held.stamp).least));
             let (mut young, mut old) = (due.last()? + 1, due.first()?);
             while old < young {
                 let middle = old + (young - old) / 2;
@@ -69,6 +70,13 @@ impl Outlook<'_> {
             due.remove(young..u64::MAX);
         }
         Some((self.best_mirror(due.first()?)?, due))
+    }
+
+    /// How long a task with no route takes to copy. No receipt can come meanwhile, so it need not wait as long.
+    fn airtime_ms(&self, pieces: &Ranges) -> u64 {
+        let is_stuck = self.id.class == Class::Task && self.next_hop().is_none();
+        let cost = is_stuck.then(|| self.core.neighbours.values().map(|neighbour| neighbour.cost).min()).flatten();
+        cost.map_or(0, |cost| self.flow.bytes_of(pieces) * u64::from(cost) / 1_000_000)
     }
 
     /// The neighbour that would make the best second disk for the pieces from `first` on.

@@ -170,10 +170,14 @@ impl<'a> Outlook<'a> {
         if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy) }
     }
 
-    /// The tier in which a step that was found for `tier` waits.
-    pub fn rank(&self, tier: Tier, step: &Step) -> Tier {
+    /// The tiers in which a step that was found for `tier` waits.
+    pub fn ranks(&self, tier: Tier, step: &Step) -> impl Iterator<Item = Tier> + use<> {
         let is_spare = self.hops.is_empty() && matches!(step.purpose, Purpose::Copy | Purpose::Move);
-        if tier == Tier::Urgent && is_spare { Tier::Spare } else { tier }
+        let is_only_copy = self.id.class == Class::Reading
+            && self.id.source == self.core.me
+            && !step.pieces.intersection(&self.flow.on_one_disk()).is_empty();
+        let usual = if tier == Tier::Urgent && is_spare { Tier::Spare } else { tier };
+        std::iter::once(usual).chain(is_only_copy.then_some(Tier::OnlyCopy))
     }
 
     /// The part of `pieces` that is sent without asking whether the neighbour wants it.

@@ -89,11 +89,8 @@ impl Core {
         let mut turns: SmallVec<[(NodeId, Tier, Errand, Purpose); 4]> = SmallVec::new();
         for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
             for &tier in Tier::of(id.class) {
-                turns.extend(
-                    outlook
-                        .step(neighbour, tier)
-                        .map(|step| (neighbour.node, outlook.rank(tier, &step), step.errand, step.purpose)),
-                );
+                let Some(step) = outlook.step(neighbour, tier) else { continue };
+                turns.extend(outlook.ranks(tier, &step).map(|tier| (neighbour.node, tier, step.errand, step.purpose)));
             }
         }
         let (wake_at, search) = (outlook.wake_at(), outlook.search());
@@ -103,7 +100,7 @@ impl Core {
                 // It must be ahead of the pieces, or the next hop passes them on before it has a trail to leave.
                 self.router.leave_trail(id.source, peer);
             }
-            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.enlist(tier, errand, id, now)) {
+            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.turns.enlist(tier, errand, id)) {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }
