@@ -1,7 +1,7 @@
 //! One radio: its airtime, its beacons, and the peers that wait for a turn on it.
 
 mod airtime;
-mod beacons;
+pub mod beacons;
 mod channel;
 mod hearing;
 mod ledger;

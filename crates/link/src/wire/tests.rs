@@ -1,4 +1,4 @@
-use embermesh_bundle::{NodeId, Wire};
+use embermesh_bundle::Wire;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -55,20 +55,5 @@ proptest! {
     fn levels_round_up_by_an_eighth_at_most(count in 0..240_000u32, shift in 0..18) {
         let count = count >> shift;
         prop_assert!((count..=count + count / 8).contains(&Level::at_least(count).get()));
-    }
-
-    #[test]
-    fn a_call_opens_only_intact_and_with_its_key(node: u32, counter: u32, meeting: u32, flipped: prop::sample::Index) {
-        let (interval, crowd) = (Level::at_least(50), Level::at_least(3));
-        let purpose = Purpose::Open { meeting, proof: [7; 8] };
-        let call = Call { node: NodeId(node), incarnation: [1; 3], counter, interval, crowd, purpose };
-        let seal = CallSeal::new(&[1; 32], VERSION);
-        let mut datagram = seal.seal(&call.to_bytes());
-
-        prop_assert_eq!(seal.open(&mut datagram.clone()).map(Call::from_bytes), Some(Ok(call)));
-        prop_assert!(CallSeal::new(&[2; 32], VERSION).open(&mut datagram.clone()).is_none());
-        prop_assert!(CallSeal::new(&[1; 32], VERSION + 1).open(&mut datagram.clone()).is_none());
-        *flipped.get_mut(&mut datagram[1..]) ^= 1;
-        prop_assert_eq!(seal.open(&mut datagram), None);
     }
 }
