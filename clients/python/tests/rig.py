@@ -40,10 +40,16 @@ class Rig:
         self.token, self.console_port = secrets.token_hex(), free_port()
 
     def enrol(self, members="1,post,38.5,-122.7\n2,sensor,38.51,-122.71\n3,drone,,\n"):
-        (self.folder / "list.csv").write_text("node,role,latitude,longitude\n" + members)
-        for arguments in (["init", "fleet"], ["enrol", "fleet", "--list", "list.csv"]):
-            subprocess.run([BINARY, *arguments], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+        self.run("init", "fleet")
+        return self.enrol_more(members)
+
+    def enrol_more(self, members):
+        (self.folder / "list.csv").write_text("node,role,latitude,longitude,name\n" + members)
+        self.run("enrol", "fleet", "--list", "list.csv")
         return self
+
+    def run(self, *arguments):
+        return subprocess.run([BINARY, *arguments], cwd=self.folder, check=True, stdout=subprocess.PIPE).stdout
 
     def home(self, node):
         return self.folder / "fleet/nodes" / str(node)

@@ -10,12 +10,13 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from datetime import UTC, datetime
 
 import paho.mqtt.client as mqtt
 import pytest
 from paho.mqtt.enums import CallbackAPIVersion
-from rig import PATIENCE_S, await_growth, eventually, free_port
+from rig import PATIENCE_S, Rig, await_growth, eventually, free_port
 
 from embermesh import Outgoing, Result
 
@@ -28,10 +29,6 @@ class Broker:
     def __init__(self, rig):
         self.rig, self.port, self.seen = rig, free_port(), []
         subprocess.run(["mosquitto_passwd", "-c", "-b", rig.folder / "passwords", "post", "two words"], check=True)
-        (rig.folder / "mosquitto.conf").write_text(
-            f"listener {self.port} 127.0.0.1\nuser {getpass.getuser()}\npassword_file {rig.folder}/passwords\n"
-            f"persistence true\npersistence_location {rig.folder}/\nmax_queued_messages 0\nlog_type error\n"
-        )
         self.start()
         subscribed = threading.Event()
         self.client = mqtt.Client(CallbackAPIVersion.VERSION2, "consumer", clean_session=False)
@@ -40,11 +37,17 @@ class Broker:
         self.client.username_pw_set("post", "two words")
         self.client.reconnect_delay_set(1, 1)
         self.client.connect("127.0.0.1", self.port)
-        self.client.subscribe("embermesh/1/#", qos=1)
+        self.client.subscribe("#", qos=1)
         self.client.loop_start()
         assert subscribed.wait(PATIENCE_S)
 
-    def start(self):
+    def start(self, settings=""):
+        folder = self.rig.folder
+        (folder / "mosquitto.conf").write_text(
+            f"listener {self.port} 127.0.0.1\nuser {getpass.getuser()}\npassword_file {folder}/passwords\n"
+            f"persistence true\npersistence_location {folder}/\nmax_queued_messages 0\nlog_type error\n{settings}\n"
+        )
+
         def listens():
             with socket.socket() as probe:
                 return probe.connect_ex(("127.0.0.1", self.port)) == 0
@@ -56,24 +59,47 @@ class Broker:
         self.process.terminate()
         self.process.wait()
 
-    def start_post(self, may_send=True):
-        self.rig.secret(1, "password", "two words\r\n")
+    def restart(self, settings):
+        self.stop()
+        self.seen.clear()
+        self.start(settings)
+        eventually(lambda: self.client.publish("ping").rc == 0 and ("ping", b"") in self.seen)
+
+    def start_post(self, may_send=True, more="", rig=None, port=None):
+        rig = rig or self.rig
+        rig.secret(1, "password", "two words\r\n")
         login = "username = 'post'\npassword_file = 'password'"
         sending = "may_send = true" if may_send else ""
-        return self.rig.start(1, f"[post.mqtt]\nbroker = '127.0.0.1:{self.port}'\n{login}\n{sending}")
+        return rig.start(1, f"[post.mqtt]\nbroker = '127.0.0.1:{port or self.port}'\n{login}\n{sending}\n{more}")
 
-    def on(self, topic):
-        return [json.loads(payload) for name, payload in list(self.seen) if name == f"embermesh/1/{topic}"]
+    def on(self, topic, root="embermesh/1"):
+        return [json.loads(payload) for name, payload in list(self.seen) if name == f"{root}/{topic}"]
 
-    def publish(self, payload, **options):
+    def publish(self, payload, root="embermesh/1", **options):
         text = payload if isinstance(payload, str) else json.dumps(payload)
-        self.client.publish("embermesh/1/send", text, qos=1, **options).wait_for_publish(PATIENCE_S)
+        self.client.publish(f"{root}/send", text, qos=1, **options).wait_for_publish(PATIENCE_S)
 
-    def replies(self, key):
-        return [reply for reply in self.on("reply") if reply["key"] == key]
+    def replies(self, key, root="embermesh/1"):
+        return [reply for reply in self.on("reply", root) if reply["key"] == key]
 
-    def await_subscription(self):
-        eventually(lambda: self.publish({"key": "probe"}) or self.replies("probe"))
+    def await_subscription(self, root="embermesh/1"):
+        eventually(lambda: self.publish({"key": "probe"}, root) or self.replies("probe", root))
+
+    @contextmanager
+    def as_the_released_bridge(self, *topics):
+        """Gives the payloads that come to the session of 0.2.0's bridge."""
+        client, payloads = mqtt.Client(CallbackAPIVersion.VERSION2, "embermesh-1", clean_session=False), []
+        subscribed = threading.Event()
+        client.on_message = lambda _, __, message: payloads.append(json.loads(message.payload))
+        client.on_subscribe = lambda *_: subscribed.set()
+        client.username_pw_set("post", "two words")
+        client.connect("127.0.0.1", self.port)
+        client.subscribe([(topic, 1) for topic in topics])
+        client.loop_start()
+        assert subscribed.wait(PATIENCE_S)
+        yield payloads
+        client.disconnect()
+        client.loop_stop()
 
 
 @pytest.fixture
@@ -82,6 +108,22 @@ def broker(rig):
     yield broker
     broker.client.disconnect()
     broker.client.loop_stop()
+
+
+@pytest.fixture
+def other_fleet(rig):
+    (rig.folder / "other").mkdir()
+    other = Rig(rig.folder / "other")
+    yield other.enrol()
+    other.close()
+
+
+def troubles(post):
+    return " ".join(one["cause"] for one in post.call("GET", "/console/overview", history_s=0)["troubles"])
+
+
+def texts_of_tasks(post):
+    return [one["body"]["text"] for one in reversed(post.call("GET", "/v1/post/tasks", max=1000)["tasks"])]
 
 
 def task(key, **fields):
@@ -192,3 +234,141 @@ def test_the_broker_cannot_send_unless_that_is_allowed(rig, broker):
     broker.publish(task("land"))
     assert "may_send" in eventually(lambda: broker.replies("land"))[0]["refused"]["message"]
     assert post.status()["counters"]["accepted"] == 0
+
+
+def test_two_fleets_on_one_broker_each_run_only_their_own_tasks(broker, other_fleet):
+    posts = {"north": broker.start_post(more="topic = 'north'")}
+    posts["south"] = broker.start_post(more="topic = 'south'", rig=other_fleet)
+    for name in posts:
+        broker.await_subscription(name)
+    for number in range(20):
+        for name in posts:
+            broker.publish(task(f"{name} {number}"), name)
+    for name, post in posts.items():
+        eventually(lambda name=name: broker.replies(f"{name} 19", name))
+        assert texts_of_tasks(post) == [f"{name} {number}" for number in range(20)]
+
+
+def test_a_second_fleet_takes_no_tasks_from_a_topic_that_the_first_has(rig, broker, other_fleet):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    second = broker.start_post(rig=other_fleet)
+    eventually(lambda: "another post takes the tasks" in troubles(second))
+    broker.publish(task("land"))
+    first = rig.restart(1)
+    eventually(lambda: broker.replies("land"))
+    assert (texts_of_tasks(first), texts_of_tasks(second)) == (["land"], [])
+
+
+def test_a_topic_that_was_changed_no_longer_tasks_the_fleet(rig, broker):
+    broker.start_post(more="topic = 'old'")
+    broker.await_subscription("old")
+    rig.kill(1)
+    broker.publish(task("queued"), "old")
+    post = broker.start_post(more="topic = 'new'")
+    broker.await_subscription("new")
+    broker.publish(task("late"), "old")
+    broker.publish(task("land"), "new")
+    eventually(lambda: broker.replies("land", "new"))
+    assert "published on old/send" in broker.replies("queued", "new")[0]["refused"]["message"]
+    assert texts_of_tasks(post) == ["land"]
+
+
+def test_tasks_queued_for_the_released_bridge_run_first_and_another_fleets_stay_queued(rig, broker):
+    with broker.as_the_released_bridge("embermesh/1/send", "south/send"):
+        pass
+    keys = [f"task {number}" for number in range(300)]
+    for key in keys[:200]:
+        broker.publish(task(key))
+        broker.publish(task(f"south's {key}"), "south")
+    post = broker.start_post()
+    for key in keys[200:]:
+        broker.publish(task(key))
+        time.sleep(0.01)
+    eventually(lambda: broker.replies(keys[-1]))
+    assert texts_of_tasks(post) == keys
+    broker.await_subscription()
+    with broker.as_the_released_bridge("south/send") as left:
+        eventually(lambda: len(left) >= 200)
+    assert [one["key"] for one in left] == [f"south's {key}" for key in keys[:200]]
+
+
+@pytest.mark.parametrize("limit", ["message_size_limit 65536", "max_packet_size 65536", "message_size_limit 2000"])
+def test_a_broker_with_a_size_limit_gets_every_byte_in_smaller_parts(rig, broker, limit):
+    broker.restart(limit)
+    broker.start_post()
+    drone, bodies = rig.start(3), {"bulk": os.urandom(200_000), "reading": os.urandom(60_000)}
+    for kind, body in bodies.items():
+        drone.send(Outgoing(1, body, kind, receipt=True))
+    eventually(lambda: [report.outcome for report in drone.read_reports(None).items] == ["delivered"] * 2)
+    drone.send(Outgoing(1, "fire", "alert"))
+    assert eventually(lambda: broker.on("alert/3"))[0]["text"] == "fire"
+    for kind, body in bodies.items():
+        joined = b""
+        for part in broker.on(f"{kind}/3"):
+            assert part["offset"] == len(joined)
+            joined += base64.b64decode(part["base64"])
+        assert joined == body
+
+
+@pytest.mark.parametrize("limit", ["message_size_limit 2000", "max_packet_size 2000"])
+def test_the_reply_to_a_large_order_comes_without_its_members_if_it_must(rig, broker, other_fleet, limit):
+    other_fleet.enrol_more("".join(f"{node},sensor,,\n" for node in range(4, 100)))
+    broker.restart(limit)
+    broker.start_post(rig=other_fleet).set_group("all", list(range(2, 100)))
+    broker.await_subscription()
+    broker.publish({"group": "all", "key": "all", "lifetime_s": 600, "text": "land"})
+    assert eventually(lambda: broker.replies("all"))[0]["counts"] == {"accepted": 98}
+
+
+def test_what_the_access_list_forbids_is_not_delivered_and_the_post_says_why(rig, broker):
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/alert/#\n")
+    broker.restart(f"acl_file {rig.folder}/acl")
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    sent = sensor.send(Outgoing(1, "smoke=4", receipt=True))
+    eventually(lambda: "access list" in troubles(post))
+    assert sensor.read_reports(None, wait_s=2).items == []
+    broker.restart("")
+    assert eventually(lambda: broker.on("reading/2"))[0]["id"] == sent
+    eventually(lambda: sensor.read_reports(None).items and not troubles(post))
+
+
+def test_tasks_are_taken_from_a_broker_that_forbids_the_replies(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/send\n")
+    broker.restart(f"acl_file {rig.folder}/acl")
+    for key in "abc":
+        broker.publish(task(key))
+    post = rig.restart(1)
+    eventually(lambda: "embermesh/1/reply" in troubles(post))
+    broker.publish(task("d"))
+    eventually(lambda: texts_of_tasks(post) == list("abcd"))
+
+
+def test_tls_proves_the_broker_and_the_post_to_each_other(rig, broker):
+    def certify(name, *options):
+        files = ["-keyout", f"{name}.key", "-out", f"{name}.pem", "-subj", f"/CN={name}"]
+        command = ["openssl", "req", "-x509", "-nodes", "-newkey", "ed25519", *files, *options]
+        subprocess.run(command, cwd=home, check=True, capture_output=True)
+
+    home, port = rig.home(1), free_port()
+    signed = ["-CA", "ca.pem", "-CAkey", "ca.key", "-addext", "basicConstraints=CA:FALSE"]
+    certify("ca")
+    certify("stranger")
+    certify("post", *signed)
+    certify("broker", *signed, "-addext", "subjectAltName=IP:127.0.0.1")
+    files = f"cafile {home}/ca.pem\ncertfile {home}/broker.pem\nkeyfile {home}/broker.key"
+    broker.restart(f"listener {port} 127.0.0.1\n{files}\nrequire_certificate true")
+
+    tls = "[post.mqtt.tls]\ncertificate = 'post.pem'\nkey = 'post.key'\nauthorities = "
+    post = broker.start_post(more=tls + "'stranger.pem'", port=port)
+    rig.start(2).send(Outgoing(1, "fire", "alert"))
+    eventually(lambda: "UnknownIssuer" in troubles(post))
+    assert not broker.on("alert/2")
+    rig.kill(1)
+    broker.start_post(more=tls + "'ca.pem'", port=port)
+    assert eventually(lambda: broker.on("alert/2"))[0]["text"] == "fire"
+    broker.await_subscription()

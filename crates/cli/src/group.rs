@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use embermesh_bundle::NodeId;
 use embermesh_client::Client;
 use embermesh_client::json::{Done, Seconds};
-use embermesh_post::http::groups::{Group, GroupList, NewOrder, OrderView};
+use embermesh_post::http::groups::{GroupList, NewGroups, NewOrder, OrderView};
 use embermesh_workload::Table;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
@@ -30,12 +30,13 @@ enum Action {
     /// Create a group, or replace its members
     Set {
         name: String,
-        #[arg(required = true, value_delimiter = ',')]
-        members: Vec<u32>,
+        /// Node numbers, with commas or spaces between them
+        #[arg(required = true)]
+        members: Vec<String>,
         #[command(flatten)]
         target: Target,
     },
-    /// Set every group that a CSV file names. It has the columns group and node
+    /// Set every group that a CSV file names, or none if one is refused. It has the columns group and node
     Import {
         file: PathBuf,
         #[command(flatten)]
@@ -81,16 +82,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let lines = list.groups.iter().map(|(name, size)| format!("{size:6}  {name}"));
             target.print(&list, || lines.collect::<Vec<_>>().join("\n"))
         }),
-        Action::Set { name, members, target } => at_post(&target, async |client| {
-            set(&client, &target, &name, members.into_iter().map(NodeId).collect()).await
-        }),
+        Action::Set { name, members, target } => {
+            at_post(&target, async |client| set(&client, &target, [(name, read_members(&members)?)].into()).await)
+        }
         Action::Import { file, target } => {
             let groups = read_groups(&file)?;
             at_post(&target, async |client| {
-                for (name, members) in groups {
-                    set(&client, &target, &name, members).await.with_context(|| format!("group {name:?}"))?;
-                }
-                Ok(())
+                set(&client, &target, groups).await.with_context(|| file.display().to_string())
             })
         }
         Action::Remove { name, target } => at_post(&target, async |client| {
@@ -132,10 +130,18 @@ fn read_groups(file: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>> {
     Ok(groups)
 }
 
-async fn set(client: &Client, target: &Target, name: &str, members: BTreeSet<NodeId>) -> Result<()> {
-    let size = members.len();
-    let Done {} = client.json("PUT", &path("groups", name), Some(&Group { members })).await?;
-    target.print(&json!({ "group": name, "members": size }), || format!("{size:6}  {name}"))
+fn read_members(words: &[String]) -> Result<BTreeSet<NodeId>> {
+    let numbers = words.iter().flat_map(|word| word.split(|c: char| c.is_whitespace() || matches!(c, ',' | ';')));
+    let node = |number: &str| number.parse().map(NodeId).map_err(|_| anyhow!("{number:?} is not a node's number"));
+    numbers.filter(|number| !number.is_empty()).map(node).collect()
+}
+
+async fn set(client: &Client, target: &Target, groups: BTreeMap<String, BTreeSet<NodeId>>) -> Result<()> {
+    let new = NewGroups { groups };
+    let Done {} = client.json("POST", "/v1/post/groups", Some(&new)).await?;
+    new.groups.iter().map(|(name, members)| (name, members.len())).try_for_each(|(name, size)| {
+        target.print(&json!({ "group": name, "members": size }), || format!("{size:6}  {name}"))
+    })
 }
 
 fn show(target: &Target, order: &OrderView) -> Result<()> {

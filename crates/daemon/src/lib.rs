@@ -17,6 +17,7 @@ pub mod http;
 mod radio;
 pub mod settings;
 
+pub use clock::Clock;
 pub use daemon::Daemon;
 pub use fault::Fault;
 pub use handle::{Handle, Observer, Unavailable};

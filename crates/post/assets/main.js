@@ -54,10 +54,10 @@ async function refresh() {
   timer = setTimeout(refresh, POLL_MS);
 }
 
-function showOverview({ hide_controls, status, nodes: dots, alerts, history }, taskCounts, spanS) {
+function showOverview({ hide_controls, troubles, status, nodes: dots, alerts, history }, taskCounts, spanS) {
   document.body.classList.toggle("without-controls", hide_controls);
   const nodes = dots.map(([id, role, heardS, place]) => ({ id, role, heardS, place }));
-  if (status) showSummary({ status, nodes, alerts }, taskCounts);
+  if (status) showSummary({ status, troubles, nodes, alerts }, taskCounts);
   const alerting = alerts.filter((alert) => alert.s_ago < ALERT_SHOWS_FOR_S).map((alert) => alert.node);
   map.show(nodes, status?.node, new Set(alerting));
   drawCharts(history, spanS);

@@ -5,7 +5,7 @@ import { ago, button, byId, duration, element, excerpt, fill, note, number } fro
 
 const RECENT_S = 600;
 
-export function showSummary({ status, nodes, alerts }, taskCounts) {
+export function showSummary({ status, troubles, nodes, alerts }, taskCounts) {
   const owed = status.owed.reduce((sum, backlog) => sum + backlog.messages, 0);
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
   const tasks = (...states) => number(states.reduce((sum, state) => sum + (taskCounts[state] ?? 0), 0));
@@ -21,14 +21,16 @@ export function showSummary({ status, nodes, alerts }, taskCounts) {
     element("div", { className: "card" }, element("dt", {}, label), element("dd", {}, value));
   document.title = byId("name").textContent = `${status.role} ${status.node}`;
   fill(byId("headlines"), headlines.map(headline));
-  fill(byId("warnings"), warnings(status).map((text) => element("li", {}, text)));
+  fill(byId("warnings"), warnings(status, troubles).map((text) => element("li", {}, text)));
   fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
   fill(byId("alerts"), alerts.length ? alerts.map(alertEntry) : [element("li", {}, note("None has come."))]);
 }
 
-function warnings(status) {
+function warnings(status, troubles) {
   const suspects = status.neighbours.filter((neighbour) => neighbour.suspect).map((neighbour) => neighbour.node);
+  const failing = ({ part, cause, for_s }) => `For ${duration(for_s)}, ${part} has been failing: ${cause}`;
   return [
+    ...[...status.faults, ...troubles].map(failing),
     status.inbox_unread > 0 && status.counters.delivered === 0 && status.uptime_s > 10 &&
       "No application is taking messages from the inbox. Nodes show as heard only once one does.",
     status.over_capacity && "The links cannot carry this post's queue in time.",

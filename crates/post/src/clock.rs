@@ -1,7 +1,8 @@
 //! The post's time, which a jammed GPS cannot move.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use embermesh_bundle::Now;
 use serde::{Deserialize, Serialize};
 
 /// Milliseconds since 1970, by the wall clock as it was when the process started.
@@ -22,20 +23,23 @@ impl Moment {
     }
 }
 
-/// Reads the wall clock once, so that a step in it ages nothing.
-#[derive(Clone, Copy)]
+/// Reads the wall clock once, so that a step in it ages nothing. From then on it keeps the node's own time, which
+/// goes on while the machine is suspended.
+#[derive(Clone)]
 pub struct Clock {
-    started: Instant,
-    since_1970: Duration,
+    node: embermesh_daemon::Clock,
+    started: Now,
 }
 
 impl Clock {
     pub fn start() -> Self {
-        Self { started: Instant::now(), since_1970: UNIX_EPOCH.elapsed().unwrap_or_default() }
+        let node = embermesh_daemon::Clock::default();
+        Self { started: node.now(), node }
     }
 
-    pub fn now(self) -> Moment {
-        Moment((self.since_1970 + self.started.elapsed()).as_millis() as u64)
+    pub fn now(&self) -> Moment {
+        let running_ms = (self.node.now().mono.as_micros() - self.started.mono.as_micros()) / 1000;
+        Moment(running_ms.saturating_add_signed(self.started.wall_ms))
     }
 }
 

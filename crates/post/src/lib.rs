@@ -13,8 +13,14 @@ pub mod picture;
 mod post;
 mod settings;
 pub mod shelf;
+mod troubles;
 mod watch;
 
 pub use post::Post;
 pub use settings::Settings;
 pub use watch::{Calls, Watcher, trace};
+
+/// Windows editors begin a UTF-8 file with one, and JSON has no place for it.
+fn without_byte_order_mark(json: &[u8]) -> &[u8] {
+    json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json)
+}

@@ -1,6 +1,6 @@
 //! Sending one task to every member of a group, in a way that is safe to repeat.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::StatusCode;
 use embermesh_bundle::{Class, NodeId};
@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 
 use crate::Post;
 use crate::clock::Moment;
-use crate::picture::groups::{MOST_GROUPS, MOST_MEMBERS, Order};
+use crate::picture::groups::{MOST_MEMBERS, Order};
 use crate::picture::{Excerpt, Picture};
 
 /// Each task is signed on the node's thread, so a large group goes in batches, with the radios served in between.
@@ -56,25 +56,25 @@ impl Desk for Post {
 }
 
 impl Post {
-    pub(crate) async fn set_group(&self, name: String, members: BTreeSet<NodeId>) -> Result<(), Failure> {
-        check_name(&name)?;
+    /// Sets all of these groups, or none.
+    pub(crate) async fn set_groups(&self, groups: BTreeMap<String, BTreeSet<NodeId>>) -> Result<(), Failure> {
+        groups.keys().try_for_each(|name| check_name(name))?;
         self.with(|picture, _| {
-            let groups = &mut picture.groups.members;
-            let cause = if name.bytes().all(|byte| byte.is_ascii_digit()) {
-                format!("a group named {name} would be mistaken for a node")
-            } else if !(1..=MOST_MEMBERS).contains(&members.len()) {
-                format!("a group must have from 1 to {MOST_MEMBERS} members")
-            } else if members.contains(&self.me) {
-                format!("node {} is this node, which cannot task itself", self.me)
-            } else if let Some(stranger) = members.iter().find(|&&node| picture.nodes.get(node).is_none()) {
-                format!("node {stranger} is not in this post's list of members, and has never been heard")
-            } else if groups.len() >= MOST_GROUPS && !groups.contains_key(&name) {
-                format!("there are already {MOST_GROUPS} groups; remove one")
-            } else {
-                groups.insert(name, members);
-                return Ok(());
-            };
-            Err(Failure::bad_request(cause))
+            for (name, members) in &groups {
+                let cause = if name.trim().bytes().all(|byte| byte.is_ascii_digit()) {
+                    "its name would be mistaken for a node".into()
+                } else if !(1..=MOST_MEMBERS).contains(&members.len()) {
+                    format!("a group must have from 1 to {MOST_MEMBERS} members")
+                } else if members.contains(&self.me) {
+                    format!("node {} is this node, which cannot task itself", self.me)
+                } else if let Some(stranger) = members.iter().find(|&&node| picture.nodes.get(node).is_none()) {
+                    format!("node {stranger} is not in this post's list of members, and has never been heard")
+                } else {
+                    continue;
+                };
+                return Err(Failure::bad_request(format!("group {name:?}: {cause}; nothing was changed")));
+            }
+            picture.groups.set(groups).map_err(|cause| Failure::bad_request(format!("{cause}; nothing was changed")))
         })?;
         self.save().await
     }
@@ -163,7 +163,7 @@ fn begin(
     group: String,
     pattern: &Submission,
 ) -> Result<(bool, Vec<NodeId>), Failure> {
-    let digest = digest(pattern);
+    let (digest, group) = (digest(pattern), picture.groups.spelling_of(group));
     if let Some(order) = picture.groups.orders.get(key) {
         if (&order.group, &order.digest) != (&group, &digest) {
             let advice = format!("the key {key:?} already names a different order; choose another");

@@ -17,6 +17,7 @@ use tracing::{error, info};
 use crate::clock::{Clock, Moment};
 use crate::picture::{Log, Picture};
 use crate::shelf::{Row, Shelf, Which};
+use crate::troubles::{Part, Troubles};
 use crate::{Settings, Watcher, cot, http, mqtt, settings, watch};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
@@ -32,6 +33,7 @@ pub struct Post {
     pub(crate) hide_controls: bool,
     /// Held while an order is sent, so that all devices get two orders in the same sequence.
     pub(crate) sending: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) troubles: Troubles,
     clock: Clock,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -51,7 +53,16 @@ impl Post {
         let (save_requests, requests) = mpsc::unbounded_channel();
         let (picture, sending) = (Arc::new(Mutex::new(picture)), Arc::default());
         let (node, hide_controls) = (daemon.handle(), settings.hide_controls);
-        let post = Self { me, node, hide_controls, sending, clock: Clock::start(), picture, save_requests };
+        let post = Self {
+            me,
+            node,
+            hide_controls,
+            sending,
+            troubles: Troubles::default(),
+            clock: Clock::start(),
+            picture,
+            save_requests,
+        };
 
         daemon.observe(Box::new(Watcher::new(post.clone())));
         daemon.spawn(Keeper { post: post.clone(), folder, shelf: Some(shelf) }.run(requests));
@@ -59,7 +70,7 @@ impl Post {
         daemon.mount(http::routes(post.clone()));
         daemon.mount_without_token(http::console());
         match &settings.mqtt {
-            Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt)?.run()),
+            Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt, daemon.credentials())?.run()),
             // Another application reads now. Presented much later, an old position would pass for a lost disk.
             None => post.with(|picture, _| Log::ALL.iter().for_each(|log| _ = picture.bookmarks.remove(log))),
         }
@@ -71,6 +82,10 @@ impl Post {
             None => info!("a browser can reach the console once `api.tcp` is set"),
         }
         Ok(post)
+    }
+
+    pub(crate) fn now(&self) -> Moment {
+        self.clock.now()
     }
 
     pub(crate) fn with<T>(&self, work: impl FnOnce(&mut Picture, Moment) -> T) -> T {
@@ -110,9 +125,13 @@ impl Keeper {
                 nodes_due = now + SAVE_NODES_EVERY;
             }
             match self.write(with_nodes).await {
-                Ok(()) => waiting.into_iter().for_each(|done| _ = done.send(())),
+                Ok(()) => {
+                    self.post.troubles.end(Part::Folder);
+                    waiting.into_iter().for_each(|done| _ = done.send(()));
+                }
                 Err(failure) => {
-                    error!("cannot save to {}: {failure:#}", self.folder.display());
+                    let trouble = format!("cannot save to {}: {failure:#}", self.folder.display());
+                    self.post.troubles.begin(Part::Folder, trouble);
                     retry_at = now + RETRY_DISK_AFTER;
                 }
             }

@@ -1,12 +1,19 @@
 //! The `[post]` table of a node's settings. docs/console.md and docs/bridges.md describe each key.
 
+use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use embermesh_daemon::fleet::{Member, read_members};
 use embermesh_daemon::settings::{Settings as NodeSettings, SettingsError, SettingsFile};
+use rumqttc::v5::mqttbytes::v5::Login;
 use serde::{Deserialize, Deserializer, de};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,11 +35,23 @@ pub struct Mqtt {
     /// What every topic begins with. By default, `embermesh/` and this node's number.
     #[serde(default, deserialize_with = "topic")]
     pub topic: Option<String>,
+    /// By default, one that no other fleet's post has.
+    pub client_id: Option<String>,
     pub username: Option<String>,
     pub password_file: Option<PathBuf>,
     /// Whether whoever can publish to the broker may send messages, tasks included, in this node's name.
     #[serde(default)]
     pub may_send: bool,
+    tls: Option<Tls>,
+}
+
+/// Each is a PEM file. The last two are for a broker that asks who its client is.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Tls {
+    authorities: PathBuf,
+    certificate: Option<PathBuf>,
+    key: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -42,6 +61,8 @@ pub struct Cot {
     pub address: String,
     #[serde(default)]
     pub transport: Transport,
+    /// The network interface by which multicast or broadcast leaves.
+    pub interface: Option<String>,
     #[serde(default = "constant::<20>")]
     pub events_per_s: NonZeroU16,
     /// The least time between two events about one node.
@@ -63,8 +84,7 @@ impl Settings {
     /// Takes the `[post]` table, if there is one.
     pub fn take_from(file: &mut SettingsFile) -> Result<Option<Self>, SettingsError> {
         let Some(mut settings) = file.section::<Self>("post")? else { return Ok(None) };
-        let password_file = settings.mqtt.as_mut().and_then(|mqtt| mqtt.password_file.as_mut());
-        for path in settings.folder.iter_mut().chain(password_file) {
+        for path in settings.folder.iter_mut().chain(settings.mqtt.iter_mut().flat_map(Mqtt::paths)) {
             *path = file.folder().join(&path);
         }
         Ok(Some(settings))
@@ -74,7 +94,7 @@ impl Settings {
     pub fn check(&self, node: &NodeSettings) -> Result<()> {
         ensure!(!self.folder(node).starts_with(&node.data), "`post.folder` must be outside the data folder");
         members(&node.members)?;
-        self.mqtt.iter().try_for_each(|mqtt| mqtt.login().map(drop))
+        self.mqtt.iter().try_for_each(|mqtt| mqtt.login().and(mqtt.tls()).map(drop))
     }
 
     pub(crate) fn folder(&self, node: &NodeSettings) -> PathBuf {
@@ -83,11 +103,54 @@ impl Settings {
 }
 
 impl Mqtt {
-    pub fn login(&self) -> Result<Option<rumqttc::Login>> {
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let tls = self
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [Some(&mut tls.authorities), tls.certificate.as_mut(), tls.key.as_mut()]);
+        tls.flatten().chain(&mut self.password_file)
+    }
+
+    /// With the name that the broker's certificate must bear.
+    pub fn tls(&self) -> Result<Option<(TlsConnector, ServerName<'static>)>> {
+        let Some(Tls { authorities, certificate, key }) = &self.tls else { return Ok(None) };
+        let certificates = |path: &Path| {
+            let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+            let all = all.with_context(|| path.display().to_string())?;
+            ensure!(!all.is_empty(), "{} holds no certificate in PEM form", path.display());
+            Ok(all)
+        };
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(certificates(authorities)?);
+        #[allow(
+            deprecated,
+            reason = "the links already use ring; a second provider would only add post-quantum exchange"
+        )]
+        let client = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()));
+        let client = client.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+        let client = match (certificate, key) {
+            (None, None) => client.with_no_client_auth(),
+            (Some(certificate), Some(key)) => {
+                let secret = PrivateKeyDer::from_pem_slice(embermesh_trust::read_secret(key)?.as_bytes());
+                let unsuited = || format!("{} is not the unencrypted key of {}", key.display(), certificate.display());
+                client
+                    .with_client_auth_cert(certificates(certificate)?, secret.with_context(unsuited)?)
+                    .with_context(unsuited)?
+            }
+            _ => bail!("`post.mqtt.tls` needs both `certificate` and `key`, or neither"),
+        };
+        let host = self.broker.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
+        let name =
+            ServerName::try_from(host.to_owned()).with_context(|| format!("no certificate can name {host:?}"))?;
+        Ok(Some((Arc::new(client).into(), name)))
+    }
+
+    pub fn login(&self) -> Result<Option<Login>> {
         let password = self.password_file.as_deref().map(embermesh_trust::read_secret).transpose()?;
         ensure!(password.is_none() || self.username.is_some(), "`post.mqtt.password_file` needs a `username`");
-        let password = password.as_deref().unwrap_or_default().trim_end_matches(['\r', '\n']);
-        Ok(self.username.as_deref().map(|username| rumqttc::Login::new(username, password)))
+        let password =
+            password.as_deref().unwrap_or_default().trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
+        Ok(self.username.as_deref().map(|username| Login::new(username, password)))
     }
 }
 
@@ -102,16 +165,21 @@ fn constant<const VALUE: u16>() -> NonZeroU16 {
 
 fn host_and_port<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
     let text = String::deserialize(deserializer)?;
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<NonZeroU16>().is_ok() => Ok(text),
-        _ => Err(de::Error::custom(format!("{text:?} is not a host and a port, such as \"127.0.0.1:1883\""))),
+    // Without brackets, the end of an IPv6 address would pass for a port.
+    let is_name = |host: &str| !host.is_empty() && !host.contains(['/', ':', '@', ' ']);
+    let is_host = |host| is_name(host) || text.trim().parse::<SocketAddr>().is_ok();
+    match text.trim().rsplit_once(':') {
+        Some((host, port)) if is_host(host) && port.parse::<NonZeroU16>().is_ok() => Ok(text.trim().to_owned()),
+        _ => Err(de::Error::custom(format!(
+            "{text:?} is not a host and a port, such as \"127.0.0.1:1883\" or \"[::1]:1883\""
+        ))),
     }
 }
 
 fn topic<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
-    let text = String::deserialize(deserializer)?;
+    let text = String::deserialize(deserializer)?.trim_end_matches('/').to_owned();
     if !(1..=200).contains(&text.len()) || text.contains(['+', '#', '$']) || text.contains(char::is_control) {
         return Err(de::Error::custom("`topic` must have from 1 to 200 bytes, and no `+`, `#` or `$`"));
     }
-    Ok(Some(text.trim_end_matches('/').to_owned()))
+    Ok(Some(text))
 }

@@ -1,6 +1,7 @@
 //! A node with a `[post]` table. The console and the MQTT bridge need other programs, so clients/python tests those.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use embermesh_bundle::Class;
@@ -12,6 +13,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, UdpSocket};
 use tokio::time::timeout;
 
+use crate::namespace::{is_inside, sh};
 use crate::rig::{PATIENCE, Rig, Running, envelope, eventually, reading};
 use crate::shell::{self, fails, run};
 
@@ -164,6 +166,8 @@ fn a_mistake_in_the_posts_settings_is_named() {
             "node.toml:2: \"mqtt://127.0.0.1:1883\" is not a host and a port",
         ),
         ("[post.mqtt]\nbroker = '127.0.0.1:1883'\ntopic = 'fire/#'", "node.toml:3: `topic` must"),
+        ("[post.mqtt]\nbroker = 'fe80::1:2'", "is not a host and a port"),
+        ("[post.mqtt]\nbroker = '[::1]:8883'\ntls.authorities = 'node.toml'", "holds no certificate"),
         ("[post.cot]\naddress = '127.0.0.1:8087'\nevents_per_s = 0", "node.toml:3: invalid value"),
     ] {
         fs::write(rig.path(1, "node.toml"), settings).unwrap();
@@ -172,8 +176,8 @@ fn a_mistake_in_the_posts_settings_is_named() {
 }
 
 /// A post that feeds `address`, and has read one alert from a drone.
-async fn alerted_post(rig: &Rig, address: std::net::SocketAddr, transport: &str) -> Running {
-    let post = start_post(rig, &format!("[post.cot]\naddress = '{address}'\ntransport = '{transport}'")).await;
+async fn alerted_post(rig: &Rig, address: SocketAddr, more: &str) -> Running {
+    let post = start_post(rig, &format!("[post.cot]\naddress = '{address}'\n{more}")).await;
     let (drone, body) = (start_device(rig, 2).await, r#"{"lat": 38.25, "lon": -122.5, "saw": "<fire>"}"#.into());
     drone.client.submit(Submission { envelope: envelope(1, Class::Alert), body }).await.unwrap();
     await_entries(&post.client, 1).await;
@@ -183,7 +187,7 @@ async fn alerted_post(rig: &Rig, address: std::net::SocketAddr, transport: &str)
 #[tokio::test]
 async fn cursor_on_target_goes_out_as_one_event_a_datagram() {
     let (rig, tak) = (Rig::new(&[Post, Drone]), UdpSocket::bind("127.0.0.1:0").await.unwrap());
-    let _post = alerted_post(&rig, tak.local_addr().unwrap(), "udp").await;
+    let _post = alerted_post(&rig, tak.local_addr().unwrap(), "").await;
     let (mut events, mut datagram) = (String::new(), [0; 4096]);
     for _ in 0..2 {
         let len = timeout(PATIENCE, tak.recv(&mut datagram)).await.unwrap().unwrap();
@@ -198,7 +202,7 @@ async fn cursor_on_target_goes_out_as_one_event_a_datagram() {
 #[tokio::test]
 async fn a_tak_server_that_hangs_up_is_given_the_whole_picture_again() {
     let (rig, tak) = (Rig::new(&[Post, Drone]), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let _post = alerted_post(&rig, tak.local_addr().unwrap(), "tcp").await;
+    let _post = alerted_post(&rig, tak.local_addr().unwrap(), "transport = 'tcp'").await;
     for _ in 0..2 {
         let (mut stream, mut events) = (timeout(PATIENCE, tak.accept()).await.unwrap().unwrap().0, Vec::new());
         while !["ALERT drone 2", "embermesh-2\""].iter().all(|it| String::from_utf8_lossy(&events).contains(it)) {
@@ -219,4 +223,57 @@ async fn the_group_commands_say_what_is_missing_and_take_names_as_they_look() {
     fails(&here, "group import groups.csv", "has no groups");
     fs::write(here.join("groups.csv"), "group,node\nsector 7,2\nsector\u{a0}7,3\n").unwrap();
     assert_eq!(shell::json(&here, "group import groups.csv"), json!({ "group": "sector 7", "members": 2 }));
+}
+
+#[tokio::test]
+async fn a_groups_file_that_is_refused_changes_nothing_and_one_name_has_one_spelling() {
+    let rig = Rig::new(&[Post, Drone, Drone]);
+    let (_post, here) = (start_post(&rig, "").await, rig.path(1, ""));
+    run(&here, "group set Crête 2, 3");
+    for (rows, expected) in [
+        ("air,2\ncreek,33\nCrête,3", "group \"creek\": node 33 is not"),
+        ("air,2\nNorth slope,2\nnorth  slope,3", "differ only in case or spacing"),
+        ("air,2\nCRE\u{302}TE,2", "\"Crête\" and"),
+    ] {
+        fs::write(here.join("groups.csv"), format!("group,node\n{rows}")).unwrap();
+        fails(&here, "group import groups.csv", expected);
+        assert_eq!(shell::json(&here, "group list"), json!({ "groups": { "Crête": 2 } }));
+    }
+    fails(&here, "group set air 2,three", "\"three\" is not a node's number");
+    assert_eq!(shell::json(&here, "group send crête land --key one")["group"], "Crête");
+    assert_eq!(run(&here, "group send CRÊTE land --key one"), "waiting: 2 accepted");
+}
+
+#[tokio::test]
+async fn multicast_and_broadcast_reach_tak_on_a_network_with_no_router() {
+    if !is_inside("post::multicast_and_broadcast_reach_tak_on_a_network_with_no_router") {
+        return;
+    }
+    sh(
+        "/".as_ref(),
+        "ip link add field type veth peer name far; ip link set field up; ip link set far up
+         ip address add 10.7.0.1/24 broadcast + dev field",
+    );
+    for (port, (group, more)) in (6969..).zip([
+        ("239.2.3.1", ""),
+        ("239.2.3.1", "interface = 'field'"),
+        ("10.7.0.255", ""),
+        ("255.255.255.255", ""),
+    ]) {
+        let (rig, tak) = (Rig::new(&[Post, Drone]), UdpSocket::bind(("0.0.0.0", port)).await.unwrap());
+        tak.join_multicast_v4("239.2.3.1".parse().unwrap(), "10.7.0.1".parse().unwrap()).unwrap();
+        let _post = alerted_post(&rig, SocketAddr::new(group.parse().unwrap(), port), more).await;
+        let mut datagram = [0; 4096];
+        let (len, from) = timeout(PATIENCE, tak.recv_from(&mut datagram)).await.expect(group).unwrap();
+        assert!(datagram[..len].ends_with(b"</event>") && from.ip().to_string() == "10.7.0.1", "{group}");
+    }
+}
+
+#[test]
+fn the_interface_gives_geojson_its_own_media_type() {
+    let document: Value = serde_json::from_str(&run("/".as_ref(), "openapi")).unwrap();
+    for path in ["/v1/post/nodes.geojson", "/v1/post/nodes/{node}"] {
+        let content = document["paths"][path]["get"]["responses"]["200"]["content"].as_object().unwrap();
+        assert_eq!(content.keys().collect::<Vec<_>>(), ["application/geo+json"]);
+    }
 }

@@ -28,6 +28,14 @@ pub struct Group {
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewGroups {
+    /// Each name with its members.
+    #[schema(value_type = BTreeMap<String, Vec<u32>>)]
+    pub groups: BTreeMap<String, BTreeSet<NodeId>>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
 pub struct GroupList {
     /// Each name with its number of members.
     pub groups: BTreeMap<String, usize>,
@@ -111,7 +119,8 @@ pub(crate) async fn list(State(post): State<Post>) -> Json<GroupList> {
     responses((status = 200, body = Group), Failure),
 )]
 pub(crate) async fn show(State(post): State<Post>, Path(name): Path<String>) -> Result<Json<Group>, Failure> {
-    let members = post.with(|picture, _| picture.groups.members.get(&name).cloned());
+    let members =
+        post.with(|picture, _| picture.groups.members.get(&picture.groups.spelling_of(name.clone())).cloned());
     Ok(Json(Group { members: members.ok_or_else(|| unknown("group", &name))? }))
 }
 
@@ -125,7 +134,18 @@ pub(crate) async fn set(
     Path(name): Path<String>,
     Json(group): Json<Group>,
 ) -> Result<Json<Done>, Failure> {
-    post.set_group(name, group.members).await.map(|()| Json(Done {}))
+    post.set_groups([(name, group.members)].into()).await.map(|()| Json(Done {}))
+}
+
+/// Set several groups at once
+///
+/// If one is refused, none is set. Other groups stay as they are.
+#[utoipa::path(
+    post, path = "/v1/post/groups", operation_id = "set_groups",
+    request_body = NewGroups, responses((status = 200, body = Done), Failure),
+)]
+pub(crate) async fn set_all(State(post): State<Post>, Json(new): Json<NewGroups>) -> Result<Json<Done>, Failure> {
+    post.set_groups(new.groups).await.map(|()| Json(Done {}))
 }
 
 /// Remove a group
@@ -136,7 +156,8 @@ pub(crate) async fn set(
     responses((status = 200, body = Done), Failure),
 )]
 pub(crate) async fn remove(State(post): State<Post>, Path(name): Path<String>) -> Result<Json<Done>, Failure> {
-    post.with(|picture, _| picture.groups.members.remove(&name)).ok_or_else(|| unknown("group", &name))?;
+    post.with(|picture, _| picture.groups.members.remove(&picture.groups.spelling_of(name.clone())))
+        .ok_or_else(|| unknown("group", &name))?;
     post.save().await.map(|()| Json(Done {}))
 }
 

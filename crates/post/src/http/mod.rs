@@ -15,7 +15,7 @@ use crate::Post;
 
 pub(crate) fn routes(state: Post) -> Router {
     Router::new()
-        .route("/v1/post/groups", get(groups::list))
+        .route("/v1/post/groups", get(groups::list).post(groups::set_all))
         .route("/v1/post/groups/{name}", get(groups::show).put(groups::set).delete(groups::remove))
         .route("/v1/post/orders", get(groups::orders).post(groups::send))
         .route("/v1/post/orders/{key}", get(groups::order))
@@ -33,6 +33,7 @@ pub(crate) fn routes(state: Post) -> Router {
     groups::list,
     groups::show,
     groups::set,
+    groups::set_all,
     groups::remove,
     groups::orders,
     groups::send,

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use embermesh_bundle::{MessageId, NodeId, Role};
 use embermesh_client::json::Seconds;
 use embermesh_daemon::http::{Failure, Json, Path, Query};
-use embermesh_node::status::Status;
+use embermesh_node::status::{FaultStatus, Status};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -17,6 +17,7 @@ use crate::picture::Excerpt;
 use crate::picture::history::Sample;
 use crate::picture::nodes::Known;
 
+pub const GEOJSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/geo+json")];
 const ALERTS_SHOWN: usize = 50;
 
 #[derive(Serialize, ToSchema)]
@@ -80,24 +81,24 @@ impl<'a> Feature<'a> {
 }
 
 /// Every node that this post knows of, as GeoJSON
-#[utoipa::path(get, path = "/v1/post/nodes.geojson", responses((status = 200, body = FeatureCollection), Failure))]
+#[utoipa::path(get, path = "/v1/post/nodes.geojson", responses((status = 200, body = FeatureCollection, content_type = "application/geo+json"), Failure))]
 pub async fn geojson(State(post): State<Post>) -> Response {
     post.with(|picture, now| {
         let features = picture.nodes.all().map(|known| Feature::of(known, now)).collect();
         let collection = FeatureCollection { r#type: "FeatureCollection", features };
-        ([(header::CONTENT_TYPE, "application/geo+json")], Json(collection)).into_response()
+        (GEOJSON, Json(collection)).into_response()
     })
 }
 
 /// One node, as a GeoJSON feature
 #[utoipa::path(
     get, path = "/v1/post/nodes/{node}", operation_id = "node", params(("node" = u32, Path)),
-    responses((status = 200, body = Feature), Failure),
+    responses((status = 200, body = Feature, content_type = "application/geo+json"), Failure),
 )]
 pub async fn show(State(post): State<Post>, Path(node): Path<u32>) -> Result<Response, Failure> {
     post.with(|picture, now| {
         let known = picture.nodes.get(NodeId(node)).ok_or_else(|| unknown("node", &node.to_string()))?;
-        Ok(Json(Feature::of(known, now)).into_response())
+        Ok((GEOJSON, Json(Feature::of(known, now))).into_response())
     })
 }
 
@@ -109,6 +110,7 @@ pub struct OverviewQuery {
 #[derive(Serialize)]
 struct Overview<'a> {
     hide_controls: bool,
+    troubles: Vec<FaultStatus>,
     status: Option<&'a Status>,
     nodes: Vec<Dot>,
     alerts: Vec<Alert<'a>>,
@@ -138,6 +140,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
         });
         let overview = Overview {
             hide_controls: post.hide_controls,
+            troubles: post.troubles.all(),
             status: picture.history.latest.as_ref(),
             nodes: picture.nodes.all().map(dot).collect(),
             alerts: alerts.collect(),

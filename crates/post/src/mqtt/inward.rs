@@ -9,80 +9,168 @@ use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::{Reply, Request, Submission};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use rumqttc::Publish;
+use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::{sleep, timeout};
 
-use super::outward::to_json;
-use super::session::{Broker, MAX_PACKET_BYTES};
+use super::packets::{MAX_PACKET_BYTES, Verdict};
+use super::session::Broker;
+use super::to_json;
 use crate::Post;
 use crate::http::groups::{NewOrder, OrderView};
+use crate::troubles::Part;
 
 /// Well under what the session reads, so a payload within it was not cut short.
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
+const QUIET: Duration = Duration::from_millis(300);
 
-pub async fn serve(
-    post: &Post,
-    broker: &Broker,
-    mut publications: mpsc::Receiver<Publish>,
-    topic: &str,
-    may_send: bool,
-) -> Result<Infallible> {
-    let subscribe = async {
-        if may_send {
-            broker.subscribe(&format!("{topic}/send")).await?;
-        }
-        pending().await
-    };
-    let answer = async {
-        // Not awaited one by one: an acknowledgement can be behind publications that wait for this very loop.
-        let mut replies = FuturesUnordered::new();
-        loop {
-            let publication = tokio::select! {
-                biased;
-                Some(sent) = replies.next() => { sent?; continue }
-                publication = publications.recv() => publication.context("the connection ended")?,
-            };
-            let reply = to_json(&answer(post, &publication, may_send).await);
-            // The reply goes first, so a broker that has the acknowledgement has the reply too.
-            replies.push(broker.publish(&format!("{topic}/reply"), &reply));
-            broker.acknowledge(&publication);
-        }
-    };
-    tokio::select! { failure = subscribe => failure, failure = answer => failure }
+pub struct Inward {
+    post: Post,
+    topic: String,
+    send_topic: String,
+    /// Why nothing is taken from the broker, if that is so. The broker may still have a subscription from before.
+    objection: Option<String>,
 }
 
-async fn answer(post: &Post, publication: &Publish, may_send: bool) -> Value {
-    #[derive(Default, Deserialize)]
-    struct Heading {
-        key: Option<String>,
-        group: Option<String>,
+impl Inward {
+    pub fn new(post: Post, topic: &str, may_send: bool) -> Self {
+        let objection = (!may_send).then(|| "this post does not take messages from MQTT; see `may_send`".into());
+        Self { post, topic: topic.to_owned(), send_topic: format!("{topic}/send"), objection }
     }
-    let Heading { key, group } = serde_json::from_slice(&publication.payload).unwrap_or_default();
-    let objection = if !may_send {
-        // The broker remembers a subscription from when it was allowed.
-        Some("this post does not take messages from MQTT; see `may_send`".into())
-    } else if publication.retain {
-        Some("a retained message would be sent again at every connection".into())
-    } else if publication.payload.len() > MAX_PAYLOAD_BYTES {
-        Some(format!("a payload may have {MAX_PAYLOAD_BYTES} bytes"))
-    } else {
-        None::<String>
-    };
-    loop {
-        let outcome = match &objection {
-            Some(objection) => Err(Failure::bad_request(objection)),
-            None if group.is_some() => send_order(post, &publication.payload).await,
-            None => send_message(post, &publication.payload).await,
+
+    /// Two posts that listened on one topic would both send each task, so the first leaves its name with the broker.
+    pub async fn claim(&mut self, broker: Broker, mut publications: Receiver<Publish>, client_id: &str) -> Result<()> {
+        let (topic, mine) = (format!("{}/claim", self.topic), to_json(&json!({ "client_id": client_id })));
+        broker.subscribe(&topic).await?;
+        // What the broker has retained comes before its answer to this.
+        broker.unsubscribe(&topic).await?;
+        if let Some(other) = publications.try_recv().ok().filter(|claim| claim.payload != mine) {
+            let objection = format!(
+                "another post takes the tasks on {}: {}. Give this one its own `topic`, or clear the message that is \
+                 retained on {topic}, and restart",
+                self.send_topic,
+                String::from_utf8_lossy(&other.payload)
+            );
+            self.post.troubles.begin(Part::Sending, objection.clone());
+            self.objection = Some(objection);
+        } else {
+            broker.retain(&topic, mine).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn subscribe(&self, broker: &Broker) -> Result<()> {
+        if self.objection.is_some() {
+            return Ok(());
+        }
+        if broker.subscribe(&self.send_topic).await?.is_taken() {
+            self.post.troubles.end(Part::Sending);
+        } else {
+            let trouble = format!("the broker refuses this post the topic {} at QoS 1", self.send_topic);
+            self.post.troubles.begin(Part::Sending, trouble);
+        }
+        Ok(())
+    }
+
+    pub async fn serve(&self, broker: &Broker, mut publications: Receiver<Publish>) -> Result<Infallible> {
+        let subscribe = async {
+            self.subscribe(broker).await?;
+            pending().await
         };
-        match outcome.map_err(Problem::from) {
-            Ok(reply) => return reply,
-            // It may have taken effect, so it can be called neither accepted nor refused.
-            Err(problem) if problem.cause == "unavailable" => sleep(RETRY_AFTER).await,
-            Err(problem) => return json!({ "key": key, "refused": problem }),
+        let answer = async {
+            // Not awaited one by one: an acknowledgement can be behind publications that wait for this very loop.
+            let mut replies = FuturesUnordered::new();
+            loop {
+                tokio::select! {
+                    biased;
+                    Some(sent) = replies.next() => sent?,
+                    next = publications.recv() => replies.push(self.take(broker, next.context("it hung up")?).await),
+                }
+            }
+        };
+        tokio::select! { failure = subscribe => failure, failure = answer => failure }
+    }
+
+    /// Empties a session that other fleets' posts may share, so it leaves what was published on their topics.
+    pub async fn drain(&self, broker: Broker, mut publications: Receiver<Publish>) -> Result<()> {
+        let (mut unsubscribed, mut replies) = (Box::pin(broker.unsubscribe(&self.send_topic)), FuturesUnordered::new());
+        let mut has_ended = false;
+        loop {
+            let is_answered = has_ended && replies.is_empty();
+            tokio::select! {
+                biased;
+                ended = &mut unsubscribed, if !has_ended => has_ended = ended.map(|_| true)?,
+                Some(sent) = replies.next() => sent?,
+                next = timeout(QUIET, publications.recv()) => match next {
+                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(&broker, own).await),
+                    // The last acknowledgement arrives before this does.
+                    Err(_) if is_answered => return broker.unsubscribe(&self.send_topic).await.map(drop),
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    /// Returns once the node has accepted or refused the publication. The future then waits for the broker.
+    async fn take<'a>(&'a self, broker: &'a Broker, publication: Publish) -> impl Future<Output = Result<()>> + 'a {
+        if publication.topic != self.send_topic {
+            // A lasting session remembers the topics of earlier settings.
+            drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
+        }
+        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
+        if !broker.may_fit(&topic, &to_json(&reply)) {
+            reply.as_object_mut().and_then(|order| order.remove("members"));
+        }
+        // The reply goes first, so a broker that has the acknowledgement has the reply too. But one that refuses replies
+        // may hang up on them, and would bring the same publication back for ever.
+        let is_refusing = self.post.troubles.has(Part::Replies);
+        is_refusing.then(|| broker.acknowledge(&publication));
+        let sent = broker.publish(&topic, to_json(&reply));
+        (!is_refusing).then(|| broker.acknowledge(&publication));
+        async move {
+            let verdict = sent.await?;
+            match verdict {
+                Verdict::Taken | Verdict::Unheard => self.post.troubles.end(Part::Replies),
+                _ => self.post.troubles.begin(Part::Replies, format!("the broker refuses {topic}: {verdict}")),
+            }
+            Ok(())
+        }
+    }
+
+    async fn answer(&self, publication: &Publish) -> Value {
+        #[derive(Default, Deserialize)]
+        struct Heading {
+            key: Option<String>,
+            group: Option<String>,
+        }
+        let payload = crate::without_byte_order_mark(&publication.payload);
+        let Heading { key, group } = serde_json::from_slice(payload).unwrap_or_default();
+        let objection = if publication.topic != self.send_topic {
+            let topic = String::from_utf8_lossy(&publication.topic);
+            Some(format!("it was published on {topic}, and this post now listens on {}", self.send_topic))
+        } else if publication.retain {
+            Some("a retained message would be sent again at every connection".into())
+        } else if payload.len() > MAX_PAYLOAD_BYTES {
+            Some(format!("a payload may have {MAX_PAYLOAD_BYTES} bytes"))
+        } else {
+            self.objection.clone()
+        };
+        loop {
+            let outcome = match &objection {
+                Some(objection) => Err(Failure::bad_request(objection)),
+                None if group.is_some() => send_order(&self.post, payload).await,
+                None => send_message(&self.post, payload).await,
+            };
+            match outcome.map_err(Problem::from) {
+                Ok(reply) => return reply,
+                // It may have taken effect, so it can be called neither accepted nor refused.
+                Err(problem) if problem.cause == "unavailable" => sleep(RETRY_AFTER).await,
+                Err(problem) => return json!({ "key": key, "refused": problem }),
+            }
         }
     }
 }

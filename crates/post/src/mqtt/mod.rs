@@ -3,74 +3,101 @@
 
 mod inward;
 mod outward;
+mod packets;
 mod session;
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use rumqttc::Connect;
+use embermesh_trust::Credentials;
+use serde::Serialize;
 use tokio::time::sleep;
-use tracing::{debug, info, warn};
+use tracing::info;
 
-use self::outward::Reader;
-use self::session::Session;
+use self::inward::Inward;
+use self::outward::{Page, Reader};
+use self::session::{Door, Memory, TurnedAway};
 use crate::picture::Log;
+use crate::troubles::Part;
 use crate::{Post, settings};
 
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Bridge {
     post: Post,
-    broker: String,
+    door: Door,
+    client_id: String,
+    /// The client id that 0.2.0 used, until the broker has handed over what it queued there.
+    earlier_id: Option<String>,
     topic: String,
     may_send: bool,
-    connect: Connect,
 }
 
 impl Bridge {
-    pub fn new(post: Post, settings: &settings::Mqtt) -> Result<Self> {
+    pub fn new(post: Post, settings: &settings::Mqtt, credentials: &Credentials) -> Result<Self> {
         let topic = settings.topic.clone().unwrap_or_else(|| format!("embermesh/{}", post.me));
-        let connect = Connect {
-            // The broker then keeps what is published for this post while it is away.
-            clean_session: false,
-            login: settings.login()?,
-            ..Connect::new(format!("embermesh-{}", post.me))
-        };
-        Ok(Self { post, broker: settings.broker.clone(), topic, may_send: settings.may_send, connect })
+        // Clients with one id share a session, and every fleet has a node 1.
+        let fleet = blake3::Hash::from(blake3::derive_key("embermesh MQTT client id", &credentials.fleet_key()));
+        let client_id = settings
+            .client_id
+            .clone()
+            .unwrap_or_else(|| format!("embermesh-{}-{:.8}", post.me, fleet.to_hex().as_str()));
+        let earlier_id = Some(format!("embermesh-{}", post.me)).filter(|earlier| *earlier != client_id);
+        let door = Door::new(settings)?;
+        Ok(Self { post, door, client_id, earlier_id, topic, may_send: settings.may_send })
     }
 
-    pub async fn run(self) -> Result<()> {
-        let mut readers = Log::ALL.map(|log| Reader::new(self.post.clone(), log, &self.topic));
-        let mut has_warned = false;
+    pub async fn run(mut self) -> Result<()> {
+        let mut readers = Log::ALL.map(|log| (Reader::new(self.post.clone(), log, &self.topic), None));
         loop {
-            for reader in &readers {
+            for (reader, _) in readers.iter().filter(|(_, page)| page.is_none()) {
                 reader.acknowledge().await;
             }
-            match Session::open(&self.broker, self.connect.clone()).await {
-                Ok(session) => {
-                    info!("connected to the MQTT broker at {}", self.broker);
-                    let Err(failure) = self.serve(session, &mut readers).await;
-                    warn!("lost the MQTT broker at {}: {failure:#}", self.broker);
-                    has_warned = true;
-                }
-                Err(failure) if has_warned => debug!("{failure:#}"),
-                Err(failure) => {
-                    warn!("cannot reach the MQTT broker at {}, so messages wait here: {failure:#}", self.broker);
-                    has_warned = true;
-                }
-            }
+            let Err(failure) = self.serve(&mut readers).await;
+            let trouble = format!("messages wait here for {}: {failure:#}", self.door.address());
+            self.post.troubles.begin(Part::Broker, trouble);
             sleep(RECONNECT_AFTER).await;
         }
     }
 
-    async fn serve(&self, session: Session, [inbox, reports]: &mut [Reader; 2]) -> Result<Infallible> {
-        let (broker, publications, connection) = session.split();
-        tokio::select! {
-            failure = connection => failure,
-            failure = inbox.publish_to(&broker) => failure,
-            failure = reports.publish_to(&broker) => failure,
-            failure = inward::serve(&self.post, &broker, publications, &self.topic, self.may_send) => failure,
+    async fn serve(&mut self, [inbox, reports]: &mut [(Reader, Option<Page>); 2]) -> Result<Infallible> {
+        let mut inward = Inward::new(self.post.clone(), &self.topic, self.may_send);
+        if self.may_send {
+            let session = self.door.open(&format!("{}-claim", self.client_id), Memory::Fleeting).await?;
+            session.run(|broker, publications| inward.claim(broker, publications, &self.client_id)).await?;
         }
+        let inward = &inward;
+        if let Some(earlier_id) = &self.earlier_id {
+            match self.door.open(earlier_id, Memory::Lasting).await {
+                Ok(earlier) if earlier.is_resumed => {
+                    // The new subscription begins before the old one ends. Keys make the overlap harmless.
+                    let session = self.door.open(&self.client_id, Memory::Lasting).await?;
+                    session.run(|broker, _| async move { inward.subscribe(&broker).await }).await?;
+                    earlier.run(|broker, publications| inward.drain(broker, publications)).await?;
+                }
+                // There was no such session, and this leaves none.
+                Ok(_) => drop(self.door.open(earlier_id, Memory::Fleeting).await?),
+                Err(failure) if failure.downcast_ref().is_some_and(TurnedAway::is_final) => {}
+                Err(failure) => return Err(failure),
+            }
+        }
+        let session = self.door.open(&self.client_id, Memory::Lasting).await?;
+        if self.earlier_id.take().is_some() {
+            info!("connected to the MQTT broker at {} as {}", self.door.address(), self.client_id);
+        }
+        self.post.troubles.end(Part::Broker);
+        let serve = |broker, publications| async move {
+            tokio::select! {
+                failure = inbox.0.publish_to(&broker, &mut inbox.1) => failure,
+                failure = reports.0.publish_to(&broker, &mut reports.1) => failure,
+                failure = inward.serve(&broker, publications) => failure,
+            }
+        };
+        session.run(serve).await
     }
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("payloads have only keys that JSON can write")
 }

@@ -1,159 +1,270 @@
-//! One MQTT 3.1.1 connection. It uses only the library's codec, to tie each acknowledgement to its message.
+//! One MQTT 5 connection. It uses only the library's codec, to tie each acknowledgement to its message.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::os::fd::AsFd;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::{Buf, BytesMut};
-use futures_util::{SinkExt, StreamExt};
-use rumqttc::{Connect, ConnectReturnCode, FixedHeader, Packet, PubAck, Publish, QoS, Subscribe, SubscribeReasonCode};
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use rumqttc::v5::mqttbytes::QoS;
+use rumqttc::v5::mqttbytes::v5::{
+    Codec, ConnAckProperties, Connect, ConnectProperties, ConnectReturnCode, Filter, Login, Packet, PingReq, PubAck,
+    Publish, Subscribe, SubscribeReasonCode, Unsubscribe,
+};
+use socket2::Socket;
+use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf, split};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{interval, timeout};
-use tokio_util::codec::{Decoder, FramedRead, FramedWrite};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_util::codec::{FramedRead, FramedWrite};
 
-const KEEP_ALIVE: Duration = Duration::from_secs(30);
+use super::packets::{Incoming, Packets, Verdict};
+use crate::settings;
+
+const KEEP_ALIVE_S: u16 = 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
-/// Of a longer publication, only this much is read.
-pub const MAX_PACKET_BYTES: usize = 512 << 10;
-/// A broker stops sending when far fewer than this are unacknowledged.
 const MOST_WAITING: usize = 256;
+/// The most that a publication adds to its topic and payload.
+const FRAMING_BYTES: usize = 10;
+
+/// Where the broker is, and how to be let in.
+pub struct Door {
+    address: String,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    login: Option<Login>,
+    refused_bytes: RefusedBytes,
+}
+
+/// The smallest payload that the broker has refused as too large. Mosquitto does not state its `message_size_limit`,
+/// and may hang up after a refusal, so this outlasts a connection.
+type RefusedBytes = Arc<AtomicUsize>;
+
+/// Whether the broker keeps a client's subscriptions, and what is published to them, while the client is away.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Memory {
+    Lasting,
+    Fleeting,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it refused the connection: {0:?}")]
+pub struct TurnedAway(ConnectReturnCode);
+
+impl TurnedAway {
+    /// Whether the broker objects to the client, and is not just busy.
+    pub fn is_final(&self) -> bool {
+        use ConnectReturnCode::{BadUserNamePassword, Banned, ClientIdentifierNotValid, NotAuthorized};
+        matches!(self.0, BadUserNamePassword | Banned | ClientIdentifierNotValid | NotAuthorized)
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 pub struct Session {
-    incoming: FramedRead<OwnedReadHalf, Truncating>,
-    outgoing: FramedWrite<OwnedWriteHalf, rumqttc::Codec>,
+    /// Whether the broker remembered this client.
+    pub is_resumed: bool,
+    terms: Option<ConnAckProperties>,
+    refused_bytes: RefusedBytes,
+    socket: Socket,
+    incoming: FramedRead<ReadHalf<Box<dyn Stream>>, Packets>,
+    outgoing: FramedWrite<WriteHalf<Box<dyn Stream>>, Codec>,
 }
 
 /// Sends on a session, in the order of the calls. Callers bound the queue, by waiting for their acknowledgements.
-pub struct Broker(mpsc::UnboundedSender<(Packet, Option<oneshot::Sender<()>>)>);
+pub struct Broker {
+    packets: mpsc::UnboundedSender<(Packet, Option<oneshot::Sender<Verdict>>)>,
+    max_packet_bytes: usize,
+    refused_bytes: RefusedBytes,
+}
 
-impl Session {
-    pub async fn open(address: &str, connect: Connect) -> Result<Self> {
-        let open = async {
-            let stream = TcpStream::connect(address).await?;
-            stream.set_nodelay(true)?;
-            let (read, write) = stream.into_split();
-            let codec = rumqttc::Codec { max_incoming_size: 0, max_outgoing_size: usize::MAX };
-            let (mut incoming, mut outgoing) =
-                (FramedRead::new(read, Truncating::default()), FramedWrite::new(write, codec));
-            outgoing.send(Packet::Connect(Connect { keep_alive: KEEP_ALIVE.as_secs() as u16, ..connect })).await?;
-            match incoming.next().await.context("it closed the connection")?? {
-                Packet::ConnAck(reply) if reply.code == ConnectReturnCode::Success => Ok(Self { incoming, outgoing }),
-                Packet::ConnAck(reply) => bail!("it refused the connection: {:?}", reply.code),
-                _ => bail!("it does not speak MQTT"),
-            }
-        };
-        timeout(CONNECT_PATIENCE, open).await.context("it does not answer")?
+impl Door {
+    pub fn new(settings: &settings::Mqtt) -> Result<Self> {
+        let (address, refused_bytes) = (settings.broker.clone(), Arc::new(usize::MAX.into()));
+        Ok(Self { address, tls: settings.tls()?, login: settings.login()?, refused_bytes })
     }
 
-    /// The future moves the bytes, and ends when the connection does.
-    pub fn split(self) -> (Broker, mpsc::Receiver<Publish>, impl Future<Output = Result<Infallible>>) {
-        let Self { mut incoming, mut outgoing } = self;
-        let (packets, mut to_send) = mpsc::unbounded_channel();
-        let (publications, received) = mpsc::channel(MOST_WAITING);
-        let connection = async move {
-            let awaited = std::sync::Mutex::new(HashMap::<u16, oneshot::Sender<()>>::new());
-            let awaited = || awaited.lock().expect("nothing panics while it is held");
-            let read = async {
-                loop {
-                    if incoming.read_buffer().is_empty() {
-                        // Otherwise Nagle's algorithm at the broker holds each page's last replies for 40 ms.
-                        incoming.get_ref().as_ref().set_quickack(true)?;
-                    }
-                    let packet = timeout(KEEP_ALIVE, incoming.next()).await.context("it has fallen silent")?;
-                    let id = match packet.context("it closed the connection")?? {
-                        Packet::Publish(publication) => {
-                            publications.send(publication).await?;
-                            continue;
-                        }
-                        Packet::SubAck(reply) => {
-                            let refused = reply.return_codes.contains(&SubscribeReasonCode::Failure);
-                            ensure!(!refused, "it refused the subscription; check its access list");
-                            reply.pkid
-                        }
-                        Packet::PubAck(reply) => reply.pkid,
-                        _ => continue,
-                    };
-                    awaited().remove(&id).map(|done| done.send(()));
-                }
-            };
-            let write = async {
-                let (mut pings, mut last_id, mut batch) = (interval(KEEP_ALIVE / 3), 0_u16, Vec::new());
-                loop {
-                    tokio::select! {
-                        _ = pings.tick() => batch.push((Packet::PingReq, None)),
-                        1.. = to_send.recv_many(&mut batch, usize::MAX) => {}
-                    }
-                    for (mut packet, done) in batch.drain(..) {
-                        if let (
-                            Some(done),
-                            Packet::Publish(Publish { pkid, .. }) | Packet::Subscribe(Subscribe { pkid, .. }),
-                        ) = (done, &mut packet)
-                        {
-                            last_id = last_id % u16::MAX + 1;
-                            *pkid = last_id;
-                            ensure!(awaited().insert(last_id, done).is_none(), "it left a publication unanswered");
-                        }
-                        outgoing.feed(packet).await?;
-                    }
-                    outgoing.flush().await?;
-                }
-            };
-            tokio::select! { failure = read => failure, failure = write => failure }
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    pub async fn open(&self, client_id: &str, memory: Memory) -> Result<Session> {
+        timeout(CONNECT_PATIENCE, self.connect(client_id, memory)).await.context("it does not answer")?
+    }
+
+    async fn connect(&self, client_id: &str, memory: Memory) -> Result<Session> {
+        let tcp = TcpStream::connect(&self.address).await?;
+        tcp.set_nodelay(true)?;
+        let socket = tcp.as_fd().try_clone_to_owned()?.into();
+        let stream: Box<dyn Stream> = match &self.tls {
+            Some((connector, name)) => Box::new(connector.connect(name.clone(), tcp).await.context("TLS failed")?),
+            None => Box::new(tcp),
         };
-        (Broker(packets), received, connection)
+        let (read, write) = split(stream);
+        let mut incoming = FramedRead::new(read, Packets::default());
+        let mut outgoing = FramedWrite::new(write, Codec { max_incoming_size: None, max_outgoing_size: None });
+        let properties = Some(ConnectProperties {
+            session_expiry_interval: (memory == Memory::Lasting).then_some(u32::MAX),
+            // What this client leaves unacknowledged must not hold back what is behind it.
+            receive_maximum: Some(u16::MAX),
+            ..ConnectProperties::new()
+        });
+        let (client_id, clean_start) = (client_id.to_owned(), memory == Memory::Fleeting);
+        let connect = Connect { keep_alive: KEEP_ALIVE_S, client_id, clean_start, properties };
+        outgoing.send(Packet::Connect(connect, None, self.login.clone())).await?;
+        let reply = incoming.next().await.context("it closed the connection").and_then(|reply| Ok(reply?));
+        let Incoming::Other(Packet::ConnAck(reply)) = reply.context("it must speak MQTT 5, and may expect TLS")? else {
+            bail!("it does not speak MQTT")
+        };
+        ensure!(reply.code == ConnectReturnCode::Success, TurnedAway(reply.code));
+        ensure!(reply.properties.as_ref().is_none_or(|terms| terms.max_qos != Some(0)), "it does not offer QoS 1");
+        Ok(Session {
+            is_resumed: reply.session_present,
+            terms: reply.properties,
+            refused_bytes: self.refused_bytes.clone(),
+            socket,
+            incoming,
+            outgoing,
+        })
     }
 }
 
+impl Session {
+    /// Moves the bytes until `work` is done or the connection ends.
+    pub async fn run<T, Work>(self, work: impl FnOnce(Broker, mpsc::Receiver<Publish>) -> Work) -> Result<T>
+    where
+        Work: Future<Output = Result<T>>,
+    {
+        let Self { terms, refused_bytes, socket, mut incoming, mut outgoing, .. } = self;
+        let terms = terms.as_ref();
+        let window = Semaphore::new(terms.and_then(|it| it.receive_max).unwrap_or(u16::MAX).into());
+        let keep_alive_s = terms.and_then(|it| it.server_keep_alive).filter(|s| (1..KEEP_ALIVE_S).contains(s));
+        let max_packet_bytes = terms.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
+        let (packets, mut to_send) = mpsc::unbounded_channel();
+        let (publications, received) = mpsc::channel(MOST_WAITING);
+        let awaited = Mutex::new(HashMap::<u16, (usize, oneshot::Sender<Verdict>)>::new());
+        let awaited = || awaited.lock().expect("nothing panics while it is held");
+        let read = async {
+            loop {
+                if incoming.read_buffer().is_empty() {
+                    // Otherwise Nagle's algorithm at the broker holds each page's last replies for 40 ms.
+                    socket.set_tcp_quickack(true)?;
+                }
+                let packet = timeout(Duration::from_secs(KEEP_ALIVE_S.into()), incoming.next());
+                let (id, verdict) = match packet.await.context("it has fallen silent")?.context("it hung up")?? {
+                    Incoming::Verdict(id, verdict) => (id, verdict),
+                    Incoming::Other(Packet::UnsubAck(reply)) => (reply.pkid, Verdict::Taken),
+                    Incoming::Other(Packet::SubAck(reply)) => match reply.return_codes[..] {
+                        [SubscribeReasonCode::Success(QoS::AtLeastOnce)] => (reply.pkid, Verdict::Taken),
+                        _ => (reply.pkid, Verdict::Forbidden),
+                    },
+                    Incoming::Other(Packet::Publish(publication)) => {
+                        let _ = publications.send(publication).await;
+                        continue;
+                    }
+                    Incoming::Other(Packet::Disconnect(farewell)) => bail!("it hung up: {:?}", farewell.reason_code),
+                    Incoming::Other(_) => continue,
+                };
+                if let Some((bytes, done)) = awaited().remove(&id) {
+                    if verdict == Verdict::TooLarge {
+                        refused_bytes.fetch_min(bytes, Relaxed);
+                    }
+                    window.add_permits(1);
+                    let _ = done.send(verdict);
+                }
+            }
+        };
+        let write = async {
+            let mut pings = interval(Duration::from_secs(keep_alive_s.unwrap_or(KEEP_ALIVE_S).into()) / 3);
+            let (mut last_id, mut batch) = (0_u16, Vec::new());
+            loop {
+                tokio::select! {
+                    _ = pings.tick() => batch.push((Packet::PingReq(PingReq), None)),
+                    1.. = to_send.recv_many(&mut batch, usize::MAX) => {}
+                }
+                for (mut packet, done) in batch.drain(..) {
+                    let bytes = if let Packet::Publish(publication) = &packet { publication.payload.len() } else { 0 };
+                    if let Some((done, id)) = done.zip(id_of(&mut packet)) {
+                        if window.available_permits() == 0 {
+                            outgoing.flush().await?;
+                        }
+                        window.acquire().await?.forget();
+                        last_id = last_id % u16::MAX + 1;
+                        *id = last_id;
+                        ensure!(awaited().insert(last_id, (bytes, done)).is_none(), "it left a publication unanswered");
+                    }
+                    outgoing.feed(packet).await?;
+                }
+                outgoing.flush().await?;
+            }
+        };
+        let mut work = pin!(work(Broker { packets, max_packet_bytes, refused_bytes: refused_bytes.clone() }, received));
+        let failure: Result<Infallible> = tokio::select! {
+            done = &mut work => return done,
+            failure = read => failure,
+            failure = write => failure,
+        };
+        // The work still learns of the broker's last verdicts.
+        let _ = work.now_or_never();
+        failure.map(|never| match never {})
+    }
+}
+
+fn id_of(packet: &mut Packet) -> Option<&mut u16> {
+    match packet {
+        Packet::Publish(Publish { pkid, .. })
+        | Packet::Subscribe(Subscribe { pkid, .. })
+        | Packet::Unsubscribe(Unsubscribe { pkid, .. }) => Some(pkid),
+        _ => None,
+    }
+}
+
+/// Each call is sent at once. Its future ends when the broker has answered it.
 impl Broker {
-    /// Sends at once. The future ends when the broker has acknowledged it.
-    pub fn publish(&self, topic: &str, payload: &[u8]) -> impl Future<Output = Result<()>> + use<> {
-        self.ask(Packet::Publish(Publish::new(topic, QoS::AtLeastOnce, payload)))
+    pub fn may_fit(&self, topic: &str, payload: &[u8]) -> bool {
+        FRAMING_BYTES + topic.len() + payload.len() <= self.max_packet_bytes
+            && payload.len() < self.refused_bytes.load(Relaxed)
     }
 
-    pub async fn subscribe(&self, topic: &str) -> Result<()> {
-        self.ask(Packet::Subscribe(Subscribe::new(topic, QoS::AtLeastOnce))).await
+    /// For when the broker's settings may have been mended.
+    pub fn forget_refusals(&self) {
+        self.refused_bytes.store(usize::MAX, Relaxed);
+    }
+
+    pub fn publish(&self, topic: &str, payload: Vec<u8>) -> impl Future<Output = Result<Verdict>> + use<> {
+        let asked = self
+            .may_fit(topic, &payload)
+            .then(|| self.ask(Packet::Publish(Publish::new(topic, QoS::AtLeastOnce, payload, None))));
+        async { if let Some(asked) = asked { asked.await } else { Ok(Verdict::TooLarge) } }
+    }
+
+    pub fn retain(&self, topic: &str, payload: Vec<u8>) -> impl Future<Output = Result<Verdict>> + use<> {
+        self.ask(Packet::Publish(Publish { retain: true, ..Publish::new(topic, QoS::AtLeastOnce, payload, None) }))
+    }
+
+    pub fn subscribe(&self, topic: &str) -> impl Future<Output = Result<Verdict>> + use<> {
+        self.ask(Packet::Subscribe(Subscribe::new(Filter::new(topic, QoS::AtLeastOnce), None)))
+    }
+
+    pub fn unsubscribe(&self, topic: &str) -> impl Future<Output = Result<Verdict>> + use<> {
+        self.ask(Packet::Unsubscribe(Unsubscribe::new(topic, None)))
     }
 
     pub fn acknowledge(&self, publication: &Publish) {
         if publication.qos != QoS::AtMostOnce {
-            let _ = self.0.send((Packet::PubAck(PubAck::new(publication.pkid)), None));
+            let _ = self.packets.send((Packet::PubAck(PubAck::new(publication.pkid, None)), None));
         }
     }
 
-    fn ask(&self, packet: Packet) -> impl Future<Output = Result<()>> + use<> {
+    fn ask(&self, packet: Packet) -> impl Future<Output = Result<Verdict>> + use<> {
         let (done, answered) = oneshot::channel();
-        let _ = self.0.send((packet, Some(done)));
+        let _ = self.packets.send((packet, Some(done)));
         async { answered.await.context("the connection ended") }
-    }
-}
-
-/// Cuts an oversized publication short, so that it can be refused. Hanging up would only bring it back.
-#[derive(Default)]
-struct Truncating {
-    bytes_to_skip: usize,
-}
-
-impl Decoder for Truncating {
-    type Item = Packet;
-    type Error = rumqttc::Error;
-
-    fn decode(&mut self, bytes: &mut BytesMut) -> Result<Option<Packet>, Self::Error> {
-        let skipped = self.bytes_to_skip.min(bytes.len());
-        bytes.advance(skipped);
-        self.bytes_to_skip -= skipped;
-        match Packet::read(bytes, MAX_PACKET_BYTES) {
-            Err(rumqttc::Error::InsufficientBytes(_)) => Ok(None),
-            Err(rumqttc::Error::PayloadSizeLimitExceeded(_)) if bytes.len() < MAX_PACKET_BYTES => Ok(None),
-            Err(rumqttc::Error::PayloadSizeLimitExceeded(len)) => {
-                let length_bytes = 1 + bytes[1..].iter().take_while(|&byte| byte & 0x80 != 0).count();
-                let header = FixedHeader::new(bytes[0], length_bytes, len);
-                self.bytes_to_skip = header.frame_length() - MAX_PACKET_BYTES;
-                Publish::read(header, bytes.split_to(MAX_PACKET_BYTES).freeze()).map(|it| Some(Packet::Publish(it)))
-            }
-            other => other.map(Some),
-        }
     }
 }

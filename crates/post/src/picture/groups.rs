@@ -6,6 +6,7 @@ use anyhow::Result;
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_node::api::Refusal;
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
 
 use super::Excerpt;
@@ -13,7 +14,7 @@ use super::tasks::{Counts, MOST_TASKS, TaskState, Tasks};
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
-pub const MOST_GROUPS: usize = 1000;
+const MOST_GROUPS: usize = 1000;
 pub const MOST_MEMBERS: usize = 10_000;
 const MOST_ORDERS: usize = 1000;
 
@@ -59,6 +60,33 @@ impl Groups {
         self.orders.take_rows(which, out);
     }
 
+    /// Sets all of these groups, or says why it sets none.
+    pub fn set(&mut self, groups: BTreeMap<String, BTreeSet<NodeId>>) -> Result<(), String> {
+        let mut names: BTreeMap<_, _> = self.members.keys().map(|name| (fold(name), name)).collect();
+        let new: Vec<_> = groups.keys().filter(|&name| !self.members.contains_key(name)).collect();
+        if self.members.len() + new.len() > MOST_GROUPS {
+            return Err(format!("there may be only {MOST_GROUPS} groups"));
+        }
+        for name in new {
+            if let Some(other) = names.insert(fold(name), name) {
+                return Err(format!(
+                    "the groups {other:?} and {name:?} differ only in case or spacing; use one spelling"
+                ));
+            }
+        }
+        groups.into_iter().for_each(|(name, members)| self.members.insert(name, members));
+        Ok(())
+    }
+
+    /// The name of the one group that `typed` can mean, or else `typed` itself.
+    pub fn spelling_of(&self, typed: String) -> String {
+        let folded = fold(&typed);
+        match self.members.keys().filter(|name| fold(name) == folded).collect::<Vec<_>>()[..] {
+            [name] => name.clone(),
+            _ => typed,
+        }
+    }
+
     pub fn newest_orders(&self) -> Vec<(&String, &Order)> {
         let mut orders: Vec<_> = self.orders.iter().collect();
         orders.sort_unstable_by_key(|(_, order)| std::cmp::Reverse(order.number));
@@ -102,6 +130,11 @@ impl Order {
         counts.retain(|_, count| *count > 0);
         counts
     }
+}
+
+/// What is left of a name once it has been read aloud.
+fn fold(name: &str) -> String {
+    name.nfkc().collect::<String>().to_lowercase().split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
 pub fn combine(counts: &Counts) -> OrderState {

@@ -1,25 +1,29 @@
 //! Cursor-on-Target for TAK: each node's latest state, and alerts, stamped with when they were observed.
 
+mod udp;
+
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use embermesh_bundle::{NodeId, Role};
 use quick_xml::escape::escape;
 use tokio::io::{AsyncWriteExt, copy, sink};
-use tokio::net::{TcpStream, UdpSocket, lookup_host};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use tracing::{debug, warn};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout_at};
 
+use self::udp::Outlet;
 use crate::Post;
 use crate::clock::{Moment, date, rfc3339};
 use crate::picture::Excerpt;
 use crate::picture::nodes::{Heard, Known, Nodes, Place};
 use crate::settings::{Cot, Transport};
+use crate::troubles::Part;
 
 const RECONNECT_AFTER: Duration = Duration::from_secs(2);
+/// Networks come and go at a command post.
+const REOPEN_EVERY: Duration = Duration::from_secs(10);
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Everything that is not yet stale is sent again this often, for lost datagrams and for users who join late.
 const REPEAT_EVERY: Duration = Duration::from_secs(300);
@@ -28,16 +32,9 @@ const SEARCH_EVERY: Duration = Duration::from_millis(250);
 const NOT_KNOWN: &str = "9999999.0";
 
 pub async fn feed(post: Post, settings: Cot) -> Result<()> {
-    let mut last_failure = String::new();
     loop {
         let Err(failure) = connect_and_send(&post, &settings).await;
-        let failure = format!("cannot send Cursor-on-Target to {}: {failure:#}", settings.address);
-        if failure == last_failure {
-            debug!("{failure}")
-        } else {
-            warn!("{failure}")
-        }
-        last_failure = failure;
+        post.troubles.begin(Part::Tak, format!("cannot send to {}: {failure:#}", settings.address));
         sleep(RECONNECT_AFTER).await;
     }
 }
@@ -53,16 +50,17 @@ async fn connect_and_send(post: &Post, settings: &Cot) -> Result<Infallible> {
         }
     };
     match settings.transport {
-        Transport::Udp => {
-            let to = lookup_host(&settings.address).await?.next().context("it has no address")?;
-            let any = if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-            let socket = UdpSocket::bind(SocketAddr::new(any, 0)).await?;
-            loop {
-                socket.send_to(next_event().await.as_bytes(), to).await?;
+        Transport::Udp => loop {
+            let outlet = Outlet::open(&settings.address, settings.interface.as_deref()).await?;
+            let reopen_at = Instant::now() + REOPEN_EVERY;
+            while let Ok(event) = timeout_at(reopen_at, next_event()).await {
+                outlet.send(event.as_bytes()).await?;
+                post.troubles.end(Part::Tak);
             }
-        }
+        },
         Transport::Tcp => {
             let (mut read, mut write) = timeout(PATIENCE, TcpStream::connect(&settings.address)).await??.into_split();
+            post.troubles.end(Part::Tak);
             let send = async {
                 loop {
                     timeout(PATIENCE, write.write_all(next_event().await.as_bytes())).await??;
@@ -116,7 +114,8 @@ impl Schedule {
         } else {
             Subject::Node(self.nodes_due.pop_front()?)
         };
-        let event = Event::about(subject, nodes)?;
+        // It may have gone stale while it waited for its turn.
+        let event = Event::about(subject, nodes).filter(|event| now.since(event.observed) < self.stale_after)?;
         self.sent.insert(subject, (now, event.observed));
         Some(event.to_xml(now, self.stale_after))
     }
@@ -245,6 +244,14 @@ mod tests {
         hear(&mut nodes, 9, "alert", 1, 0, "fire");
         assert!(schedule.next(&nodes, at(1)).unwrap().contains("ALERT sensor 9"));
         assert_eq!((2..20).filter_map(|t| schedule.next(&nodes, at(t))).count(), 8);
+    }
+
+    #[test]
+    fn what_goes_stale_while_it_waits_for_its_turn_is_not_sent() {
+        let (mut nodes, mut schedule) = fleet();
+        (1..=9).for_each(|node| hear(&mut nodes, node, "reading", 0, 0, ""));
+        schedule.next(&nodes, at(0)).unwrap();
+        assert_eq!((4000..4020).filter_map(|t| schedule.next(&nodes, at(t))).count(), 0);
     }
 
     #[test]

@@ -1,0 +1,64 @@
+//! The post's faults that last. The console shows them beside the node's own.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use embermesh_bundle::Class;
+use embermesh_daemon::Fault;
+use embermesh_node::status::FaultStatus;
+
+use crate::picture::Log;
+
+/// What can be in trouble.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Folder,
+    Broker,
+    Publishing(Log),
+    Unheard(Class),
+    Sending,
+    Replies,
+    Tak,
+}
+
+impl Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Folder => "the post's folder",
+            Self::Broker => "the MQTT broker",
+            Self::Publishing(Log::Inbox) => "publishing messages to MQTT",
+            Self::Publishing(Log::Reports) => "publishing reports to MQTT",
+            Self::Unheard(class) => return write!(f, "the MQTT topic for {}", class.name()),
+            Self::Sending => "taking tasks from MQTT",
+            Self::Replies => "publishing replies to MQTT",
+            Self::Tak => "the feed to TAK",
+        })
+    }
+}
+
+/// Clones share one list.
+#[derive(Clone, Default)]
+pub struct Troubles(Arc<Mutex<BTreeMap<Part, Fault>>>);
+
+impl Troubles {
+    pub fn begin(&self, part: Part, cause: impl Display) {
+        self.lock().entry(part).or_insert_with(|| Fault::new(part.to_string())).fail(cause);
+    }
+
+    pub fn end(&self, part: Part) {
+        self.lock().get_mut(&part).map(Fault::clear);
+    }
+
+    pub fn has(&self, part: Part) -> bool {
+        self.lock().get(&part).and_then(Fault::status).is_some()
+    }
+
+    pub fn all(&self) -> Vec<FaultStatus> {
+        self.lock().values().filter_map(Fault::status).collect()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<Part, Fault>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
