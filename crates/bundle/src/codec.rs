@@ -69,6 +69,14 @@ macro_rules! wire_struct {
 #[macro_export]
 macro_rules! wire_enum {
     ($name:ty { $($tag:literal => $variant:ident $(($inner:ident))? $({ $($field:ident),* })?),* $(,)? }) => {
+        impl $crate::Variant for $name {
+            fn variant(&self) -> &'static str {
+                match self {
+                    $(Self::$variant { .. } => stringify!($variant),)*
+                }
+            }
+        }
+
         impl $crate::Wire for $name {
             fn encode(&self, out: &mut Vec<u8>) {
                 match self {
@@ -92,6 +100,11 @@ macro_rules! wire_enum {
             }
         }
     };
+}
+
+/// Every [`wire_enum!`] can name its variants, for counts of what is on air.
+pub trait Variant {
+    fn variant(&self) -> &'static str;
 }
 
 impl Wire for u8 {

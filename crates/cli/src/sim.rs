@@ -45,6 +45,12 @@ pub struct Args {
     /// Also write footprint.csv: the memory, disk and air that the nodes of each role use, every ten seconds
     #[arg(long, requires = "workload")]
     footprint: bool,
+    /// Also write kinds.csv: the airtime that each kind of record takes
+    #[arg(long, requires = "workload")]
+    kinds: bool,
+    /// Limit the datagrams that the whole mesh receives in a second, as overloaded machines do: 30000,3000@60,30000@70
+    #[arg(long, value_name = "RATE[@FROM_S],...", value_delimiter = ',', value_parser = limit, requires = "workload")]
+    datagram_limit: Vec<Limit>,
     /// Search small random meshes for broken promises
     #[arg(long, group = "mode")]
     explore: bool,
@@ -70,6 +76,18 @@ struct SearchArgs {
     first_seed: u64,
 }
 
+#[derive(Clone, Copy)]
+struct Limit {
+    datagrams_per_s: f64,
+    from_s: f64,
+}
+
+fn limit(text: &str) -> anyhow::Result<Limit> {
+    let (rate, from) = text.split_once('@').unwrap_or((text, "0"));
+    let (rate, from): (NonZero<u32>, u32) = (rate.parse()?, from.parse()?);
+    Ok(Limit { datagrams_per_s: rate.get().into(), from_s: from.into() })
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     embermesh_heap::switch(if args.footprint { Mode::Metered } else { Mode::Fast });
     embermesh_trust::remember_signatures(REMEMBERED_SIGNATURES);
@@ -91,14 +109,30 @@ fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
     let (began, duration_s) = (Instant::now(), script.workload.duration_s);
     let mut progress = Progress::default();
     let mut footprint = args.footprint.then(|| Footprint::create(out)).transpose()?;
-    let mut mesh = Mesh::new(Arc::clone(&script), Options { tuning: args.tuning.into(), ..Options::default() })?;
+    let options = Options { tuning: args.tuning.into(), counts_kinds: args.kinds, ..Options::default() };
+    let mut mesh = Mesh::new(Arc::clone(&script), options)?;
+    let mut limits = args.datagram_limit.clone();
+    limits.sort_by(|one, other| other.from_s.total_cmp(&one.from_s));
     for stride in 1..=(duration_s / STRIDE_S).ceil() as u64 {
-        mesh.run_until(duration_s.min(stride as f64 * STRIDE_S))?;
+        let until_s = duration_s.min(stride as f64 * STRIDE_S);
+        while let Some(limit) = limits.pop_if(|limit| limit.from_s < until_s) {
+            mesh.run_until(limit.from_s)?;
+            mesh.airspace().set_limit(Some(limit.datagrams_per_s));
+        }
+        mesh.run_until(until_s)?;
         footprint.iter_mut().try_for_each(|footprint| mesh.measure(footprint))?;
         progress.show_run(mesh.now_s(), duration_s, mesh.log().accepted_count(), mesh.log().delivered_count());
     }
     drop(progress);
-    eprintln!("Simulated {} events in {:.1} s.", mesh.events(), began.elapsed().as_secs_f64());
+    eprintln!(
+        "Simulated {} events in {:.1} s. Digest: {:016x}",
+        mesh.events(),
+        began.elapsed().as_secs_f64(),
+        mesh.digest()
+    );
+    if args.kinds {
+        mesh.spending().save(&script.workload.radios, out)?;
+    }
 
     let (record, inside) = mesh.finish()?;
     let summary = Summary::new(&script, &record, Some(&inside));
@@ -127,6 +161,7 @@ fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
         println!("    the first seeds: {:?}", failures.lowest);
     }
     println!("{} of {} seeds failed, in {:.0} s.", found.failed, found.tried, began.elapsed().as_secs_f64());
+    eprintln!("Digest: {:016x}", found.digest);
     if found.failed > 0 {
         println!("To see one: embermesh sim --replay SEED --shrink");
     }
@@ -159,7 +194,7 @@ fn replay(case: Case, out: Option<&Path>, log_nodes: Vec<u32>) -> anyhow::Result
         workload.save(&out.join("workload"))?;
     }
     log_in_virtual_time(log_nodes)?;
-    let Trial { script, record, summary } = case.play()?;
+    let Trial { script, record, summary, .. } = case.play()?;
     if let Some(out) = out {
         save(&script, &record, &summary, out)?;
     }

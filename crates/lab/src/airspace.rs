@@ -8,6 +8,7 @@ use embermesh_radio::{Air, Contact, Mischief, Profile, RadioId, TooLarge, Usage}
 use embermesh_workload::{self as workload, Workload};
 use rustc_hash::FxHashMap;
 
+use crate::bottleneck::Bottleneck;
 use crate::{AirRow, after};
 
 /// A `channel` is an index into [`Workload::radios`]. Times count from the start of the run's clock.
@@ -16,6 +17,7 @@ pub struct Airspace {
     radios: Arc<FxHashMap<(NodeId, usize), RadioId>>,
     owners: Arc<[(NodeId, usize)]>,
     least_delay: Duration,
+    bottleneck: Bottleneck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +41,13 @@ impl Airspace {
         let least_delay = workload.radios.iter().map(|radio| profile(radio).delay).min().unwrap_or_default();
         // The hosts' clock counts whole microseconds.
         let least_delay = Duration::from_micros(least_delay.as_micros() as u64);
-        let mut airspace = Self { air, radios: Arc::new(radios), owners: owners.into(), least_delay };
+        let mut airspace = Self {
+            air,
+            radios: Arc::new(radios),
+            owners: owners.into(),
+            least_delay,
+            bottleneck: Bottleneck::default(),
+        };
         workload.contacts.iter().for_each(|contact| airspace.add_contact(contact, false));
         airspace
     }
@@ -64,6 +72,16 @@ impl Airspace {
         self.air.set_mischief(mischief);
     }
 
+    /// Limits the datagrams that the whole mesh can receive in a second. The rest wait, for 2 s at most.
+    pub fn set_limit(&mut self, datagrams_per_s: Option<f64>) {
+        self.bottleneck.set_limit(datagrams_per_s);
+    }
+
+    /// Whether radios out of each other's earshot are independent, so that the air can be split.
+    pub(crate) fn is_divisible(&self) -> bool {
+        !self.bottleneck.is_in_use()
+    }
+
     pub fn has_radio(&self, node: NodeId, channel: usize) -> bool {
         self.radios.contains_key(&(node, channel))
     }
@@ -82,12 +100,18 @@ impl Airspace {
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        self.air.poll_deadline()
+        self.air.poll_deadline().into_iter().chain(self.bottleneck.deadline()).min()
     }
 
     /// The next datagram that has arrived by `now`. Its bytes replace `datagram`.
     pub fn poll_landing(&mut self, now: Instant, datagram: &mut Vec<u8>) -> Option<Landing> {
-        self.poll_landing_ahead(now, Duration::ZERO, datagram)
+        while let Some(landing) = self.poll_landing_ahead(now, Duration::ZERO, datagram) {
+            if !self.bottleneck.is_in_use() {
+                return Some(landing);
+            }
+            self.bottleneck.push(landing, datagram);
+        }
+        self.bottleneck.poll(now, datagram)
     }
 
     /// Nothing lands sooner than this after it was sent.
@@ -122,7 +146,13 @@ impl Airspace {
         let parts = self.air.split(until, parts, |radio| part_of(self.owners[radio.index()].0));
         parts
             .into_iter()
-            .map(|air| Self { air, radios: Arc::clone(&self.radios), owners: Arc::clone(&self.owners), ..*self })
+            .map(|air| Self {
+                air,
+                radios: Arc::clone(&self.radios),
+                owners: Arc::clone(&self.owners),
+                bottleneck: Bottleneck::default(),
+                ..*self
+            })
             .collect()
     }
 

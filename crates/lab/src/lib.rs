@@ -6,6 +6,7 @@
 
 mod airspace;
 mod application;
+mod bottleneck;
 pub mod check;
 pub mod explore;
 pub mod faults;

@@ -48,3 +48,4 @@ pub use embermesh_link::{RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 pub use node::Node;
 pub use recover::{OpenError, holdings_on};
+pub use wire::RecordKind;

@@ -12,12 +12,14 @@ use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
 use crate::recover::{self, OpenError};
 use crate::status::{Counters, Holding, Status};
+use crate::wire::{RecordKind, Tap};
 
 /// After any `handle_` call, drain [`Node::poll_reply`], [`Node::poll_transmit`] and [`Node::poll_commit`] in that
 /// order, then call [`Node::handle_timeout`] at [`Node::poll_deadline`]. Time must never run backward.
 pub struct Node {
     link: Link,
     pub(crate) core: Core,
+    tapped: Option<Vec<(RecordKind, usize)>>,
 }
 
 impl Node {
@@ -30,7 +32,7 @@ impl Node {
     pub fn open(config: Config, store: Box<dyn Store>, now: Now, seed: [u8; 32]) -> Result<Self, OpenError> {
         let link_seed = blake3::derive_key("embermesh 1 link seed", &seed);
         let link = Link::new(config.credentials.clone(), &config.radios, now.mono, link_seed);
-        let mut node = Self { link, core: Core::open(config, store, now, &seed)? };
+        let mut node = Self { link, core: Core::open(config, store, now, &seed)?, tapped: None };
         node.settle();
         Ok(node)
     }
@@ -73,11 +75,19 @@ impl Node {
     pub fn poll_transmit(&mut self, now: Now, out: &mut Vec<u8>) -> Option<Transmit> {
         self.core.clock.tick(now);
         loop {
-            let transmit = self.link.poll_transmit(now.mono, &mut self.core, out);
+            let transmit = match &mut self.tapped {
+                Some(seen) => self.link.poll_transmit(now.mono, &mut Tap { source: &mut self.core, seen }, out),
+                None => self.link.poll_transmit(now.mono, &mut self.core, out),
+            };
             if !self.settle() || transmit.is_some() {
                 return transmit;
             }
         }
+    }
+
+    /// The kind and length of each record that has gone to the link since the last call. The first call starts the list.
+    pub fn take_records_sent(&mut self) -> impl Iterator<Item = (RecordKind, usize)> {
+        self.tapped.get_or_insert_default().drain(..)
     }
 
     /// Run the commit off this thread, and give its result to [`Node::handle_committed`].

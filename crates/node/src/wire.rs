@@ -1,5 +1,6 @@
 //! The records that neighbours exchange over a link's lanes.
 
+mod kind;
 mod run;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use crate::clock::Testimony;
 use crate::relay::{Card, Parcel, Probe, Wish};
 use crate::tally::Tally;
 
+pub use kind::{RecordKind, Tap};
 pub use run::{RunReader, RunWriter};
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.

@@ -59,6 +59,8 @@ pub struct Trial {
     pub script: Script,
     pub record: Record,
     pub summary: Summary,
+    /// See [`Mesh::digest`].
+    pub digest: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,12 +73,17 @@ pub struct Symptom {
 impl Case {
     /// Empty if the case passes. A panic in a node is a symptom.
     pub fn symptoms(&self) -> Vec<Symptom> {
+        self.symptoms_and_digest().0
+    }
+
+    pub(super) fn symptoms_and_digest(&self) -> (Vec<Symptom>, u64) {
         let stuck = match catch_unwind(AssertUnwindSafe(|| self.play())) {
             Ok(Ok(trial)) => {
-                let broken = trial.summary.broken();
-                return broken
-                    .map(|one| Symptom { name: one.what.to_owned(), detail: one.examples[0].clone() })
-                    .collect();
+                let symptoms = trial
+                    .summary
+                    .broken()
+                    .map(|one| Symptom { name: one.what.to_owned(), detail: one.examples[0].clone() });
+                return (symptoms.collect(), trial.digest);
             }
             Ok(Err(stuck)) => stuck,
             Err(panic) => {
@@ -84,7 +91,7 @@ impl Case {
                 Spotlight::stuck(format!("panicked: {}", text.unwrap_or_default()))
             }
         };
-        vec![Symptom { name: stuck.cause.replace(|c: char| c.is_ascii_digit(), ""), detail: stuck.to_string() }]
+        (vec![Symptom { name: stuck.cause.replace(|c: char| c.is_ascii_digit(), ""), detail: stuck.to_string() }], 0)
     }
 
     pub fn play(&self) -> Result<Trial, Stuck> {
@@ -100,14 +107,14 @@ impl Case {
         let crash = |&Spotlight { node, t_s }| Fault { at_s: t_s, node, kind: FaultKind::Kill, for_s: 0.0, value: 0.0 };
         let mut as_played = self.workload.clone();
         as_played.faults.extend(mesh.reopenings().iter().map(crash));
-        let script = Script::new(as_played);
+        let (script, digest) = (Script::new(as_played), mesh.digest());
         let (record, mut inside) = mesh.finish()?;
         self.check_outcomes(&script, &record, &mut findings);
         inside.findings.0.extend(findings.0);
 
         let mut summary = Summary::new(&script, &record, Some(&inside));
         summary.verdicts.retain(|verdict| self.timely || verdict.promise != Promise::Prompt);
-        Ok(Trial { script, record, summary })
+        Ok(Trial { script, record, summary, digest })
     }
 
     /// Roughly how much there is to read when it fails.

@@ -48,7 +48,7 @@ impl Case {
         let call_time = Duration::from_micros(draw.pick(&[100, 100, 20_000, 300_000]));
         let timely =
             draw.heal() && commit_time.max(call_time).as_millis() < 100 && mischief.most_lateness.as_secs() < 5;
-        let options = Options { tuning, commit_time, call_time };
+        let options = Options { tuning, commit_time, call_time, ..Options::default() };
         if !orders.is_empty() {
             twists.retain(|(_, twist)| matches!(twist, Twist::FailWrite(_) | Twist::FailSync(_)));
             draw.workload.traffic.iter_mut().for_each(|row| row.count = 0);

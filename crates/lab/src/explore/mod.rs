@@ -30,6 +30,8 @@ pub struct Search {
     /// Those that were added to the seeds asked for.
     pub drills: u64,
     pub failed: u64,
+    /// The sum of the cases' digests.
+    pub digest: u64,
     /// By the symptom's name.
     pub failures: BTreeMap<String, Failures>,
 }
@@ -57,14 +59,16 @@ pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search))
             // Nobody listens once the search has given up.
             _ = report.send(Report::Began(seed));
             let case = Case::from_seed(seed, tuning);
-            _ = report.send(Report::Ended { seed, size: case.size(), symptoms: case.symptoms() });
+            let (symptoms, digest) = case.symptoms_and_digest();
+            _ = report.send(Report::Ended { seed, size: case.size(), symptoms, digest });
         });
     });
     let (mut search, mut running) = (Search::default(), BTreeSet::new());
     while let Ok(report) = reports.recv_timeout(PATIENCE) {
         match report {
             Report::Began(seed) => _ = running.insert(seed),
-            Report::Ended { seed, size, symptoms } => {
+            Report::Ended { seed, size, symptoms, digest } => {
+                search.digest = search.digest.wrapping_add(digest);
                 running.remove(&seed);
                 *(if asked.contains(&seed) { &mut search.tried } else { &mut search.drills }) += 1;
                 search.note(seed, size, symptoms);
@@ -82,7 +86,7 @@ pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search))
 
 enum Report {
     Began(u64),
-    Ended { seed: u64, size: usize, symptoms: Vec<Symptom> },
+    Ended { seed: u64, size: usize, symptoms: Vec<Symptom>, digest: u64 },
 }
 
 impl Search {

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::datagrams::Datagrams;
 use super::host::{Host, World};
 use super::timers::Timers;
-use super::{SPOTLIGHT, Spotlight, Stuck};
+use super::{SPOTLIGHT, Spending, Spotlight, Stuck};
 use crate::{Airspace, Landing};
 
 pub struct Crew {
@@ -83,6 +83,7 @@ impl Crew {
                 outgoing: Vec::new(),
                 sent: Datagrams::default(),
                 reopenings: Vec::new(),
+                spending: Spending::default(),
                 ..*whole
             };
             Self::new(world, hosts)
@@ -97,6 +98,7 @@ impl Crew {
             self.world.log.merge(world.log);
             self.world.direct_replies.extend(world.direct_replies);
             self.world.reopenings.extend(world.reopenings);
+            self.world.spending.merge(world.spending);
             self.events += events;
             groups.push(hosts.into_iter());
         }

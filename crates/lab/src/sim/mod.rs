@@ -11,6 +11,7 @@ mod inspector;
 mod island;
 mod lockstep;
 mod mesh;
+mod spending;
 mod timers;
 
 use std::cell::Cell;
@@ -22,6 +23,7 @@ use embermesh_node::Tuning;
 pub use self::footprint::Footprint;
 pub use self::harness::Harness;
 pub use self::mesh::Mesh;
+pub use self::spending::Spending;
 
 /// The least step of the clock.
 const TICK: Duration = Duration::from_micros(1);
@@ -33,11 +35,18 @@ pub struct Options {
     pub commit_time: Duration,
     /// From a reply to the application's next request.
     pub call_time: Duration,
+    /// Whether to keep the [`Spending`], which takes time.
+    pub counts_kinds: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { tuning: Tuning::default(), commit_time: Duration::from_millis(1), call_time: Duration::from_micros(100) }
+        Self {
+            tuning: Tuning::default(),
+            commit_time: Duration::from_millis(1),
+            call_time: Duration::from_micros(100),
+            counts_kinds: false,
+        }
     }
 }
 

@@ -26,6 +26,8 @@ pub struct DiskStats {
     pub syncs: u64,
     /// The largest `size_bytes` there has been, even within a commit.
     pub peak_size_bytes: u64,
+    /// A checksum of every write's place and bytes, in order.
+    pub digest: u64,
 }
 
 /// A handle to a simulated disk. Clones share the disk; `snapshot` makes another.
@@ -218,6 +220,10 @@ impl Disk for SimDisk {
         let length = bytes.len() as u64;
         state.grow(state.files.length(file)?, offset + length)?;
         state.stats.writes += 1;
+        let mut digest = crc64fast::Digest::new();
+        [state.stats.digest, file, offset].iter().for_each(|word| digest.write(&word.to_le_bytes()));
+        digest.write(bytes);
+        state.stats.digest = digest.sum64();
         state.stats.bytes_written += length;
         state.unsynced.note(Change::before_write(&state.files, file, offset, length)?);
         state.files.write(file, offset, bytes)?;
