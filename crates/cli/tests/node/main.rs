@@ -12,3 +12,4 @@ mod post;
 mod rig;
 mod settings;
 mod shell;
+mod upgrade;

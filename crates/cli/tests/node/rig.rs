@@ -27,9 +27,14 @@ pub struct Rig {
 impl Rig {
     /// Enrols the roles as nodes 1, 2, 3 and so on.
     pub fn new(roles: &[Role]) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let rig = Self::empty();
         let members: Vec<_> = (1..).zip(roles).map(|(node, &role)| Member::new(NodeId(node), role)).collect();
-        Fleet::create(folder.path()).unwrap().enrol(&members).unwrap();
+        Fleet::create(rig.root()).unwrap().enrol(&members).unwrap();
+        rig
+    }
+
+    pub fn empty() -> Self {
+        let folder = tempfile::tempdir().unwrap();
         Self { folder, network: rand::random_range(1..255), port: rand::random_range(10_000..30_000) }
     }
 

@@ -5,3 +5,4 @@ mod parsers;
 mod rig;
 mod sessions;
 mod settings;
+mod upgrade;

@@ -1,0 +1,109 @@
+//! Everything that release 0.2.0 stored opens whole. fixtures/README.md says what is in it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+use serde_json::Value;
+
+use crate::rig::{Rig, Running, eventually};
+use crate::shell::{json, run};
+
+const NODES: [u32; 5] = [1, 2, 3, 4, 5];
+
+fn unpack(release: &str) -> Rig {
+    let rig = Rig::empty();
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../fixtures/{release}.tar.gz"));
+    assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(rig.root()).status().unwrap().success());
+    rig
+}
+
+/// The fleet of the fixture, running a minute after it was written.
+struct Upgraded {
+    nodes: Vec<Running>,
+    rig: Rig,
+}
+
+impl Upgraded {
+    async fn start() -> Self {
+        let rig = unpack("0.2.0");
+        let written_at: i64 = fs::read_to_string(rig.root().join("written-at")).unwrap().trim().parse().unwrap();
+        let offset_s = written_at + 60 - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+        fs::write(rig.root().join("offset"), offset_s.to_string()).unwrap();
+        let mut nodes = Vec::new();
+        for node in NODES {
+            let peers: Vec<u32> = NODES.into_iter().filter(|&peer| peer != node).collect();
+            let post = if node == 1 { "[post]" } else { "" };
+            let more = format!("[faults]\nclock_offset_file = \"../../offset\"\n{post}");
+            nodes.push(rig.start(node, &(rig.radio(node, 10_000_000, &peers) + &more)).await);
+        }
+        Self { nodes, rig }
+    }
+
+    fn at(&self, node: u32) -> PathBuf {
+        self.rig.path(node, "")
+    }
+
+    fn id(&self, name: &str) -> String {
+        let ids = fs::read_to_string(self.rig.root().join("ids")).unwrap();
+        ids.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')).unwrap().to_owned()
+    }
+
+    /// Goes on from a saved position until `count` items have come, and returns those and any that follow at once.
+    async fn read(&self, node: u32, command: &str, count: usize) -> Vec<Value> {
+        let (log, save) = if command == "recv" { ("inbox", " --save .") } else { ("reports", "") };
+        let line = format!("{command} --json --wait 1s --position ../../positions/{node}.{log}{save}");
+        let mut items = Vec::new();
+        eventually(async || {
+            let before = items.len();
+            items.extend(run(&self.at(node), &line).lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+            before >= count && before == items.len()
+        })
+        .await;
+        items
+    }
+
+    async fn receive(&self, node: u32, count: usize) -> Vec<String> {
+        let saved = |entry: &Value| fs::read_to_string(self.at(node).join(entry["id"].as_str().unwrap()));
+        let body = |entry: &Value| saved(entry).unwrap_or_else(|_| entry.to_string());
+        self.read(node, "recv", count).await.iter().map(body).collect()
+    }
+
+    async fn outcomes(&self, node: u32, count: usize) -> Vec<(String, String)> {
+        let text = |value: &Value| value.as_str().unwrap().to_owned();
+        self.read(node, "reports", count).await.iter().map(|one| (text(&one["id"]), text(&one["outcome"]))).collect()
+    }
+}
+
+#[tokio::test]
+async fn all_that_was_accepted_before_the_upgrade_is_delivered_after_it_once_and_in_order() {
+    let fleet = Upgraded::start().await;
+    let retry = "send --to 1 --lifetime 30d --receipt --key waiting-1 waiting-1";
+    assert_eq!(json(&fleet.at(3), retry)["id"], fleet.id("waiting-1"));
+    assert_eq!(run(&fleet.at(4), &format!("doubt show {}", fleet.id("doubted"))), "doubted");
+
+    assert_eq!(fleet.receive(4, 5).await, ["task-2", "task-3", "task-4", "task-5", "task-6"]);
+    run(&fleet.at(4), &format!("doubt settle --lacks {}", fleet.id("doubted")));
+    assert_eq!(fleet.receive(4, 1).await, ["doubted"]);
+    assert_eq!(fleet.receive(3, 1).await, ["carried-3"]);
+    assert_eq!(fleet.receive(5, 0).await, [""; 0]);
+    let mut at_post = fleet.receive(1, 8).await;
+    at_post.sort();
+    let file = &"a line of the file\n".repeat(6000)[..100_000];
+    assert_eq!(at_post, [file, file, "carried-1", "carried-2", "unread-1", "unread-2", "waiting-1", "waiting-2"]);
+
+    let delivered = |name| (fleet.id(name), "delivered".to_owned());
+    let (at_post, at_sensor) = (fleet.outcomes(1, 5).await, fleet.outcomes(3, 3).await);
+    assert_eq!(at_post[0], (fleet.id("task-1"), "finished".into()));
+    assert!(["task-2", "task-4", "task-6"].iter().all(|name| at_post.contains(&delivered(name))));
+    assert!(["unread-1", "waiting-1", "doubted"].iter().all(|name| at_sensor.contains(&delivered(name))));
+    assert!(!at_sensor.contains(&delivered("read-1")), "its saved position is past that");
+
+    assert_eq!(json(&fleet.at(1), "group state order-1")["state"], "delivered");
+    let post = &fleet.nodes[0].client;
+    let north: Value = post.json("GET", "/v1/post/groups/north", None::<&()>).await.unwrap();
+    assert_eq!(north["members"], serde_json::json!([3, 5]));
+    let tasks: Value = post.json("GET", "/v1/post/tasks?state=delivered", None::<&()>).await.unwrap();
+    assert!(tasks["tasks"].as_array().unwrap().iter().any(|task| task["id"] == fleet.id("task-2")));
+}

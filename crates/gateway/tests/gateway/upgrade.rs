@@ -1,0 +1,31 @@
+//! The spool that release 0.2.0 wrote opens whole. fixtures/README.md says what is in it.
+
+use std::fs;
+use std::process::Command;
+use std::sync::Arc;
+
+use embermesh_bundle::{Instant, NodeId, Now};
+use embermesh_gateway::agent::{Agent, Transferred};
+use embermesh_gateway::bp::Bundle;
+use embermesh_store::{FolderDisk, LogStore};
+
+use crate::rig::{load, settings_text};
+
+#[test]
+fn what_was_in_the_spool_before_the_upgrade_is_sent_after_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.2.0.tar.gz");
+    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&folder).status().unwrap().success());
+    let written_at: i64 = fs::read_to_string(folder.path().join("written-at")).unwrap().trim().parse().unwrap();
+    let settings = Arc::new(load(&settings_text("", "", ""), &[]).unwrap());
+    let store = LogStore::open(FolderDisk::open(folder.path().join("spool")).unwrap(), settings.spool_bytes).unwrap();
+    let now = Now { mono: Instant::ZERO, wall_ms: (written_at + 60) * 1000 };
+    let mut agent = Agent::open(settings, NodeId(5), Box::new(store), now, 0);
+    let mut sent = Vec::new();
+    while let Some(outgoing) = agent.next_for_peer(0, usize::MAX) {
+        sent.extend(outgoing.transfers.iter().map(|bytes| Bundle::decode(bytes).unwrap().payload.data.to_vec()));
+        agent.transferred(0, outgoing.ticket, Transferred::Acknowledged);
+    }
+    sent.sort();
+    assert_eq!(sent, [b"export-1", b"export-2"]);
+}
