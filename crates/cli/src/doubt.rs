@@ -121,7 +121,7 @@ fn read_record(path: &Path) -> Result<HashMap<MessageId, Served>> {
 /// An id, or a line that `embermesh recv` printed, as text or as JSON.
 fn read_line(line: &str) -> Result<(MessageId, Served)> {
     let (id, was_skipped) = if line.starts_with('{') {
-        let Entry { id, kind, .. } = serde_json::from_str(line)?;
+        let Entry { item: embermesh_client::json::Item { id, kind, .. }, .. } = serde_json::from_str(line)?;
         (id, matches!(kind, EntryKind::Skipped))
     } else {
         let mut words = line.split_whitespace();

@@ -1,5 +1,6 @@
 //! The `embermesh` command. Each subcommand is one file, with its `Args` and its `run`.
 
+mod bookmark;
 mod cancel;
 mod check;
 mod compile;

@@ -1,18 +1,16 @@
-//! Reads the inbox or the reports, and acknowledges only what has been handled.
+//! Reads the inbox or the reports: as their owner, who acknowledges only what has been handled, or as a watcher.
 
-use std::fs;
-use std::io::ErrorKind;
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use embermesh_client::Error;
+use anyhow::{Context, Result, bail};
 use embermesh_client::json::limits::DEFAULT_PAGE_ENTRIES;
-use embermesh_node::api::{Page, Position, Read};
-use embermesh_trust::Draft;
+use embermesh_client::{Client, Error};
+use embermesh_node::api::{self, Claim, Page, Position, Read, Refusal, Vantage, View, Watch, reader_called};
 
-/// The mode of the files that a reader writes.
-pub const PRIVATE: u32 = 0o600;
+use crate::bookmark::Bookmark;
+
 const FOLLOW_WAIT: Duration = Duration::from_secs(30);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
@@ -27,70 +25,151 @@ pub struct Reader {
     /// Stop after this many. Until then, each has the whole of --wait to come
     #[arg(long, short = 'n', value_name = "N")]
     count: Option<usize>,
-    /// Keep the position in this file. Only then can the node tell that it was restored from an old disk
+    /// Read as the application that keeps its position in this file [default: a file under ~/.local/state/embermesh]
     #[arg(long, value_name = "PATH")]
     position: Option<PathBuf>,
+    /// Read as the application of this name [default: the path of the position's file]
+    #[arg(long, value_name = "NAME", requires = "position")]
+    reader: Option<String>,
+    /// Only look, and acknowledge nothing
+    #[arg(long, conflicts_with_all = ["reader", "take_over"])]
+    watch: bool,
+    /// Become the owner, whoever is now
+    #[arg(long)]
+    take_over: bool,
+}
+
+/// What a command does with the items of one log.
+pub trait Feed {
+    /// As in the name of the usual bookmark.
+    const LOG: &str;
+    type Item;
+    type Seen;
+
+    async fn read(&self, client: &Client, read: Read) -> Result<Page<Self::Item>, Error>;
+    async fn watch(&self, client: &Client, watch: Watch) -> Result<View<Self::Seen>, Error>;
+    /// The item is acknowledged if this succeeds.
+    async fn take(&self, client: &Client, bookmark: &Bookmark, item: Self::Item, next: Position) -> Result<()>;
+    async fn show(&self, client: &Client, seen: Self::Seen, next: Vantage) -> Result<()>;
 }
 
 impl Reader {
-    pub async fn each<T>(
-        &self,
-        read: impl AsyncFn(Read) -> Result<Page<T>, Error>,
-        mut handle: impl AsyncFnMut(T, Position) -> Result<()>,
-    ) -> Result<()> {
-        let mut from = self.load_position()?;
+    pub async fn each<F: Feed>(&self, client: &Client, feed: &F) -> Result<()> {
+        let bookmark = match &self.position {
+            Some(path) => Bookmark::at(path)?,
+            None => Bookmark::usual(&self.patiently(async || client.status().await).await?, F::LOG)?,
+        };
         let mut left = self.count.unwrap_or(usize::MAX);
+        if !self.watch {
+            let owner = self.own(client, feed, &bookmark, &mut left).await?;
+            let Some(owner) = owner else { return Ok(()) };
+            // What names its own position is an application, and would act on what another is acting on.
+            if self.position.is_some() || self.take_over {
+                bail!("{owner} owns the {}; use --watch to look, or stop it and use --take-over", F::LOG);
+            }
+            eprintln!("{owner} owns the {}, so this only watches; --take-over makes it the owner", F::LOG);
+        }
+        self.look(client, feed, &bookmark.beside("watch"), &mut left).await
+    }
+
+    /// Returns who the owner is, if it turns out to be another.
+    async fn own<F: Feed>(
+        &self,
+        client: &Client,
+        feed: &F,
+        bookmark: &Bookmark,
+        left: &mut usize,
+    ) -> Result<Option<String>> {
+        let Some(_lock) = bookmark.lock()? else { return Ok(Some("another running command".into())) };
+        let name = self.reader.clone().unwrap_or_else(|| bookmark.reader_name());
+        let reader = |claim| client.reading_as(api::Reader { name: name.clone(), claim });
+        let from = bookmark.load()?;
+        if self.take_over {
+            let (usurper, read) = (reader(Claim::TakeOver), Read { from, max_entries: 0, wait: Duration::ZERO });
+            self.patiently(async || feed.read(&usurper, read).await).await?;
+        }
+        let client = reader(if self.position.is_some() { Claim::Own } else { Claim::StandIn });
+        let read = async |from, max_entries, wait| {
+            feed.read(&client, Read { from, max_entries, wait }).await.map(|page| (page.items, page.next))
+        };
+        let take = async |item, next| feed.take(&client, bookmark, item, next).await;
+        let outcome = self.pages(bookmark, from, left, read, take).await;
+        match outcome.as_ref().err().and_then(|failure| failure.downcast_ref()) {
+            Some(Error::Refused(Refusal::NotOwner { owner })) => Ok(Some(reader_called(owner))),
+            _ => outcome.map(|()| None),
+        }
+    }
+
+    async fn look<F: Feed>(&self, client: &Client, feed: &F, bookmark: &Bookmark, left: &mut usize) -> Result<()> {
+        let watch = async |from, max_entries, wait| {
+            let view = feed.watch(client, Watch { from, max_entries, wait }).await?;
+            if view.has_lost_track {
+                eprintln!("the node's disk is not the one that this last watched, so some may have been missed");
+            } else if view.missed > 0 {
+                eprintln!("missed {}, which the node no longer keeps", view.missed);
+            }
+            Ok((view.items, view.next))
+        };
+        let show = async |seen, next| feed.show(client, seen, next).await;
+        self.pages(bookmark, bookmark.load()?, left, watch, show).await
+    }
+
+    /// A position is saved before it is presented, because presenting it is the acknowledgement.
+    async fn pages<T, P: Copy + PartialEq + Display>(
+        &self,
+        bookmark: &Bookmark,
+        mut from: Option<P>,
+        left: &mut usize,
+        read: impl AsyncFn(Option<P>, usize, Duration) -> Result<(Vec<(T, P)>, P), Error>,
+        handle: impl AsyncFn(T, P) -> Result<()>,
+    ) -> Result<()> {
         let mut wait = if self.follow { FOLLOW_WAIT } else { *self.wait };
         // A node that has just started may answer its first read at once, so the wait begins with the second.
         let mut has_looked = false;
         loop {
-            let max_entries = left.min(DEFAULT_PAGE_ENTRIES);
-            let page =
-                match read(Read { from, max_entries, wait: if has_looked { wait } else { Duration::ZERO } }).await {
-                    Err(error) if self.follow && error.is_temporary() => {
-                        eprintln!("{error}; trying again");
-                        tokio::time::sleep(RETRY_EVERY).await;
-                        continue;
-                    }
-                    page => page?,
-                };
-            let has_yet_to_wait = !std::mem::replace(&mut has_looked, true) && !wait.is_zero();
-            if page.items.is_empty() {
-                self.save_position(from.insert(page.next))?;
-                if (self.follow || has_yet_to_wait) && left > 0 { continue } else { return Ok(()) }
+            let (most, waited) = ((*left).min(DEFAULT_PAGE_ENTRIES), if has_looked { wait } else { Duration::ZERO });
+            let (items, next) = self.patiently(async || read(from, most, waited).await).await?;
+            let (saved, is_empty, mut outcome) = (from, items.is_empty(), Ok(()));
+            for (item, next) in items {
+                outcome = handle(item, next).await;
+                if outcome.is_err() {
+                    break;
+                }
+                (from, *left) = (Some(next), *left - 1);
             }
-            left -= page.items.len();
-            for (item, next) in page.items {
-                if let Err(failure) = handle(item, next).await {
-                    from.iter().try_for_each(|handled| self.save_position(handled))?;
-                    read(Read { from, max_entries: 0, wait: Duration::ZERO }).await?;
+            from = if outcome.is_ok() { Some(next) } else { from };
+            from.filter(|_| from != saved).map_or(Ok(()), |position| bookmark.save(&position))?;
+            if let Err(failure) = outcome {
+                // A body can fail to come because the node restarted, or found it damaged. The next page tells.
+                let is_passing =
+                    |error: &Error| error.is_temporary() || matches!(error, Error::Refused(Refusal::UnknownMessage));
+                if !(self.follow && failure.downcast_ref().is_some_and(is_passing)) {
+                    read(from, 0, Duration::ZERO).await.with_context(|| format!("after {failure:#}"))?;
                     return Err(failure);
                 }
-                from = Some(next);
+                eprintln!("{failure:#}; trying again");
+                tokio::time::sleep(RETRY_EVERY).await;
             }
-            self.save_position(from.insert(page.next))?;
-            if left == 0 || (!self.follow && self.count.is_none()) {
+            // The last read does not wait, which tells the node that this reader is leaving.
+            if is_empty && wait.is_zero() {
+                return Ok(());
+            }
+            let has_had_its_wait = if is_empty { has_looked } else { self.count.is_none() };
+            if *left == 0 || (!self.follow && has_had_its_wait) {
                 wait = Duration::ZERO;
             }
+            has_looked = true;
         }
     }
 
-    fn load_position(&self) -> Result<Option<Position>> {
-        let Some(path) = &self.position else { return Ok(None) };
-        let load = || {
-            // A folder that cannot be written must show now, not after messages have been printed.
-            Draft::new(path, PRIVATE)?;
-            match fs::read_to_string(path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
-                text => Ok(Some(text?.trim().parse()?)),
+    /// With `--follow`, a call is repeated while the node is away.
+    async fn patiently<T>(&self, call: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+        loop {
+            match call().await {
+                Err(error) if self.follow && error.is_temporary() => eprintln!("{error}; trying again"),
+                outcome => return outcome,
             }
-        };
-        load().with_context(|| path.display().to_string())
-    }
-
-    fn save_position(&self, position: &Position) -> Result<()> {
-        let Some(path) = &self.position else { return Ok(()) };
-        let draft = Draft::holding(path, PRIVATE, format!("{position}\n").as_bytes());
-        draft.and_then(Draft::keep).with_context(|| path.display().to_string())
+            tokio::time::sleep(RETRY_EVERY).await;
+        }
     }
 }

@@ -5,19 +5,20 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bstr::BStr;
-use embermesh_client::{Client, json};
-use embermesh_node::api::Entry;
+use embermesh_client::{Client, Error, json};
+use embermesh_node::api::{Entry, Page, Position, Read, Refusal, Sighting, Vantage, View, Watch};
 use embermesh_trust::Draft;
 use serde::Serialize;
 
-use crate::reader::{PRIVATE, Reader};
+use crate::bookmark::{Bookmark, PRIVATE};
+use crate::reader::{Feed, Reader};
 use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Write each body to a file in this folder, named by its id. Bodies over 64 KiB need it
+    /// Write each body to a file in this folder, named by its id. Otherwise those over 64 KiB go beside the position
     #[arg(long, value_name = "FOLDER")]
     save: Option<PathBuf>,
     #[command(flatten)]
@@ -27,54 +28,81 @@ pub struct Args {
 }
 
 #[derive(Serialize)]
-struct Line {
+struct Line<T> {
     #[serde(flatten)]
-    entry: json::Entry,
+    entry: T,
     #[serde(skip_serializing_if = "Option::is_none")]
     file: Option<PathBuf>,
 }
 
-pub fn run(Args { save, reader, target }: Args) -> Result<ExitCode> {
-    if let Some(folder) = &save {
+pub fn run(args: Args) -> Result<ExitCode> {
+    if let Some(folder) = &args.save {
         fs::create_dir_all(folder).with_context(|| folder.display().to_string())?;
     }
-    target.run(async |client| {
-        let show = async |entry: Entry, next| {
-            let mut line = Line { entry: (entry, next).into(), file: None };
-            match (&line.entry, &save) {
-                (json::Entry { bytes: Some(_), .. }, Some(folder)) => {
-                    line.file = Some(save_body(&client, &mut line.entry, folder).await?);
-                }
-                (json::Entry { id, bytes: Some(bytes), base64: None, .. }, None) => {
-                    bail!("{id} has {bytes} bytes, too many to print; it stays in the inbox until you use --save")
-                }
-                _ => {}
-            }
-            target.print(&line, || describe(&line))
-        };
-        reader.each(async |read| client.inbox(read).await, show).await
-    })
+    args.target.run(async |client| args.reader.each(&client, &args).await)
 }
 
-async fn save_body(client: &Client, entry: &mut json::Entry, folder: &Path) -> Result<PathBuf> {
-    let path = folder.join(entry.id.to_string());
+impl Feed for Args {
+    const LOG: &str = "inbox";
+    type Item = Entry;
+    type Seen = Sighting;
+
+    async fn read(&self, client: &Client, read: Read) -> Result<Page<Entry>, Error> {
+        client.inbox(read).await
+    }
+
+    async fn watch(&self, client: &Client, watch: Watch) -> Result<View<Sighting>, Error> {
+        client.watch_inbox(watch).await
+    }
+
+    async fn take(&self, client: &Client, bookmark: &Bookmark, entry: Entry, next: Position) -> Result<()> {
+        let mut item = json::Item::from(entry);
+        let spare = item.base64.is_none().then(|| bookmark.beside("files").path().to_owned());
+        let file = save_body(client, &mut item, self.save.as_deref().or(spare.as_deref())).await?;
+        let line = Line { entry: json::Entry { item, next }, file };
+        self.target.print(&line, || describe(&line.entry.item, line.file.as_deref()))
+    }
+
+    async fn show(&self, client: &Client, sighting: Sighting, next: Vantage) -> Result<()> {
+        let mut entry = json::SeenEntry::from((sighting, next));
+        let file = match save_body(client, &mut entry.item, self.save.as_deref()).await {
+            Err(failure) if matches!(failure.downcast_ref(), Some(Error::Refused(Refusal::UnknownMessage))) => {
+                eprintln!("missed the body of {}, which the node no longer keeps", entry.item.id);
+                None
+            }
+            file => file?,
+        };
+        let (warning, line) =
+            (if entry.in_doubt { " (in doubt: it may be a repeat)" } else { "" }, Line { entry, file });
+        self.target.print(&line, || describe(&line.entry.item, line.file.as_deref()) + warning)
+    }
+}
+
+/// Returns the file once it is on disk, if there is a body and a folder for it.
+async fn save_body(client: &Client, item: &mut json::Item, folder: Option<&Path>) -> Result<Option<PathBuf>> {
+    let Some(folder) = folder.filter(|_| item.bytes.is_some()) else { return Ok(None) };
+    let path = folder.join(item.id.to_string());
     let save = async {
+        if !folder.is_dir() {
+            fs::create_dir(folder)?;
+        }
         let draft = Draft::new(&path, PRIVATE)?;
-        match entry.base64.take() {
+        match item.base64.take() {
             Some(body) => draft.file().write_all(&body.0)?,
-            None => drop(client.download(entry.id, &mut tokio::fs::File::from_std(draft.file().try_clone()?)).await?),
+            None => drop(client.download(item.id, &mut tokio::fs::File::from_std(draft.file().try_clone()?)).await?),
         }
         anyhow::Ok(draft.keep()?)
     };
     save.await.with_context(|| path.display().to_string())?;
-    Ok(path)
+    Ok(Some(path))
 }
 
-fn describe(Line { entry, file }: &Line) -> String {
-    match (file, &entry.base64) {
-        (Some(file), _) => format!("{} saved as {}", entry.id, file.display()),
+fn describe(item: &json::Item, file: Option<&Path>) -> String {
+    match (file, &item.base64, item.bytes) {
+        (Some(file), ..) => format!("{} saved as {}", item.id, file.display()),
         // Quoted and escaped, so that no message can write to the terminal or pass for another line.
-        (None, Some(body)) => format!("{} {:?}", entry.id, BStr::new(&body.0)),
-        (None, None) => format!("{} skipped", entry.id),
+        (None, Some(body), _) => format!("{} {:?}", item.id, BStr::new(&body.0)),
+        (None, None, Some(bytes)) => format!("{} has {bytes} bytes, not saved", item.id),
+        (None, None, None) => format!("{} skipped", item.id),
     }
 }

@@ -2,9 +2,13 @@
 
 use std::process::ExitCode;
 
-use embermesh_client::json::{Outcome, Report};
+use anyhow::Result;
+use embermesh_client::json::{self, Outcome};
+use embermesh_client::{Client, Error};
+use embermesh_node::api::{Page, Position, Read, Report, Vantage, View, Watch};
 
-use crate::reader::Reader;
+use crate::bookmark::Bookmark;
+use crate::reader::{Feed, Reader};
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -15,14 +19,32 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { reader, target }: Args) -> anyhow::Result<ExitCode> {
-    target.run(async |client| {
-        let show = async |report, next| {
-            let report = Report::from((report, next));
-            target.print(&report, || format!("{} {}", report.id, describe(&report.outcome)))
-        };
-        reader.each(async |read| client.reports(read).await, show).await
-    })
+pub fn run(args: Args) -> Result<ExitCode> {
+    args.target.run(async |client| args.reader.each(&client, &args).await)
+}
+
+impl Feed for Args {
+    const LOG: &str = "reports";
+    type Item = Report;
+    type Seen = Report;
+
+    async fn read(&self, client: &Client, read: Read) -> Result<Page<Report>, Error> {
+        client.reports(read).await
+    }
+
+    async fn watch(&self, client: &Client, watch: Watch) -> Result<View<Report>, Error> {
+        client.watch_reports(watch).await
+    }
+
+    async fn take(&self, _: &Client, _: &Bookmark, report: Report, next: Position) -> Result<()> {
+        let report = json::Report::from((report, next));
+        self.target.print(&report, || format!("{} {}", report.id, describe(&report.outcome)))
+    }
+
+    async fn show(&self, _: &Client, report: Report, next: Vantage) -> Result<()> {
+        let report = json::SeenReport::from((report, next));
+        self.target.print(&report, || format!("{} {}", report.id, describe(&report.outcome)))
+    }
 }
 
 fn describe(outcome: &Outcome) -> String {
@@ -30,7 +52,7 @@ fn describe(outcome: &Outcome) -> String {
         Outcome::Delivered => "delivered".into(),
         Outcome::Overdue => "overdue: no receipt yet, and it cannot start now".into(),
         Outcome::Expired => "expired: not delivered, and never will be".into(),
-        Outcome::InDoubt => "in doubt: its destination lost a disk, and may have delivered it".into(),
+        Outcome::InDoubt => "in doubt: its destination cannot tell whether it was delivered".into(),
         Outcome::Finished(result) => format!("{}: {:?}", if result.succeeded { "done" } else { "failed" }, result.text),
     }
 }

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use embermesh_bundle::{MessageId, NodeId, Wire};
-use embermesh_node::api::{Entry, Page, Read, Refusal, Reply, Report, Request, Submission, TaskResult, Visit};
+use embermesh_node::api::{
+    Entry, Page, Read, Reader, Refusal, Reply, Report, Request, Sighting, Submission, TaskResult, View, Visit, Watch,
+};
 use embermesh_node::status::{Status, Trace};
 use embermesh_trust::Decree;
 use serde::Serialize;
@@ -15,12 +17,18 @@ use crate::{Address, Error, json};
 
 /// Clones share their connections. Calls may overlap, and each takes a connection of its own.
 #[derive(Clone)]
-pub struct Client(pub(crate) Arc<Transport>);
+pub struct Client(pub(crate) Arc<Transport>, Reader);
 
 impl Client {
     /// Does not connect until the first call, and connects again after the node restarts.
     pub fn new(address: Address) -> Self {
-        Self(Arc::new(Transport::new(address)))
+        Self(Arc::new(Transport::new(address)), Reader::default())
+    }
+
+    /// A clone that gives this name when it reads the inbox or the reports.
+    #[must_use]
+    pub fn reading_as(&self, reader: Reader) -> Self {
+        Self(Arc::clone(&self.0), reader)
     }
 
     pub fn unix(socket: impl Into<PathBuf>) -> Self {
@@ -50,12 +58,29 @@ impl Client {
 
     /// Acknowledges everything before `read.from`, and returns what follows.
     pub async fn inbox(&self, read: Read) -> Result<Page<Entry>, Error> {
-        Ok(self.0.get::<json::Inbox>("/v1/inbox", &json::ReadQuery::from(read)).await?.into())
+        Ok(self.0.get::<json::Inbox>("/v1/inbox", &json::ReadQuery::from((self.1.clone(), read))).await?.into())
     }
 
     /// Acknowledges everything before `read.from`, and returns what follows.
     pub async fn reports(&self, read: Read) -> Result<Page<Report>, Error> {
-        Ok(self.0.get::<json::Reports>("/v1/reports", &json::ReadQuery::from(read)).await?.into())
+        Ok(self.0.get::<json::Reports>("/v1/reports", &json::ReadQuery::from((self.1.clone(), read))).await?.into())
+    }
+
+    /// Returns what follows `watch.from`, and what is in doubt. It acknowledges nothing.
+    pub async fn watch_inbox(&self, watch: Watch) -> Result<View<Sighting>, Error> {
+        let query = json::WatchQuery::from(watch);
+        Ok(self.0.get::<json::View<json::SeenEntry>>("/v1/inbox/watch", &query).await?.into())
+    }
+
+    /// Returns what follows `watch.from`. It acknowledges nothing.
+    pub async fn watch_reports(&self, watch: Watch) -> Result<View<Report>, Error> {
+        let query = json::WatchQuery::from(watch);
+        Ok(self.0.get::<json::View<json::SeenReport>>("/v1/reports/watch", &query).await?.into())
+    }
+
+    /// The reader of this name owns neither log any more, so the next to read does.
+    pub async fn resign(&self, reader: String) -> Result<(), Error> {
+        self.0.ask(hyper::Method::DELETE, "/v1/owner", &json::ResignQuery { reader }).await.map(|json::Done {}| ())
     }
 
     /// Ends a message's lifetime now. Whether it had already been delivered comes as a report.
@@ -137,6 +162,11 @@ impl Client {
                 Ok(Reply::Body(bytes))
             }
             Request::ReadReports(read) => self.reports(read).await.map(Reply::Reports),
+            Request::ReadInboxAs(reader, read) => self.reading_as(reader).inbox(read).await.map(Reply::Inbox),
+            Request::ReadReportsAs(reader, read) => self.reading_as(reader).reports(read).await.map(Reply::Reports),
+            Request::WatchInbox(watch) => self.watch_inbox(watch).await.map(Reply::InboxView),
+            Request::WatchReports(watch) => self.watch_reports(watch).await.map(Reply::ReportsView),
+            Request::Resign(reader) => self.resign(reader).await.map(|()| Reply::Done),
             Request::Cancel(id) => self.cancel(id).await.map(|()| Reply::Done),
             Request::Finish { task, result } => self.finish(task, result).await.map(|()| Reply::Done),
             Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),

@@ -128,7 +128,7 @@ impl Daemon {
         let Self { credentials, mut data, mut node, mut world, server, mut services, mut stop_signals, .. } = self;
         let _socket_file = server.start(&mut services);
         let _services = tokio::spawn(log_failures(services));
-        let mut last = Status::unopened(credentials.certificate().node, credentials.certificate().role);
+        let mut last = Status::unopened(&credentials);
         loop {
             if node.is_none() {
                 node = until_stopped(&mut stop_signals, await_disk(&mut data, &mut world, last)).await;

@@ -62,6 +62,8 @@ pub struct Driver<'a> {
     node: Node,
     world: &'a mut Surroundings,
     waiting: HashMap<RequestId, oneshot::Sender<Reply>>,
+    /// Those of them that are reads. What is served counts as handed over, so the node must know who has left.
+    reads: Vec<RequestId>,
     commit: Option<JoinHandle<Committed>>,
     incoming: Box<[u8; BUFFER_BYTES]>,
     outgoing: Vec<u8>,
@@ -70,7 +72,7 @@ pub struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(node: Node, world: &'a mut Surroundings) -> Self {
         let (incoming, outgoing) = (Box::new([0; BUFFER_BYTES]), Vec::new());
-        Self { node, world, waiting: HashMap::new(), commit: None, incoming, outgoing }
+        Self { node, world, waiting: HashMap::new(), reads: Vec::new(), commit: None, incoming, outgoing }
     }
 
     /// May be cancelled at any point, and followed by [`Self::finish`].
@@ -117,7 +119,7 @@ impl<'a> Driver<'a> {
 
     /// Feeds the node all that is ready, so that one commit and one round of signals cover it.
     fn poll_inputs(&mut self, cx: &mut Context) -> Poll<Result<(), Halt>> {
-        let mut fed = false;
+        let mut fed = self.poll_hang_ups(cx);
         if let Some(Poll::Ready(done)) = self.commit.as_mut().map(|commit| Pin::new(commit).poll(cx)) {
             self.commit = None;
             self.end_commit(done)?;
@@ -129,7 +131,8 @@ impl<'a> Driver<'a> {
             })?;
         }
         while let Poll::Ready(Some(Call { request, reply })) = self.world.calls.poll_recv(cx) {
-            let id = self.request(request);
+            let (is_read, id) = (request.is_read(), self.request(request));
+            self.reads.extend(is_read.then_some(id));
             self.waiting.insert(id, reply);
             fed = true;
         }
@@ -143,6 +146,15 @@ impl<'a> Driver<'a> {
             _ => {}
         }
         if fed { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Returns whether any reader has left.
+    fn poll_hang_ups(&mut self, cx: &mut Context) -> bool {
+        self.reads.retain(|id| self.waiting.contains_key(id));
+        let has_left = |id: &mut RequestId| self.waiting.get_mut(id).is_some_and(|to| to.poll_closed(cx).is_ready());
+        let left: Vec<_> = self.reads.extract_if(.., has_left).collect();
+        left.iter().for_each(|&id| _ = self.request(Request::HangUp(id)));
+        !left.is_empty()
     }
 
     fn request(&mut self, request: Request) -> RequestId {

@@ -151,7 +151,8 @@ fn an_application_that_is_down_loses_its_replies_and_reads_again_from_where_it_w
     let (read, _) = requests(post, 0.0)[0];
     post.set_down(true);
     post.handle_reply(at(1.0), read, page(vec![Entry::Skipped(id(0))]), &mut log);
-    assert!(log.events().is_empty() && requests(post, 1.0).is_empty());
+    assert!(log.events().is_empty());
+    assert!(matches!(requests(post, 1.0)[..], [(_, Request::HangUp(_)), (_, Request::HangUp(call))] if call == read));
     post.set_down(false);
     assert!(matches!(requests(post, 2.0)[0].1, Request::ReadInbox(read) if read.from.is_none()));
 }

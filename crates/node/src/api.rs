@@ -7,7 +7,7 @@ pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
 
-pub use crate::position::Position;
+pub use crate::position::{Position, Vantage};
 use crate::status::{Status, Trace};
 
 /// The largest task, alert or submitted-in-one-call body that an inbox entry carries inline.
@@ -15,6 +15,7 @@ pub const MAX_INLINE_BYTES: u64 = 64 << 10;
 pub const MAX_MESSAGE_BYTES: u64 = 256 << 20;
 pub const MAX_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 pub const MAX_RESULT_BYTES: usize = 512;
+pub const MAX_READER_NAME_BYTES: usize = 200;
 pub const MAX_PLAN_VISITS: usize = 128;
 pub const MAX_PLAN_SPAN: Duration = Duration::from_secs(48 * 3600);
 
@@ -35,10 +36,22 @@ pub enum Request {
     AbortUpload(MessageId),
     /// Acknowledges everything before `from`, and replies `Inbox` with what follows.
     ReadInbox(Read),
-    /// Part of an unacknowledged inbox entry's body, or of one in doubt. Replies `Body`.
+    /// The same, for a reader with a name.
+    ReadInboxAs(Reader, Read),
+    /// Replies `InboxView` with what follows `from`, and acknowledges nothing.
+    WatchInbox(Watch),
+    /// Part of the body of an entry that is unacknowledged or kept for watchers, or of one in doubt. Replies `Body`.
     ReadBody { id: MessageId, offset: u64, max_bytes: usize },
     /// Acknowledges everything before `from`, and replies `Reports` with what follows.
     ReadReports(Read),
+    /// The same, for a reader with a name.
+    ReadReportsAs(Reader, Read),
+    /// Replies `ReportsView` with what follows `from`, and acknowledges nothing.
+    WatchReports(Watch),
+    /// The reader of this name owns neither log any more. Replies `Done` once that is synced.
+    Resign(String),
+    /// The caller of this read or watch has gone, so it is served nothing. Both requests get `Done`.
+    HangUp(RequestId),
     /// Ends the lifetime of a message from this node now. Replies `Done`; the outcome comes as a report.
     Cancel(MessageId),
     /// Tells a task's issuer how it went. Replies `Done` once that is synced.
@@ -59,6 +72,14 @@ pub enum Request {
     Status,
 }
 
+impl Request {
+    /// Whether its reply may wait for something to read. If its caller leaves, tell the node with [`Self::HangUp`].
+    pub fn is_read(&self) -> bool {
+        let of_the_inbox = matches!(self, Self::ReadInbox(_) | Self::ReadInboxAs(..) | Self::WatchInbox(_));
+        of_the_inbox || matches!(self, Self::ReadReports(_) | Self::ReadReportsAs(..) | Self::WatchReports(_))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Reply {
     /// One result for each submission, in order.
@@ -67,6 +88,8 @@ pub enum Reply {
     Inbox(Page<Entry>),
     Body(Vec<u8>),
     Reports(Page<Report>),
+    InboxView(View<Sighting>),
+    ReportsView(View<Report>),
     InDoubt(Vec<MessageId>),
     Trace(Trace),
     Status(Box<Status>),
@@ -118,6 +141,8 @@ pub enum Refusal {
     ToSelf,
     #[error("this node does not hold that message")]
     UnknownMessage,
+    #[error("{} owns this log; watch it, or take it over on purpose", reader_called(owner))]
+    NotOwner { owner: String },
     #[error("more bytes were sent than were announced")]
     UploadOverrun,
     #[error("the decree is not signed by this fleet's authority")]
@@ -131,7 +156,32 @@ impl Refusal {
     }
 }
 
-/// A read of the inbox or of the reports. Each has one reader: a new read ends a waiting one with an empty page.
+/// A reader's name, in words.
+pub fn reader_called(name: &str) -> String {
+    if name.is_empty() { "an application that gave no name".into() } else { format!("the reader {name:?}") }
+}
+
+/// Who reads. The inbox and the reports each have one owner, whose acknowledgement counts: the first to read.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reader {
+    /// Empty for a program that gives none.
+    pub name: String,
+    pub claim: Claim,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Claim {
+    /// Own the log, unless another application does.
+    #[default]
+    Own,
+    /// Own it, whoever does now.
+    TakeOver,
+    /// Own it only until an application comes.
+    StandIn,
+}
+
+/// A read by the owner of the inbox or of the reports. A new read ends a waiting one with an empty page.
 #[derive(Clone, Copy, Debug)]
 pub struct Read {
     /// The `next` of the last item that the application has; `None` says that it has no position.
@@ -150,11 +200,41 @@ pub struct Page<T> {
     pub next: Position,
 }
 
+/// A look at the inbox or the reports by anyone. It changes nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct Watch {
+    /// The `next` of the last item that the watcher has seen; `None` begins with the first that is unacknowledged.
+    pub from: Option<Vantage>,
+    pub max_entries: usize,
+    /// How long to wait if there is nothing yet.
+    pub wait: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct View<T> {
+    /// Each item with the vantage that follows it.
+    pub items: Vec<(T, Vantage)>,
+    /// Where to watch from next, even if there are no items.
+    pub next: Vantage,
+    /// How many items before `next` were given up before this watcher came for them.
+    pub missed: u64,
+    /// `from` is not of this disk, so the view begins with the oldest item, and nobody can count what was missed.
+    pub has_lost_track: bool,
+}
+
+/// What a watcher sees of the inbox.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sighting {
+    pub entry: Entry,
+    /// A lost disk may have delivered it, so it may be a repeat. It is shown again after each restart until settled.
+    pub in_doubt: bool,
+}
+
 /// One item of the inbox.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     Message(Delivery),
-    /// This message will never be handed over.
+    /// This message is not to be started, and will not be handed over from now on.
     Skipped(MessageId),
 }
 

@@ -12,7 +12,7 @@ use embermesh_link::Lane;
 use embermesh_routing::{Router, Scheme};
 use embermesh_store::{Committed, Failed};
 
-use crate::api::{Refusal, Reply, Request, RequestId};
+use crate::api::{Reader, Refusal, Reply, Request, RequestId};
 use crate::clock::{Clock, Stamp};
 use crate::config::Tuning;
 use crate::flow::Flow;
@@ -99,11 +99,27 @@ impl Core {
                 self.abort_upload(upload);
                 at_once(Reply::Done)
             }
-            Request::ReadInbox(read) => self.read_inbox(id, &read).map(|()| None),
+            Request::ReadInbox(read) => self.read_inbox(id, &Reader::default(), &read).map(|()| None),
+            Request::ReadInboxAs(reader, read) => self.read_inbox(id, &reader, &read).map(|()| None),
+            Request::WatchInbox(watch) => self.watch_inbox(id, &watch).map(|()| None),
             Request::ReadBody { id, offset, max_bytes } => {
                 self.read_body(id, offset, max_bytes).map(Reply::Body).map(Some)
             }
-            Request::ReadReports(read) => self.read_reports(id, &read).map(|()| None),
+            Request::ReadReports(read) => self.read_reports(id, &Reader::default(), &read).map(|()| None),
+            Request::ReadReportsAs(reader, read) => self.read_reports(id, &reader, &read).map(|()| None),
+            Request::WatchReports(watch) => self.watch_reports(id, &watch).map(|()| None),
+            Request::Resign(name) => {
+                self.inbox.log.ownership.resign(&name, &mut self.vault);
+                self.outbox.reports.ownership.resign(&name, &mut self.vault);
+                Ok(self.reply_when_synced(id, Reply::Done))
+            }
+            Request::HangUp(read) => {
+                if self.inbox.log.hang_up(read) || self.outbox.reports.hang_up(read) {
+                    self.inbox.served.settle(&mut self.vault);
+                    self.replies.push_back((read, Reply::Done));
+                }
+                at_once(Reply::Done)
+            }
             Request::Cancel(message) => self.cancel(message).map(|()| self.reply_when_synced(id, Reply::Done)),
             Request::Finish { task, result } => {
                 self.finish_task(task, result).map(|()| self.reply_when_synced(id, Reply::Done))
@@ -150,6 +166,8 @@ impl Core {
             }
         }
         self.send_custody_signals();
+        self.show_inbox();
+        self.show_reports();
         self.evict_spares(0);
         self.serve_inbox();
         self.serve_reports();
@@ -196,9 +214,11 @@ impl Core {
             self.ask_for_outcomes();
         }
         if is_due(self.outbox.reports.deadline(&self.vault)) {
+            self.show_reports();
             self.serve_reports();
         }
         if is_due(self.inbox.log.deadline(&self.vault)) {
+            self.show_inbox();
             self.serve_inbox();
         }
         if self.chores_at <= now {
@@ -206,6 +226,7 @@ impl Core {
             self.save_calendar();
             self.outbox.keys.forget_old(&self.clock, &mut self.vault);
             self.retire_ledgers();
+            self.do_watchers_chores();
             self.do_relay_chores();
         }
     }

@@ -129,7 +129,7 @@ pub struct Flow {
     /// Covers everything stored for this flow so far.
     pub written: Ticket,
     pub sweep_at: Option<Instant>,
-    /// The last sweep had to leave expired entries, because the application might have them.
+    /// The last sweep had to leave expired entries, because the inbox had not been read.
     pub has_lapsed_entries: bool,
     pub lingers_until: Option<Instant>,
     pub alarm: Option<Instant>,
@@ -212,11 +212,16 @@ impl Flow {
 
     /// Deletes pieces, but remembers what neighbours have to do with them.
     pub fn discard(&mut self, pieces: &Ranges, vault: &mut Vault) {
+        self.discard_with(pieces, vault, |held, vault| vault.remove(held.record));
+    }
+
+    /// The same, but each piece's record is left to `dispose`.
+    pub fn discard_with(&mut self, pieces: &Ranges, vault: &mut Vault, mut dispose: impl FnMut(Held, &mut Vault)) {
         let present = self.held.extract(pieces);
         for range in present.iter() {
             for held in self.pieces.drain(self.indexes_of(range)) {
                 self.bytes -= u64::from(held.bytes);
-                vault.remove(held.record);
+                dispose(held, vault);
             }
         }
         if self.pieces.len() < self.pieces.capacity() / 8 {

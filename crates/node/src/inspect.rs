@@ -56,6 +56,7 @@ impl Core {
         Status {
             node: self.me,
             role: self.role,
+            fleet: self.keyring.fleet_name(),
             uptime_s: self.clock.uptime().as_secs_f64(),
             store_capacity_bytes: store.capacity_bytes(),
             store_free_bytes: store.free_bytes(),
@@ -67,6 +68,8 @@ impl Core {
             tasks_behind_a_gap,
             inbox_unread: self.inbox.log.unread(),
             reports_unread: self.outbox.reports.unread(),
+            inbox_owner: self.inbox.log.ownership.name().map(Into::into),
+            reports_owner: self.outbox.reports.ownership.name().map(Into::into),
             over_capacity,
             time_is_guessed: self.clock.is_guessing(),
             reachable_posts: self.router.reachable_posts().collect(),

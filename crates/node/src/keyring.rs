@@ -46,6 +46,10 @@ impl Keyring {
         }
     }
 
+    pub fn fleet_name(&self) -> String {
+        self.credentials.fleet_name()
+    }
+
     pub fn me(&self) -> &Certificate {
         self.credentials.certificate()
     }

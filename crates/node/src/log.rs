@@ -1,22 +1,46 @@
 //! A durable log that an application reads by position. The inbox is one and the reports are another.
+//!
+//! Its [owner] acknowledges. Watchers only look, and what the owner has acknowledged is kept for them while there is
+//! room.
+
+mod history;
+mod owner;
+mod watchers;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, Instant, Wire, wire_struct};
+use embermesh_bundle::{Epoch, Instant, Wire, wire_enum, wire_struct};
 
-use crate::api::{Page, Position, Read, RequestId};
+use crate::api::{Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use crate::notes::Note;
 use crate::position::Place;
 use crate::vault::{Ticket, Twins, Vault};
+pub use history::History;
+pub use owner::Owner;
+use owner::Ownership;
+pub use watchers::Watcher;
+use watchers::Watchers;
 
 const MOST_STARTS: usize = 24;
 /// Room for the marks at their largest.
 pub const MARKS_BYTES: usize = MOST_STARTS * 26 + 64;
 const MOST_PER_PAGE: usize = 10_000;
 
+/// What a note takes in the store besides its contents, at the most.
+const NOTE_OVERHEAD: u64 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Inbox,
+    Reports,
+}
+wire_enum!(Kind { 0 => Inbox, 1 => Reports });
+
 /// One or more consecutive items, stored as one note.
-pub trait Batch: Clone {
+pub trait Batch: Clone + Wire {
+    const KIND: Kind;
+
     fn len(&self) -> u64;
     fn to_note(&self, index: u64) -> Note;
     fn marks_note(marks: Marks) -> Note;
@@ -48,6 +72,10 @@ impl<B: Batch> Stored<B> {
     fn end(&self) -> u64 {
         self.index + self.batch.len()
     }
+
+    fn bytes(&self) -> u64 {
+        2 * (self.batch.to_bytes().len() as u64 + NOTE_OVERHEAD)
+    }
 }
 
 #[derive(Debug)]
@@ -65,15 +93,33 @@ pub struct Log<B> {
     marks_twins: Twins,
     is_seal_unsaved: bool,
     batches: VecDeque<Stored<B>>,
+    /// The first item that watchers can still see.
+    kept_from: u64,
+    /// What the batches that are wholly acknowledged take in the store.
+    kept_bytes: u64,
     /// No position is handed out before this is synced.
     ready: Ticket,
     pub waiter: Option<Waiter>,
+    pub ownership: Ownership,
+    pub watchers: Watchers,
 }
 
 impl<B: Batch> Log<B> {
     pub fn new(epoch: Epoch) -> Self {
-        let (marks, marks_twins, batches, ready) = Default::default();
-        Self { epoch, marks, marks_twins, is_seal_unsaved: false, batches, ready, waiter: None }
+        let (marks, marks_twins, batches, ready, ownership) = Default::default();
+        Self {
+            epoch,
+            marks,
+            marks_twins,
+            is_seal_unsaved: false,
+            batches,
+            kept_from: 0,
+            kept_bytes: 0,
+            ready,
+            waiter: None,
+            ownership,
+            watchers: Watchers::new(B::KIND, epoch),
+        }
     }
 
     /// Damage can bring older marks back, and batches that were acknowledged.
@@ -93,7 +139,8 @@ impl<B: Batch> Log<B> {
 
     pub fn finish_recovery(&mut self, vault: &mut Vault) {
         self.batches.make_contiguous().sort_unstable_by_key(|stored| stored.index);
-        self.drop_acknowledged(vault);
+        self.kept_from = self.batches.front().map_or(u64::MAX, |first| first.index).min(self.marks.acknowledged);
+        self.set_aside(0, vault);
         if let Some(last) = self.marks.starts.last_mut().filter(|_| !self.marks.is_sealed) {
             (last.index, last.revision) = (self.marks.end, self.marks.revision);
             (self.marks.is_sealed, self.is_seal_unsaved) = (true, true);
@@ -108,6 +155,32 @@ impl<B: Batch> Log<B> {
     /// Whether an application read this log in an earlier start, and has not in this one.
     pub fn awaits_its_reader(&self) -> bool {
         !self.marks.starts.is_empty() && !self.is_open()
+    }
+
+    /// The first index that no position from an earlier start can acknowledge.
+    pub fn beyond_earlier_starts(&self) -> u64 {
+        self.marks.starts.last().map_or(0, |start| start.index)
+    }
+
+    pub fn acknowledged(&self) -> u64 {
+        self.marks.acknowledged
+    }
+
+    pub fn admit(&mut self, reader: &Reader, read: &Read, now: Instant, vault: &mut Vault) -> Result<(), Refusal> {
+        self.ownership.handle_read(B::KIND, reader, read, now, vault)
+    }
+
+    pub fn watch(&mut self, request: RequestId, watch: &Watch, now: Instant, vault: &mut Vault) -> Result<(), Refusal> {
+        self.watchers.handle_watch(request, watch, self.marks.acknowledged..self.marks.end, now, vault)
+    }
+
+    /// Returns whether `request` was waiting here.
+    pub fn hang_up(&mut self, request: RequestId) -> bool {
+        let was_the_owner = self.waiter.take_if(|waiter| waiter.request == request).is_some();
+        if was_the_owner {
+            self.ownership.handle_hang_up();
+        }
+        was_the_owner || self.watchers.hang_up(request)
     }
 
     /// Room for the marks after one more change.
@@ -148,26 +221,46 @@ impl<B: Batch> Log<B> {
 
     /// Each batch with the items of it that are not acknowledged, counted within the batch.
     pub fn unacknowledged(&self) -> impl Iterator<Item = (&Stored<B>, Range<u64>)> {
-        let from = self.marks.acknowledged;
-        self.batches.iter().map(move |stored| (stored, from.saturating_sub(stored.index)..stored.batch.len()))
+        self.items_from(self.marks.acknowledged)
     }
 
-    /// The same, as far as it is synced. `None` while no position may be handed out.
+    /// The same from any index, as far back as it is kept.
+    pub fn items_from(&self, from: u64) -> impl Iterator<Item = (&Stored<B>, Range<u64>)> + use<'_, B> {
+        let batches = self.batches.range(self.batches.partition_point(|stored| stored.end() <= from)..);
+        batches.map(move |stored| (stored, from.saturating_sub(stored.index)..stored.batch.len()))
+    }
+
+    pub fn synced_from<'a>(
+        &'a self,
+        from: u64,
+        vault: &Vault,
+    ) -> impl Iterator<Item = (&'a Stored<B>, Range<u64>)> + use<'a, B> {
+        let synced = self.batches.partition_point(|stored| vault.is_synced(stored.written));
+        let end = self.batches.get(synced).map_or(u64::MAX, |stored| stored.index);
+        self.items_from(from).take_while(move |(stored, _)| stored.index < end)
+    }
+
+    /// What is unacknowledged, as far as it is synced. `None` while no position may be handed out.
     pub fn readable<'a>(
         &'a self,
         vault: &Vault,
     ) -> Option<impl Iterator<Item = (&'a Stored<B>, Range<u64>)> + use<'a, B>> {
-        let synced = self.batches.partition_point(|stored| vault.is_synced(stored.written));
-        vault.is_synced(self.ready).then(|| self.unacknowledged().take(synced))
+        vault.is_synced(self.ready).then(|| self.synced_from(self.marks.acknowledged, vault))
     }
 
-    /// When the waiting reader must be answered. Until the log is ready, it is a commit that wakes it.
+    /// The owner gets no page before everything written so far is synced.
+    pub fn hold_until_synced(&mut self, vault: &mut Vault) {
+        self.ready = vault.sync();
+    }
+
+    /// When a waiting reader must be answered. Until the log is ready, it is a commit that wakes it.
     pub fn deadline(&self, vault: &Vault) -> Option<Instant> {
-        self.waiter.as_ref().filter(|_| vault.is_synced(self.ready)).map(|waiter| waiter.until)
+        let owners = self.waiter.as_ref().filter(|_| vault.is_synced(self.ready)).map(|waiter| waiter.until);
+        owners.into_iter().chain(self.watchers.deadline(vault)).min()
     }
 
     pub fn position(&self, index: u64) -> Position {
-        Position { place: self.place(index) }
+        Position { place: self.place(index), is_late: false }
     }
 
     fn place(&self, index: u64) -> Place {
@@ -196,6 +289,7 @@ impl<B: Batch> Log<B> {
         if self.is_seal_unsaved {
             self.save_marks(vault);
         }
+        self.watchers.handle_append(self.marks.end, vault);
         let (index, twins) = (self.marks.end, vault.write(&batch.to_note(self.marks.end)));
         self.marks.end += batch.len();
         self.batches.push_back(Stored { index, batch, twins, written: vault.sync() });
@@ -205,9 +299,25 @@ impl<B: Batch> Log<B> {
         if index <= self.marks.acknowledged {
             return;
         }
-        self.marks.acknowledged = index;
-        self.drop_acknowledged(vault);
+        let before = std::mem::replace(&mut self.marks.acknowledged, index);
+        self.set_aside(before, vault);
         self.save_marks(vault);
+    }
+
+    pub fn kept_from(&self) -> u64 {
+        self.kept_from
+    }
+
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept_bytes
+    }
+
+    /// Gives up the oldest acknowledged item, and returns it as a batch and a place in that.
+    pub fn forget_oldest(&mut self, vault: &mut Vault) -> Option<(B, u64)> {
+        let (stored, items) = self.items_from(self.kept_from).next()?;
+        let (index, batch) = (stored.index + items.start, stored.batch.clone());
+        (index < self.marks.acknowledged).then(|| self.forget_before(index + 1, vault))?;
+        Some((batch, items.start))
     }
 
     /// Notes that an item now reads differently, so that a disk from before the change shows as old.
@@ -222,10 +332,12 @@ impl<B: Batch> Log<B> {
         let at = self.batches.partition_point(|stored| stored.end() <= indexes.start);
         let Some(old) = self.batches.remove(at) else { return };
         for items in [indexes.end - old.index..old.batch.len(), 0..indexes.start - old.index] {
-            if !items.is_empty() && old.index + items.end > self.marks.acknowledged {
+            if !items.is_empty() && old.index + items.end > self.kept_from {
                 let (index, batch) = (old.index + items.start, slice(&old.batch, items));
                 let twins = vault.write(&batch.to_note(index));
+                let is_acknowledged = index + batch.len() <= self.marks.acknowledged;
                 self.batches.insert(at, Stored { index, batch, twins, written: old.written });
+                self.kept_bytes += if is_acknowledged { self.batches[at].bytes() } else { 0 };
             }
         }
         vault.erase(old.twins);
@@ -248,8 +360,19 @@ impl<B: Batch> Log<B> {
         }
     }
 
-    fn drop_acknowledged(&mut self, vault: &mut Vault) {
-        while let Some(stored) = self.batches.pop_front_if(|stored| stored.end() <= self.marks.acknowledged) {
+    /// The items from `from` on have been acknowledged. They stay if the log is watched.
+    fn set_aside(&mut self, from: u64, vault: &mut Vault) {
+        let passed = self.items_from(from).take_while(|(stored, _)| stored.end() <= self.marks.acknowledged);
+        self.kept_bytes += passed.map(|(stored, _)| stored.bytes()).sum::<u64>();
+        if !self.watchers.are_expected() {
+            self.forget_before(self.marks.acknowledged, vault);
+        }
+    }
+
+    fn forget_before(&mut self, index: u64, vault: &mut Vault) {
+        self.kept_from = index;
+        while let Some(stored) = self.batches.pop_front_if(|stored| stored.end() <= index) {
+            self.kept_bytes -= stored.bytes();
             vault.erase(stored.twins);
         }
     }

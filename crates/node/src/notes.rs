@@ -10,7 +10,7 @@ use crate::clock::{Calendar, Stamp};
 use crate::flight_plan::FlightPlan;
 use crate::inbox::{Issuer, Run};
 use crate::keys::KeyBatch;
-use crate::log::Marks;
+use crate::log::{History, Kind, Marks, Owner};
 use crate::outbox::Awaited;
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
@@ -48,6 +48,21 @@ pub enum Note {
         index: u64,
         reports: Vec<Report>,
     },
+    LogOwner {
+        log: Kind,
+        owner: Owner,
+    },
+    LogHistory {
+        log: Kind,
+        history: History,
+    },
+    /// No inbox entry from this index on has been served.
+    Served(u64),
+    /// These were served, and lost their entries unacknowledged.
+    MayHaveRun {
+        flow: FlowId,
+        pieces: Ranges,
+    },
     Decree(Box<Decree>),
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
     Census(u32),
@@ -83,6 +98,10 @@ wire_enum!(Note {
     18 => Outdated(epochs),
     19 => Doubted { flow, pieces },
     24 => Lineage(starts),
+    30 => LogOwner { log, owner },
+    31 => LogHistory { log, history },
+    32 => Served(index),
+    33 => MayHaveRun { flow, pieces },
     40 => Awaited(awaited),
 });
 
@@ -93,7 +112,13 @@ impl Note {
             tag @ ..=v1::LAST_TAG => v1::IN_CENSUS.contains(&tag),
             _ => matches!(
                 self,
-                Self::Calendar(_) | Self::Ledger { .. } | Self::Issuer(_) | Self::InboxMarks(_) | Self::InboxRun { .. }
+                Self::Served(_)
+                    | Self::MayHaveRun { .. }
+                    | Self::Calendar(_)
+                    | Self::Ledger { .. }
+                    | Self::Issuer(_)
+                    | Self::InboxMarks(_)
+                    | Self::InboxRun { .. }
             ),
         };
         let hash = || blake3::hash(bytes).as_bytes()[..4].iter().fold(0, |bits, &byte| bits << 8 | u32::from(byte));

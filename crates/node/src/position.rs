@@ -11,6 +11,18 @@ use serde::{Deserialize, Serialize};
 #[serde(into = "String", try_from = "String")]
 pub struct Position {
     pub(crate) place: Place,
+    /// Its page showed as skipped what an earlier page had served, because the lifetime was over by then.
+    pub(crate) is_late: bool,
+}
+
+/// How far a watcher has seen. Its text form is opaque too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Vantage {
+    pub(crate) epoch: Epoch,
+    pub(crate) index: u64,
+    /// How many of the pieces that this start has had in doubt.
+    pub(crate) doubts: u64,
 }
 
 /// It names the start that wrote it, which is how an old disk shows.
@@ -25,7 +37,8 @@ wire_struct!(Place { epoch, index, revision });
 
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}.{}.{}", self.place.epoch, self.place.revision, self.place.index)
+        let Place { epoch, revision, index } = self.place;
+        write!(f, "{epoch}.{revision}.{}{index}", if self.is_late { "late" } else { "" })
     }
 }
 
@@ -38,9 +51,10 @@ impl FromStr for Position {
             let parts: Vec<&str> = text.split('.').collect();
             let ([epoch, revision, index], _) =
                 parts.split_first_chunk().filter(|_| [3, 9, 15].contains(&parts.len()))?;
+            let (index, is_late) = index.strip_prefix("late").map_or((*index, false), |index| (index, true));
             let place =
                 Place { epoch: epoch.parse().ok()?, revision: revision.parse().ok()?, index: index.parse().ok()? };
-            Some(Self { place })
+            Some(Self { place, is_late })
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
     }
@@ -60,6 +74,38 @@ impl TryFrom<String> for Position {
     }
 }
 
+impl fmt::Display for Vantage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}_{}_{}", self.epoch, self.doubts, self.index)
+    }
+}
+
+impl FromStr for Vantage {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let parse = || {
+            let [epoch, doubts, index] = text.split('_').collect::<Vec<_>>()[..] else { return None };
+            Some(Self { epoch: epoch.parse().ok()?, doubts: doubts.parse().ok()?, index: index.parse().ok()? })
+        };
+        parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "the `next` of an earlier watch" })
+    }
+}
+
+impl From<Vantage> for String {
+    fn from(vantage: Vantage) -> Self {
+        vantage.to_string()
+    }
+}
+
+impl TryFrom<String> for Vantage {
+    type Error = BadName;
+
+    fn try_from(text: String) -> Result<Self, BadName> {
+        text.parse()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -67,9 +113,11 @@ mod tests {
     #[test]
     fn a_position_survives_its_text_form_and_one_that_is_cut_short_is_refused() {
         let place = Place { epoch: Epoch::new(7), index: 3, revision: 2 };
-        let text = Position { place }.to_string();
+        let late = Position { place, is_late: true };
+        assert_eq!(late.to_string().parse().ok(), Some(late));
+        let text = Position { place, is_late: false }.to_string();
         for text in [format!("{text}.task.9.000000000008.10203040506ff.1.4294967295"), text] {
-            assert_eq!(text.parse().ok(), Some(Position { place }));
+            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false }));
             assert!(text.rsplit_once('.').unwrap().0.parse::<Position>().is_err());
         }
     }

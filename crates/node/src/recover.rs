@@ -13,6 +13,7 @@ use crate::core::Core;
 use crate::flow::{Flow, Held};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
+use crate::log::Kind;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
 use crate::outbox::{Lineage, Outbox};
 use crate::piece::NO_SHARE;
@@ -230,6 +231,16 @@ impl Core {
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
+            Note::LogOwner { log: Kind::Inbox, owner } => {
+                self.inbox.log.ownership.recover(owner, twins, &mut self.vault)
+            }
+            Note::LogOwner { owner, .. } => self.outbox.reports.ownership.recover(owner, twins, &mut self.vault),
+            Note::LogHistory { log: Kind::Inbox, history } => {
+                self.inbox.log.watchers.recover(history, twins, &mut self.vault)
+            }
+            Note::LogHistory { history, .. } => self.outbox.reports.watchers.recover(history, twins, &mut self.vault),
+            Note::Served(index) => self.inbox.served.recover(index, twins, &mut self.vault),
+            Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, twins),
             Note::FlightPlan(plan) => self.follow_plan(&plan, twins),
             Note::Outdated(mut epochs) => {
                 epochs.append(&mut self.outbox.outdated.0);
@@ -248,6 +259,7 @@ impl Core {
 
     fn recover_inbox(&mut self) {
         self.inbox.log.finish_recovery(&mut self.vault);
+        self.recover_readers();
         let entries =
             self.inbox.log.unacknowledged().map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {

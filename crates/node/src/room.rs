@@ -29,6 +29,11 @@ const OWN: u64 = 80;
 const PASSING: u64 = 86;
 const URGENT: u64 = 91;
 const FILLS_A_GAP: u64 = 94;
+/// What is kept for watchers counts toward no level. It has this share while the store is under that level.
+const WATCHERS_SHARE: u64 = 5;
+const WATCHERS_UNDER: u64 = 75;
+/// Each piece that is kept takes memory too.
+const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
 /// In a small store that is a piece or two to the round trip, so this many of a flow's pieces may be in memory besides.
@@ -168,6 +173,7 @@ impl Core {
 
     /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
     pub fn evict_spares(&mut self, needed: u64) {
+        self.trim_kept();
         let used = |core: &Self| core.vault.store().used_bytes() + needed;
         if used(self) <= self.share(SPARES_EVICTED_FROM) {
             return;
@@ -188,6 +194,16 @@ impl Core {
             self.flows.entry(id).or_default().discard(&pieces, &mut self.vault);
             self.dirty.insert(id);
         }
+    }
+
+    /// How much may be kept for watchers now.
+    pub fn room_for_watchers(&self) -> u64 {
+        let (store, kept_bytes) = (self.vault.store(), self.bytes_kept_for_watchers());
+        let below_the_level = (self.share(WATCHERS_UNDER) + kept_bytes).saturating_sub(store.used_bytes());
+        let share = self.share(WATCHERS_SHARE).min(MOST_FOR_WATCHERS_BYTES);
+        // A disk can be short of room before the cap is.
+        let on_the_disk = if store.limit() == Full::Disk { (store.free_bytes() + kept_bytes) / 4 } else { share };
+        share.min(below_the_level).min(on_the_disk)
     }
 
     /// Checks that one step of bookkeeping fits.
@@ -293,7 +309,7 @@ impl Core {
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
-        if store.used_bytes() + bytes > self.share(level) {
+        if store.used_bytes() + bytes > self.share(level) + self.bytes_kept_for_watchers() {
             Err(Full::Cap)
         } else if store.free_bytes() < bytes + kept_back {
             Err(store.limit())

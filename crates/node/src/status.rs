@@ -1,6 +1,7 @@
 //! What a node can tell an operator, or a checker, about itself.
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Role};
+use embermesh_trust::Credentials;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -8,6 +9,8 @@ use utoipa::ToSchema;
 pub struct Status {
     pub node: NodeId,
     pub role: Role,
+    /// Tells this fleet from any other. It is derived from the authority's public key.
+    pub fleet: String,
     pub uptime_s: f64,
     pub store_capacity_bytes: u64,
     pub store_free_bytes: u64,
@@ -22,6 +25,9 @@ pub struct Status {
     pub tasks_behind_a_gap: u64,
     pub inbox_unread: u64,
     pub reports_unread: u64,
+    /// The reader whose acknowledgement counts. The name is empty for a program that gives none.
+    pub inbox_owner: Option<String>,
+    pub reports_owner: Option<String>,
     /// It has had a live path for more than 30 s and still has not cleared what was queued for it.
     pub over_capacity: bool,
     /// It restarted, and no neighbour has yet confirmed how long it was off.
@@ -35,10 +41,11 @@ pub struct Status {
 
 impl Status {
     /// The status of a node that has not been able to read its disk.
-    pub fn unopened(node: NodeId, role: Role) -> Self {
+    pub fn unopened(credentials: &Credentials) -> Self {
         Self {
-            node,
-            role,
+            node: credentials.certificate().node,
+            role: credentials.certificate().role,
+            fleet: credentials.fleet_name(),
             uptime_s: 0.0,
             store_capacity_bytes: 0,
             store_free_bytes: 0,
@@ -50,6 +57,8 @@ impl Status {
             tasks_behind_a_gap: 0,
             inbox_unread: 0,
             reports_unread: 0,
+            inbox_owner: None,
+            reports_owner: None,
             over_capacity: false,
             time_is_guessed: false,
             reachable_posts: Vec::new(),

@@ -1,6 +1,6 @@
 //! Connects one node's application to the node's HTTP interface.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use embermesh_bundle::{Instant as ModelTime, NodeId};
@@ -9,6 +9,7 @@ use embermesh_lab::faults::{Action, Step};
 use embermesh_lab::{Application, Failure, Log, Script, after};
 use embermesh_node::api::{Reply, Request};
 use futures_util::StreamExt;
+use futures_util::future::{AbortHandle, abortable};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -34,6 +35,7 @@ pub async fn play(mut stage: Stage, node: NodeId, client: Client, steps: Vec<Ste
     let mut application = Application::new(&stage.script, node);
     let uploads = Uploads::new(client.clone());
     let mut calls = FuturesUnordered::new();
+    let mut connections: BTreeMap<_, AbortHandle> = BTreeMap::new();
     let mut loaded = Some(loaded);
     let mut outages = VecDeque::new();
     loop {
@@ -42,7 +44,12 @@ pub async fn play(mut stage: Stage, node: NodeId, client: Client, steps: Vec<Ste
             application.set_down(down);
         }
         while let Some((id, request)) = application.poll_request(now) {
-            let call = call(&client, &uploads, request);
+            if let Request::HangUp(read) = request {
+                connections.get(&read).inspect(|connection| connection.abort());
+                continue;
+            }
+            let (call, connection) = abortable(call(&client, &uploads, request));
+            connections.insert(id, connection);
             calls.push(async move { (id, call.await) });
         }
         if let Some(loaded) = loaded.take_if(|_| application.backlog_is_loaded()) {
@@ -51,12 +58,13 @@ pub async fn play(mut stage: Stage, node: NodeId, client: Client, steps: Vec<Ste
 
         let deadline = application.poll_deadline().into_iter().chain(outages.front().map(|&(at, _)| at)).min();
         tokio::select! {
-            Some((id, outcome)) = calls.next() => match outcome {
-                Ok(reply) => {
+            Some((id, outcome)) = calls.next() => match connections.remove(&id).and(outcome.ok()) {
+                None => {}
+                Some(Ok(reply)) => {
                     let mut log = stage.log.lock();
                     application.handle_reply(clock.now(), id, reply, &mut log);
                 }
-                Err(error) => {
+                Some(Err(error)) => {
                     if !error.is_temporary() {
                         stage.failed_call.get_or_init(|| format!("a call to node {node} failed: {error}"));
                     }

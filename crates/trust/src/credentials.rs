@@ -60,6 +60,11 @@ impl Credentials {
         self.roster().posts()
     }
 
+    /// Tells this fleet from any other, by its authority's public key.
+    pub fn fleet_name(&self) -> String {
+        blake3::hash(&self.issued().authority.0).to_hex()[..16].into()
+    }
+
     /// Whether our authority signed `other`. It says nothing of revocation.
     pub fn vouches_for(&self, other: &Certificate) -> bool {
         self.known(other.node) == Some(other) || other.is_signed_by(&self.issued().authority)

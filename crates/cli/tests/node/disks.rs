@@ -161,7 +161,7 @@ async fn with_no_inodes_left_all_that_was_accepted_is_still_delivered() {
             }
         });
         assert_arrive(&post.client, &accepted).await;
-        run(&rig.path(1, ""), "recv");
+        run(&rig.path(1, ""), "recv --take-over");
         eventually(async || sensor.client.status().await.unwrap().owed.iter().all(|it| it.messages == 0)).await;
         hogging.abort();
         let log = fs::read_to_string(rig.path(full, "log")).unwrap();

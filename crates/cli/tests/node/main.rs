@@ -9,6 +9,7 @@ mod namespace;
 mod plain_udp;
 mod plans;
 mod post;
+mod readers;
 mod rig;
 mod settings;
 mod shell;

@@ -82,7 +82,9 @@ async fn a_file_crosses_a_relay_and_waits_in_the_inbox_until_it_is_saved() {
 
     let id = run(&rig.path(3, ""), "send --to 1 --file photograph --key sector-7");
     assert_eq!(run(&rig.path(3, ""), "send --to 1 --file photograph --key sector-7"), id);
-    fails(&rig.path(1, ""), "recv --wait 2m", "until you use --save");
+    assert!(run(&rig.path(1, ""), "recv --watch --wait 2m").ends_with("has 3000001 bytes, not saved"));
+    fs::create_dir_all(rig.path(1, &format!("blocked/{id}"))).unwrap();
+    fails(&rig.path(1, ""), "recv --save blocked", "Is a directory");
     let entry = json(&rig.path(1, ""), "recv --save files");
     assert_eq!((entry["id"].as_str(), entry["hops"].as_u64()), (Some(id.as_str()), Some(2)));
     assert!(fs::read(rig.path(1, &format!("files/{id}"))).unwrap() == photograph);

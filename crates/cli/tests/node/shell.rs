@@ -10,7 +10,8 @@ use crate::rig::BINARY;
 /// `line` is split at spaces.
 pub fn attempt(folder: &Path, line: &str) -> Output {
     let mut command = Command::new(BINARY);
-    command.args(line.split(' ')).current_dir(folder).env("EMBERMESH_SOCKET", "api.sock").output().unwrap()
+    command.args(line.split(' ')).current_dir(folder).env("XDG_STATE_HOME", folder.join("state"));
+    command.env("EMBERMESH_SOCKET", "api.sock").output().unwrap()
 }
 
 /// What a command that must succeed printed.

@@ -12,6 +12,8 @@ pub const DEFAULT_PAGE_ENTRIES: usize = 1_000;
 pub const MAX_PAGE_ENTRIES: usize = 10_000;
 /// Reads of the inbox and the reports that wait, or whose replies have not all been taken. One reader needs two.
 pub const MAX_PAGES_UNDER_WAY: usize = 8;
+/// Counted apart, so that watchers never keep the owner waiting.
+pub const MAX_WATCHES_UNDER_WAY: usize = 16;
 pub const MAX_WAIT: Duration = Duration::from_secs(3600);
 /// For each of the Unix socket and TCP, so that strangers on the network cannot shut out local applications.
 pub const MAX_CONNECTIONS: usize = 128;

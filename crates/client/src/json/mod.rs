@@ -6,12 +6,14 @@ mod plans;
 mod problem;
 mod receiving;
 mod sending;
+mod watching;
 
 pub use fields::{Base64, Seconds};
 pub use plans::{Plan, Visit};
 pub use problem::Problem;
 pub use receiving::*;
 pub use sending::*;
+pub use watching::*;
 
 /// The reply of a call that has nothing to return.
 #[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]

@@ -1,7 +1,7 @@
 //! The inbox, the reports, and messages in doubt.
 
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{self, Delivery, Page, Position, Read};
+use embermesh_node::api::{self, Claim, Delivery, Page, Position, Read, Reader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,21 +21,29 @@ pub struct ReadQuery {
     #[serde(default)]
     #[param(value_type = f64)]
     pub wait_s: Seconds,
+    /// The application's name. The first to read owns the log, and any other is refused as `not_owner`.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub reader: String,
+    /// `take_over` makes this reader the owner, whoever is now. A `stand_in` owns only until an application comes.
+    #[serde(default)]
+    #[param(inline)]
+    pub claim: Claim,
 }
 
-impl From<Read> for ReadQuery {
-    fn from(read: Read) -> Self {
-        Self { from: read.from, max: Some(read.max_entries), wait_s: Seconds(read.wait) }
+impl From<(Reader, Read)> for ReadQuery {
+    fn from((Reader { name, claim }, read): (Reader, Read)) -> Self {
+        Self { from: read.from, max: Some(read.max_entries), wait_s: Seconds(read.wait), reader: name, claim }
     }
 }
 
-impl From<ReadQuery> for Read {
+impl From<ReadQuery> for (Reader, Read) {
     fn from(query: ReadQuery) -> Self {
-        Self { from: query.from, max_entries: page_entries(query.max), wait: query.wait_s.0.min(MAX_WAIT) }
+        let read = Read { from: query.from, max_entries: page_entries(query.max), wait: query.wait_s.0.min(MAX_WAIT) };
+        (Reader { name: query.reader, claim: query.claim }, read)
     }
 }
 
-fn page_entries(asked: Option<usize>) -> usize {
+pub(super) fn page_entries(asked: Option<usize>) -> usize {
     asked.unwrap_or(DEFAULT_PAGE_ENTRIES).min(MAX_PAGE_ENTRIES)
 }
 
@@ -49,6 +57,16 @@ pub struct Inbox {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Entry {
+    #[serde(flatten)]
+    pub item: Item,
+    /// The position that follows this entry.
+    #[schema(value_type = String)]
+    pub next: Position,
+}
+
+/// What an entry of the inbox holds.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Item {
     pub kind: EntryKind,
     pub id: MessageId,
     pub source: NodeId,
@@ -65,12 +83,9 @@ pub struct Entry {
     /// The body. Above 64 KiB it is absent: fetch it before acknowledging the entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base64: Option<Base64>,
-    /// The position that follows this entry.
-    #[schema(value_type = String)]
-    pub next: Position,
 }
 
-/// A `skipped` message expired, and will never be handed over.
+/// A `skipped` message is not to be started, and will not be handed over from now on.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EntryKind {
@@ -78,11 +93,11 @@ pub enum EntryKind {
     Skipped,
 }
 
-impl From<(api::Entry, Position)> for Entry {
-    fn from((entry, next): (api::Entry, Position)) -> Self {
+impl From<api::Entry> for Item {
+    fn from(entry: api::Entry) -> Self {
         let bare = |kind, id: MessageId| {
             let (source, class) = (id.flow.source, id.flow.class);
-            Self { kind, id, source, class, bytes: None, hops: None, age_s: None, base64: None, next }
+            Self { kind, id, source, class, bytes: None, hops: None, age_s: None, base64: None }
         };
         match entry {
             api::Entry::Skipped(id) => bare(EntryKind::Skipped, id),
@@ -97,9 +112,9 @@ impl From<(api::Entry, Position)> for Entry {
     }
 }
 
-impl From<Entry> for (api::Entry, Position) {
-    fn from(json: Entry) -> Self {
-        let entry = match json.kind {
+impl From<Item> for api::Entry {
+    fn from(json: Item) -> Self {
+        match json.kind {
             EntryKind::Skipped => api::Entry::Skipped(json.id),
             EntryKind::Message => api::Entry::Message(Delivery {
                 id: json.id,
@@ -108,20 +123,25 @@ impl From<Entry> for (api::Entry, Position) {
                 hops: json.hops.unwrap_or_default(),
                 age: json.age_s.unwrap_or_default().0,
             }),
-        };
-        (entry, json.next)
+        }
     }
 }
 
 impl From<Page<api::Entry>> for Inbox {
     fn from(page: Page<api::Entry>) -> Self {
-        Self { entries: page.items.into_iter().map(Into::into).collect(), next: page.next }
+        Self {
+            entries: page.items.into_iter().map(|(entry, next)| Entry { item: entry.into(), next }).collect(),
+            next: page.next,
+        }
     }
 }
 
 impl From<Inbox> for Page<api::Entry> {
     fn from(inbox: Inbox) -> Self {
-        Self { items: inbox.entries.into_iter().map(Into::into).collect(), next: inbox.next }
+        Self {
+            items: inbox.entries.into_iter().map(|entry| (entry.item.into(), entry.next)).collect(),
+            next: inbox.next,
+        }
     }
 }
 
@@ -164,35 +184,45 @@ pub enum Outcome {
     Overdue,
     /// Final: it was not delivered and never will be.
     Expired,
-    /// The destination lost its disk and cannot tell whether it had delivered this.
+    /// The destination cannot tell whether its application had this.
     InDoubt,
     /// The device's application has finished this task.
     Finished(TaskResult),
 }
 
-impl From<(api::Report, Position)> for Report {
-    fn from((report, next): (api::Report, Position)) -> Self {
-        let outcome = match report.outcome {
+impl From<api::Outcome> for Outcome {
+    fn from(outcome: api::Outcome) -> Self {
+        match outcome {
             api::Outcome::Delivered => Outcome::Delivered,
             api::Outcome::Overdue => Outcome::Overdue,
             api::Outcome::Expired => Outcome::Expired,
             api::Outcome::InDoubt => Outcome::InDoubt,
             api::Outcome::Finished(result) => Outcome::Finished(result.into()),
-        };
-        Self { id: report.id, outcome, next }
+        }
     }
 }
 
-impl From<Report> for (api::Report, Position) {
-    fn from(json: Report) -> Self {
-        let outcome = match json.outcome {
+impl From<(api::Report, Position)> for Report {
+    fn from((report, next): (api::Report, Position)) -> Self {
+        Self { id: report.id, outcome: report.outcome.into(), next }
+    }
+}
+
+impl From<Outcome> for api::Outcome {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
             Outcome::Delivered => api::Outcome::Delivered,
             Outcome::Overdue => api::Outcome::Overdue,
             Outcome::Expired => api::Outcome::Expired,
             Outcome::InDoubt => api::Outcome::InDoubt,
             Outcome::Finished(result) => api::Outcome::Finished(result.into()),
-        };
-        (api::Report { id: json.id, outcome }, json.next)
+        }
+    }
+}
+
+impl From<Report> for (api::Report, Position) {
+    fn from(json: Report) -> Self {
+        (api::Report { id: json.id, outcome: json.outcome.into() }, json.next)
     }
 }
 

@@ -57,6 +57,7 @@ impl From<Refusal> for Failure {
             _ if refusal.is_temporary() => StatusCode::SERVICE_UNAVAILABLE,
             Refusal::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             Refusal::NotAnIssuer | Refusal::NotAPlanner | Refusal::ForeignDecree => StatusCode::FORBIDDEN,
+            Refusal::NotOwner { .. } => StatusCode::CONFLICT,
             Refusal::UnknownMessage => StatusCode::NOT_FOUND,
             _ => StatusCode::BAD_REQUEST,
         };

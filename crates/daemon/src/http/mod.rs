@@ -12,7 +12,7 @@ mod state;
 mod token;
 
 use axum::Router;
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 pub use extract::{Json, Path, Query};
 pub use failure::Failure;
 pub(crate) use server::Server;
@@ -29,6 +29,9 @@ fn routes(node: Handle) -> Router {
         .route("/v1/files", post(files::upload))
         .route("/v1/inbox", get(receiving::inbox))
         .route("/v1/reports", get(receiving::reports))
+        .route("/v1/inbox/watch", get(receiving::watch_inbox))
+        .route("/v1/reports/watch", get(receiving::watch_reports))
+        .route("/v1/owner", delete(receiving::resign))
         .route("/v1/doubts", get(receiving::doubts).post(receiving::settle_doubts))
         .route("/v1/messages/{id}", get(state::trace))
         .route("/v1/messages/{id}/body", get(files::download))
@@ -51,6 +54,9 @@ fn routes(node: Handle) -> Router {
         files::upload,
         receiving::inbox,
         receiving::reports,
+        receiving::watch_inbox,
+        receiving::watch_reports,
+        receiving::resign,
         receiving::doubts,
         receiving::settle_doubts,
         state::trace,

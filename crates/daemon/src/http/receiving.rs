@@ -2,7 +2,10 @@
 
 use axum::extract::State;
 use axum::response::Response;
-use embermesh_client::json::{Done, DoubtQuery, Doubts, Inbox, ReadQuery, Reports, Settlement};
+use embermesh_client::json::{
+    Done, DoubtQuery, Doubts, Inbox, ReadQuery, Reports, ResignQuery, SeenEntry, SeenReport, Settlement, View,
+    WatchQuery,
+};
 use embermesh_node::api::{Reply, Request};
 
 use super::reply::PageTurn;
@@ -13,11 +16,12 @@ use crate::Handle;
 /// Read or follow the inbox
 ///
 /// Acknowledges everything before `from`. To follow, repeat with each reply's `next` and a `wait_s`. The inbox has
-/// one reader: a new read ends a waiting one with an empty page.
+/// one owner, whose new read ends a waiting one with an empty page. Anyone else can watch it.
 #[utoipa::path(get, path = "/v1/inbox", params(ReadQuery), responses((status = 200, body = Inbox), Failure))]
 pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) -> Result<Response, Failure> {
     let turn = PageTurn::take()?;
-    match node.call(Request::ReadInbox(read.into())).await? {
+    let (reader, read) = read.into();
+    match node.call(Request::ReadInboxAs(reader, read)).await? {
         Reply::Inbox(page) => Ok(turn.reply(&Inbox::from(page))),
         other => Err(other.into()),
     }
@@ -29,10 +33,41 @@ pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) ->
 #[utoipa::path(get, path = "/v1/reports", params(ReadQuery), responses((status = 200, body = Reports), Failure))]
 pub async fn reports(State(node): State<Handle>, Query(read): Query<ReadQuery>) -> Result<Response, Failure> {
     let turn = PageTurn::take()?;
-    match node.call(Request::ReadReports(read.into())).await? {
+    let (reader, read) = read.into();
+    match node.call(Request::ReadReportsAs(reader, read)).await? {
         Reply::Reports(page) => Ok(turn.reply(&Reports::from(page))),
         other => Err(other.into()),
     }
+}
+
+/// Watch the inbox
+///
+/// Shows every entry, whether or not the owner has acknowledged it, and every message in doubt. It changes nothing.
+#[utoipa::path(get, path = "/v1/inbox/watch", params(WatchQuery), responses((status = 200, body = View<SeenEntry>), Failure))]
+pub async fn watch_inbox(State(node): State<Handle>, Query(watch): Query<WatchQuery>) -> Result<Response, Failure> {
+    let turn = PageTurn::take_to_watch()?;
+    match node.call(Request::WatchInbox(watch.into())).await? {
+        Reply::InboxView(view) => Ok(turn.reply(&View::<SeenEntry>::from(view))),
+        other => Err(other.into()),
+    }
+}
+
+/// Watch the reports
+#[utoipa::path(get, path = "/v1/reports/watch", params(WatchQuery), responses((status = 200, body = View<SeenReport>), Failure))]
+pub async fn watch_reports(State(node): State<Handle>, Query(watch): Query<WatchQuery>) -> Result<Response, Failure> {
+    let turn = PageTurn::take_to_watch()?;
+    match node.call(Request::WatchReports(watch.into())).await? {
+        Reply::ReportsView(view) => Ok(turn.reply(&View::<SeenReport>::from(view))),
+        other => Err(other.into()),
+    }
+}
+
+/// End a reader's ownership of the inbox and the reports
+///
+/// The next to read is then the owner. Nothing happens to a log that another reader owns.
+#[utoipa::path(delete, path = "/v1/owner", params(ResignQuery), responses((status = 200, body = Done), Failure))]
+pub async fn resign(State(node): State<Handle>, Query(query): Query<ResignQuery>) -> Result<Json<Done>, Failure> {
+    done(node.call(Request::Resign(query.reader)).await?)
 }
 
 /// List the messages in doubt

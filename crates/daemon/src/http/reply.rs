@@ -3,13 +3,14 @@
 use axum::body::Bytes;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use embermesh_client::json::limits::MAX_PAGES_UNDER_WAY;
+use embermesh_client::json::limits::{MAX_PAGES_UNDER_WAY, MAX_WATCHES_UNDER_WAY};
 use serde::Serialize;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{Failure, Json};
 
 static PAGES: Semaphore = Semaphore::const_new(MAX_PAGES_UNDER_WAY);
+static WATCHES: Semaphore = Semaphore::const_new(MAX_WATCHES_UNDER_WAY);
 
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
@@ -25,9 +26,17 @@ pub struct PageTurn {
 
 impl PageTurn {
     pub fn take() -> Result<Self, Failure> {
+        Self::among(&PAGES)
+    }
+
+    pub fn take_to_watch() -> Result<Self, Failure> {
+        Self::among(&WATCHES)
+    }
+
+    fn among(turns: &'static Semaphore) -> Result<Self, Failure> {
         let message = "other clients have asked for pages and not taken them";
         let refuse = |_| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "too_many_readers", message);
-        Ok(Self { json: Vec::new(), _permit: PAGES.try_acquire().map_err(refuse)? })
+        Ok(Self { json: Vec::new(), _permit: turns.try_acquire().map_err(refuse)? })
     }
 
     /// The turn ends when the last byte has been written to the client.

@@ -35,6 +35,8 @@ pub struct Application {
     reports: Reports,
     requests_made: u64,
     down: bool,
+    /// Reads whose connections have closed, as the node has yet to notice.
+    hung_up: Vec<RequestId>,
 }
 
 impl Application {
@@ -47,6 +49,7 @@ impl Application {
             reports: Reports::new(node),
             requests_made: 0,
             down: false,
+            hung_up: Vec::new(),
         }
     }
 
@@ -61,20 +64,23 @@ impl Application {
         self.planner.start_clock(zero);
     }
 
-    /// While down it makes no requests, and the replies to its reads are lost.
+    /// While down it hangs up on its reads, and makes no other requests.
     pub fn set_down(&mut self, down: bool) {
         self.down = down;
         if down {
-            self.inbox.hang_up();
-            self.reports.hang_up();
+            self.hung_up.extend(self.inbox.hang_up().into_iter().chain(self.reports.hang_up()));
         }
     }
 
     pub fn poll_request(&mut self, now: Instant) -> Option<(RequestId, Request)> {
+        let id = RequestId(self.requests_made);
+        if let Some(read) = self.hung_up.pop() {
+            self.requests_made += 1;
+            return Some((id, Request::HangUp(read)));
+        }
         if self.down {
             return None;
         }
-        let id = RequestId(self.requests_made);
         let read = self.inbox.poll(now, id).or_else(|| self.reports.poll(now, id));
         let request = read.or_else(|| self.sender.poll(now, id)).or_else(|| self.planner.poll(now, id))?;
         self.requests_made += 1;

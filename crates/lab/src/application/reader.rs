@@ -75,8 +75,9 @@ impl Reports {
         self.cursor.retry_later(now);
     }
 
-    pub fn hang_up(&mut self) {
-        self.cursor.call = None;
+    /// Returns the call that will now go unheard.
+    pub fn hang_up(&mut self) -> Option<RequestId> {
+        self.cursor.call.take()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -139,8 +140,10 @@ impl Inbox {
         self.cursor.retry_later(now);
     }
 
-    pub fn hang_up(&mut self) {
-        (self.cursor.call, self.entries, self.download) = Default::default();
+    /// Returns the call that will now go unheard.
+    pub fn hang_up(&mut self) -> Option<RequestId> {
+        (self.entries, self.download) = Default::default();
+        self.cursor.call.take()
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -112,7 +112,9 @@ impl Harness {
             if let Action::StopApplication | Action::StartApplication = action {
                 let reader = self.readers.get_mut(&node).unwrap();
                 reader.stopped = action == Action::StopApplication;
-                reader.feeds.iter_mut().for_each(|feed| feed.call = None);
+                for call in reader.feeds.iter_mut().filter_map(|feed| feed.call.take()) {
+                    self.mesh.request(NodeId(node), Request::HangUp(call)).unwrap();
+                }
             } else {
                 self.mesh.act(NodeId(node), action).unwrap();
             }

@@ -56,7 +56,9 @@ impl Core {
             // A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.
             _ if self.inbox.lost_at.is_some() && self.clock.is_guessing_alone() => None,
             Class::Control => self.obey_waiting_controls(id),
-            _ if !self.inbox.log.is_open() => None,
+            Class::Task if !self.inbox.log.is_open() => None,
+            // Watchers need entries too. None is served, and none ends, before the owner has presented its position.
+            _ if !(self.inbox.log.is_open() || self.inbox.log.watchers.are_expected()) => None,
             Class::Task => self.admit_tasks(id).into_iter().chain(self.seek_voucher(id)).min(),
             Class::Alert | Class::Reading | Class::Bulk => self.admit_unordered(id),
         };
@@ -96,6 +98,7 @@ impl Core {
             let fits = self.can_amend(id, 16);
             if fits {
                 self.inbox.log.append(run, &mut self.vault);
+                self.allow_next_page();
                 let (ledger, pieces) = (self.ledger_mut(id), Ranges::from(run.pieces(0..run.messages.into())));
                 ledger.queued.add(&pieces);
                 ledger.withdrawn.subtract(&pieces);

@@ -79,10 +79,13 @@ impl Core {
             return false;
         }
         self.release(id, &pieces.without(&queued));
-        // Reading again is what frees an entry that was handed out, and that arms the next sweep.
+        if !self.inbox.log.is_open() {
+            self.withdraw_unowned(id, &messages);
+        }
         let finished = self.expire_entries(id, &messages);
         self.flows.entry(id).or_default().has_lapsed_entries = !finished;
-        finished || !self.inbox.log.is_open() || self.inbox.handed_out.contains_key(&id)
+        // The first read arms the next sweep, and only the application can end an entry that it was served.
+        finished || !self.inbox.log.is_open() || messages.without(&self.served_in(id)).is_empty()
     }
 
     /// The whole messages in `set` that have one of `pieces`. Pieces come by different paths, and so differ in age.
@@ -106,14 +109,14 @@ impl Core {
         if !self.inbox.log.is_open() {
             return false;
         }
-        let handed_out = self.inbox.handed_out.get(&id).map(|out| entries.extract(out)).unwrap_or_default();
+        let served = entries.extract(&self.served_in(id));
         if !entries.is_empty() {
             if !self.expire(id, &entries, self.messages_among(id, &entries).len()) {
                 return false;
             }
             self.inbox.log.revise(&mut self.vault);
         }
-        handed_out.is_empty()
+        served.is_empty()
     }
 
     fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> bool {

@@ -45,6 +45,8 @@ pub struct Ledger {
     pub untold: Ranges,
     pub(super) vouching: Vouching,
     pub(super) held_up: Option<HeldUp>,
+    /// Pieces that were served, and lost their entries unacknowledged. They can end in doubt, but never expire.
+    may_have_run: (Ranges, Twins),
     pub touched: Stamp,
     twins: Twins,
     notice: Option<SharedNotice>,
@@ -65,6 +67,7 @@ impl Ledger {
             untold: Ranges::default(),
             vouching: Vouching::default(),
             held_up: None,
+            may_have_run: Default::default(),
             touched,
             twins,
             notice,
@@ -116,6 +119,25 @@ impl Core {
         self.inbox.ledgers.insert(id, ledger);
     }
 
+    /// The caller has checked the room.
+    pub(super) fn note_may_have_run(&mut self, id: FlowId, more: &Ranges) {
+        if !more.is_empty() {
+            let ledger = self.ledger_mut(id);
+            let pieces = ledger.may_have_run.0.union(more).without(&ledger.tally.closed());
+            let twins = self.vault.write(&Note::MayHaveRun { flow: id, pieces: pieces.clone() });
+            let (_, old) = std::mem::replace(&mut self.ledger_mut(id).may_have_run, (pieces, twins));
+            self.vault.erase(old);
+        }
+    }
+
+    /// The flow's ledger has been recovered, since notes are read in the order of their tags.
+    pub fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, twins: Twins) {
+        let (known, kept) = &mut self.ledger_mut(id).may_have_run;
+        known.add(pieces);
+        let old = std::mem::replace(kept, twins);
+        self.vault.erase(old);
+    }
+
     /// Whether there is room to change a ledger in `ranges` places and the log's marks, in one step.
     pub(super) fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
         self.vault.can_note(self.ledger_bytes(id, ranges) + self.inbox.log.marks_bytes())
@@ -123,7 +145,8 @@ impl Core {
 
     /// The size of a ledger's note after it has changed in `ranges` places.
     pub(super) fn ledger_bytes(&self, id: FlowId, ranges: usize) -> usize {
-        self.inbox.ledgers.get(&id).map_or(0, |ledger| ledger.tally.to_bytes().len()) + 12 * ranges + 64
+        let bytes = |ledger: &Ledger| ledger.tally.to_bytes().len() + 12 * ledger.may_have_run.0.iter().len();
+        self.inbox.ledgers.get(&id).map_or(0, bytes) + 12 * ranges + 64
     }
 
     /// Changes a ledger on disk, and drops the pieces that it closes. The caller has checked [`Core::can_amend`].
@@ -132,6 +155,8 @@ impl Core {
         let awaited = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
         let ledger = self.ledger_mut(id);
         change(&mut ledger.tally);
+        let unsure = ledger.tally.expired.extract(&ledger.may_have_run.0);
+        ledger.tally.in_doubt.add(&unsure);
         let closed = ledger.tally.closed();
         ledger.once_in_doubt.add(&ledger.tally.in_doubt.extract(&closed).intersection(&awaited));
         ledger.lacked = ledger.lacked.intersection(&ledger.tally.in_doubt);
@@ -145,6 +170,7 @@ impl Core {
         let flow = self.flows.entry(id).or_default();
         flow.discard(&closed, &mut self.vault);
         flow.in_doubt = tally.in_doubt.intersection(&flow.held);
+        self.inbox.doubts.add(id, &flow.in_doubt.without(&awaited));
         flow.written = self.vault.ticket();
         self.dirty.insert(id);
         self.after_sync(Effect::Publish(id, tally));
@@ -198,6 +224,7 @@ impl Core {
             self.inbox.ledgers.extract_if(.., |id, ledger| is_old(ledger.touched) && !self.flows.contains_key(id))
         {
             self.vault.erase(ledger.twins);
+            self.vault.erase(ledger.may_have_run.1);
         }
         self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.contains_key(id));
     }

@@ -15,17 +15,19 @@ mod order;
 mod quota;
 mod reserve;
 mod serve;
+mod served;
 mod stranded;
 mod vouching;
+mod watch;
 mod withdraw;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Seq, wire_struct};
 
 use crate::clock::Stamp;
-use crate::log::{Batch, Log, Marks};
+use crate::log::{Batch, Kind, Log, Marks};
 use crate::notes::Note;
 use crate::vault::Twins;
 pub use issuers::Issuer;
@@ -33,8 +35,10 @@ pub use ledger::Ledger;
 pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
 use reserve::{Arriving, TurnedAway};
+use served::Served;
 use stranded::Stranded;
 pub use vouching::{Asker, Voucher};
+use watch::{Doubts, Kept};
 
 /// Consecutive inbox entries for consecutive messages of one size.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +63,8 @@ impl Run {
 }
 
 impl Batch for Run {
+    const KIND: Kind = Kind::Inbox;
+
     fn len(&self) -> u64 {
         self.messages.into()
     }
@@ -80,8 +86,9 @@ pub struct Inbox {
     pub lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
     pub enrolment_twins: Twins,
-    /// What the last page held. The application may or may not have it, until it reads again.
-    handed_out: BTreeMap<FlowId, Ranges>,
+    pub served: Served,
+    kept: Kept,
+    doubts: Doubts,
     arriving: BTreeMap<MessageId, Arriving>,
     turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
     stranded: BTreeMap<MessageId, Stranded>,
@@ -89,14 +96,16 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(epoch: Epoch) -> Self {
-        let (ledgers, issuers, lost_at, enrolment_twins, handed_out, arriving, turned_away) = Default::default();
+        let (ledgers, issuers, lost_at, enrolment_twins, arriving, turned_away) = Default::default();
         Self {
             log: Log::new(epoch),
             ledgers,
             issuers,
             lost_at,
             enrolment_twins,
-            handed_out,
+            served: Served::default(),
+            kept: Kept::default(),
+            doubts: Doubts::default(),
             arriving,
             turned_away,
             stranded: BTreeMap::new(),

@@ -1,20 +1,28 @@
-//! The application reads its inbox. The position that it presents is its acknowledgement.
+//! The owner reads its inbox. The position that it presents is its acknowledgement.
+//!
+//! An entry that was served, and is asked for again after its lifetime, is shown as skipped so that it never starts
+//! late. Acknowledging the first serving delivers it. Acknowledging the second leaves it in doubt, never expired.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
-use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Read, Refusal, Reply, RequestId};
+use super::served::SERVED_BYTES;
+use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reader, Refusal, Reply, RequestId};
 use crate::core::{Core, flows_to};
+use crate::flow::Held;
 use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
 
-const MOST_PAGE_BYTES: u64 = 2 << 20;
+pub(super) const MOST_PAGE_BYTES: u64 = 2 << 20;
 
 /// What an entry is at this moment.
 enum Standing {
-    Ready(Entry),
+    Ready(Delivery),
+    Skipped,
+    /// It has been served, and it is too late to serve it again.
+    Late,
     /// Already acknowledged, by a read that ran out of room half way.
     Passed,
     /// Its lifetime may be over.
@@ -23,25 +31,37 @@ enum Standing {
 }
 
 impl Core {
-    pub fn read_inbox(&mut self, request: RequestId, read: &Read) -> Result<(), Refusal> {
-        self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
+    pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
+        let now = self.now();
+        self.inbox.log.admit(reader, read, now, &mut self.vault)?;
+        self.room_to_acknowledge(2 * self.inbox.log.marks_bytes() + SERVED_BYTES)?;
         let was_open = self.inbox.log.is_open();
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
             self.drop_old_parts();
+            self.unqueue_since_loss();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
         }
         let index = self.inbox.log.present(read, &mut self.vault);
-        self.pass_entries(index, Self::mark_delivered)?;
-        let now = self.now();
-        let unread_again = std::mem::take(&mut self.inbox.handed_out).into_keys();
-        let held_back = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).take_while(|_| !was_open);
-        for id in unread_again.chain(held_back).collect::<Vec<_>>() {
-            if let Some(flow) = self.flows.get_mut(&id).filter(|flow| flow.has_lapsed_entries) {
-                flow.sweep_by(now);
+        let is_late = read.from.is_some_and(|position| position.is_late);
+        for (id, pieces) in
+            read.from.iter().flat_map(|&from| self.inbox.served.withdrawn_before(from)).collect::<Vec<_>>()
+        {
+            let open = Ranges::from(pieces).without(&self.ledger_mut(id).tally.closed());
+            if !self.mark_delivered(id, &open) {
+                return Err(self.vault.store().limit().into());
             }
-            self.dirty.insert(id);
+        }
+        self.inbox.served.forget_withdrawn(index);
+        self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
+        if !was_open {
+            for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
+                if flow.has_lapsed_entries {
+                    flow.sweep_by(now);
+                }
+                self.dirty.insert(id);
+            }
         }
         if let Some(displaced) = self.inbox.log.wait(request, read, now) {
             self.reply_when_synced(displaced.request, Reply::Inbox(self.inbox.log.empty_page()));
@@ -50,42 +70,77 @@ impl Core {
         Ok(())
     }
 
+    /// Has the disk say that the waiting owner's next page may have been served.
+    pub(super) fn allow_next_page(&mut self) -> Option<()> {
+        let log = &mut self.inbox.log;
+        let most = log.waiter.as_ref()?.max_entries as u64;
+        let first = log.unacknowledged().next().map(|(stored, items)| stored.index + items.start)?;
+        let is_needed = most > 0 && self.inbox.served.allowed() < log.end().min(first + most);
+        if is_needed && self.inbox.served.allow(first + most, &mut self.vault) {
+            log.hold_until_synced(&mut self.vault);
+        }
+        Some(())
+    }
+
     pub fn serve_inbox(&mut self) -> Option<()> {
-        let log = &self.inbox.log;
-        let most = log.waiter.as_ref()?.max_entries;
-        let entries = log.readable(&self.vault)?.flat_map(|(stored, items)| {
+        let most = self.inbox.log.waiter.as_ref()?.max_entries;
+        self.allow_next_page();
+        let allowed = self.inbox.served.allowed();
+        let entries = self.inbox.log.readable(&self.vault)?.flat_map(|(stored, items)| {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
-        let (mut items, mut bytes) = (Vec::new(), 0);
-        for (index, id, pieces) in entries.take(most).collect::<Vec<_>>() {
-            match self.standing(id, pieces.clone()) {
-                Standing::Ready(entry) => {
-                    if let Entry::Message(delivery) = &entry {
-                        self.inbox.handed_out.entry(id).or_default().insert(pieces);
-                        bytes += delivery.len.min(MAX_INLINE_BYTES);
-                    }
-                    items.push((entry, self.inbox.log.position(index + 1)));
+        let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
+        for (index, id, pieces) in entries.take_while(|&(index, ..)| index < allowed).take(most).collect::<Vec<_>>() {
+            let skipped = Entry::Skipped(MessageId { flow: id, seq: pieces.start });
+            // A position says one thing of all the open entries before it, so late ones get a page of their own.
+            let entry = match self.standing(index, id, pieces.clone()) {
+                Standing::Ready(delivery) if !is_late => {
+                    (bytes, served_end) = (bytes + delivery.len.min(MAX_INLINE_BYTES), index + 1);
+                    Entry::Message(delivery)
                 }
-                Standing::Passed => {}
+                Standing::Late if served_end == 0 => {
+                    is_late = true;
+                    skipped
+                }
+                Standing::Skipped => skipped,
+                Standing::Passed => continue,
                 Standing::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
                 Standing::Stale if items.is_empty() && self.withdraw_stale(id) => return None,
-                Standing::Stale | Standing::Damaged => break,
-            }
+                Standing::Ready(_) | Standing::Late | Standing::Stale | Standing::Damaged => break,
+            };
+            items.push((entry, Position { is_late, ..self.inbox.log.position(index + 1) }));
             if bytes >= MOST_PAGE_BYTES {
                 break;
             }
         }
         let page = self.inbox.log.page(items, self.now())?;
+        self.inbox.served.handle_page(served_end, &mut self.vault);
         self.replies.push_back((self.inbox.log.waiter.take()?.request, Reply::Inbox(page)));
         Some(())
     }
 
+    /// The pieces of the flow's unacknowledged entries that the application may have had.
+    pub(super) fn served_in(&self, id: FlowId) -> Ranges {
+        self.entries_before(self.inbox.served.end()).filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
+    }
+
+    /// The unacknowledged entries before `index`, a run at a time.
+    pub(super) fn entries_before(&self, index: u64) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
+        self.inbox.log.unacknowledged().take_while(move |(stored, _)| stored.index < index).map(
+            move |(stored, items)| {
+                let items = items.start..items.end.min(index - stored.index).max(items.start);
+                (stored.batch.flow, stored.batch.pieces(items))
+            },
+        )
+    }
+
     pub fn read_body(&mut self, id: MessageId, offset: u64, max_bytes: usize) -> Result<Vec<u8>, Refusal> {
+        let has_entry = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.queued.contains(id.seq));
         let flow = self.flows.get(&id.flow).filter(|_| id.flow.destination == self.me);
-        let is_handed_out = self.inbox.handed_out.get(&id.flow).is_some_and(|out| out.contains(id.seq));
-        let readable = flow.filter(|flow| is_handed_out || flow.in_doubt.contains(id.seq));
-        let first = readable.and_then(|flow| flow.get(id.seq)).filter(|held| held.is_first);
+        let open = flow.filter(|flow| has_entry || flow.in_doubt.contains(id.seq)).and_then(|flow| flow.get(id.seq));
+        let first = open.or(self.inbox.kept.get(id.flow, id.seq)).filter(|held| held.is_first);
         let message = first.ok_or(Refusal::UnknownMessage)?.onward();
+        self.piece_here(id.flow, message.end - 1).ok_or(Refusal::UnknownMessage)?;
         let (piece_bytes, max_bytes) = (PIECE_BYTES as u64, (max_bytes as u64).min(MOST_PAGE_BYTES));
         let within = |piece: u64| message.start.saturating_add(piece).min(message.end);
         let pieces = within(offset / piece_bytes)..within(offset.saturating_add(max_bytes).div_ceil(piece_bytes));
@@ -95,12 +150,15 @@ impl Core {
         Ok(body)
     }
 
+    fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
+        self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.kept.get(id, seq)).copied()
+    }
+
     /// The bodies of `pieces` joined, with their message's length and hops. `None` if one is missing or damaged.
     pub(super) fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, (u64, u8))> {
         let (mut body, mut about) = (Vec::new(), (0, u8::MAX));
         for seq in pieces {
-            let record = self.flows.get(&id)?.get(seq)?.record;
-            let Some(stored) = self.vault.get_piece(record) else {
+            let Some(stored) = self.vault.get_piece(self.piece_here(id, seq)?.record) else {
                 self.lose_to_damage(id, &(seq..seq + 1).into());
                 return None;
             };
@@ -110,41 +168,64 @@ impl Core {
         Some((body, about))
     }
 
-    fn standing(&mut self, id: FlowId, pieces: Range<Seq>) -> Standing {
-        let message = MessageId { flow: id, seq: pieces.start };
-        let is_held = self.flows.get(&id).is_some_and(|flow| flow.held.contains(message.seq));
+    pub(super) fn delivery_of(&mut self, id: MessageId) -> Option<Delivery> {
+        let first = self.piece_here(id.flow, id.seq)?;
+        let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
+        let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
+        let (body, (len, hops)) = self.read_pieces(id.flow, pieces)?;
+        Some(Delivery { id, len, body: is_inline.then_some(body), hops, age: self.clock.least_age(first.stamp) })
+    }
+
+    fn standing(&mut self, index: u64, id: FlowId, pieces: Range<Seq>) -> Standing {
+        let seq = pieces.start;
+        let is_held = self.flows.get(&id).is_some_and(|flow| flow.held.contains(seq));
         match self.inbox.ledgers.get(&id).map(|ledger| &ledger.tally) {
-            Some(tally) if tally.in_doubt.contains(message.seq) && !is_held => {
-                return Standing::Ready(Entry::Skipped(message));
-            }
-            Some(tally) if tally.delivered.contains(message.seq) || tally.in_doubt.contains(message.seq) => {
-                return Standing::Passed;
-            }
-            Some(tally) if !tally.is_closed(message.seq) => {}
-            _ => return Standing::Ready(Entry::Skipped(message)),
+            Some(tally) if tally.in_doubt.contains(seq) && !is_held => return Standing::Skipped,
+            Some(tally) if tally.delivered.contains(seq) || tally.in_doubt.contains(seq) => return Standing::Passed,
+            Some(tally) if !tally.is_closed(seq) => {}
+            _ => return Standing::Skipped,
         }
-        let whole = self.flows.get(&id).filter(|flow| flow.held.covers(pieces.clone()));
-        let Some(&first) = whole.and_then(|flow| flow.get(message.seq)) else { return Standing::Damaged };
-        if !self.is_in_time(id.class, &first) {
-            return Standing::Stale;
+        let whole = self.flows.get(&id).filter(|flow| flow.held.covers(pieces));
+        let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return Standing::Damaged };
+        if self.is_in_time(id.class, &first) {
+            self.delivery_of(MessageId { flow: id, seq }).map_or(Standing::Damaged, Standing::Ready)
+        } else if index < self.inbox.served.end() && self.is_surely_ending(id.class, &first) {
+            Standing::Late
+        } else {
+            Standing::Stale
         }
-        let is_inline = pieces.end - pieces.start <= pieces_in(MAX_INLINE_BYTES);
-        let Some((body, (len, hops))) =
-            self.read_pieces(id, if is_inline { pieces } else { message.seq..message.seq + 1 })
-        else {
-            return Standing::Damaged;
-        };
-        let age = self.clock.least_age(first.stamp);
-        Standing::Ready(Entry::Message(Delivery { id: message, len, body: is_inline.then_some(body), hops, age }))
+    }
+
+    /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.
+    fn unqueue_since_loss(&mut self) {
+        for (id, flow) in self.flows.range(flows_to(self.me)) {
+            let Some(ledger) = self.inbox.ledgers.get(id) else { continue };
+            let newer = flow.whole_messages(&ledger.queued).filter(|held| !self.may_predate_loss(held.stamp, 0));
+            let newer: Ranges = newer.map(Held::onward).collect();
+            self.inbox.ledgers.entry(*id).and_modify(|ledger| ledger.queued.subtract(&newer));
+        }
+    }
+
+    /// Sets aside what was kept for watchers, before the rest of the inbox is recovered.
+    pub fn recover_readers(&mut self) {
+        let log = &self.inbox.log;
+        self.inbox.served.finish_recovery(log.end(), log.awaits_its_reader());
+        self.inbox.served.settle(&mut self.vault);
+        let entries = log.items_from(0).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
+        for (id, pieces) in entries.collect::<Vec<_>>() {
+            let closed = self.ledger_mut(id).tally.closed().intersection(&pieces.into());
+            self.keep_for_watchers(id, &closed);
+        }
+        for (id, flow) in self.flows.range(flows_to(self.me)) {
+            let doubted = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.in_doubt.intersection(&flow.held));
+            self.inbox.doubts.add(*id, &doubted.unwrap_or_default());
+        }
     }
 
     /// Takes the entries before `index` out of the log, after `settle` has dealt with their pieces, flow by flow.
     fn pass_entries(&mut self, index: u64, settle: fn(&mut Self, FlowId, &Ranges) -> bool) -> Result<(), Refusal> {
         let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
-        for (stored, items) in self.inbox.log.unacknowledged().take_while(|(stored, _)| stored.index < index) {
-            let passed = items.start..items.end.min(index - stored.index).max(items.start);
-            by_flow.entry(stored.batch.flow).or_default().insert(stored.batch.pieces(passed));
-        }
+        self.entries_before(index).for_each(|(id, pieces)| by_flow.entry(id).or_default().insert(pieces));
         for (&id, pieces) in &by_flow {
             let open = pieces.intersection(&self.ledger_mut(id).queued);
             if !settle(self, id, &open) {
@@ -153,8 +234,23 @@ impl Core {
         }
         self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
         self.inbox.log.acknowledge(index, &mut self.vault);
+        self.trim_kept();
         by_flow.iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
         Ok(())
+    }
+
+    /// The application has passed `pieces` as skipped, and may have run them when they were first served.
+    fn mark_late(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        if pieces.is_empty() {
+            return true;
+        }
+        if !self.vault.has_room_for(2 * self.ledger_bytes(id, pieces.iter().len())) {
+            return false;
+        }
+        self.note_may_have_run(id, pieces);
+        self.flows.entry(id).or_default().discard(pieces, &mut self.vault);
+        self.amend(id, |tally| tally.in_doubt.add(pieces));
+        true
     }
 
     fn mark_delivered(&mut self, id: FlowId, pieces: &Ranges) -> bool {
@@ -165,6 +261,7 @@ impl Core {
         if !self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len())) {
             return false;
         }
+        self.keep_for_watchers(id, pieces);
         self.counters.delivered += messages as u64;
         self.amend(id, |tally| {
             tally.delivered.add(pieces);

@@ -22,7 +22,15 @@ impl Core {
         self.withdraw(id, stale)
     }
 
-    /// Returns whether any entry was withdrawn. The application must have none of them.
+    /// Withdraws those of `lapsed` that were entered for watchers, so that an inbox with no owner does not fill for good.
+    pub(super) fn withdraw_unowned(&mut self, id: FlowId, lapsed: &Ranges) {
+        if !lapsed.is_empty() {
+            let earlier = self.entries_before(self.inbox.log.beyond_earlier_starts()).filter(|(flow, _)| *flow == id);
+            self.withdraw(id, lapsed.without(&earlier.map(|(_, pieces)| pieces).collect()));
+        }
+    }
+
+    /// Returns whether any entry was withdrawn.
     pub(super) fn withdraw(&mut self, id: FlowId, mut pieces: Ranges) -> bool {
         if let Some(first) = pieces.first().filter(|_| id.class == Class::Task) {
             // Once a later start of its issuer has a task in the inbox, a task that lost its place would be skipped.
@@ -44,6 +52,13 @@ impl Core {
     fn void(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>) -> Option<()> {
         if !self.can_amend(id, 32) {
             return None;
+        }
+        if indexes.start < self.inbox.served.end() {
+            let pieces_each = ((pieces.end - pieces.start) / (indexes.end - indexes.start)) as u32;
+            let messages = indexes.end.min(self.inbox.served.end()) - indexes.start;
+            let run = Run { flow: id, first: pieces.start, messages: messages as u32, pieces_each };
+            self.note_may_have_run(id, &run.pieces(0..messages).into());
+            self.inbox.served.note_withdrawn(self.inbox.log.position(indexes.start), run);
         }
         self.inbox.log.void(indexes, &mut self.vault, Run::slice);
         let (now, ledger) = (self.now(), self.ledger_mut(id));

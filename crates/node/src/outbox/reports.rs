@@ -1,18 +1,21 @@
 //! The log of reports that the application reads.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::{Epoch, Wire};
 
-use crate::api::{Outcome, Page, Read, Refusal, Reply, Report, RequestId};
+use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Watch};
 use crate::core::Core;
-use crate::log::{Batch, MARKS_BYTES, Marks};
+use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
 use crate::notes::Note;
 
 pub const PER_BATCH: usize = 32;
 
 impl Batch for Vec<Report> {
+    const KIND: Kind = Kind::Reports;
+
     fn len(&self) -> u64 {
         Vec::len(self) as u64
     }
@@ -24,6 +27,13 @@ impl Batch for Vec<Report> {
     fn marks_note(marks: Marks) -> Note {
         Note::ReportMarks(marks)
     }
+}
+
+/// Each report with the index that acknowledges it.
+pub(super) fn one_by_one<'a>(
+    batches: impl Iterator<Item = (&'a Stored<Vec<Report>>, Range<u64>)>,
+) -> impl Iterator<Item = (&'a Report, u64)> {
+    batches.flat_map(|(stored, items)| items.map(|at| (&stored.batch[at as usize], stored.index + at + 1)))
 }
 
 impl Core {
@@ -39,7 +49,8 @@ impl Core {
         fits
     }
 
-    pub fn read_reports(&mut self, request: RequestId, read: &Read) -> Result<(), Refusal> {
+    pub fn read_reports(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
+        self.outbox.reports.admit(reader, read, self.clock.now(), &mut self.vault)?;
         self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
         if read.from.is_some_and(|position| self.outbox.reports.is_foreign(position)) {
             self.note_outdated();
@@ -70,10 +81,29 @@ impl Core {
         Some(())
     }
 
-    /// Each with the index that acknowledges it.
+    pub fn watch_reports(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
+        self.outbox.reports.watch(request, watch, self.clock.now(), &mut self.vault)?;
+        self.show_reports();
+        Ok(())
+    }
+
+    /// Answers the watchers that have something to see, or have waited long enough.
+    pub fn show_reports(&mut self) {
+        for watcher in self.outbox.reports.watchers.take(&self.vault) {
+            let log = &self.outbox.reports;
+            let mut view = watcher.empty_view(log.kept_from());
+            for (report, after) in one_by_one(log.synced_from(view.next.index, &self.vault)).take(watcher.most) {
+                view.next.index = after;
+                view.items.extend((!self.is_withheld(report)).then(|| (report.clone(), view.next)));
+            }
+            if let Some((request, view)) = self.outbox.reports.watchers.answer(watcher, view, self.clock.now()) {
+                self.replies.push_back((request, Reply::ReportsView(view)));
+            }
+        }
+    }
+
     fn readable_reports(&self) -> Option<impl Iterator<Item = (&Report, u64)>> {
-        let batches = self.outbox.reports.readable(&self.vault)?;
-        Some(batches.flat_map(|(stored, items)| items.map(|at| (&stored.batch[at as usize], stored.index + at + 1))))
+        self.outbox.reports.readable(&self.vault).map(one_by_one)
     }
 
     /// `overdue` would take back a final report, if the application has had one.

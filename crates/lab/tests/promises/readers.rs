@@ -1,0 +1,171 @@
+//! A log has one owner. Watchers see everything or are told what they missed, and change nothing.
+
+use embermesh_node::api::{Claim, Outcome, Page, Position, Read, Reader, Sighting, Vantage, View, Watch};
+
+use super::*;
+
+fn read_as(mesh: &mut Harness, name: &str, claim: Claim, from: Option<Position>) -> Result<Page<Entry>, Refusal> {
+    let read = Read { from, max_entries: 1000, wait: Duration::ZERO };
+    match mesh.call(1, Request::ReadInboxAs(Reader { name: name.into(), claim }, read)) {
+        Reply::Inbox(page) => Ok(page),
+        Reply::Refused(refusal) => Err(refusal),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn look(from: Option<Vantage>) -> Watch {
+    Watch { from, max_entries: 10_000, wait: Duration::ZERO }
+}
+
+fn watch(mesh: &mut Harness, from: Option<Vantage>) -> View<Sighting> {
+    let Reply::InboxView(view) = mesh.call(1, Request::WatchInbox(look(from))) else { panic!() };
+    view
+}
+
+fn seen(view: &View<Sighting>) -> Vec<MessageId> {
+    let id = |(one, _): &(Sighting, _)| match &one.entry {
+        Entry::Message(delivery) if delivery.body.as_deref() == Some(&READING) => delivery.id,
+        other => panic!("{other:?}"),
+    };
+    view.items.iter().map(id).collect()
+}
+
+fn owned_by(name: &str) -> Option<Refusal> {
+    Some(Refusal::NotOwner { owner: name.into() })
+}
+
+/// Post 1, whose inbox nobody has read, in reach of sensor 2.
+fn unread_post() -> Harness {
+    let mut mesh = pair();
+    mesh.act(1, [Action::StopApplication]);
+    mesh.connect(1, 2);
+    mesh
+}
+
+#[test]
+fn a_second_reader_is_refused_through_restarts_until_it_takes_over() {
+    let mut mesh = unread_post();
+    read_as(&mut mesh, "first", Claim::Own, None).unwrap();
+    let id = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(10.0);
+    let unacknowledged = read_as(&mut mesh, "first", Claim::Own, None).unwrap().next;
+    mesh.act(1, POWER_CUT);
+    for (name, claim) in [("second", Claim::Own), ("", Claim::Own), ("recv", Claim::StandIn)] {
+        assert_eq!(read_as(&mut mesh, name, claim, Some(unacknowledged)).err(), owned_by("first"));
+    }
+
+    let page = read_as(&mut mesh, "second", Claim::TakeOver, None).unwrap();
+    assert_eq!(page.items.len(), 1);
+    assert_eq!(read_as(&mut mesh, "first", Claim::Own, Some(unacknowledged)).err(), owned_by("second"));
+    mesh.run_for(30.0);
+    assert_eq!(mesh.outcomes(id), []);
+    read_as(&mut mesh, "second", Claim::Own, Some(page.next)).unwrap();
+    mesh.run_for(30.0);
+    assert_eq!(mesh.outcomes(id), [Outcome::Delivered]);
+
+    mesh.call(1, Request::Resign("first".into()));
+    assert_eq!(mesh.status(1).inbox_owner.as_deref(), Some("second"));
+    mesh.call(1, Request::Resign("second".into()));
+    mesh.act(1, POWER_CUT);
+    assert!(read_as(&mut mesh, "", Claim::Own, None).is_ok());
+}
+
+#[test]
+fn a_stand_in_gives_way_to_an_application_but_not_to_a_look_or_while_it_follows() {
+    let mut mesh = unread_post();
+    let next = read_as(&mut mesh, "recv", Claim::StandIn, None).unwrap().next;
+    assert_eq!(read_as(&mut mesh, "another recv", Claim::StandIn, None).err(), owned_by("recv"));
+    read_as(&mut mesh, "", Claim::Own, None).unwrap();
+
+    let follow = Read { from: Some(next), max_entries: 10, wait: Duration::from_secs(30) };
+    let reader = Reader { name: "recv".into(), claim: Claim::StandIn };
+    let call = mesh.mesh().request(NodeId(1), Request::ReadInboxAs(reader, follow)).unwrap();
+    assert_eq!(read_as(&mut mesh, "", Claim::Own, Some(next)).err(), owned_by("recv"));
+    mesh.call(1, Request::HangUp(call));
+    read_as(&mut mesh, "", Claim::Own, Some(next)).unwrap();
+    assert_eq!(read_as(&mut mesh, "recv", Claim::StandIn, None).err(), owned_by(""));
+}
+
+#[test]
+fn a_watcher_sees_what_the_owner_acknowledged_before_a_power_cut() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    let from = watch(&mut mesh, None).next;
+    let Reply::ReportsView(reports) = mesh.call(1, Request::WatchReports(look(None))) else { panic!() };
+    let (sent, task) = (mesh.readings(2, 1, 50), mesh.task(1, 2, DAY_S));
+    let file = mesh.send(2, 1, Class::Bulk, &[9; 70_000], DAY_S).unwrap();
+    mesh.run_for(60.0);
+    assert_eq!((mesh.delivered(1).len(), mesh.outcomes(task)), (51, vec![Outcome::Delivered]));
+    mesh.act(1, POWER_CUT);
+
+    let mut view = watch(&mut mesh, Some(from));
+    view.items.retain(|(one, _)| !matches!(&one.entry, Entry::Message(delivery) if delivery.id == file));
+    assert_eq!((sorted(seen(&view)), view.missed, view.has_lost_track), (sent, 0, false));
+    let body = mesh.call(1, Request::ReadBody { id: file, offset: 0, max_bytes: 100_000 });
+    assert!(matches!(body, Reply::Body(bytes) if bytes == [9; 70_000]));
+    assert!(watch(&mut mesh, Some(view.next)).items.is_empty());
+    let Reply::ReportsView(reports) = mesh.call(1, Request::WatchReports(look(Some(reports.next)))) else { panic!() };
+    assert_eq!(reports.items.iter().map(|(report, _)| report.id).collect::<Vec<_>>(), [task]);
+    mesh.run_for(60.0);
+    assert_eq!((mesh.delivered(1).len(), mesh.holdings(1)), (51, vec![]));
+}
+
+#[test]
+fn a_watcher_that_falls_behind_takes_no_room_from_the_owner_and_is_told_what_it_missed() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
+    mesh.connect(1, 2);
+    let from = watch(&mut mesh, None).next;
+    let sent = mesh.readings(2, 1, 2000);
+    mesh.run_for(120.0);
+    assert_eq!(mesh.received(1), sent);
+    let view = watch(&mut mesh, Some(from));
+    assert!(view.missed > 0 && !view.items.is_empty());
+    assert_eq!(seen(&view), mesh.delivered(1)[view.missed as usize..]);
+
+    let mut unwatched = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
+    let accepted = [&mut mesh, &mut unwatched].map(|mesh| mesh.fill(1, 3).0.len());
+    assert!(accepted[0] + 3 >= accepted[1], "{accepted:?}");
+}
+
+#[test]
+fn a_watcher_needs_no_owner_and_delivers_nothing() {
+    let mut mesh = unread_post();
+    let sent = mesh.readings(2, 1, 5);
+    let brief = mesh.reading(2, 1, 100.0);
+    mesh.run_for(10.0);
+    assert_eq!(seen(&watch(&mut mesh, None)), [&sent[..], &[brief]].concat());
+    mesh.act(1, POWER_CUT);
+    mesh.run_for(600.0);
+    assert_eq!((mesh.outcomes(sent[0]), mesh.status(1).inbox_owner), (vec![], None));
+    assert!(!mesh.holds(1, brief));
+
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(600.0);
+    assert_eq!(mesh.received(1), sent);
+    assert_eq!(mesh.outcomes(brief), [Outcome::Overdue, Outcome::Expired]);
+}
+
+#[test]
+fn a_watcher_on_a_replacement_post_is_told_of_the_loss_and_sees_what_is_in_doubt() {
+    let mut mesh = pair();
+    let from = watch(&mut mesh, None).next;
+    let old = mesh.readings(2, 1, 3);
+    mesh.run_for(60.0);
+    mesh.act(1, [Action::StopApplication]);
+    mesh.act(1, WIPE);
+    let view = watch(&mut mesh, Some(from));
+    assert!(view.has_lost_track);
+    mesh.connect(1, 2);
+    mesh.run_for(60.0);
+    let new = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(30.0);
+    let view = watch(&mut mesh, Some(view.next));
+    assert_eq!(seen(&view), [&old[..], &[new]].concat());
+    assert_eq!(view.items.iter().map(|(one, _)| one.in_doubt).collect::<Vec<_>>(), [true, true, true, false]);
+    assert!(watch(&mut mesh, Some(view.next)).items.is_empty());
+
+    // The application comes back with a position from the lost disk.
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(30.0);
+    assert_eq!((mesh.delivered(1), mesh.in_doubt(1)), (vec![new], old));
+}

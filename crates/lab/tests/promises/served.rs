@@ -1,0 +1,85 @@
+//! What has once been served is never reported expired, and never starts late.
+
+use embermesh_node::api::{Outcome, Page, Position, Read};
+
+use super::*;
+
+fn read(mesh: &mut Harness, from: Option<Position>, max_entries: usize) -> Page<Entry> {
+    let read = Read { from, max_entries, wait: Duration::from_secs(5) };
+    let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
+    page
+}
+
+/// Two tasks that live 30 s, in the inbox of a device whose application the test plays.
+fn two_tasks() -> (Harness, [MessageId; 2]) {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    mesh.act(2, [Action::StopApplication]);
+    let tasks = [(); 2].map(|()| mesh.task(1, 2, 30.0));
+    mesh.run_for(10.0);
+    (mesh, tasks)
+}
+
+/// What can come between a page and its acknowledgement.
+const MEANWHILE: [fn(&mut Harness); 4] = [
+    |_| {},
+    |mesh| drop(read(mesh, None, 10)),
+    |mesh| mesh.act(2, POWER_CUT),
+    |mesh| {
+        mesh.act(2, POWER_CUT);
+        read(mesh, None, 0);
+    },
+];
+
+#[test]
+fn tasks_that_are_acknowledged_one_by_one_after_their_lifetimes_are_delivered() {
+    for meanwhile in MEANWHILE {
+        let (mut mesh, tasks) = two_tasks();
+        let page = read(&mut mesh, None, 10);
+        for (task, (_, next)) in tasks.into_iter().zip(page.items) {
+            meanwhile(&mut mesh);
+            mesh.run_for(60.0);
+            meanwhile(&mut mesh);
+            mesh.run_for(60.0);
+            let body = mesh.call(2, Request::ReadBody { id: task, offset: 0, max_bytes: 100 });
+            assert!(matches!(body, Reply::Body(bytes) if bytes == b"photograph sector 7"));
+            read(&mut mesh, Some(next), 0);
+        }
+        mesh.run_for(60.0);
+        assert_eq!(tasks.map(|task| mesh.outcomes(task)), [(); 2].map(|()| vec![Outcome::Overdue, Outcome::Delivered]));
+    }
+}
+
+#[test]
+fn a_task_whose_page_was_lost_is_skipped_in_doubt_and_one_that_was_never_served_expires() {
+    for meanwhile in [MEANWHILE[0], MEANWHILE[2], MEANWHILE[3]] {
+        let (mut mesh, tasks) = two_tasks();
+        read(&mut mesh, None, 1);
+        meanwhile(&mut mesh);
+        mesh.run_for(60.0);
+        let fresh = mesh.task(1, 2, HOUR_S);
+        mesh.act(2, [Action::StartApplication]);
+        mesh.run_for(60.0);
+        mesh.act(2, POWER_CUT);
+        mesh.run_for(DAY_S);
+        assert!(tasks.iter().all(|&task| mesh.was_skipped(task)));
+        assert_eq!(mesh.delivered(2), [fresh]);
+        assert_eq!(mesh.outcomes(tasks[0]), [Outcome::Overdue, Outcome::InDoubt]);
+        assert_eq!(mesh.outcomes(tasks[1]), [Outcome::Overdue, Outcome::Expired]);
+    }
+}
+
+#[test]
+fn a_cancellation_comes_too_late_for_a_task_that_was_served() {
+    for meanwhile in MEANWHILE {
+        let (mut mesh, [task, _]) = two_tasks();
+        let page = read(&mut mesh, None, 1);
+        meanwhile(&mut mesh);
+        mesh.call(1, Request::Cancel(task));
+        mesh.run_for(10.0);
+        read(&mut mesh, Some(page.next), 0);
+        mesh.run_for(60.0);
+        assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
+    }
+}

@@ -1,0 +1,191 @@
+//! The inbox as its watchers see it: every entry, acknowledged or not, and every message in doubt.
+//!
+//! A watch changes no message's fate. What the owner has acknowledged stays in the store for a while, and is the
+//! first thing to go when room is short, so no watcher can fill the store or hold the owner up.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+
+use super::Inbox;
+use super::serve::MOST_PAGE_BYTES;
+use crate::api::{Entry, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Sighting, View, Watch};
+use crate::core::{Core, flows_to};
+use crate::flow::{Flow, Held};
+use crate::log::Watcher;
+use crate::vault::Vault;
+
+/// The pieces of acknowledged entries. They keep the records that they arrived in.
+#[derive(Debug, Default)]
+pub struct Kept {
+    pieces: BTreeMap<MessageId, Held>,
+    bytes: u64,
+}
+
+impl Kept {
+    pub fn get(&self, flow: FlowId, seq: Seq) -> Option<&Held> {
+        self.pieces.get(&MessageId { flow, seq })
+    }
+
+    /// Takes `pieces` out of `flow`. Of a message that is over `largest_bytes`, only the first piece is kept.
+    fn take(&mut self, id: FlowId, flow: &mut Flow, pieces: &Ranges, largest_bytes: u64, vault: &mut Vault) {
+        let mut is_too_large = false;
+        flow.discard_with(pieces, vault, |held, vault| {
+            if held.is_first {
+                is_too_large = u64::from(held.to_end) * u64::from(held.bytes) > largest_bytes;
+            }
+            let key = MessageId { flow: id, seq: held.seq };
+            let is_in_memory = vault.lobby.records.contains_key(&held.record);
+            if (is_too_large && !held.is_first) || is_in_memory || self.pieces.contains_key(&key) {
+                return vault.remove(held.record);
+            }
+            self.bytes += u64::from(held.bytes);
+            self.pieces.insert(key, held);
+        });
+    }
+
+    fn give_up(&mut self, flow: FlowId, pieces: Range<Seq>, vault: &mut Vault) {
+        let keys = MessageId { flow, seq: pieces.start }..MessageId { flow, seq: pieces.end };
+        for (_, held) in self.pieces.extract_if(keys, |_, _| true) {
+            self.bytes -= u64::from(held.bytes);
+            vault.remove(held.record);
+        }
+    }
+}
+
+/// What has been put in doubt since this start, with its pieces counted in that order. It has no entries to follow.
+#[derive(Debug, Default)]
+pub struct Doubts {
+    runs: VecDeque<(u64, FlowId, Range<Seq>)>,
+    count: u64,
+}
+
+impl Doubts {
+    pub fn add(&mut self, id: FlowId, pieces: &Ranges) {
+        for range in pieces.iter() {
+            self.runs.push_back((self.count, id, range.clone()));
+            self.count += range.end - range.start;
+        }
+    }
+
+    fn forget_settled(&mut self, flows: &BTreeMap<FlowId, Box<Flow>>) {
+        self.runs.retain(|(_, id, range)| {
+            flows.get(id).is_some_and(|flow| !flow.in_doubt.intersection(&range.clone().into()).is_empty())
+        });
+    }
+
+    /// The pieces after the first `seen`, each with the count that passes it.
+    fn after(&self, seen: u64) -> impl Iterator<Item = (u64, MessageId)> {
+        let at = self.runs.partition_point(|(first, _, range)| first + (range.end - range.start) <= seen);
+        self.runs.range(at..).flat_map(move |&(first, flow, ref range)| {
+            let pieces = range.start + seen.saturating_sub(first)..range.end;
+            pieces.map(move |seq| (first + (seq - range.start) + 1, MessageId { flow, seq }))
+        })
+    }
+}
+
+impl Core {
+    pub fn watch_inbox(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
+        if !self.inbox.log.watchers.are_expected() {
+            self.dirty.extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id));
+        }
+        self.inbox.log.watch(request, watch, self.clock.now(), &mut self.vault)?;
+        self.show_inbox();
+        Ok(())
+    }
+
+    /// Answers the watchers that have something to see, or have waited long enough.
+    pub fn show_inbox(&mut self) {
+        for watcher in self.inbox.log.watchers.take(&self.vault) {
+            let view = self.view_of_inbox(&watcher);
+            if let Some((request, view)) = self.inbox.log.watchers.answer(watcher, view, self.clock.now()) {
+                self.replies.push_back((request, Reply::InboxView(view)));
+            }
+        }
+    }
+
+    /// Gives up the oldest of what is kept for watchers, until the rest is within its share.
+    pub fn trim_kept(&mut self) {
+        let (inbox, reports) = (&self.inbox, &self.outbox.reports);
+        if inbox.log.kept_from() == inbox.log.acknowledged() && reports.kept_from() == reports.acknowledged() {
+            return;
+        }
+        let room_bytes = self.room_for_watchers();
+        let Inbox { log, kept, .. } = &mut self.inbox;
+        let most_bytes = if log.watchers.are_expected() { room_bytes / 4 * 3 } else { 0 };
+        while kept.bytes + log.kept_bytes() > most_bytes
+            && let Some((run, item)) = log.forget_oldest(&mut self.vault)
+        {
+            kept.give_up(run.flow, run.pieces(item..item + 1), &mut self.vault);
+        }
+        let log = &mut self.outbox.reports;
+        let most_bytes = if log.watchers.are_expected() { room_bytes / 4 } else { 0 };
+        while log.kept_bytes() > most_bytes && log.forget_oldest(&mut self.vault).is_some() {}
+    }
+
+    pub fn bytes_kept_for_watchers(&self) -> u64 {
+        self.inbox.kept.bytes + self.inbox.log.kept_bytes() + self.outbox.reports.kept_bytes()
+    }
+
+    /// Sets aside the bodies of `pieces`, which the owner has acknowledged.
+    pub(super) fn keep_for_watchers(&mut self, id: FlowId, pieces: &Ranges) {
+        if self.inbox.log.watchers.are_expected() {
+            let largest_bytes = self.room_for_watchers() / 2;
+            if let Some(flow) = self.flows.get_mut(&id) {
+                self.inbox.kept.take(id, flow, pieces, largest_bytes, &mut self.vault);
+            }
+        }
+    }
+
+    pub fn do_watchers_chores(&mut self) {
+        let (now, inbox, reports) = (self.clock.now(), &mut self.inbox.log, &mut self.outbox.reports);
+        let ends = (inbox.end(), reports.end());
+        inbox.watchers.forget_if_gone(ends.0, now, &mut self.vault);
+        reports.watchers.forget_if_gone(ends.1, now, &mut self.vault);
+        self.inbox.doubts.forget_settled(&self.flows);
+        self.trim_kept();
+    }
+
+    fn view_of_inbox(&mut self, watcher: &Watcher) -> View<Sighting> {
+        let (mut view, mut bytes) = (watcher.empty_view(self.inbox.log.kept_from()), 0);
+        let is_listed = |(_, id): &(u64, MessageId)| {
+            let flow = self.flows.get(&id.flow).filter(|flow| flow.in_doubt.contains(id.seq));
+            flow.and_then(|flow| flow.get(id.seq)).is_some_and(|held| held.is_first)
+        };
+        let doubts: Vec<_> = self.inbox.doubts.after(view.next.doubts).filter(is_listed).take(watcher.most).collect();
+        if doubts.is_empty() {
+            view.next.doubts = self.inbox.doubts.count;
+        }
+        let entries = self.inbox.log.synced_from(view.next.index, &self.vault).flat_map(|(stored, items)| {
+            items.map(|item| (stored.index + item + 1, stored.batch.flow, stored.batch.pieces(item..item + 1).start))
+        });
+        let entries = entries.map(|(next, flow, seq)| (false, (next, MessageId { flow, seq })));
+        let all: Vec<_> = doubts.into_iter().map(|doubt| (true, doubt)).chain(entries).take(watcher.most).collect();
+        for (in_doubt, (next, id)) in all {
+            *if in_doubt { &mut view.next.doubts } else { &mut view.next.index } = next;
+            let is_doubted = self.flows.get(&id.flow).is_some_and(|flow| flow.in_doubt.contains(id.seq));
+            if is_doubted && !in_doubt {
+                continue;
+            }
+            let tally = self.inbox.ledgers.get(&id.flow).map(|ledger| &ledger.tally);
+            let is_skipped = tally.is_some_and(|one| one.expired.contains(id.seq) || one.in_doubt.contains(id.seq));
+            let entry = match self.delivery_of(id) {
+                Some(delivery) => {
+                    bytes += delivery.len.min(MAX_INLINE_BYTES);
+                    Entry::Message(delivery)
+                }
+                None if is_skipped => Entry::Skipped(id),
+                None => {
+                    view.missed += 1;
+                    continue;
+                }
+            };
+            view.items.push((Sighting { entry, in_doubt }, view.next));
+            if bytes >= MOST_PAGE_BYTES {
+                break;
+            }
+        }
+        view
+    }
+}

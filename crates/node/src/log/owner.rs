@@ -1,0 +1,85 @@
+//! Whose acknowledgement counts. A log has one owner, and changes it only on purpose.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, wire_struct};
+
+use super::Kind;
+use crate::api::{Claim, MAX_READER_NAME_BYTES, Read, Reader, Refusal};
+use crate::notes::Note;
+use crate::vault::{Twins, Vault};
+
+/// A stand-in that follows the log counts as present this long after its wait, so that it keeps it between pages.
+const BETWEEN_READS: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Owner {
+    name: String,
+    is_stand_in: bool,
+}
+wire_struct!(Owner { name, is_stand_in });
+
+#[derive(Debug, Default)]
+pub struct Ownership {
+    owner: Option<Owner>,
+    twins: Twins,
+    present_until: Instant,
+}
+
+impl Ownership {
+    pub fn recover(&mut self, owner: Owner, twins: Twins, vault: &mut Vault) {
+        self.owner = Some(owner);
+        vault.erase(std::mem::replace(&mut self.twins, twins));
+    }
+
+    pub fn name(&self) -> Option<&str> {
+        self.owner.as_ref().map(|owner| owner.name.as_str())
+    }
+
+    /// Lets `reader` read as the owner, or says who is.
+    pub fn handle_read(
+        &mut self,
+        log: Kind,
+        reader: &Reader,
+        read: &Read,
+        now: Instant,
+        vault: &mut Vault,
+    ) -> Result<(), Refusal> {
+        if reader.name.len() > MAX_READER_NAME_BYTES {
+            return Err(Refusal::TooLarge { limit_bytes: MAX_READER_NAME_BYTES as u64 });
+        }
+        let heir = Owner { name: reader.name.clone(), is_stand_in: reader.claim == Claim::StandIn };
+        match &self.owner {
+            Some(owner) if owner.name != heir.name && reader.claim != Claim::TakeOver => {
+                if !owner.is_stand_in || heir.is_stand_in || now < self.present_until {
+                    return Err(Refusal::NotOwner { owner: owner.name.clone() });
+                }
+                // With no name and no position it may be only a look, and it acknowledges nothing.
+                if heir.name.is_empty() && read.from.is_none() {
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        self.present_until = if read.wait.is_zero() { now } else { now + read.wait + BETWEEN_READS };
+        // Reading is what frees a full store, so it cannot wait for this note. A later read writes it.
+        if (self.owner.as_ref() != Some(&heir) || !self.twins.is_written()) && vault.can_note(heir.name.len()) {
+            vault.rewrite(&mut self.twins, &Note::LogOwner { log, owner: heir.clone() });
+            vault.sync();
+        } else if self.owner.as_ref() != Some(&heir) {
+            vault.erase(std::mem::take(&mut self.twins));
+        }
+        self.owner = Some(heir);
+        Ok(())
+    }
+
+    pub fn handle_hang_up(&mut self) {
+        self.present_until = Instant::ZERO;
+    }
+
+    pub fn resign(&mut self, name: &str, vault: &mut Vault) {
+        if self.owner.take_if(|owner| owner.name == name).is_some() {
+            vault.erase(std::mem::take(&mut self.twins));
+        }
+    }
+}

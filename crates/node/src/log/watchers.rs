@@ -1,0 +1,134 @@
+//! Those who look at a log without acknowledging. Each keeps its own vantage, so the node stores nothing for any one.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Epoch, Instant};
+
+use super::history::HISTORY_BYTES;
+use super::{History, Kind, MOST_PER_PAGE};
+use crate::api::{Refusal, RequestId, Vantage, View, Watch};
+use crate::notes::Note;
+use crate::vault::{Ticket, Twins, Vault};
+
+/// Nothing more is kept for watchers once none has come for this much running time.
+const EXPECTED_FOR: Duration = Duration::from_secs(86_400);
+
+/// A watch that has had no answer yet.
+#[derive(Debug)]
+pub struct Watcher {
+    pub request: RequestId,
+    pub most: usize,
+    from: Vantage,
+    has_lost_track: bool,
+    until: Instant,
+}
+
+impl Watcher {
+    /// The view before any item is put in it. The log keeps nothing before `kept_from`.
+    pub fn empty_view<T>(&self, kept_from: u64) -> View<T> {
+        let next = Vantage { index: self.from.index.max(kept_from), ..self.from };
+        let missed = if self.has_lost_track { 0 } else { next.index - self.from.index };
+        View { items: Vec::new(), next, missed, has_lost_track: self.has_lost_track }
+    }
+}
+
+#[derive(Debug)]
+pub struct Watchers {
+    log: Kind,
+    epoch: Epoch,
+    history: History,
+    twins: Twins,
+    /// No vantage is handed out before the history has been synced.
+    ready: Ticket,
+    last_seen: Option<Instant>,
+    waiting: Vec<Watcher>,
+}
+
+impl Watchers {
+    pub fn new(log: Kind, epoch: Epoch) -> Self {
+        let (history, twins, ready, last_seen, waiting) = Default::default();
+        Self { log, epoch, history, twins, ready, last_seen, waiting }
+    }
+
+    pub fn recover(&mut self, history: History, twins: Twins, vault: &mut Vault) {
+        self.history = history;
+        vault.erase(std::mem::replace(&mut self.twins, twins));
+    }
+
+    pub fn are_expected(&self) -> bool {
+        self.history.is_watched
+    }
+
+    /// `unacknowledged` is the part of the log that its owner has still to pass.
+    pub fn handle_watch(
+        &mut self,
+        request: RequestId,
+        watch: &Watch,
+        unacknowledged: std::ops::Range<u64>,
+        now: Instant,
+        vault: &mut Vault,
+    ) -> Result<(), Refusal> {
+        if !(self.history.is_watched && self.history.has(self.epoch)) {
+            if !vault.can_note(HISTORY_BYTES) {
+                return Err(vault.store().limit().into());
+            }
+            self.history.is_watched = true;
+            self.save(unacknowledged.end, vault);
+        }
+        let known = watch.from.filter(|from| self.history.reached(from.epoch, from.index, unacknowledged.end));
+        let has_lost_track = watch.from.is_some() && known.is_none();
+        let from = Vantage {
+            epoch: self.epoch,
+            index: known.map_or(if has_lost_track { 0 } else { unacknowledged.start }, |from| from.index),
+            doubts: known.filter(|from| from.epoch == self.epoch).map_or(0, |from| from.doubts),
+        };
+        let most = watch.max_entries.min(MOST_PER_PAGE);
+        self.waiting.push(Watcher { request, most, from, has_lost_track, until: now + watch.wait });
+        self.last_seen = Some(now);
+        Ok(())
+    }
+
+    /// With no room, the last start that was noted seems to have gone on until the next that is.
+    pub fn handle_append(&mut self, end: u64, vault: &mut Vault) {
+        if self.history.is_kept() && !self.history.has(self.epoch) && vault.can_note(2 * HISTORY_BYTES) {
+            self.save(end, vault);
+        }
+    }
+
+    pub fn hang_up(&mut self, request: RequestId) -> bool {
+        self.waiting.extract_if(.., |watcher| watcher.request == request).count() > 0
+    }
+
+    pub fn forget_if_gone(&mut self, end: u64, now: Instant, vault: &mut Vault) {
+        let is_long_ago = now - *self.last_seen.get_or_insert(now) > EXPECTED_FOR;
+        if self.history.is_watched && is_long_ago && vault.can_note(HISTORY_BYTES) {
+            self.history.is_watched = false;
+            self.save(end, vault);
+        }
+    }
+
+    pub fn deadline(&self, vault: &Vault) -> Option<Instant> {
+        self.waiting.iter().map(|watcher| watcher.until).min().filter(|_| vault.is_synced(self.ready))
+    }
+
+    /// The watches that may be answered now. Each goes back through [`Self::answer`].
+    pub fn take(&mut self, vault: &Vault) -> Vec<Watcher> {
+        if vault.is_synced(self.ready) { std::mem::take(&mut self.waiting) } else { Vec::new() }
+    }
+
+    /// Returns the reply, unless there is no news and the watcher would rather wait.
+    pub fn answer<T>(&mut self, watcher: Watcher, view: View<T>, now: Instant) -> Option<(RequestId, View<T>)> {
+        let has_moved = !view.items.is_empty() || view.next.index > watcher.from.index || view.has_lost_track;
+        if has_moved || watcher.most == 0 || watcher.until <= now {
+            return Some((watcher.request, view));
+        }
+        self.waiting.push(Watcher { from: view.next, ..watcher });
+        None
+    }
+
+    fn save(&mut self, end: u64, vault: &mut Vault) {
+        self.history.begin(self.epoch, end);
+        vault.rewrite(&mut self.twins, &Note::LogHistory { log: self.log, history: self.history.clone() });
+        self.ready = vault.sync();
+    }
+}
