@@ -35,6 +35,8 @@ Item = TypeVar("Item", bound=Message | Skipped | Report)
 class Node:
     """A node, at its Unix socket or, given a `token`, at a "host:port". By default, where the commands look.
 
+    An "https://host:port" is reached over TLS. `authorities` is a PEM file that vouches for it, in place of the system's.
+
     A call is repeated while the node is away or refuses for now. After `patience_s` of that, it raises `Unreachable`
     or `Refused`. Threads may share one `Node`.
     """
@@ -44,10 +46,12 @@ class Node:
         address: str | os.PathLike[str] | None = None,
         *,
         token: str | None = None,
+        authorities: str | os.PathLike[str] | None = None,
         patience_s: float = 60.0,
     ) -> None:
         address = address or os.environ.get("EMBERMESH_SOCKET") or USUAL_SOCKET
-        self._transport = Transport(os.fspath(address), token and token.strip(), patience_s)
+        pem_file = None if authorities is None else os.fspath(authorities)
+        self._transport = Transport(os.fspath(address), token and token.strip(), patience_s, pem_file)
 
     def send(self, message: Outgoing) -> str:
         """Returns the message's id once it is on the node's disk."""

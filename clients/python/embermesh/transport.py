@@ -4,10 +4,11 @@ import json
 import os
 import random
 import socket
+import ssl
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import closing
-from http.client import HTTPConnection, HTTPException
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import BinaryIO
 from urllib.parse import urlencode
 
@@ -31,8 +32,15 @@ class UnixConnection(HTTPConnection):
 class Transport:
     """Each call has its own connection, so threads can share one transport."""
 
-    def __init__(self, address: str, token: str | None, patience_s: float) -> None:
+    def __init__(self, address: str, token: str | None, patience_s: float, authorities: str | None) -> None:
         self.address, self.token, self.patience_s = address, token, patience_s
+        scheme, _, rest = address.rpartition("://")
+        self.host_and_port = rest.rstrip("/")
+        self.tls = ssl.create_default_context(cafile=authorities) if scheme.lower() == "https" else None
+        if scheme and token is None:
+            raise ValueError(f"{address} needs a token")
+        if self.tls is None and (authorities or scheme.lower() not in ("", "http")):
+            raise ValueError(f"for TLS, write https://{self.host_and_port}")
 
     def attempts(self) -> Iterator[None]:
         """Yields at once, and then after growing pauses until `patience_s` has passed since the first failure."""
@@ -57,6 +65,8 @@ class Transport:
                 failure = refusal
             except PermissionError as error:
                 raise Unreachable(f"{self.address}: {error.strerror}; is this user in the node's group?") from error
+            except ssl.SSLCertVerificationError as error:
+                raise Unreachable(f"{self.address}: {error}") from error
             except (OSError, HTTPException) as error:
                 failure = Unreachable(f"{self.address}: {error}")
         assert failure, "there is always a first attempt"
@@ -71,12 +81,16 @@ class Transport:
         if self.token is None:
             connection: HTTPConnection = UnixConnection(self.address, timeout_s)
         else:
-            connection = HTTPConnection(self.address, timeout=timeout_s)
+            connection = (
+                HTTPSConnection(self.host_and_port, timeout=timeout_s, context=self.tls)
+                if self.tls
+                else HTTPConnection(self.host_and_port, timeout=timeout_s)
+            )
             headers["Authorization"] = f"Bearer {self.token}"
         with closing(connection):
             try:
                 connection.request(method, target, body, headers)
-            except BrokenPipeError:
+            except (BrokenPipeError, ssl.SSLEOFError):
                 pass  # The node answered without waiting for the rest of the body.
             reply = connection.getresponse()
             content = reply.read()

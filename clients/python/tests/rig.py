@@ -58,13 +58,13 @@ class Rig:
         (self.home(node) / name).touch(0o600)
         (self.home(node) / name).write_text(text)
 
-    def start(self, node, settings=""):
+    def start(self, node, settings="", tcp=""):
         for one in {1, node} - self.radios.keys():
             self.radios[one] = f"127.0.0.1:{free_port(socket.SOCK_DGRAM)}"
         settings += f"\n[radios.field]\nrate_bps = 50000000\nmtu = 1400\nbind = '{self.radios[node]}'\n"
         if node == 1:
             self.secret(1, "token", self.token)
-            settings += f"[api.tcp]\nlisten = '127.0.0.1:{self.console_port}'\ntoken_file = 'token'\n"
+            settings += f"[api.tcp]\nlisten = '127.0.0.1:{self.console_port}'\ntoken_file = 'token'\n{tcp}"
         else:
             settings += f"peers = ['{self.radios[1]}']\n"
         (self.home(node) / "node.toml").write_text(settings)

@@ -5,8 +5,9 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use embermesh_client::json::Problem;
+use embermesh_client::tls::{self, Authorities};
 use embermesh_client::{Address, Client, Error};
 use serde::Serialize;
 
@@ -19,12 +20,15 @@ pub struct Target {
     /// The node's Unix socket
     #[arg(long, short, value_name = "PATH", env = "EMBERMESH_SOCKET", default_value = "/run/embermesh/api.sock")]
     socket: PathBuf,
-    /// Connect over TCP instead
+    /// Connect over TCP instead; write https://HOST:PORT for TLS
     #[arg(long, value_name = "HOST:PORT", requires = "token_file")]
     tcp: Option<String>,
     /// The file that holds the token for --tcp
     #[arg(long, value_name = "PATH", requires = "tcp")]
     token_file: Option<PathBuf>,
+    /// The PEM certificates that vouch for an https:// node [default: the system's]
+    #[arg(long, value_name = "PATH", requires = "tcp")]
+    authorities: Option<PathBuf>,
     /// Print JSON, one value a line
     #[arg(long)]
     json: bool,
@@ -55,10 +59,20 @@ impl Target {
     }
 
     fn address(&self) -> Result<Address> {
-        let (Some(host_and_port), Some(path)) = (self.tcp.clone(), &self.token_file) else {
+        let (Some(address), Some(path)) = (&self.tcp, &self.token_file) else {
             return Ok(Address::Unix(self.socket.clone()));
         };
         let token = fs::read_to_string(path).with_context(|| path.display().to_string())?;
-        Ok(Address::Tcp { host_and_port, token: token.trim().to_owned() })
+        let token = token.trim_start_matches('\u{feff}').trim().to_owned();
+        let (scheme, rest) = address.split_once("://").unwrap_or(("http", address));
+        let host_and_port = rest.trim_end_matches('/').to_owned();
+        match (scheme.to_lowercase().as_str(), &self.authorities) {
+            ("http", None) => Ok(Address::Tcp { host_and_port, token }),
+            ("https", path) => {
+                let authorities = path.as_deref().map_or_else(|| Ok(Authorities::of_system()), Authorities::load)?;
+                Ok(Address::Tls { host_and_port, token, connector: tls::connector(authorities, None) })
+            }
+            _ => bail!("for TLS, write --tcp https://{host_and_port}"),
+        }
     }
 }

@@ -1,4 +1,5 @@
 use std::io;
+use std::io::ErrorKind::{InvalidData, InvalidInput, PermissionDenied};
 
 use embermesh_node::api::Refusal;
 
@@ -33,7 +34,8 @@ impl Error {
         match self {
             Self::Refused(refusal) => refusal.is_temporary(),
             Self::Rejected(problem) => problem.retry,
-            Self::Unreachable { source, .. } => source.kind() != io::ErrorKind::PermissionDenied,
+            // TLS reports a certificate that it does not believe as invalid data.
+            Self::Unreachable { source, .. } => !matches!(source.kind(), PermissionDenied | InvalidData | InvalidInput),
             Self::Interrupted(error) => !error.is_user(),
             Self::BadReply(_) | Self::BadRequest(_) | Self::Local(_) => false,
         }

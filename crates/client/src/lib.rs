@@ -18,6 +18,7 @@ mod calls;
 mod error;
 mod files;
 pub mod json;
+pub mod tls;
 mod transport;
 
 pub use calls::Client;

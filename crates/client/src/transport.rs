@@ -15,6 +15,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::ServerName;
 
 use crate::Error;
 use crate::json::Problem;
@@ -28,14 +30,23 @@ pub(crate) type Body = UnsyncBoxBody<Bytes, io::Error>;
 #[derive(Clone)]
 pub enum Address {
     Unix(PathBuf),
-    Tcp { host_and_port: String, token: String },
+    Tcp {
+        host_and_port: String,
+        token: String,
+    },
+    /// [`crate::tls::connector`] makes the connector.
+    Tls {
+        host_and_port: String,
+        token: String,
+        connector: TlsConnector,
+    },
 }
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Unix(path) => path.display().fmt(f),
-            Self::Tcp { host_and_port, .. } => host_and_port.fmt(f),
+            Self::Tcp { host_and_port, .. } | Self::Tls { host_and_port, .. } => host_and_port.fmt(f),
         }
     }
 }
@@ -56,7 +67,9 @@ impl Transport {
         let request = Request::builder().method(method).uri(target).header(header::HOST, "node");
         Ok(match &self.address {
             Address::Unix(_) => request,
-            Address::Tcp { token, .. } => request.header(header::AUTHORIZATION, format!("Bearer {token}")),
+            Address::Tcp { token, .. } | Address::Tls { token, .. } => {
+                request.header(header::AUTHORIZATION, format!("Bearer {token}"))
+            }
         })
     }
 
@@ -114,10 +127,12 @@ impl Transport {
         let unreachable = |source| Error::Unreachable { address: self.address.to_string(), source };
         match &self.address {
             Address::Unix(path) => speak_http(UnixStream::connect(path).await.map_err(unreachable)?).await,
-            Address::Tcp { host_and_port, .. } => {
-                let stream = TcpStream::connect(host_and_port).await.map_err(unreachable)?;
-                stream.set_nodelay(true).map_err(unreachable)?;
-                speak_http(stream).await
+            Address::Tcp { host_and_port, .. } => speak_http(dial(host_and_port).await.map_err(unreachable)?).await,
+            Address::Tls { host_and_port, connector, .. } => {
+                let host = host_and_port.rsplit_once(':').unwrap_or_default().0.trim_matches(['[', ']']);
+                let stream = dial(host_and_port).await.map_err(unreachable)?;
+                let name = ServerName::try_from(host.to_owned()).map_err(Error::bad_request)?;
+                speak_http(connector.connect(name, stream).await.map_err(unreachable)?).await
             }
         }
     }
@@ -129,6 +144,11 @@ impl Transport {
     fn idle(&self) -> MutexGuard<'_, Vec<(SendRequest<Body>, Instant)>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+async fn dial(host_and_port: &str) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(host_and_port).await?;
+    stream.set_nodelay(true).map(|()| stream)
 }
 
 async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<SendRequest<Body>, Error> {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
+use embermesh_client::tls::Unusable;
 use embermesh_node::api::{MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_store::MIN_CAP_BYTES;
 use embermesh_trust::{FileError, read_secret};
@@ -28,6 +29,12 @@ pub struct SettingsError {
 impl From<FileError> for SettingsError {
     fn from(FileError { path, problem }: FileError) -> Self {
         Self::new(&path, problem)
+    }
+}
+
+impl From<Unusable> for SettingsError {
+    fn from(Unusable { path, problem }: Unusable) -> Self {
+        Self { path, problem }
     }
 }
 

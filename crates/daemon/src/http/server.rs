@@ -1,6 +1,7 @@
 //! Who may connect: the Unix socket's owner and group, and over TCP whoever has the token.
 
 use std::fs::{self, Permissions};
+use std::future::ready;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,31 +15,36 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use embermesh_client::json::limits::{IDLE_CONNECTION, MAX_CONNECTIONS};
+use embermesh_client::tls::{self, Identity};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::{Domain, SockAddr, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, UnixListener};
+use tokio::net::{TcpListener, TcpStream, UnixListener};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
 use super::{Failure, Token};
-use crate::settings::Api;
+use crate::settings::{Api, Tcp};
 use crate::{Fault, Handle};
 
 /// Bounds a request's headers, and each chunk of an upload.
 const CONNECTION_BUFFER_BYTES: usize = 128 << 10;
 /// Connections over the limit that are being told so. Any more are closed without a word.
 const MAX_REFUSALS: usize = 32;
+/// The first byte of a TLS connection.
+const TLS_HANDSHAKE: u8 = 0x16;
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
 
 pub struct Server {
     unix: UnixListener,
     socket_file: SocketFile,
-    tcp: Option<(TcpListener, Token)>,
+    tcp: Option<(TcpListener, Token, Option<TlsAcceptor>)>,
     routes: Router,
     routes_without_token: Router,
 }
@@ -56,7 +62,7 @@ impl Server {
     pub fn check(api: &Api) -> Result<()> {
         let too_long = || format!("{}: a socket's path may have 107 bytes; set `api.socket`", api.socket.display());
         SockAddr::unix(&api.socket).with_context(too_long)?;
-        api.tcp.iter().try_for_each(|tcp| Token::read(&tcp.token_file).map(drop))
+        api.tcp.iter().try_for_each(|tcp| read_secrets(tcp).map(drop))
     }
 
     pub fn bind(api: &Api, node: Handle) -> Result<Self> {
@@ -64,7 +70,8 @@ impl Server {
             let listener =
                 std::net::TcpListener::bind(tcp.listen).with_context(|| format!("cannot listen on {}", tcp.listen))?;
             listener.set_nonblocking(true)?;
-            anyhow::Ok((TcpListener::from_std(listener)?, Token::read(&tcp.token_file)?))
+            let (token, tls) = read_secrets(tcp)?;
+            anyhow::Ok((TcpListener::from_std(listener)?, token, tls))
         });
         Ok(Self {
             tcp: tcp.transpose()?,
@@ -76,7 +83,7 @@ impl Server {
     }
 
     pub fn token(&self) -> Option<Token> {
-        self.tcp.as_ref().map(|&(_, token)| token)
+        self.tcp.as_ref().map(|&(_, token, _)| token)
     }
 
     pub fn mount(&mut self, routes: Router) {
@@ -88,24 +95,46 @@ impl Server {
     }
 
     pub fn start(self, services: &mut JoinSet<Result<()>>) -> SocketFile {
-        if let Some((listener, token)) = self.tcp {
+        if let Some((listener, token, tls)) = self.tcp {
             let guarded = self.routes.clone().route_layer(middleware::from_fn_with_state(token, require_token));
             let mut door = Door::new(guarded.merge(self.routes_without_token.clone()));
             services.spawn(async move {
                 loop {
                     let stream = listener.accept().await.map(|(stream, _)| stream);
-                    door.admit(stream.inspect(|stream| drop(stream.set_nodelay(true)))).await;
+                    let stream = stream.inspect(|stream| drop(stream.set_nodelay(true)));
+                    match &tls {
+                        Some(tls) => door.admit(stream.map(|stream| secure(stream, tls.clone()))).await,
+                        None => door.admit(stream.map(|stream| ready(Some(stream)))).await,
+                    }
                 }
             });
         }
         let mut door = Door::new(self.routes.merge(self.routes_without_token));
         services.spawn(async move {
             loop {
-                door.admit(self.unix.accept().await.map(|(stream, _)| stream)).await;
+                door.admit(self.unix.accept().await.map(|(stream, _)| ready(Some(stream)))).await;
             }
         });
         self.socket_file
     }
+}
+
+fn read_secrets(tcp: &Tcp) -> Result<(Token, Option<TlsAcceptor>)> {
+    let identity = tcp.tls.as_ref().map(|files| Identity::load(&files.certificate, &files.key)).transpose()?;
+    Ok((Token::read(&tcp.token_file)?, identity.map(|identity| tls::acceptor(identity, None))))
+}
+
+/// Shakes hands, or tells a client that speaks plain HTTP of its mistake.
+async fn secure(stream: TcpStream, tls: TlsAcceptor) -> Option<TlsStream<TcpStream>> {
+    let mut first = [0];
+    stream.peek(&mut first).await.ok()?;
+    if first != [TLS_HANDSHAKE] {
+        let mistake = async || Failure::new(StatusCode::BAD_REQUEST, "needs_tls", "this port speaks TLS; use https://");
+        let service = TowerToHyperService::new(Router::new().fallback(mistake));
+        let _ = http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service).await;
+        return None;
+    }
+    tls.accept(stream).await.ok()
 }
 
 fn bind_unix(path: &Path) -> Result<UnixListener> {
@@ -158,8 +187,12 @@ impl Door {
         }
     }
 
-    async fn admit(&mut self, accepted: io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + 'static>) {
-        let Some(stream) = self.accepting.note(accepted) else { return sleep(REFUSAL_PATIENCE).await };
+    /// A connection holds its place while it is still `opening`.
+    async fn admit<S>(&mut self, accepted: io::Result<impl Future<Output = Option<S>> + Send + 'static>)
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
+        let Some(opening) = self.accepting.note(accepted) else { return sleep(REFUSAL_PATIENCE).await };
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_CONNECTION).max_buf_size(CONNECTION_BUFFER_BYTES);
         let (place, routes) = if let Ok(place) = self.places.clone().try_acquire_owned() {
@@ -170,13 +203,13 @@ impl Door {
         } else {
             return;
         };
-        // A client that stops reading would otherwise hold its place and its reply for ever.
-        let mut stream = Box::pin(TimeoutWriter::new(stream));
-        stream.as_mut().set_timeout_pinned(Some(IDLE_CONNECTION));
-        let connection = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes));
         tokio::spawn(async move {
+            let Ok(Some(stream)) = timeout(IDLE_CONNECTION, opening).await else { return };
+            // A client that stops reading would otherwise hold its place and its reply for ever.
+            let mut stream = Box::pin(TimeoutWriter::new(stream));
+            stream.as_mut().set_timeout_pinned(Some(IDLE_CONNECTION));
             // A client that goes away or talks nonsense harms only itself.
-            let _ = connection.await;
+            let _ = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes)).await;
             drop(place);
         });
     }

@@ -13,7 +13,7 @@ pub struct Token(blake3::Hash);
 impl Token {
     pub fn read(path: &Path) -> Result<Self> {
         let text = read_secret(path)?;
-        let token = text.trim();
+        let token = text.trim_start_matches('\u{feff}').trim();
         ensure!(
             token.len() >= MIN_TOKEN_CHARACTERS && token.bytes().all(|byte| byte.is_ascii_graphic()),
             "{}: a token is one word of at least {MIN_TOKEN_CHARACTERS} ASCII characters",

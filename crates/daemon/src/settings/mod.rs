@@ -62,6 +62,15 @@ impl Default for Api {
 pub struct Tcp {
     pub listen: SocketAddr,
     pub token_file: PathBuf,
+    pub tls: Option<Tls>,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
 }
 
 /// Lets a test harness break things that it cannot reach from outside the process.
@@ -87,20 +96,20 @@ impl Settings {
         if self.radios.is_empty() {
             warnings.push("there is no radio, so this node will meet no neighbour".into());
         }
-        if self.api.tcp.as_ref().is_some_and(|tcp| !tcp.listen.ip().is_loopback()) {
-            warnings.push("`api.tcp` is not encrypted, so its token can be read on that network".into());
+        if self.api.tcp.as_ref().is_some_and(|tcp| tcp.tls.is_none() && !tcp.listen.ip().is_loopback()) {
+            warnings.push("`api.tcp` has no `tls`, so its token can be read on that network".into());
         }
         warnings
     }
 
     fn resolve_paths(&mut self, folder: &Path) {
-        let always = [&mut self.credentials, &mut self.data, &mut self.members, &mut self.api.socket];
-        let optional = [
-            self.api.tcp.as_mut().map(|tcp| &mut tcp.token_file),
-            self.faults.clock_offset_file.as_mut(),
-            self.faults.undo_journal.as_mut(),
-        ];
-        for path in always.into_iter().chain(optional.into_iter().flatten()) {
+        let mut paths = vec![&mut self.credentials, &mut self.data, &mut self.members, &mut self.api.socket];
+        paths.extend(self.faults.clock_offset_file.iter_mut().chain(&mut self.faults.undo_journal));
+        if let Some(Tcp { token_file, tls, .. }) = &mut self.api.tcp {
+            paths.push(token_file);
+            paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
+        }
+        for path in paths {
             *path = folder.join(&path);
         }
     }

@@ -10,7 +10,7 @@ use embermesh_gateway::tcpcl::message::{Codec, END, Init, Message, START, Segmen
 use embermesh_gateway::{Gateway, Settings};
 use embermesh_store::SimDisk;
 use futures_util::{SinkExt, StreamExt};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, ExtendedKeyUsagePurpose, IsCa, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -175,19 +175,22 @@ async fn a_broken_stream_ends_the_session_with_a_reason() {
     }
 }
 
-struct Authority(CertifiedIssuer<'static, KeyPair>);
+/// With the key usages of the certificates that it issues.
+struct Authority(CertifiedIssuer<'static, KeyPair>, Vec<ExtendedKeyUsagePurpose>);
 
 impl Authority {
     fn new() -> Self {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        Self(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap())
+        Self(CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap(), Vec::new())
     }
 
     /// A gateway that the scripted peer `local` and a gateway of node `other` can reach, the latter only over TLS.
     fn settings(&self, trusted: &Self, name: &str, local: u32, other: u32, other_table: &str) -> Settings {
         let key = KeyPair::generate().unwrap();
-        let certificate = CertificateParams::new([name.to_owned()]).unwrap().signed_by(&key, &self.0).unwrap();
+        let mut params = CertificateParams::new([name.to_owned()]).unwrap();
+        params.extended_key_usages = self.1.clone();
+        let certificate = params.signed_by(&key, &self.0).unwrap();
         let text = format!(
             r#"
             socket = "api.sock"
@@ -234,4 +237,20 @@ async fn two_gateways_pass_bundles_both_ways_over_tls_and_no_impostor_joins_in()
     assert!(arrived.payload.data == payload(2_000_000));
     receiver.hand_over(&bundle("ipn:200.1", "ipn:100.1", 1, b"back")).await;
     assert_eq!(senders[2].collect().await.payload.data, b"back");
+}
+
+#[tokio::test]
+async fn a_certificate_for_bundle_security_alone_is_enough_and_one_for_email_is_not() {
+    let mut fleet = Authority::new();
+    let for_bundles = ExtendedKeyUsagePurpose::Other(vec![1, 3, 6, 1, 5, 5, 7, 3, 35]);
+    fleet.1 = vec![for_bundles.clone()];
+    let east = fleet.settings(&fleet, "node2.example", 200, 1, "accept_from = ['127.0.0.1']");
+    let east = start(east, 2, &SimDisk::new()).await;
+    for (number, usage) in (0..).zip([ExtendedKeyUsagePurpose::EmailProtection, for_bundles]) {
+        fleet.1 = vec![usage];
+        let west = fleet.settings(&fleet, "node1.example", 100, 2, &format!("connect = '{east}'"));
+        let mut sender = Peer::join(start(west, 1, &SimDisk::new()).await, "ipn:100.0").await;
+        sender.hand_over(&bundle("ipn:100.1", "ipn:200.1", number, b"x")).await;
+    }
+    assert_eq!(Peer::join(east, "ipn:200.0").await.collect().await.primary.id.timestamp.sequence_number(), 1);
 }
