@@ -1,7 +1,7 @@
 """Real dtn7 nodes exchange bundles through the mesh, across a partition, while tshark checks the wire.
 
     dtn7 ipn:100 == gateway 1 ~ relay 2 ~ gateway 3 == dtn7 ipn:200
-                                   `~~~~~ gateway 4 == gateway 3, with custody and BPSec
+      `== dtn7 ipn:300             `~~~~~ gateway 4 == gateway 3, with custody and BPSec
 
 `==` is TCPCL and `~` is a radio. Everything is on loopback.
 
@@ -30,6 +30,7 @@ LOAD_ROUNDS = 16
 MESSAGES_PER_ROUND = 500
 RADIO_NEIGHBOURS = {1: [2], 2: [1, 3, 4], 3: [2], 4: [2]}
 DTN7_GATEWAYS = {100: 1, 200: 3}
+DTN7_PEERS = {100: [1, 300], 200: [3], 300: []}
 GATEWAYS = [1, 3, 4]
 
 
@@ -103,12 +104,12 @@ class Bench:
         self.radio_ports = free_ports(socket.SOCK_DGRAM, [*RADIO_NEIGHBOURS])
         ports = free_ports(
             socket.SOCK_STREAM,
-            [*GATEWAYS, *DTN7_GATEWAYS, *(-node for node in DTN7_GATEWAYS)],
+            [*GATEWAYS, *DTN7_PEERS, *(-node for node in DTN7_PEERS)],
         )
         self.tcpcl_ports = {node: port for node, port in ports.items() if node > 0}
         self.web_ports = {-node: port for node, port in ports.items() if node < 0}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.received: dict[int, list[bytes]] = {node: [] for node in DTN7_GATEWAYS}
+        self.received: dict[int, list[bytes]] = {node: [] for node in DTN7_PEERS}
 
     def start(self, name: str, *command: object) -> None:
         with open(self.folder / f"{name}.log", "ab") as log:
@@ -174,8 +175,9 @@ class Bench:
             )
 
         own_parts = {
-            1: "mesh = ['ipn:2']\nexport.to = 'ipn:100.1'\ngateways = [{node = 3, reaches = ['ipn:200']}]\n"
-            + peer(100),
+            1: "mesh = ['ipn:2']\nexport.to = 'ipn:100.1'\nexport.alert = 'ipn:300.1'\n"
+            + "gateways = [{node = 3, reaches = ['ipn:200']}]\n"
+            + peer(100, "reaches = ['ipn:300']\n"),
             3: "export.to = 'ipn:2.3'\ngateways = [{node = 1, reaches = ['ipn:100']}]\n"
             + peer(200)
             + peer(4, secure + "reaches = ['ipn:2']\n"),
@@ -206,10 +208,10 @@ class Bench:
         )
 
     def start_dtn7(self, node: int) -> None:
-        gateway = DTN7_GATEWAYS[node]
         loopback_only = ["-6", "--disable_nd", "-i", "0", "-w", self.web_ports[node]]
         links = ["-C", f"tcp:port={self.tcpcl_ports[node]}:bind=127.0.0.1"]
-        links += ["-s", f"tcp://127.0.0.1:{self.tcpcl_ports[gateway]}/{gateway}"]
+        for peer in DTN7_PEERS[node]:
+            links += ["-s", f"tcp://127.0.0.1:{self.tcpcl_ports[peer]}/{peer}"]
         storage = ["-W", self.folder, "-D", "mem", "-j", "1s", "-r", "epidemic"]
         self.start(
             f"dtn7-{node}",
@@ -365,6 +367,19 @@ def reach_mesh_applications(bench: Bench) -> None:
     )
 
 
+def wait_in_dtn7s_store(bench: Bench) -> None:
+    """dtn7 expires what it stores by creation time alone, once a second."""
+    texts = [f"stored {number}" for number in range(5)]
+    for text in texts:
+        bench.on_relay("send", "--to", 1, "--class", "alert", text)
+    time.sleep(PARTITION_S)
+    bench.start_dtn7(300)
+    wait_until(
+        "exports outlast an outage of dtn7's next hop",
+        lambda: bench.dtn7_inbox(300) == [text.encode() for text in texts],
+    )
+
+
 def check_the_wire(bench: Bench) -> None:
     # The capture trails the traffic, and the last custody signal may still be on its way.
     time.sleep(2)
@@ -465,6 +480,7 @@ def main() -> None:
             cross_the_partition(bench)
             reach_mesh_applications(bench)
             check_the_wire(bench)
+            wait_in_dtn7s_store(bench)
             keep_custody_through_crashes(bench)
         except SystemExit:
             for log in sorted(folder.glob("*.log")):

@@ -22,9 +22,21 @@ The price is that a mesh application cannot choose a foreign endpoint for each m
 
 ## Clocks
 
-An exported bundle has creation time zero, an age block, and a sequence number made from the message's id. Exporting a
-message twice therefore makes one bundle, which the next node can recognise. Ages in the spool run on a clock that counts
-only while the gateway runs, so a jump in the date deletes nothing. Tasks are the exception: they take the larger of that
+An exported bundle first had creation time zero, an age block, and a sequence number made from the message's id, so that
+exporting a message twice made one bundle. RFC 9171 allows that, and dtn7 forwarded such bundles. But its store expires by
+creation time plus lifetime, so with its next hop down for 5 s it deleted 5 of 5. The test had never made it store one.
+
+| Option | Why not, or why |
+| --- | --- |
+| A fixed early date, and a lifetime that reaches past today | It keeps one identity, but a node that goes by the age block would hold the bundle for decades. |
+| Date it as it enters the spool | The spool would no longer know a message that is served twice, and what 0.2.0 spooled would stay undated. |
+| **Date it as it leaves, from when it entered the spool** | Chosen. Every sending has the same identity, and the spool's name for it has no clock in it. |
+
+Fragments of one message must agree, so they are dated on entry; a crash in mid-file sends the file afresh under a new
+date. If the date has run ahead of a bundle's age by half its lifetime, as when the clock is set late, it is dated anew:
+a possible second copy is better than certain deletion.
+
+Ages in the spool run on a clock that counts only while the gateway runs or its machine is suspended, so a jump in the date deletes nothing. Tasks are the exception: they take the larger of that
 age and the date's, because running late is worse than being deleted with a report.
 
 ## Custody numbers are not stored

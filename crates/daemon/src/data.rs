@@ -1,10 +1,8 @@
 //! The data folder: opening the node that is in it, and only that one.
 
-use std::io::{self, ErrorKind};
-
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::Now;
-use embermesh_node::{Config, Node};
+use embermesh_node::{Config, Node, OpenError};
 use embermesh_store::{Finding, FolderDisk, LOST_NAME, LogStore, Site, Unmounted};
 use embermesh_trust::Credentials;
 use tracing::warn;
@@ -59,12 +57,8 @@ impl DataFolder {
 
 /// Whether the disk is at fault, and so worth waiting for. Anything else is a mistake, and stops a starting node.
 pub fn may_pass(failure: &anyhow::Error) -> bool {
-    let of_the_disk = |error: &io::Error| error.kind() != ErrorKind::PermissionDenied;
-    match (failure.downcast_ref(), failure.downcast_ref()) {
-        (Some(embermesh_store::OpenError::Io(cause) | embermesh_store::OpenError::Folder { cause, .. }), _) => {
-            of_the_disk(cause)
-        }
-        (_, Some(embermesh_node::OpenError::NoRoom | embermesh_node::OpenError::Store(_))) => true,
-        _ => failure.is::<Unmounted>() || failure.is::<Unexplained>(),
-    }
+    failure.is::<Unmounted>()
+        || failure.is::<Unexplained>()
+        || failure.downcast_ref().is_some_and(embermesh_store::OpenError::may_pass)
+        || matches!(failure.downcast_ref(), Some(OpenError::NoRoom | OpenError::Store(_)))
 }

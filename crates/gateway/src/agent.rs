@@ -5,13 +5,14 @@
 
 mod arrivals;
 mod custodian;
+mod dating;
 mod exports;
 mod labels;
 mod reassembly;
 mod to_mesh;
 mod to_peers;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, MessageId, NodeId, Now, Ranges};
 use embermesh_node::api::Position;
 use embermesh_store::{Commit, Committed, Failed, Store};
+use hardy_bpv7::dtn_time::DtnTime;
 
 pub use self::arrivals::Sender;
 use self::custodian::Custodian;
@@ -64,8 +66,12 @@ pub struct Agent {
     /// One for each peer.
     custodians: Vec<Custodian>,
     unsent_signals: BTreeMap<Eid, Signal>,
+    /// The bundles that their peer cannot be given as they are. The log names each once.
+    unsuited: HashSet<Ticket>,
     last_mesh_lane: Option<Lane>,
     next_sequence_number: u64,
+    /// The message that is being exported in fragments, and the creation time that they must all have.
+    exporting: Option<(MessageId, Option<DtnTime>)>,
     /// Stored since the last commit began, and stored before it.
     uncommitted: Vec<Ticket>,
     committing: Vec<Ticket>,
@@ -87,8 +93,10 @@ impl Agent {
             queues: Queues::default(),
             joining: HashMap::new(),
             unsent_signals: BTreeMap::new(),
+            unsuited: HashSet::new(),
             last_mesh_lane: None,
             next_sequence_number: seed >> 2,
+            exporting: None,
             uncommitted: Vec::new(),
             committing: Vec::new(),
             commits_begun: 0,
@@ -158,6 +166,12 @@ impl Agent {
     /// Everything so far is on disk once this many commits have ended.
     pub fn commits_needed(&self) -> u64 {
         self.commits_begun + u64::from(self.spool.is_dirty())
+    }
+
+    /// Returns how many commits must end to show that the disk takes writes.
+    pub fn force_commit(&mut self) -> u64 {
+        self.spool.touch();
+        self.commits_needed()
     }
 
     pub fn begin_commit(&mut self) -> Commit {
@@ -251,6 +265,7 @@ impl Agent {
         let lane = self.queues.slot(ticket).map(|slot| slot.lane);
         self.queues.remove(ticket);
         self.spool.remove(ticket);
+        self.unsuited.remove(&ticket);
         match lane {
             Some(Lane::Peer(peer)) => self.custodians[peer].forget(ticket),
             Some(lane @ Lane::Joining(set)) if self.queues.ready_in(lane).next().is_none() => {

@@ -14,6 +14,7 @@ pub use hardy_bpv7::block::Type;
 pub use hardy_bpv7::bundle::{Flags, FragmentInfo, Id};
 use hardy_bpv7::crc::CrcType;
 pub use hardy_bpv7::creation_timestamp::CreationTimestamp;
+use hardy_bpv7::dtn_time::DtnTime;
 pub use hardy_bpv7::eid::Eid;
 pub use hardy_bpv7::hop_info::HopInfo;
 pub use hardy_bpv7::status_report::ReasonCode;
@@ -71,6 +72,22 @@ pub struct Primary {
     original_fields: Vec<u8>,
 }
 
+impl Primary {
+    /// Only for the bundle's source, since it changes the bundle's identity.
+    pub fn set_creation_time(&mut self, created: Option<DtnTime>) {
+        self.id.timestamp = CreationTimestamp::from_parts(created, self.id.timestamp.sequence_number());
+        self.write_fields();
+    }
+
+    fn write_fields(&mut self) {
+        let mut fields = Encoder::new();
+        [&self.destination, &self.id.source, &self.report_to].into_iter().for_each(|endpoint| fields.emit(endpoint));
+        fields.emit(&self.id.timestamp);
+        fields.emit(&millis(self.lifetime));
+        self.original_fields = fields.build();
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Block {
     pub kind: Type,
@@ -107,21 +124,19 @@ pub struct Bundle {
 
 impl Bundle {
     pub fn new(id: Id, destination: Eid, report_to: Eid, lifetime: Duration, payload: Vec<u8>) -> Self {
-        let mut fields = Encoder::new();
-        [&destination, &id.source, &report_to].into_iter().for_each(|endpoint| fields.emit(endpoint));
-        fields.emit(&id.timestamp);
-        fields.emit(&millis(lifetime));
         let flags = Flags { is_fragment: id.fragment_info.is_some(), ..Flags::default() };
         let crc = CrcType::CRC32_CASTAGNOLI.into();
-        Self {
-            primary: Primary { id, flags, destination, report_to, lifetime, crc, original_fields: fields.build() },
-            extensions: Vec::new(),
-            payload: Block::new(Type::Payload, PAYLOAD_NUMBER, payload),
-        }
+        let mut primary = Primary { id, flags, destination, report_to, lifetime, crc, original_fields: Vec::new() };
+        primary.write_fields();
+        Self { primary, extensions: Vec::new(), payload: Block::new(Type::Payload, PAYLOAD_NUMBER, payload) }
     }
 
     pub fn block(&self, kind: Type) -> Option<&Block> {
         self.extensions.iter().find(|block| block.kind == kind)
+    }
+
+    pub fn has_security_blocks(&self) -> bool {
+        self.extensions.iter().any(|block| matches!(block.kind, Type::BlockIntegrity | Type::BlockSecurity))
     }
 
     pub fn age(&self) -> Option<Duration> {

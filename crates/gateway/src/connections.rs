@@ -1,19 +1,19 @@
 //! Dialling peers and answering them.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use embermesh_daemon::Fault;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
 use crate::Gateway;
 use crate::routes::PeerIndex;
-use crate::tcpcl::handshake::{Role, handshake};
+use crate::tcpcl::handshake::{Connection, Role, Terms, handshake};
 use crate::tcpcl::{Error, session};
 
 /// More than one, so that a peer that restarts need not wait for its old connection to time out.
@@ -38,17 +38,15 @@ pub async fn serve(gateway: &Gateway, listener: Option<TcpListener>) {
 }
 
 async fn dial(gateway: Gateway, peer: PeerIndex, address: String) {
-    let mut pause = FIRST_REDIAL;
+    let (mut pause, mut fault) = (FIRST_REDIAL, Fault::new(format!("dialling {address}")));
     loop {
         let attempt = async {
             let stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(&address)).await??;
-            converse(&gateway, stream, Role::Active(peer)).await
+            greet(&gateway, stream, Role::Active(peer)).await
         };
-        match attempt.await {
-            Ok(()) => pause = FIRST_REDIAL,
-            // One line for each outage is enough.
-            Err(error) if pause == FIRST_REDIAL => tracing::warn!("no session with {address}, still trying: {error}"),
-            Err(error) => tracing::debug!("no session with {address}: {error}"),
+        if let Some(session) = fault.note(attempt.await) {
+            converse(&gateway, session).await;
+            pause = FIRST_REDIAL;
         }
         if gateway.stopping.run_until_cancelled(sleep(pause)).await.is_none() {
             return;
@@ -58,39 +56,47 @@ async fn dial(gateway: Gateway, peer: PeerIndex, address: String) {
 }
 
 async fn answer(gateway: &Gateway, listener: TcpListener, tasks: &mut JoinSet<()>) {
-    let mut places = HashMap::<_, Arc<Semaphore>>::new();
+    let mut callers = HashMap::new();
     for &address in gateway.settings().peers.iter().flat_map(|peer| &peer.accept_from) {
-        places.entry(address).or_insert_with(|| Arc::new(Semaphore::new(0))).add_permits(CONNECTIONS_PER_PEER);
+        let fault = || Arc::new(Mutex::new(Fault::new(format!("answering {address}"))));
+        let (places, _) = callers.entry(address).or_insert_with(|| (Arc::new(Semaphore::new(0)), fault()));
+        places.add_permits(CONNECTIONS_PER_PEER);
     }
+    let (mut accepting, mut last_stranger) = (Fault::new("accepting connections"), None);
     loop {
-        let (stream, from): (_, SocketAddr) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                sleep(FIRST_REDIAL).await;
-                continue;
-            }
+        let Some((stream, from)) = accepting.note(listener.accept().await) else {
+            sleep(FIRST_REDIAL).await;
+            continue;
         };
         while tasks.try_join_next().is_some() {}
-        match places.get(&from.ip().to_canonical()).map(|places| places.clone().try_acquire_owned()) {
-            None => tracing::warn!("closed a connection from {from}, which no peer's accept_from lists"),
-            Some(Err(_)) => tracing::warn!("closed a connection from {from}, which has too many"),
-            Some(Ok(place)) => {
-                let gateway = gateway.clone();
-                tasks.spawn(async move {
-                    if let Err(error) = converse(&gateway, stream, Role::Passive).await {
-                        tracing::warn!("no session with {from}: {error}");
-                    }
-                    drop(place);
-                });
+        let from = from.ip().to_canonical();
+        let Some((places, fault)) = callers.get(&from).cloned() else {
+            if last_stranger.replace(from) != Some(from) {
+                tracing::warn!("closed a connection from {from}, which no peer's accept_from lists");
             }
-        }
+            continue;
+        };
+        let Ok(place) = places.try_acquire_owned() else {
+            fault.lock().await.fail("it has too many connections");
+            continue;
+        };
+        let gateway = gateway.clone();
+        tasks.spawn(async move {
+            let greeted = greet(&gateway, stream, Role::Passive).await;
+            let session = fault.lock().await.note(greeted);
+            if let Some(session) = session {
+                converse(&gateway, session).await;
+            }
+            drop(place);
+        });
     }
 }
 
-/// Fails only if no session began.
-async fn converse(gateway: &Gateway, stream: TcpStream, role: Role) -> Result<(), Error> {
-    let (connection, terms) = timeout(HANDSHAKE_TIMEOUT, handshake(gateway, stream, role)).await??;
+async fn greet(gateway: &Gateway, stream: TcpStream, role: Role) -> Result<(Connection, Terms), Error> {
+    timeout(HANDSHAKE_TIMEOUT, handshake(gateway, stream, role)).await?
+}
+
+async fn converse(gateway: &Gateway, (connection, terms): (Connection, Terms)) {
     let span = tracing::info_span!("session", peer = %gateway.settings().peers[terms.peer].id);
     let session = async {
         tracing::info!("began");
@@ -100,5 +106,4 @@ async fn converse(gateway: &Gateway, stream: TcpStream, role: Role) -> Result<()
         }
     };
     session.instrument(span).await;
-    Ok(())
 }

@@ -3,11 +3,12 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Now};
+use embermesh_bundle::NodeId;
 use embermesh_client::Client;
-use embermesh_store::{Failed, FolderDisk, LogStore, Store};
+use embermesh_daemon::{Clock, Fault};
+use embermesh_store::{Failed, FolderDisk, LogStore, Site, Store};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,7 @@ use crate::agent::Agent;
 use crate::{Settings, connections, node};
 
 const TICK: Duration = Duration::from_millis(250);
+const REOPEN_EVERY: Duration = Duration::from_secs(2);
 /// How long sessions get to say goodbye.
 const GRACE: Duration = Duration::from_secs(2);
 
@@ -28,32 +30,78 @@ pub enum Error {
     Spool { folder: String, why: String },
     #[error("the settings do not suit node {node}: {why}")]
     Settings { node: NodeId, why: String },
-    /// Nothing that was acknowledged is lost. Start the gateway again.
+    #[error("{0}")]
+    Disk(String),
+    /// Nothing that was acknowledged is lost. Open the gateway again.
     #[error(transparent)]
     Commit(#[from] Failed),
 }
 
-/// Waits for the node, then serves until `stop`.
+/// Waits for its disk and the node, then serves until `stop`. After a disk error it opens the spool again.
 pub async fn run(settings: Settings, stop: impl Future<Output = ()>) -> Result<(), Error> {
-    let unopened = |why: String| Error::Spool { folder: settings.spool.display().to_string(), why };
-    let disk = FolderDisk::open(&settings.spool).map_err(|error| unopened(error.to_string()))?;
-    let store = LogStore::open(disk, settings.spool_bytes).map_err(|error| unopened(error.to_string()))?;
+    let (settings, stopped) = (Arc::new(settings), CancellationToken::new());
+    let mut site = Site::new(&settings.spool, &settings.file).map_err(|cause| unopened(&settings, cause))?;
+    let serving = async {
+        let mut disk = Fault::new("the spool's disk");
+        loop {
+            match serve(&settings, &mut site, &mut disk, stopped.cancelled()).await {
+                Err(failure @ (Error::Disk(_) | Error::Commit(_))) => disk.fail(failure),
+                outcome => return outcome,
+            }
+            if stopped.run_until_cancelled(sleep(REOPEN_EVERY)).await.is_none() {
+                return Ok(());
+            }
+        }
+    };
+    tokio::pin!(serving);
+    tokio::select! {
+        outcome = &mut serving => return outcome,
+        () = stop => stopped.cancel(),
+    }
+    serving.await
+}
+
+async fn serve(
+    settings: &Arc<Settings>,
+    site: &mut Site,
+    disk: &mut Fault,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    site.look().map_err(|unmounted| Error::Disk(unmounted.to_string()))?;
+    let store = FolderDisk::open(&settings.spool).and_then(|folder| LogStore::open(folder, settings.spool_bytes));
+    let store = store
+        .map_err(|error| if error.may_pass() { Error::Disk(error.to_string()) } else { unopened(settings, error) })?;
+    if let Err(error) = site.remember() {
+        tracing::warn!("cannot record where the spool is: {error}");
+    }
     let listener = match settings.listen {
         Some(address) => Some(TcpListener::bind(address).await.map_err(|source| Error::Listen { address, source })?),
         None => None,
     };
     let client = Client::unix(&settings.socket);
     tokio::pin!(stop);
+    let mut reaching = Fault::new("reaching the node");
     let node = tokio::select! {
-        status = node::persist("reach the node", || client.status()) => status.node,
+        status = node::persist(&mut reaching, || client.status()) => status.node,
         () = &mut stop => return Ok(()),
     };
-    let gateway = Gateway::open(settings, node, Box::new(store))?;
-    tracing::info!("the gateway of node {node} is open");
+    let gateway = Gateway::open(settings.clone(), node, Box::new(store))?;
+    // A disk that lets the spool open may still take no write.
+    let proof = gateway.with(Agent::force_commit);
+    let application = async {
+        gateway.committed(proof).await;
+        disk.clear();
+        tracing::info!("the gateway of node {node} is open");
+        node::serve(&gateway, &client).await
+    };
     tokio::select! {
         outcome = gateway.serve_peers(listener, stop) => outcome,
-        never = node::serve(&gateway, &client) => match never {},
+        never = application => match never {},
     }
+}
+
+fn unopened(settings: &Settings, why: impl ToString) -> Error {
+    Error::Spool { folder: settings.spool.display().to_string(), why: why.to_string() }
 }
 
 /// Clones are the same gateway.
@@ -62,7 +110,7 @@ pub struct Gateway {
     settings: Arc<Settings>,
     node: NodeId,
     agent: Arc<Mutex<Agent>>,
-    started: std::time::Instant,
+    clock: Clock,
     wants_commit: Arc<Notify>,
     /// How many commits have ended. It is also sent on every tick, when waiting bundles may have come due.
     commits: watch::Sender<u64>,
@@ -70,14 +118,14 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn open(settings: Settings, node: NodeId, store: Box<dyn Store>) -> Result<Self, Error> {
+    pub fn open(settings: impl Into<Arc<Settings>>, node: NodeId, store: Box<dyn Store>) -> Result<Self, Error> {
+        let (settings, clock) = (settings.into(), Clock::default());
         settings.check_exports(Some(node)).map_err(|why| Error::Settings { node, why })?;
-        let (settings, started) = (Arc::new(settings), std::time::Instant::now());
         Ok(Self {
-            agent: Arc::new(Mutex::new(Agent::open(settings.clone(), node, store, now(started), rand::random()))),
+            agent: Arc::new(Mutex::new(Agent::open(settings.clone(), node, store, clock.now(), rand::random()))),
             settings,
             node,
-            started,
+            clock,
             wants_commit: Arc::default(),
             commits: watch::Sender::new(0),
             stopping: CancellationToken::new(),
@@ -119,7 +167,7 @@ impl Gateway {
 
     pub(crate) fn with<T>(&self, action: impl FnOnce(&mut Agent) -> T) -> T {
         let mut agent = self.agent.lock().expect("no holder of the lock panics");
-        agent.set_time(now(self.started));
+        agent.set_time(self.clock.now());
         let result = action(&mut agent);
         if agent.wants_commit() {
             self.wants_commit.notify_one();
@@ -172,9 +220,4 @@ impl Gateway {
             self.commits.send_replace(ended);
         }
     }
-}
-
-fn now(started: std::time::Instant) -> Now {
-    let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Now { mono: Instant::ZERO + started.elapsed(), wall_ms: wall.as_millis() as i64 }
 }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use embermesh_client::{Client, Error, json};
+use embermesh_daemon::Fault;
 use embermesh_node::api::{Delivery, Entry, Read, Reply, Request};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -26,31 +27,26 @@ struct Application<'a> {
 pub async fn serve(gateway: &Gateway, client: &Client) -> Infallible {
     let application = Application { gateway, client, submitting: Mutex::default() };
     tokio::select! {
-        never = repeat("submit to the node", || application.submit()) => never,
-        never = repeat("read the node's inbox", || application.read_inbox()) => never,
-        never = repeat("read the node's reports", || application.read_reports()) => never,
+        never = repeat("submitting to the node", || application.submit()) => never,
+        never = repeat("reading the node's inbox", || application.read_inbox()) => never,
+        never = repeat("reading the node's reports", || application.read_reports()) => never,
     }
 }
 
 /// Tries until the node answers, which it may not while it starts.
-pub async fn persist<T, F: Future<Output = Result<T, Error>>>(what: &str, attempt: impl Fn() -> F) -> T {
-    let mut last_complaint = String::new();
+pub async fn persist<T, F: Future<Output = Result<T, Error>>>(fault: &mut Fault, attempt: impl Fn() -> F) -> T {
     loop {
-        match attempt().await {
-            Ok(value) => return value,
-            Err(error) if error.to_string() == last_complaint => {}
-            Err(error) => {
-                last_complaint = error.to_string();
-                tracing::warn!("cannot {what}, still trying: {error}");
-            }
+        if let Some(value) = fault.note(attempt().await) {
+            return value;
         }
         sleep(RETRY).await;
     }
 }
 
 async fn repeat<F: Future<Output = Result<(), Error>>>(what: &str, step: impl Fn() -> F) -> Infallible {
+    let mut fault = Fault::new(what);
     loop {
-        persist(what, &step).await;
+        persist(&mut fault, &step).await;
     }
 }
 

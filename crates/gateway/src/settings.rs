@@ -1,15 +1,15 @@
 //! The gateway's settings file. `docs/gateway.md` describes every key.
 
-use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
-use embermesh_client::tls::Unusable;
 use embermesh_node::api::{MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_store::MIN_CAP_BYTES;
-use embermesh_trust::{FileError, read_secret};
+use embermesh_trust::read_secret;
+pub use embermesh_workload::Error as SettingsError;
+use embermesh_workload::Source;
 use hardy_bpv7::bpsec::key::Key;
 use hardy_bpv7::eid;
 use serde::Deserialize;
@@ -18,31 +18,6 @@ use crate::bp::security::Keys;
 use crate::bp::{Bundle, Eid, Id};
 use crate::routes::{Hop, Nodes, PeerIndex, Routes, node_endpoint};
 use crate::tcpcl::tls::Tls;
-
-#[derive(Debug, thiserror::Error)]
-#[error("{}: {problem}", path.display())]
-pub struct SettingsError {
-    pub path: PathBuf,
-    pub problem: String,
-}
-
-impl From<FileError> for SettingsError {
-    fn from(FileError { path, problem }: FileError) -> Self {
-        Self::new(&path, problem)
-    }
-}
-
-impl From<Unusable> for SettingsError {
-    fn from(Unusable { path, problem }: Unusable) -> Self {
-        Self { path, problem }
-    }
-}
-
-impl SettingsError {
-    pub(crate) fn new(path: &Path, problem: impl ToString) -> Self {
-        Self { path: path.to_owned(), problem: problem.to_string() }
-    }
-}
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -69,6 +44,8 @@ pub struct Settings {
     tls_files: Option<TlsFiles>,
     #[serde(skip)]
     pub(crate) tls: Option<Tls>,
+    #[serde(skip)]
+    pub(crate) file: PathBuf,
 }
 
 /// Where the messages that mesh applications send to this node go.
@@ -136,15 +113,18 @@ fn harmless_classes() -> Vec<Class> {
 impl Settings {
     /// Also loads the keys that the file names. Its paths are relative to its own folder.
     pub fn load(path: &Path) -> Result<Self, SettingsError> {
-        let text = fs::read_to_string(path).map_err(|error| SettingsError::new(path, error))?;
-        let mut settings: Self = toml::from_str(&text).map_err(|error| SettingsError::new(path, error))?;
-        settings.check().map_err(|problem| SettingsError::new(path, problem))?;
+        let mut settings: Self = Source::read(path)?.parse_toml()?;
+        settings.file = path.to_owned();
+        settings.check().map_err(|problem| SettingsError::in_file(path, problem))?;
 
         let beside = |file: &Path| path.parent().unwrap_or(Path::new("")).join(file);
         settings.socket = beside(&settings.socket);
         settings.spool = beside(&settings.spool);
         if let Some(TlsFiles { certificate, key, authorities }) = &settings.tls_files {
-            settings.tls = Some(Tls::load(&beside(certificate), &beside(key), &beside(authorities))?);
+            settings.tls = Some(
+                Tls::load(&beside(certificate), &beside(key), &beside(authorities))
+                    .map_err(|bad| SettingsError::in_file(&bad.path, bad.problem))?,
+            );
         }
         for peer in &mut settings.peers {
             if let Some(file) = &peer.integrity_key {
@@ -246,9 +226,10 @@ fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), String> {
 
 /// Reads a JSON Web Key and tries it out, so that a bad one shows now and not with the first bundle.
 fn load_key(path: &Path, in_its_role: impl Fn(Option<Key>) -> Keys) -> Result<Option<Key>, SettingsError> {
+    let text = read_secret(path).map_err(|bad| SettingsError::in_file(path, bad.problem))?;
     // The parser's own message might quote the key.
-    let key = serde_json::from_str(read_secret(path)?.trim_start_matches('\u{feff}'))
-        .map_err(|error| SettingsError::new(path, format!("line {}: not a JSON Web Key", error.line())))?;
+    let key = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|error| SettingsError::in_file(path, format!("line {}: not a JSON Web Key", error.line())))?;
     let keys = in_its_role(Some(key));
     let node = node_endpoint(NodeId(1));
     let id = Id { source: node.clone(), ..Id::default() };
@@ -256,7 +237,7 @@ fn load_key(path: &Path, in_its_role: impl Fn(Option<Key>) -> Keys) -> Result<Op
     if keys.protect(sample, &node).and_then(|protected| keys.open(protected)).is_err() {
         let problem = "not a usable key: it needs \"kty\": \"oct\", a \"k\" of the right length, and \"alg\" such as \
                        \"HS384\" for integrity or \"enc\" such as \"A256GCM\" for confidentiality";
-        return Err(SettingsError::new(path, problem));
+        return Err(SettingsError::in_file(path, problem));
     }
     Ok(keys.integrity.or(keys.confidentiality))
 }

@@ -58,6 +58,15 @@ pub enum OpenError {
     Io(#[from] io::Error),
 }
 
+impl OpenError {
+    /// Whether the disk is at fault, and so worth waiting for. Anything else is a mistake in the settings.
+    pub fn may_pass(&self) -> bool {
+        use io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
+        let (Self::Folder { cause, .. } | Self::Io(cause)) = self else { return false };
+        !matches!(cause.kind(), PermissionDenied | AlreadyExists | NotADirectory)
+    }
+}
+
 /// A bag of immutable records, changed in atomic commits.
 ///
 /// A crash leaves the store as it was at some `begin_commit`, no earlier than the last that ended well.

@@ -107,6 +107,10 @@ impl Agent {
         let is_dispensable =
             |block: &Block| is_unknown(block) && block.flags.delete_block_on_failure && !block.is_protected();
         bundle.extensions.retain(|block| block.kind != CUSTODY_BLOCK && !is_dispensable(block));
+        // A peer can keep what is refused now. Another gateway cannot, so its bundle waits here.
+        if let (Sender::Peer(_), Some(next), true) = (sender, self.next_peer(hop), bundle.has_security_blocks()) {
+            next.keys.protect(bundle.clone(), &self.own)?;
+        }
         let origin = self.origin(sender);
         if !replaces_fragments {
             self.require_room(origin)?;

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Wire};
 use embermesh_node::api::Delivery;
+use hardy_bpv7::dtn_time::DtnTime;
 
-use super::{Agent, Rejection, identity};
+use super::{Agent, Rejection, dating, identity};
 use crate::bp::{Bundle, CreationTimestamp, Eid, FragmentInfo, HopInfo, Id, Type};
 use crate::routes::class_endpoint;
 use crate::settings::Peer;
@@ -29,13 +30,13 @@ impl Agent {
     /// Expands a mesh message into a bundle, or the `part` of it at `offset` into a fragment.
     pub fn export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<(), Rejection> {
         let flow = message.id.flow;
-        // No clock enters the identity, so the same message always makes the same bundle.
+        let is_fragment = part.len() as u64 != message.len;
+        let created = if is_fragment { self.date_fragments_of(message) } else { None };
         let first_number = (Digest::of(&flow.to_bytes()).bits() as u64) >> 2;
         let id = Id {
             source: class_endpoint(flow.source, flow.class),
-            timestamp: CreationTimestamp::from_parts(None, first_number.wrapping_add(message.id.seq)),
-            fragment_info: (part.len() as u64 != message.len)
-                .then_some(FragmentInfo { offset, total_adu_length: message.len }),
+            timestamp: CreationTimestamp::from_parts(created, first_number.wrapping_add(message.id.seq)),
+            fragment_info: is_fragment.then_some(FragmentInfo { offset, total_adu_length: message.len }),
         };
         let export = &self.settings.export;
         // However long the message took to get here, it has the whole export lifetime still to go.
@@ -48,6 +49,11 @@ impl Agent {
         }
         self.require_room(Origin::Mesh)?;
         self.hold(Origin::Mesh, &bundle, message.age, None)
+    }
+
+    fn date_fragments_of(&mut self, message: &Delivery) -> Option<DtnTime> {
+        self.exporting.take_if(|(id, _)| *id != message.id);
+        self.exporting.get_or_insert((message.id, dating::created(self.wall_ms, message.age))).1
     }
 
     fn export_peer(&self, class: Class) -> Option<&Peer> {

@@ -1,16 +1,16 @@
 //! What goes out to peers.
 
-use super::{Agent, describe, expired};
+use super::{Agent, dating, describe, expired};
 use crate::bp::custody::CUSTODY_BLOCK;
 use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
-use crate::routes::PeerIndex;
+use crate::routes::{Hop, PeerIndex};
 use crate::spool::{Lane, Parcel, Ticket};
 
 /// How long a peer is left alone after it refuses for lack of room, and how long the refused bundle waits.
 const PEER_REST_MS: u64 = 1_000;
 const REFUSED_RETRY_MS: u64 = 5_000;
 /// A peer's limit changes only when its operator changes it.
-const TOO_LARGE_RETRY_MS: u64 = 600_000;
+const UNSUITED_RETRY_MS: u64 = 600_000;
 
 /// One bundle, as one transfer or as several fragments.
 pub struct Outgoing {
@@ -32,15 +32,21 @@ impl Agent {
     /// The next bundle for a peer that takes transfers of up to `limit_bytes`. Tell [`Self::transferred`] how it went.
     pub fn next_for_peer(&mut self, peer: PeerIndex, limit_bytes: usize) -> Option<Outgoing> {
         loop {
-            let (parcel, bundle) = self.take(Lane::Peer(peer))?;
+            let (parcel, mut bundle) = self.take(Lane::Peer(peer))?;
             let (ticket, name) = (parcel.ticket, describe(&bundle));
-            match self.prepare(peer, &parcel, bundle, limit_bytes) {
-                Ok(Some(transfers)) => return Some(Outgoing { ticket, transfers }),
-                Ok(None) => {
-                    tracing::warn!("{name} waits: it is over its peer's {limit_bytes} bytes, and cannot be fragmented");
-                    self.queues.release_at(ticket, self.clock_ms + TOO_LARGE_RETRY_MS);
+            if let Err(cause) = self.stamp(&parcel, &mut bundle) {
+                self.delete(ticket, &cause);
+                continue;
+            }
+            match self.prepare(peer, ticket, bundle, limit_bytes) {
+                Ok(transfers) => return Some(Outgoing { ticket, transfers }),
+                // The gateway has answered for it, and new settings at either end may yet let it go.
+                Err(why) => {
+                    if self.unsuited.insert(ticket) {
+                        tracing::warn!("{name} waits: {why}");
+                    }
+                    self.queues.release_at(ticket, self.clock_ms + UNSUITED_RETRY_MS);
                 }
-                Err(cause) => self.delete(ticket, &cause),
             }
         }
     }
@@ -79,32 +85,40 @@ impl Agent {
             }
             bundle.set(Type::HopCount, &HopInfo { limit, count: count + 1 });
         }
+        if dating::is_undated(parcel, bundle) {
+            bundle.primary.set_creation_time(dating::created_for(parcel, bundle.primary.lifetime, age, self.wall_ms));
+        }
         bundle.set_age(age);
-        bundle.set(Type::PreviousNode, &self.own);
+        if self.routes.hop(&bundle.primary.id.source) == Some(Hop::Own) {
+            // RFC 9171, 4.4.1: a bundle leaves its source without one.
+            bundle.extensions.retain(|block| block.kind != Type::PreviousNode || block.is_protected());
+        } else {
+            bundle.set(Type::PreviousNode, &self.own);
+        }
         Ok(())
     }
 
     fn prepare(
         &mut self,
         index: PeerIndex,
-        parcel: &Parcel,
+        ticket: Ticket,
         mut bundle: Bundle,
         limit_bytes: usize,
-    ) -> Result<Option<Vec<Vec<u8>>>, Unacceptable> {
-        self.stamp(parcel, &mut bundle)?;
+    ) -> Result<Vec<Vec<u8>>, String> {
         let peer = &self.settings.peers[index];
         let flags = &bundle.primary.flags;
         // A signal under custody would need a signal in turn.
         let with_custody = peer.custody && !flags.is_fragment && !flags.is_admin_record;
         if with_custody {
-            bundle.set(CUSTODY_BLOCK, &self.custodians[index].claim(parcel.ticket, self.own.clone()));
+            bundle.set(CUSTODY_BLOCK, &self.custodians[index].claim(ticket, self.own.clone()));
         }
-        let bundle = peer.keys.protect(bundle, &self.own)?;
+        let bundle = peer.keys.protect(bundle, &self.own).map_err(|cause| cause.why)?;
         let whole = bundle.encode();
         if whole.len() <= limit_bytes {
-            return Ok(Some(vec![whole]));
+            return Ok(vec![whole]);
         }
         drop(whole);
-        Ok(if with_custody { None } else { bundle.encode_fragments(limit_bytes) })
+        let fragments = if with_custody { None } else { bundle.encode_fragments(limit_bytes) };
+        fragments.ok_or_else(|| format!("it is over its peer's {limit_bytes} bytes, and cannot be fragmented"))
     }
 }

@@ -2,13 +2,14 @@
 
 use std::fmt;
 
+use hardy_bpv7::block::BibCoverage;
 use hardy_bpv7::bpsec::key::{Key, KeySet, KeySource, Operation};
 use hardy_bpv7::bpsec::rfc9173::ScopeFlags;
 use hardy_bpv7::bpsec::{encryptor, signer};
 use hardy_bpv7::bundle::ParsedBundle;
 use hardy_bpv7::crc::CrcType;
 
-use super::{Bundle, Eid, PAYLOAD_NUMBER, ReasonCode, Type, Unacceptable};
+use super::{Block, Bundle, Eid, PAYLOAD_NUMBER, ReasonCode, Type, Unacceptable};
 
 /// The keys shared with a peer. With neither, security blocks pass through untouched.
 #[derive(Default)]
@@ -55,23 +56,50 @@ impl Keys {
         let failed = |error| Unacceptable::new(ReasonCode::FailedSecurityOperation, error);
         let bytes = bundle.encode();
         let parsed = ParsedBundle::parse_with_keys(&bytes, self).map_err(failed)?.bundle;
-        if self.integrity.is_some() {
-            parsed.blocks.keys().try_for_each(|&it| parsed.verify_block(it, &bytes, self).map(drop)).map_err(failed)?;
-            bundle.extensions.retain(|block| block.kind != Type::BlockIntegrity);
-            // The primary block may have had a signature in place of a CRC.
-            bundle.primary.crc = CrcType::CRC32_CASTAGNOLI.into();
-        }
+        let covered = |block: &Block| block.is_protected().then_some(block.number);
+        let targets: Vec<_> = bundle.extensions.iter().chain([&bundle.payload]).filter_map(covered).collect();
+        let mut encrypted_by = Vec::new();
         if self.confidentiality.is_some() {
-            bundle.extensions.retain(|block| block.kind != Type::BlockSecurity);
+            encrypted_by.extend(bundle.extensions.extract_if(.., |block| block.kind == Type::BlockSecurity));
             for block in bundle.extensions.iter_mut().chain([&mut bundle.payload]).filter(|block| block.encrypted) {
                 block.data = parsed.block_data(block.number, &bytes, self).map_err(failed)?.as_ref().to_vec();
             }
         }
+        if self.integrity.is_some() {
+            // The peer's encryption vouches for a third node's signature, which is for a later node to check.
+            let is_passing = |block: &Block| {
+                block.encrypted && encrypted_by.iter().all(|other| security_source(other) != security_source(block))
+            };
+            let checked = bundle.extensions.extract_if(.., |it| it.kind == Type::BlockIntegrity && !is_passing(it));
+            let checked: Vec<_> = checked.map(|block| block.number).collect();
+            for (&number, block) in &parsed.blocks {
+                if !matches!(block.bib, BibCoverage::Some(by) if !checked.contains(&by)) {
+                    parsed.verify_block(number, &bytes, self).map_err(failed)?;
+                }
+            }
+        }
         // Decoding works out afresh which blocks are still covered.
-        Bundle::decode(&bundle.encode())
+        let mut bundle = Bundle::decode(&bundle.encode())?;
+
+        // RFC 9173, 3.8.2 and 4.8.2: a block that gave up its CRC for protection has one again when that ends.
+        let restore = |crc: &mut u64| {
+            if CrcType::from(*crc) == CrcType::None {
+                *crc = CrcType::CRC32_CASTAGNOLI.into();
+            }
+        };
+        let was_signed = matches!(parsed.blocks[&0].bib, BibCoverage::Some(_));
+        if was_signed && !bundle.has_security_blocks() {
+            restore(&mut bundle.primary.crc);
+        }
+        let blocks = bundle.extensions.iter_mut().chain([&mut bundle.payload]);
+        blocks.filter(|it| targets.contains(&it.number) && !it.is_protected()).for_each(|it| restore(&mut it.crc));
+        Ok(bundle)
     }
 
     /// Signs the payload and then encrypts it, binding both to the primary block.
+    ///
+    /// A block can have only one signature. One that is there already will do if it is under the same key, or if
+    /// the payload is to be encrypted, which also authenticates it.
     pub fn protect(&self, bundle: Bundle, source: &Eid) -> Result<Bundle, Unacceptable> {
         if self.is_empty() {
             return Ok(bundle);
@@ -83,7 +111,9 @@ impl Keys {
         };
         let parse = |bytes: &[u8]| ParsedBundle::parse_with_keys(bytes, &KeySet::EMPTY).map(|parsed| parsed.bundle);
         let mut bytes = bundle.encode().into_boxed_slice();
-        if let Some(key) = &self.integrity {
+        let is_signed_enough = bundle.payload.signed
+            && (self.confidentiality.is_some() || parse(&bytes)?.verify_block(PAYLOAD_NUMBER, &bytes, self).is_ok());
+        if let Some(key) = self.integrity.as_ref().filter(|_| !is_signed_enough) {
             let (parsed, context) = (parse(&bytes)?, signer::Context::HMAC_SHA2(ScopeFlags::default()));
             let signing = signer::Signer::new(&parsed, &bytes).sign_block(PAYLOAD_NUMBER, context, source.clone(), key);
             bytes = signing.ok().and_then(|signing| signing.rebuild().ok()).ok_or_else(|| cannot("sign"))?;
@@ -96,4 +126,11 @@ impl Keys {
         }
         Bundle::decode(&bytes)
     }
+}
+
+/// The node that added a security block, as it is encoded. It follows the targets, the context and the flags.
+fn security_source(block: &Block) -> Option<&[u8]> {
+    let after = |offset: usize| Some(offset + hardy_cbor::decode::skip_value(&block.data[offset..], 4).ok()?.1);
+    let start = after(after(after(0)?)?)?;
+    Some(&block.data[start..after(start)?])
 }

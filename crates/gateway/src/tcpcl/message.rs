@@ -53,6 +53,8 @@ pub struct Segment {
     pub data: Bytes,
     /// As for [`Init::needs_extension`].
     pub needs_extension: bool,
+    /// The length of the whole transfer, if its first segment gives it. Never sent.
+    pub announced_len: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,10 +132,24 @@ fn parse(input: &mut &[u8]) -> Result<Message, Stop> {
     Ok(match input.try_get_u8()? {
         1 => {
             let (flags, transfer) = (input.try_get_u8()?, input.try_get_u64()?);
-            let needs_extension = flags & START != 0 && needs_extension(input, &[TRANSFER_LENGTH])?;
+            let mut extensions = if flags & START != 0 { extensions(input)? } else { Vec::new() };
+            let lengths: Vec<_> = extensions.extract_if(.., |item| item.kind == TRANSFER_LENGTH).collect();
+            let announced_len = match &lengths[..] {
+                [] => None,
+                [only] if let Ok(bytes) = only.value.try_into() => Some(u64::from_be_bytes(bytes)),
+                // No transfer has this length, so it will be refused.
+                _ => Some(u64::MAX),
+            };
+            let needs_extension = extensions.iter().any(|item| item.is_critical);
             let len = input.try_get_u64()?;
             let data = take(input, len, MAX_SEGMENT_BYTES, "a segment is over the announced limit")?;
-            Message::Segment(Segment { flags, transfer, data: Bytes::copy_from_slice(data), needs_extension })
+            Message::Segment(Segment {
+                flags,
+                transfer,
+                data: Bytes::copy_from_slice(data),
+                needs_extension,
+                announced_len,
+            })
         }
         2 => Message::Ack { flags: input.try_get_u8()?, transfer: input.try_get_u64()?, len: input.try_get_u64()? },
         3 => Message::Refuse { reason: input.try_get_u8()?, transfer: input.try_get_u64()? },
@@ -149,24 +165,30 @@ fn parse(input: &mut &[u8]) -> Result<Message, Stop> {
                 let text = str::from_utf8(take(input, len, MAX_EXTENSION_BYTES, "its node id is too long")?);
                 text.map_err(|_| violation("its node id is not UTF-8"))?.to_owned()
             },
-            needs_extension: needs_extension(input, &[])?,
+            needs_extension: extensions(input)?.iter().any(|item| item.is_critical),
         }),
         unknown => return Err(Stop::Broken(Error::UnknownType(unknown))),
     })
 }
 
-fn needs_extension(input: &mut &[u8], known: &[u16]) -> Result<bool, Stop> {
+struct Extension<'a> {
+    is_critical: bool,
+    kind: u16,
+    value: &'a [u8],
+}
+
+fn extensions<'a>(input: &mut &'a [u8]) -> Result<Vec<Extension<'a>>, Stop> {
     let len = input.try_get_u32()?.into();
     let mut items = take(input, len, MAX_EXTENSION_BYTES, "its extensions are too long")?;
-    let mut needed = false;
+    let mut extensions = Vec::new();
     while !items.is_empty() {
         let mut read_item = || {
             let (flags, kind, len) = (items.try_get_u8().ok()?, items.try_get_u16().ok()?, items.try_get_u16().ok()?);
-            items.split_off(..len.into()).map(|_| flags & CRITICAL != 0 && !known.contains(&kind))
+            items.split_off(..len.into()).map(|value| Extension { is_critical: flags & CRITICAL != 0, kind, value })
         };
-        needed |= read_item().ok_or(violation("an extension is cut short"))?;
+        extensions.push(read_item().ok_or(violation("an extension is cut short"))?);
     }
-    Ok(needed)
+    Ok(extensions)
 }
 
 fn take<'a>(input: &mut &'a [u8], len: u64, limit: usize, too_long: &'static str) -> Result<&'a [u8], Stop> {

@@ -1,7 +1,11 @@
 use embermesh_bundle::Class;
 use embermesh_gateway::agent::{Rejection, Sender};
 use embermesh_gateway::bp::security::Keys;
-use embermesh_gateway::bp::{Bundle, ReasonCode, Type};
+use embermesh_gateway::bp::{Bundle, CreationTimestamp, ReasonCode, Type};
+use hardy_bpv7::bpsec::key::KeySet;
+use hardy_bpv7::builder::Builder;
+use hardy_bpv7::bundle::ParsedBundle;
+use hardy_bpv7::crc::CrcType;
 
 use crate::rig::*;
 
@@ -103,4 +107,69 @@ fn without_keys_security_passes_through_intact_but_no_ciphertext_reaches_an_appl
     let sealed =
         keys(None, Some(A256GCM)).protect(bundle("ipn:100.1", "ipn:41.3", 1, b"x"), &eid("ipn:100.0")).unwrap();
     rig.receive(0, &sealed).unwrap_err();
+}
+
+const OTHER_HS256: &str = r#"{"kty": "oct", "alg": "HS256", "k": "AAAAAAAAAAAAAAAAAAAAAA"}"#;
+
+fn rig_with(first_peer: &str, second_peer: &str) -> Rig {
+    let files = [("sign.jwk", HS256), ("seal.jwk", A256GCM)];
+    Rig::with(load(&settings_text("", first_peer, second_peer), &files).unwrap())
+}
+
+fn signed_with(key: &str) -> Bundle {
+    keys(Some(key), None).protect(bundle("ipn:300.1", "ipn:200.1", 1, b"signed"), &eid("ipn:300.0")).unwrap()
+}
+
+#[test]
+fn a_signed_bundle_reaches_a_keyed_peer_with_its_signature() {
+    let mut sender = rig_with("", BOTH_KEYS);
+    sender.receive(0, &signed_with(OTHER_HS256)).unwrap();
+    let mut receiver = rig_with(BOTH_KEYS, "");
+    receiver.receive(0, &sender.sent_to(1)[0]).unwrap();
+    let opened = keys(Some(OTHER_HS256), None).open(receiver.sent_to(1).remove(0)).unwrap();
+    assert_eq!(opened.payload.data, b"signed");
+
+    let mut sender = rig_with("", "integrity_key = 'sign.jwk'");
+    sender.receive(0, &signed_with(HS256)).unwrap();
+    keys(Some(HS256), None).open(sender.sent_to(1).remove(0)).unwrap();
+}
+
+#[test]
+fn a_peers_own_wrong_signature_is_refused_even_when_encrypted() {
+    let sealed =
+        keys(Some(OTHER_HS256), Some(A256GCM)).protect(bundle("ipn:100.1", "ipn:41.3", 1, b"x"), &eid("ipn:100.0"));
+    rig_with(BOTH_KEYS, "").receive(0, &sealed.unwrap()).unwrap_err();
+}
+
+#[test]
+fn a_bundle_that_cannot_be_protected_is_refused_or_kept_and_never_acknowledged_and_deleted() {
+    let encrypted = keys(None, Some(A256GCM)).protect(bundle("ipn:300.1", "ipn:200.1", 1, b"x"), &eid("ipn:300.0"));
+    for (settings, awkward) in
+        [("integrity_key = 'sign.jwk'", signed_with(OTHER_HS256)), (BOTH_KEYS, encrypted.unwrap())]
+    {
+        let mut rig = rig_with("", settings);
+        let Err(Rejection::Unacceptable(cause)) = rig.receive(0, &awkward) else { panic!("it was taken") };
+        assert_eq!(cause.reason, ReasonCode::ConflictingSecurityOperation);
+
+        rig.agent.receive(Sender::Gateway { transit: HOUR / 60 }, &awkward.encode()).unwrap();
+        assert_eq!(rig.sent_to(1), []);
+        rig.wait(HOUR / 60);
+        rig.restart_with(load(&settings_text("", "", ""), &[]).unwrap());
+        assert_eq!(rig.sent_to(1)[0].payload, awkward.payload);
+    }
+}
+
+#[test]
+fn opening_gives_a_crc_to_what_was_protected_and_leaves_any_other_primary_block_alone() {
+    let parse = |bytes: &[u8]| ParsedBundle::parse_with_keys(bytes, &KeySet::EMPTY).unwrap().bundle;
+    for (index, (vector, keys)) in VECTORS.into_iter().zip(vector_keys()).enumerate() {
+        let opened = parse(&keys.open(Bundle::decode(vector).unwrap()).unwrap().encode());
+        assert_ne!(opened.blocks[&1].crc_type, CrcType::None);
+        assert_eq!(opened.crc_type != CrcType::None, index == 2, "only the third has a signed primary block");
+    }
+    let builder = Builder::new(eid("ipn:100.1"), eid("ipn:200.1")).with_crc_type(CrcType::CRC16_X25);
+    let (_, bytes) = builder.with_payload(b"x"[..].into()).build(CreationTimestamp::now()).unwrap();
+    let (original, keys) = (Bundle::decode(&bytes).unwrap(), keys(Some(HS256), None));
+    let opened = keys.open(keys.protect(original.clone(), &eid("ipn:100.0")).unwrap()).unwrap();
+    assert_eq!(opened.primary, original.primary);
 }

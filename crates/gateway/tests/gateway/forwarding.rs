@@ -298,3 +298,62 @@ fn a_peer_cannot_add_a_fragment_to_a_task_that_it_could_not_send() {
     cut("ipn:41.1", 1).iter().for_each(|it| rig.agent.receive(Sender::Peer(0), it).unwrap());
     assert_eq!(rig.bodies_sent_to_mesh(), [[1; 1000]]);
 }
+
+fn created_unix_ms(bundle: &Bundle) -> Option<i64> {
+    bundle.primary.id.timestamp.creation_time().map(|time| time.millisecs() as i64 + DTN_EPOCH_UNIX_MS)
+}
+
+#[test]
+fn an_export_is_dated_and_keeps_its_identity_when_it_is_sent_again() {
+    let mut rig = Rig::new("", "", "");
+    let accepted_ms = rig.now.wall_ms - 5000;
+    rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+    rig.wait(SECOND);
+    let first = Bundle::decode(&rig.agent.next_for_peer(0, usize::MAX).unwrap().transfers[0]).unwrap();
+    assert_eq!(created_unix_ms(&first), Some(accepted_ms));
+    rig.now.wall_ms += 3_600_000;
+    rig.lose_power();
+    rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+    let [again] = &rig.sent_to(0)[..] else { panic!("one bundle") };
+    assert_eq!(again.primary, first.primary);
+}
+
+#[test]
+fn a_wrong_date_at_the_gateway_does_not_expire_an_export_at_the_peer() {
+    for wrong_by_ms in [1_800_000_000_000, 3 * 86_400_000] {
+        let mut rig = Rig::new("", "", "");
+        rig.now.wall_ms -= wrong_by_ms;
+        rig.wait(SECOND);
+        rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+        rig.now.wall_ms += wrong_by_ms;
+        assert!(created_unix_ms(&rig.sent_to(0)[0]).unwrap().abs_diff(rig.now.wall_ms) < 66_000);
+    }
+}
+
+#[test]
+fn the_fragments_of_an_export_share_a_date_even_across_a_crash() {
+    let mut rig = Rig::new("max_bundle_bytes = 40000", "", "");
+    let (file, message) = (payload(100_000), delivery(Class::Bulk, 0, 100_000));
+    for parts in [2, 3] {
+        rig.lose_power();
+        for (part, offset) in file.chunks(40_000).zip((0..).step_by(40_000)).take(parts) {
+            rig.agent.export(&message, offset, part.to_vec()).unwrap();
+            rig.wait(SECOND);
+        }
+    }
+    let mut sent = rig.sent_to(0);
+    let last = created_unix_ms(sent.last().unwrap());
+    sent.retain(|fragment| last.is_some() && created_unix_ms(fragment) == last);
+    sent.sort_by_key(|fragment| fragment.span().unwrap().0.start);
+    assert_eq!(fragments::join(sent.into_iter()).unwrap().payload.data, file);
+}
+
+#[test]
+fn a_report_is_dated_and_names_no_previous_node_and_a_foreign_bundle_keeps_its_time() {
+    let mut rig = Rig::new("status_reports = true", "", "");
+    let foreign = asking_for_reports(bundle("ipn:300.1", "ipn:100.1", 1, b"x"));
+    rig.agent.receive(Sender::Gateway { transit: SECOND }, &foreign.encode()).unwrap();
+    assert_eq!(rig.sent_to(0)[0].primary, foreign.primary);
+    let report = Bundle::decode(&rig.sent_to_mesh()[0].1.body).unwrap();
+    assert_eq!((created_unix_ms(&report), report.block(Type::PreviousNode)), (Some(rig.now.wall_ms), None));
+}

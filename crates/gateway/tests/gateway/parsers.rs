@@ -42,7 +42,13 @@ fn any_signal() -> impl Strategy<Value = Signal> {
 fn any_message() -> impl Strategy<Value = Message> {
     prop_oneof![
         (0..4u8, any::<u64>(), vec(any::<u8>(), 0..300)).prop_map(|(flags, transfer, data)| {
-            Message::Segment(Segment { flags, transfer, data: data.into(), needs_extension: false })
+            Message::Segment(Segment {
+                flags,
+                transfer,
+                data: data.into(),
+                needs_extension: false,
+                announced_len: None,
+            })
         }),
         any::<(u8, u64, u64)>().prop_map(|(flags, transfer, len)| Message::Ack { flags, transfer, len }),
         any::<(u8, u64)>().prop_map(|(reason, transfer)| Message::Refuse { reason, transfer }),

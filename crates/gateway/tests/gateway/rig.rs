@@ -112,6 +112,11 @@ impl Rig {
         Self { agent, now, settings, disk, starts: 0, submitted: 0 }
     }
 
+    pub fn restart_with(&mut self, settings: Settings) {
+        self.settings = Arc::new(settings);
+        self.lose_power();
+    }
+
     pub fn lose_power(&mut self) {
         self.starts += 1;
         self.disk.power_loss(self.starts);

@@ -70,7 +70,8 @@ impl Peer {
     }
 
     async fn segment(&mut self, flags: u8, transfer: u64, data: &[u8]) -> Option<Message> {
-        let segment = Segment { flags, transfer, data: data.to_vec().into(), needs_extension: false };
+        let segment =
+            Segment { flags, transfer, data: data.to_vec().into(), needs_extension: false, announced_len: None };
         self.0.send(Message::Segment(segment)).await.unwrap();
         self.next().await
     }
@@ -253,4 +254,24 @@ async fn a_certificate_for_bundle_security_alone_is_enough_and_one_for_email_is_
         sender.hand_over(&bundle("ipn:100.1", "ipn:200.1", number, b"x")).await;
     }
     assert_eq!(Peer::join(east, "ipn:200.0").await.collect().await.primary.id.timestamp.sequence_number(), 1);
+}
+
+#[tokio::test]
+async fn a_transfer_is_taken_only_at_the_length_that_it_announces() {
+    let mut peer = Peer::join(start_plain("").await, "ipn:100.0").await;
+    let bytes = bundle("ipn:100.1", "ipn:200.1", 1, b"x").encode();
+    let len = bytes.len() as u64;
+    for (transfer, lengths) in (0u64..).zip([&[len - 1][..], &[len + 1], &[len, len], &[len]]) {
+        let items = lengths.iter().flat_map(|len| [&[0, 0, 1, 0, 8][..], &len.to_be_bytes()].concat());
+        let items: Vec<u8> = items.collect();
+        let (items_len, (first, rest)) = ((items.len() as u32).to_be_bytes(), bytes.split_at(10));
+        let start = [&[1, START][..], &transfer.to_be_bytes(), &items_len, &items, &10u64.to_be_bytes(), first];
+        peer.0.get_mut().write_all(&start.concat()).await.unwrap();
+        peer.next().await.unwrap();
+        let expected = match lengths == [len] {
+            true => Message::Ack { flags: END, transfer, len },
+            false => Message::Refuse { reason: refusal::NOT_ACCEPTABLE, transfer },
+        };
+        assert_eq!(peer.segment(END, transfer, rest).await, Some(expected));
+    }
 }

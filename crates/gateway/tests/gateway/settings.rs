@@ -14,7 +14,7 @@ fn each_mistake_is_named() {
         (good.replace("plaintext = true", "tls_name = 'a.example'"), "needs a [tls] table"),
         (good.replace("ipn:200.0", "ipn:100.0"), "listed twice"),
         (good.replace("ipn:100.8", "ipn:41.3"), "no peer or other gateway reaches ipn:41.3"),
-        (good.replace("ipn:1-50", "ipn:9.0"), "line 5"),
+        (good.replace("ipn:1-50", "ipn:9.0"), "gateway.toml:5"),
         (settings_text("", "connect = 'ion.example'", ""), "HOST:PORT"),
         (settings_text("", "custardy = true", ""), "unknown field `custardy`"),
         (settings_text("spool_bytes = 1000", "", ""), "spool_bytes must be at least"),

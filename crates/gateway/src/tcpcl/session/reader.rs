@@ -23,6 +23,7 @@ enum Incoming {
     Receiving {
         transfer: u64,
         bytes: Vec<u8>,
+        announced_len: Option<u64>,
     },
     /// Segments that were already on their way may still come.
     Refused {
@@ -110,14 +111,16 @@ impl Session<'_> {
     }
 
     fn receive(&self, segment: Segment, incoming: &mut Incoming) -> Result<Answer, Error> {
-        let Segment { flags, transfer, data, needs_extension } = segment;
+        let Segment { flags, transfer, data, needs_extension, announced_len } = segment;
         let refuse = |incoming: &mut Incoming, reason| {
             *incoming = Incoming::Refused { transfer, reason };
             Ok(at_once(Message::Refuse { reason, transfer }))
         };
-        let mut bytes = match (std::mem::take(incoming), flags & START != 0) {
-            (Incoming::Nothing | Incoming::Refused { .. }, true) => Vec::new(),
-            (Incoming::Receiving { transfer: it, bytes }, false) if it == transfer => bytes,
+        let (mut bytes, announced_len) = match (std::mem::take(incoming), flags & START != 0) {
+            (Incoming::Nothing | Incoming::Refused { .. }, true) => (Vec::new(), announced_len),
+            (Incoming::Receiving { transfer: it, bytes, announced_len }, false) if it == transfer => {
+                (bytes, announced_len)
+            }
             (Incoming::Refused { transfer: it, reason }, false) if it == transfer => return refuse(incoming, reason),
             _ => return Err(Error::Violation("its segments are out of order")),
         };
@@ -125,14 +128,18 @@ impl Session<'_> {
         if needs_extension {
             return refuse(incoming, refusal::EXTENSION_FAILURE);
         }
-        if len > self.gateway.settings().max_bundle_bytes {
+        if announced_len.is_some_and(|announced| len > announced || (flags & END != 0 && len < announced)) {
+            tracing::warn!("refused a transfer that is not as long as its sender said");
+            return refuse(incoming, refusal::NOT_ACCEPTABLE);
+        }
+        if announced_len.unwrap_or(len) > self.gateway.settings().max_bundle_bytes {
             tracing::warn!("refused a bundle that is over max_bundle_bytes");
             return refuse(incoming, refusal::NOT_ACCEPTABLE);
         }
         bytes.extend_from_slice(&data);
         let message = Message::Ack { flags, transfer, len };
         if flags & END == 0 {
-            *incoming = Incoming::Receiving { transfer, bytes };
+            *incoming = Incoming::Receiving { transfer, bytes, announced_len };
             return Ok(at_once(message));
         }
         // For a peer without custody the last acknowledgement is the handover, so it waits for the disk.

@@ -57,7 +57,7 @@ impl Window {
         let next = self.unsent.front_mut()?;
         let data = next.rest.split_to(most_bytes.min(next.rest.len()));
         let flags = if next.started { 0 } else { START } | if next.rest.is_empty() { END } else { 0 };
-        let segment = Segment { flags, transfer: next.transfer, data, needs_extension: false };
+        let segment = Segment { flags, transfer: next.transfer, data, needs_extension: false, announced_len: None };
         next.started = true;
         if next.rest.is_empty() {
             self.unsent.pop_front();
