@@ -1,8 +1,9 @@
 //! What an application asks of its node, and what it gets back.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, MessageId, NodeId, wire_enum, wire_struct};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, wire_enum, wire_struct};
 pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,8 @@ pub enum Request {
     /// those that it `lacks` join the inbox, a task in its turn. One that it was served as skipped belongs in
     /// neither list. Replies `Done`.
     SettleDoubt { had: Vec<MessageId>, lacks: Vec<MessageId> },
+    /// Settles from the application's record whatever is in doubt, now or until the node stops. Replies `Done`.
+    PresentRecord(Box<Record>),
     /// Obeys a decree of the fleet's authority, and spreads it through the mesh. Replies `Done` once it is synced.
     Publish(Box<Decree>),
     /// Sends a carrier its flight plan, in place of any earlier one. Replies `Done` once that is synced.
@@ -248,6 +251,18 @@ pub struct Delivery {
     pub hops: u8,
     /// At least this long has passed since its source accepted it.
     pub age: Duration,
+}
+
+/// What an application has been handed. It outlives the node's disk, and so can stand in for the node's own ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    /// It misses no entry from this long before it is presented. `None` if it misses none that the node ever served.
+    pub covers: Option<Duration>,
+    /// These hold the number of each message. They may hold those of its other pieces, to make the ranges fewer.
+    pub had: BTreeMap<FlowId, Ranges>,
+    pub skipped: BTreeMap<FlowId, Ranges>,
+    /// The last task that it had from each issuer.
+    pub last_tasks: BTreeMap<NodeId, MessageId>,
 }
 
 /// News of a message that this node accepted.

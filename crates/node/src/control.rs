@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Wire, wire_enum};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
 use crate::core::{Core, Effect};
-use crate::inbox::{Asker, Voucher};
+use crate::inbox::{Query, Voucher};
 use crate::outbox::Draft;
-use crate::piece::{Marked, Span};
+use crate::piece::{Marked, SealKind, Span};
+use crate::relay::mirrors_for;
 use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A question that has had no answer by now is asked again.
@@ -28,26 +29,28 @@ pub enum Control {
     Finished { task: MessageId, result: TaskResult },
     /// From a post: when this carrier will be in reach of which post.
     Plan(Vec<Visit>),
-    /// From an issuer, to a device that has lost its disk: the outcomes of these tasks are known, so wait for none.
-    Settled { flow: FlowId, pieces: Ranges },
-    /// From a device that has tasks in doubt, or cannot tell their turn: does their issuer still have them?
-    Vouch { flow: FlowId, asker: Asker },
-    /// From that issuer, to that start of the device.
-    Vouched { flow: FlowId, asker: Asker, voucher: Voucher },
-    /// From a device that has lost its disk: this task waits for one that is not here.
-    HeldUp(MessageId),
+    /// From a device that cannot tell whether some tasks may still run.
+    Vouch(Query),
+    /// Their issuer's answer.
+    Vouched { query: Query, voucher: Voucher },
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
     1 => Outcomes(notice),
     2 => Finished { task, result },
     3 => Plan(visits),
-    4 => Settled { flow, pieces },
-    5 => Vouch { flow, asker },
-    6 => Vouched { flow, asker, voucher },
-    7 => HeldUp(task),
     8 => Close { flow, spans },
+    9 => Vouch(query),
+    10 => Vouched { query, voucher },
 });
+
+impl Control {
+    /// The most that is left of the lifetimes that it ends.
+    fn cancels_for(&self) -> Duration {
+        let Self::Close { spans, .. } = self else { return Duration::ZERO };
+        Duration::from_secs(spans.iter().map(|span| span.ends_in_s.into()).max().unwrap_or(0))
+    }
+}
 
 impl Core {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
@@ -61,7 +64,12 @@ impl Core {
     }
 
     pub fn send_control(&mut self, to: NodeId, control: &Control) -> Result<MessageId, Refusal> {
+        let cancels_for = control.cancels_for();
         let (lifetime, mirrors) = match control {
+            // A cancellation must outlive its source's disk, and last as long as what it cancels.
+            _ if !cancels_for.is_zero() => {
+                (cancels_for.clamp(QUESTION_LIFETIME, MAX_LIFETIME), mirrors_for(Class::Task))
+            }
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
             _ => (QUESTION_LIFETIME, 0),
@@ -69,6 +77,10 @@ impl Core {
         let body = control.to_bytes();
         let mut draft: Draft = self.draft(to, Class::Control, lifetime, body.len() as u64)?;
         draft.mirrors = mirrors;
+        if !cancels_for.is_zero() {
+            // Relays act on it too, so it must have a seal that they can check.
+            draft.head.seal = SealKind::Signature(self.keyring.introduction());
+        }
         self.write_whole(&mut draft, &body)?;
         self.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
         Ok(draft.id)
@@ -88,19 +100,13 @@ impl Core {
             {
                 self.close(flow, &spans, sent)
             }
-            Ok(Control::Settled { flow, pieces }) if between(&flow, sender, self.me) => {
-                self.stop_awaiting(flow, &pieces)
-            }
-            Ok(Control::Vouch { flow, asker }) if between(&flow, self.me, sender) => self.vouch(flow, asker),
-            Ok(Control::Vouched { flow, asker, voucher }) if between(&flow, sender, self.me) => {
-                self.hear_voucher(flow, asker, voucher);
+            Ok(Control::Vouch(query)) if between(&query.flow, self.me, sender) => self.vouch(query),
+            Ok(Control::Vouched { query, voucher }) if between(&query.flow, sender, self.me) => {
+                self.hear_voucher(query, voucher);
                 true
             }
-            Ok(Control::HeldUp(task)) if between(&task.flow, self.me, sender) => {
-                let held = self.flows.get(&task.flow).and_then(|flow| flow.get(task.seq)).copied();
-                self.close_settled_predecessors(task.flow, held.as_slice());
-                true
-            }
+            // With these, 0.2.0 settled the order of tasks. A device asks afresh in each start.
+            Err(_) if matches!(body, [4..=7, ..]) => true,
             // The notice goes on to the mirrors, so it must fit in a record.
             Ok(Control::Outcomes(notice))
                 if between(&notice.0.flow, self.me, sender) && notice.0.tally.most_ranges() <= MOST_RANGES =>

@@ -130,6 +130,10 @@ impl Core {
             Request::SettleDoubt { had, lacks } => {
                 self.settle_doubt(&had, &lacks).map(|()| self.reply_when_synced(id, Reply::Done))
             }
+            Request::PresentRecord(record) => {
+                self.present_record(*record);
+                at_once(Reply::Done)
+            }
             Request::Publish(decree) => self.publish_decree(*decree).map(|()| self.reply_when_synced(id, Reply::Done)),
             Request::Plan { carrier, visits } => {
                 self.publish_plan(carrier, visits).map(|()| self.reply_when_synced(id, Reply::Done))

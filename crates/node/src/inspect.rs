@@ -6,6 +6,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use crate::core::Core;
 use crate::flow::Flow;
+use crate::outbox::Told;
 use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;
 
@@ -90,6 +91,7 @@ impl Core {
         let absent = absences.filter(|absence| absence.pieces.contains(id.seq)).map(|absence| absence.peer);
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
             Some(flow) => self.state_of_held(id, flow),
+            None if awaited.is_some_and(|one| one.told == Told::GivenUp) => (State::InDoubt, None),
             None if awaited.is_some() => (State::Overdue, Some("its destination to say how it ended".into())),
             None => {
                 let ledger = self.inbox.ledgers.get(&id.flow).map(|ledger| &ledger.tally);

@@ -175,7 +175,7 @@ impl Keyring {
     }
 
     /// This node's certificate, unless every node was given it at enrolment.
-    fn introduction(&self) -> Option<Box<Certificate>> {
+    pub fn introduction(&self) -> Option<Box<Certificate>> {
         let me = self.me();
         (!self.credentials.is_post(me.node) || me.generation > 0).then(|| Box::new(me.clone()))
     }

@@ -76,8 +76,10 @@ pub enum Note {
         flow: FlowId,
         pieces: Ranges,
     },
-    /// The latest starts that issued tasks.
+    /// The starts for new tasks to name.
     Lineage(Vec<Epoch>),
+    /// The steady times of the reads from which tasks that a lost disk holds up count their minute.
+    Grace(Vec<u64>),
 }
 wire_enum!(Note {
     1 => Mark { version, lost_at },
@@ -86,7 +88,6 @@ wire_enum!(Note {
     4 => Keeping(flow),
     5 => Keys(batch),
     7 => Ledger { flow, tally, touched },
-    8 => Issuer(issuer),
     9 => InboxMarks(marks),
     10 => InboxRun { index, run },
     11 => ReportMarks(marks),
@@ -103,6 +104,8 @@ wire_enum!(Note {
     32 => Served(index),
     33 => MayHaveRun { flow, pieces },
     40 => Awaited(awaited),
+    50 => Issuer(issuer),
+    51 => Grace(reads),
 });
 
 impl Note {
@@ -132,7 +135,7 @@ impl Note {
             Self::Keys(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
             Self::Ledger { touched, .. } => Some(touched.at),
-            Self::Issuer(issuer) => Some(issuer.task.at),
+            Self::Grace(reads) => reads.last().copied(),
             Self::FlightPlan(plan) => Some(plan.published.at),
             _ => None,
         }

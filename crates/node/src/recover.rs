@@ -15,7 +15,7 @@ use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
 use crate::log::Kind;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
-use crate::outbox::{Lineage, Outbox};
+use crate::outbox::Outbox;
 use crate::piece::NO_SHARE;
 use crate::relay::Relay;
 use crate::status::{Counters, Holding};
@@ -219,14 +219,15 @@ impl Core {
                 }
                 None => self.vault.erase(twins),
             },
-            Note::Lineage(starts) => self.outbox.lineage = Lineage::recovered(starts, twins),
+            Note::Lineage(starts) => self.outbox.lineage.recover(starts, twins),
+            Note::Grace(reads) => self.inbox.grace.recover(reads, twins, &mut self.vault),
             Note::Keys(batch) => self.outbox.keys.recover(batch, twins),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
                 self.outbox.awaited.insert(awaited.id, (awaited, twins));
             }
             Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, twins)),
-            Note::Issuer(issuer) => _ = self.inbox.issuers.insert(issuer.node, (issuer, twins)),
+            Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, twins),
             Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, twins, &mut self.vault),
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
@@ -266,7 +267,7 @@ impl Core {
             self.ledger_mut(id).queued.insert(pieces);
         }
         for (id, ledger) in &mut self.inbox.ledgers {
-            ledger.untold = ledger.queued.intersection(&ledger.tally.expired);
+            ledger.untold = ledger.queued.intersection(&ledger.tally.expired.union(&ledger.tally.in_doubt));
             ledger.queued.subtract(&ledger.tally.arrived());
             if let Some(flow) = self.flows.get_mut(id) {
                 flow.discard(&ledger.tally.closed(), &mut self.vault);

@@ -61,12 +61,14 @@ fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 6] {
     let (life, troubles, delivered) = (story.life, &case.troubles, story.delivered());
     // An application that was handed a message as its node lost its disk may have taken it or not.
     let destination_forgot = || troubles.destination_lost_s(story).is_finite();
+    let reply_was_lost = || destination_forgot() && !case.given_up(story);
+    let ran_on_a_lost_disk = || destination_forgot() && life.delivered_s < life.skipped_s;
     [
         ("delivered after its lifetime", delivered && delivered_late(case, story)),
         ("expired early", life.accepted_s.is_finite() && expired_early(case, story)),
         ("reported expired but delivered", delivered && life.expired_s.is_finite()),
-        ("reported delivered but not", !delivered && life.receipt_s.is_finite() && !destination_forgot()),
-        ("both skipped and delivered", delivered && life.skipped_s.is_finite() && !destination_forgot()),
+        ("reported delivered but not", !delivered && life.receipt_s.is_finite() && !reply_was_lost()),
+        ("both skipped and delivered", delivered && life.skipped_s.is_finite() && !ran_on_a_lost_disk()),
         ("no expiry report", !delivered && expiry_unreported(case, story)),
     ]
 }
@@ -80,7 +82,7 @@ fn delivered_late(case: &Case, story: &Story) -> bool {
 fn expired_early(case: &Case, story: &Story) -> bool {
     let early = |at_s: f64| at_s < story.earliest_end_s() - SLACK_S;
     let gave_up = early(story.life.expired_s)
-        || early(story.life.skipped_s)
+        || (early(story.life.skipped_s) && !case.given_up(story))
         // A source that cannot tell how long it was off must warn as soon as the lifetime may be over.
         || (early(story.life.overdue_s) && !case.troubles.was_off_with_a_wrong_clock(story.sent.from));
     gave_up && !case.superseded(story)

@@ -11,7 +11,7 @@ use super::history::Story;
 use super::limits::{fits_an_empty_store, out_of_room_s};
 use super::topology::{HOPELESS_LOSS, for_each_era, links};
 use super::troubles::{Span, without};
-use super::{Case, Findings, Promise, SLACK_S};
+use super::{Case, DOUBT_S, Findings, Promise, SLACK_S};
 use crate::Msg;
 
 const PATH_AGE_S: f64 = 60.0;
@@ -22,7 +22,7 @@ const LARGE_S: f64 = 3.0;
 /// After a source's disk is lost, for the other holder to notice and take over.
 const TAKEOVER_S: f64 = 120.0;
 
-/// Something that must be done within 30 s, once `from` has an old enough path to the message's destination.
+/// Something that must be done within 30 s, or a minute more after a lost disk, once `from` has an old enough path to the message's destination.
 struct Duty {
     what: &'static str,
     msg: Msg,
@@ -30,6 +30,7 @@ struct Duty {
     from: Option<NodeId>,
     /// When the 30 s may begin.
     begins: Span,
+    within_s: f64,
     done_s: f64,
     /// It lapses unless the 30 s are over by then.
     until_s: f64,
@@ -41,16 +42,20 @@ type Route = (Option<NodeId>, NodeId);
 pub(super) fn check(case: &Case, findings: &mut Findings) {
     let mut duties = Vec::new();
     let (held_up, out_of_room_s) = (held_up_tasks(case), out_of_room_s(case));
-    let trouble_s =
-        |story: &Story| own_trouble_s(case, story).min(held_up.get(&story.msg).map_or(f64::INFINITY, |h| h.0));
+    let trouble_s = |story: &Story| {
+        own_trouble_s(case, story).min(held_up.get(&story.msg).map_or(f64::INFINITY, |one| one.trouble_s))
+    };
     for story in case.stories().filter(|story| !is_large(case, story)) {
         let full_s = out_of_room_s.get(&story.msg).copied().unwrap_or(f64::INFINITY);
         source_duties(case, &story, trouble_s(&story).min(full_s), &mut duties);
         duties.extend(orphan_duty(case, &story));
+        if held_up.get(&story.msg).is_some_and(|one| !one.is_unbounded) {
+            duties.extend(duty_after_a_loss(case, &story, full_s));
+        }
     }
     for sighting in &case.inside.sightings {
         let story = case.story(sighting.msg);
-        let its_turn = held_up.get(&story.msg).is_none_or(|&(_, turn_s)| turn_s <= sighting.t_s);
+        let its_turn = held_up.get(&story.msg).is_none_or(|one| one.turn_s <= sighting.t_s);
         if its_turn && !is_large(case, &story) {
             duties.push(Duty {
                 what: if story.sent.kind == Class::Task {
@@ -64,7 +69,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
             });
         }
     }
-    duties.retain(|duty| duty.done_s.min(duty.until_s) > duty.begins.start + WITHIN_S);
+    duties.retain(|duty| duty.done_s.min(duty.until_s) > duty.begins.start + duty.within_s);
 
     let route = |duty: &Duty| (duty.from, case.script.message(duty.msg).to);
     let paths = lasting_paths(case, duties.iter().map(route));
@@ -83,8 +88,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 impl Duty {
     fn limit_s(&self, paths: &[Span]) -> Option<f64> {
         let begin_s = |path: &Span| self.begins.start.max(path.start + PATH_AGE_S);
-        let path = paths.iter().find(|path| begin_s(path) + WITHIN_S <= path.end)?;
-        (begin_s(path) <= self.begins.end).then(|| begin_s(path) + WITHIN_S)
+        let path = paths.iter().find(|path| begin_s(path) + self.within_s <= path.end)?;
+        (begin_s(path) <= self.begins.end).then(|| begin_s(path) + self.within_s)
     }
 }
 
@@ -100,6 +105,7 @@ fn delivery_duty(story: &Story, trouble_s: f64) -> Duty {
         msg: story.msg,
         from: Some(story.sent.from),
         begins: story.life.accepted_s..f64::INFINITY,
+        within_s: WITHIN_S,
         done_s: story.life.delivered_s,
         until_s: (story.earliest_end_s() - SLACK_S).min(trouble_s),
         needs_capacity: !story.sent.kind.is_urgent(),
@@ -151,18 +157,40 @@ fn orphan_duty(case: &Case, story: &Story) -> Option<Duty> {
     })
 }
 
+/// Whatever disks were lost, a task that its issuer still has runs or is skipped at most a minute late.
+fn duty_after_a_loss(case: &Case, task: &Story, full_s: f64) -> Option<Duty> {
+    let ends = [task.sent.from, task.sent.to];
+    let &(last_loss_s, _) = case.troubles.disk_losses.iter().rfind(|(_, node)| ends.contains(node))?;
+    (case.troubles.source_lost_s(task).is_infinite() && task.life.receipt_s >= task.life.delivered_s).then(|| Duty {
+        what: "task held up by a lost disk",
+        begins: task.life.accepted_s.max(last_loss_s)..f64::INFINITY,
+        within_s: WITHIN_S + DOUBT_S,
+        done_s: task.life.delivered_s.min(task.life.skipped_s),
+        ..delivery_duty(task, full_s)
+    })
+}
+
 /// From when a lost disk at either end may hold the message up.
 fn own_trouble_s(case: &Case, story: &Story) -> f64 {
     case.troubles.source_lost_s(story).min(case.troubles.destination_lost_s(story))
 }
 
-/// For each task: from when an earlier one may rightly hold it up, and when the device was done with all of those.
-fn held_up_tasks(case: &Case) -> FxHashMap<Msg, (f64, f64)> {
+/// What the earlier tasks of its issuer may rightly do to one.
+struct HeldUp {
+    /// From when they may hold it up.
+    trouble_s: f64,
+    /// They may do so for more than the minute that a lost disk can cost.
+    is_unbounded: bool,
+    /// When the device was done with them all.
+    turn_s: f64,
+}
+
+fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
     let mut held_up = FxHashMap::default();
     for queue in case.task_queues() {
         let (mut trouble_s, mut turn_s) = (f64::INFINITY, f64::NEG_INFINITY);
         for task in queue {
-            held_up.insert(task.msg, (trouble_s, turn_s));
+            held_up.insert(task.msg, HeldUp { trouble_s, is_unbounded: trouble_s == f64::NEG_INFINITY, turn_s });
             let (life, troubles) = (task.life, &case.troubles);
             turn_s = turn_s.max(life.delivered_s.min(life.skipped_s));
             let both_forgot = troubles.source_lost_s(&task).max(troubles.destination_lost_s(&task)).is_finite();

@@ -73,12 +73,13 @@ fn what_was_in_doubt_is_sent_again_when_its_destination_loses_a_second_disk() {
         let id = mesh.send(1, 4, class, &[7; 9000], DAY_S).unwrap();
         mesh.act(4, WIPE);
         (1..4).for_each(|node| mesh.connect(node, node + 1));
-        mesh.run_for(100.0);
+        mesh.await_doubt(id, 100.0);
+        mesh.run_for(if class == Class::Task { 50.0 } else { 100.0 });
         assert_eq!(mesh.in_doubt(4), [id]);
         mesh.act(4, [Kill, Erase]);
         mesh.run_for(30.0);
         mesh.act(4, [Start]);
-        mesh.run_for(90.0);
+        mesh.await_doubt(id, 90.0);
         assert_eq!(mesh.in_doubt(4), [id], "{class} to a {role}");
         mesh.call(4, Request::SettleDoubt { had: Vec::new(), lacks: vec![id] });
         mesh.run_for(30.0);

@@ -10,18 +10,52 @@ use embermesh_node::api::Request;
 
 use crate::*;
 
+/// Device 2 meets `holder` until it lists `task`.
+fn bring_into_doubt(mesh: &mut Harness, holder: u32, task: MessageId) {
+    mesh.connect(2, holder);
+    mesh.await_doubt(task, 90.0);
+    mesh.run_for(5.0);
+    mesh.cut(2, holder);
+}
+
 #[test]
 fn no_task_from_before_its_issuers_loss_runs_after_one_from_after_it() {
-    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
-    let old = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 3, 40.0);
-    assert!(mesh.holds(3, old));
-    mesh.act(1, WIPE);
-    mesh.run_for(10.0);
-    let new = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 2, 30.0);
-    mesh.meet(2, 3, 60.0);
-    assert!(mesh.delivered(2) == [new] && mesh.was_skipped(old));
+    for has_position in [true, false] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        mesh.run_for(if has_position { 70.0 } else { 0.0 });
+        let old = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 40.0);
+        assert!(mesh.holds(3, old));
+        mesh.act(1, WIPE);
+        mesh.run_for(10.0);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        mesh.meet(2, 3, 60.0);
+        // The application's position names the lost start. Without that, the device must ask.
+        assert_eq!((mesh.delivered(2), mesh.was_skipped(old)), (vec![new], has_position));
+        mesh.meet(1, 2, 30.0);
+        assert!(mesh.delivered(2) == [new] && mesh.was_skipped(old));
+    }
+}
+
+#[test]
+fn a_task_needs_no_round_trip_after_its_issuer_has_restarted_or_lost_its_disk_whatever_the_clocks() {
+    for loses_disk in [false, true] {
+        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let first = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        for _ in 0..if loses_disk { 0 } else { 7 } {
+            mesh.act(1, POWER_CUT);
+            mesh.task(1, 3, DAY_S);
+        }
+        mesh.act(1, [Kill, SetClock { offset_s: -HOUR_S }].into_iter().chain(loses_disk.then_some(Erase)));
+        mesh.act(1, [Start]);
+        mesh.run_for(1.0);
+        let second = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 30.0);
+        mesh.meet(2, 3, 30.0);
+        assert_eq!(mesh.delivered(2), [first, second], "{loses_disk}");
+    }
 }
 
 #[test]
@@ -38,7 +72,7 @@ fn no_task_from_before_its_issuers_loss_runs_after_one_that_the_device_has_forgo
             mesh.meet(1, 3, 120.0);
             assert!(mesh.holds(1, old));
         }
-        mesh.meet(2, 3, 90.0);
+        bring_into_doubt(&mut mesh, 3, old);
         assert_eq!(mesh.in_doubt(2), [old]);
         mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
         mesh.meet(1, 2, 30.0);
@@ -61,8 +95,7 @@ fn no_task_that_its_issuer_lost_and_got_back_with_an_old_disk_runs_after_one_fro
         mesh.meet(2, 3, 30.0);
         mesh.act(2, WIPE);
         mesh.act(1, reads_late.then_some(StopApplication).into_iter().chain([Start]));
-        mesh.meet(1, 2, 90.0);
-        assert!(mesh.in_doubt(2).contains(&old));
+        bring_into_doubt(&mut mesh, 1, old);
         mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
         mesh.meet(1, 2, 30.0);
         mesh.act(1, reads_late.then_some(StartApplication));
@@ -79,7 +112,7 @@ fn a_task_in_doubt_runs_once_its_issuer_says_that_it_still_has_it() {
     mesh.meet(1, 3, 40.0);
     mesh.act(1, POWER_CUT);
     mesh.act(2, WIPE);
-    mesh.meet(2, 3, 90.0);
+    bring_into_doubt(&mut mesh, 3, id);
     mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![id] });
     mesh.run_for(3.0 * HOUR_S);
     assert_eq!(mesh.inbox(2), []);
@@ -99,7 +132,7 @@ fn a_cancelled_task_does_not_run_though_its_device_lost_the_cancellation_and_the
         let told = if was_read { (vec![Expired], 1) } else { (vec![], 0) };
         assert_eq!((mesh.outcomes(cancelled), mesh.inbox(2).len()), told);
         mesh.act(2, [Kill, Erase, Start, StartApplication]);
-        mesh.meet(2, 3, 90.0);
+        bring_into_doubt(&mut mesh, 3, cancelled);
         assert_eq!(mesh.in_doubt(2), [cancelled]);
         mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
         mesh.meet(1, 2, 30.0);
@@ -120,7 +153,7 @@ fn a_task_in_doubt_does_not_run_while_a_lost_disks_word_that_it_expired_is_on_it
     mesh.meet(1, 4, 30.0);
     mesh.meet(2, 4, 30.0);
     mesh.act(2, [Kill, Erase, Start, StartApplication]);
-    mesh.meet(2, 3, 90.0);
+    bring_into_doubt(&mut mesh, 3, cancelled);
     mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![cancelled] });
     mesh.meet(1, 2, 30.0);
     mesh.meet(1, 4, 30.0);
@@ -162,9 +195,9 @@ fn with_the_first_in_doubt(lifetime_s: f64, issuer_restarts: bool) -> (Harness, 
     let old = mesh.task(1, 2, lifetime_s);
     mesh.act(2, WIPE);
     mesh.act(1, POWER_CUT.into_iter().filter(|_| issuer_restarts));
-    mesh.meet(1, 2, 30.0);
+    mesh.meet(1, 2, 20.0);
     let new = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 2, 30.0);
+    mesh.meet(1, 2, 20.0);
     assert_eq!((mesh.in_doubt(2), mesh.inbox(2).len(), mesh.status(2).tasks_behind_a_gap), (vec![old], 0, 1));
     (mesh, [old, new])
 }
@@ -182,10 +215,10 @@ fn later_tasks_wait_for_one_in_doubt_until_it_is_settled() {
 
 #[test]
 fn later_tasks_pass_one_in_doubt_when_its_lifetime_is_over_with_no_word_from_the_issuer() {
-    let (mut mesh, [old, new]) = with_the_first_in_doubt(300.0, false);
-    mesh.run_for(240.0);
-    assert_eq!(mesh.delivered(2), []);
+    let (mut mesh, [old, new]) = with_the_first_in_doubt(50.0, false);
     mesh.run_for(5.0);
+    assert_eq!(mesh.delivered(2), []);
+    mesh.run_for(8.0);
     mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![old] });
     mesh.run_for(1.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![InDoubt, Overdue]));
@@ -247,14 +280,14 @@ fn a_replaced_device_does_not_wait_for_a_task_whose_receipt_has_since_come() {
 fn a_replaced_device_passes_a_missing_task_within_thirty_seconds_of_its_end_though_its_issuer_never_asks() {
     let mut mesh = Harness::new(&[Post, Sensor, Drone]);
     let before = mesh.disk(1).data_bytes();
-    let missing = mesh.send(1, 2, Class::Task, &[0; 2000], 200.0).unwrap();
+    let missing = mesh.send(1, 2, Class::Task, &[0; 2000], 50.0).unwrap();
     mesh.disk(1).scramble_at(before + 1000, 16);
     mesh.act(2, WIPE);
     mesh.run_for(30.0);
     let next = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 2, 30.0);
+    mesh.meet(1, 2, 4.0);
     mesh.act(1, WIPE);
-    mesh.meet(1, 2, 139.0);
+    mesh.meet(1, 2, 15.0);
     assert_eq!(mesh.inbox(2), []);
     mesh.meet(1, 2, 30.0);
     assert!(mesh.delivered(2) == [next] && mesh.was_skipped(missing));
@@ -314,12 +347,12 @@ fn a_task_that_clocks_cannot_place_runs_on_its_issuers_word() {
 #[test]
 fn a_task_that_clocks_cannot_place_does_not_run_from_an_old_disk() {
     let mut mesh = pair();
-    mesh.task(1, 2, DAY_S);
+    let old = mesh.task(1, 2, DAY_S);
     mesh.act(1, [Snapshot(0)]);
     mesh.act(1, WIPE);
     let new = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
     mesh.act(1, [Kill, Restore(0), SetClock { offset_s: -HOUR_S }, Start]);
     mesh.meet(1, 2, 300.0);
-    assert_eq!((mesh.delivered(2), mesh.status(2).tasks_behind_a_gap), (vec![new], 1));
+    assert_eq!((mesh.delivered(2), mesh.was_skipped(old)), (vec![new], true));
 }

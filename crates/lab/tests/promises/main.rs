@@ -1,16 +1,19 @@
 //! The node's promises, each shown on a few simulated nodes. `docs/guarantees.md` says which test shows which.
 
+mod cancels;
 mod clocks;
 mod custody;
 mod damage;
 mod flight_plans;
 mod full_stores;
+mod grace;
 mod lost_disks;
 mod lost_keys;
 mod lost_tasks;
 mod needless_doubt;
 mod old_sources;
 mod readers;
+mod records;
 mod reports;
 mod seeds;
 mod served;
@@ -42,6 +45,8 @@ trait Field {
     fn holds(&self, node: u32, id: MessageId) -> bool;
     fn was_skipped(&self, id: MessageId) -> bool;
     fn in_doubt(&mut self, node: u32) -> Vec<MessageId>;
+    /// Runs until `id` is listed in doubt, which must be within `most_s`.
+    fn await_doubt(&mut self, id: MessageId, most_s: f64);
     /// What was delivered, in order of id.
     fn received(&self, node: u32) -> Vec<MessageId>;
 }
@@ -89,6 +94,14 @@ impl Field for Harness {
             Reply::InDoubt(ids) => ids,
             other => panic!("{other:?}"),
         }
+    }
+
+    fn await_doubt(&mut self, id: MessageId, most_s: f64) {
+        let is_listed = |_| {
+            self.run_for(1.0);
+            self.in_doubt(id.flow.destination.0).contains(&id)
+        };
+        assert!((0..most_s as u32).any(is_listed), "{id} is not in doubt");
     }
 
     fn received(&self, node: u32) -> Vec<MessageId> {

@@ -59,7 +59,7 @@ impl Core {
             Class::Task if !self.inbox.log.is_open() => None,
             // Watchers need entries too. None is served, and none ends, before the owner has presented its position.
             _ if !(self.inbox.log.is_open() || self.inbox.log.watchers.are_expected()) => None,
-            Class::Task => self.admit_tasks(id).into_iter().chain(self.seek_voucher(id)).min(),
+            Class::Task => self.admit_tasks(id),
             Class::Alert | Class::Reading | Class::Bulk => self.admit_unordered(id),
         };
         retry_at.into_iter().chain(self.announce(id)).min()
@@ -116,9 +116,10 @@ impl Core {
         let waiting = self.waiting(id, usize::MAX);
         let had_entry = |seq| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.withdrawn.contains(seq));
         let (old, new): (Vec<Held>, Vec<Held>) =
-            waiting.into_iter().partition(|held| self.may_predate_loss(held.stamp, 0) && !had_entry(held.seq));
+            waiting.into_iter().partition(|held| self.is_doubtful(id, held) && !had_entry(held.seq));
         let old = old.iter().map(Held::onward).collect();
-        let done = self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward));
+        let done =
+            self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward)) & self.settle_from_record(id);
         self.unless_done(done)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A disk from before a cancellation would deliver the message for as long as its lifetime lasts, unless the
 //! application's position shows that disk to be old. So until then, `expired` follows the acknowledgement of the
-//! `skipped` entry, as a receipt does.
+//! `skipped` entry, as a receipt does. So does word that a task was given up in doubt, on which its issuer lets go of it.
 
 use std::sync::Arc;
 
@@ -23,9 +23,16 @@ impl Core {
         let ledger = self.ledger_mut(id);
         let mut tally = ledger.tally.about(pieces);
         ledger.untold.subtract(pieces);
-        ledger.untold.add(&tally.expired.extract(&unread));
+        ledger.untold.add(&tally.expired.extract(&unread).union(&tally.in_doubt.extract(&unread)));
         let notice = self.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD));
         self.send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
+    }
+
+    /// Has their issuer told of those of the tasks that were skipped in doubt, once the application has read that.
+    pub(super) fn tell_when_read(&mut self, id: FlowId, tasks: &Ranges) {
+        let unread = self.unacknowledged_in(id).intersection(tasks);
+        let ledger = self.ledger_mut(id);
+        ledger.untold.add(&unread.intersection(&ledger.tally.in_doubt));
     }
 
     /// If this finds no room, the source asks again.

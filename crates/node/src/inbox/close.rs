@@ -28,8 +28,8 @@ impl Core {
                 break;
             }
             let pieces = Ranges::from(span.pieces());
-            let may_have_arrived = self.may_predate_loss(asked_at, span.oldest_s);
-            if !self.end_doubt(id, &pieces) {
+            let may_have_arrived = self.may_have_delivered(asked_at, span.oldest_s);
+            if !(self.recall_deliveries(id, span) && self.end_doubt(id, &pieces)) {
                 return false;
             }
             if !may_have_arrived && span.ends_in_s == 0 {
@@ -66,6 +66,17 @@ impl Core {
         }
         self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
         self.tell_outcomes(id, &asked, &alive).is_ok()
+    }
+
+    /// Enters in the ledger those of `span` that the application's record says it was handed.
+    fn recall_deliveries(&mut self, id: FlowId, span: &Span) -> bool {
+        let had = self.inbox.recall.had(id).without(&self.ledger_mut(id).tally.closed());
+        let had: Ranges = span.each_message().filter(|message| had.contains(message.start)).collect();
+        let fits = had.is_empty() || self.can_amend(id, had.iter().len());
+        if fits && !had.is_empty() {
+            self.amend(id, |tally| tally.delivered.add(&had));
+        }
+        fits
     }
 
     /// The lifetimes of `pieces`, which are for this node, are over. Returns whether all have been dealt with.

@@ -1,12 +1,15 @@
 //! After a lost disk, a node cannot know what it had delivered. Whatever is old enough is kept, listed and
-//! reported as in doubt, and is handed over only when the application says so.
+//! reported as in doubt, and is handed over only when the application or its [record](super::record) says so. A task
+//! stays in doubt only for a [minute](super::grace).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 
-use crate::api::Refusal;
+use super::record::Recall;
+use crate::api::{Read, Record, Refusal};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, flows_to};
 use crate::flow::{Flow, Held};
@@ -22,6 +25,103 @@ impl Core {
         })
     }
 
+    /// The same, unless the application's record reaches back that far.
+    pub(super) fn may_have_delivered(&self, stamp: Stamp, earlier_s: u32) -> bool {
+        self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, &self.clock)
+    }
+
+    /// Whether a former self may have given an entry to the message that begins with `first`.
+    pub(super) fn is_doubtful(&self, id: FlowId, first: &Held) -> bool {
+        self.may_have_delivered(first.stamp, 0) || self.inbox.recall.seen(id).contains(first.seq)
+    }
+
+    /// Returns the read as it is to be served. After a loss, the first of a start is answered at once, so that the
+    /// application can present its record.
+    pub(super) fn note_read(&mut self, read: &Read) -> Read {
+        if self.inbox.grace.handle_read(self.clock.steady_ms()) {
+            self.dirty
+                .extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id).filter(|id| id.class == Class::Task));
+        }
+        let is_urgent = self.inbox.lost_at.is_some() && !self.inbox.log.is_open();
+        Read { wait: if is_urgent { Duration::ZERO } else { read.wait }, ..*read }
+    }
+
+    /// The record counts until this start ends, for what is in doubt now and for what arrives later.
+    pub fn present_record(&mut self, record: Record) {
+        if self.inbox.lost_at.is_some() {
+            self.inbox.recall = Recall::new(record, &self.clock);
+            let ids: Vec<FlowId> = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect();
+            ids.iter().for_each(|&id| self.reconsider(id));
+            self.dirty.extend(ids);
+        }
+    }
+
+    /// Settles what the record knows of a flow's messages in doubt. Returns whether there was room.
+    pub(super) fn settle_from_record(&mut self, id: FlowId) -> bool {
+        let recall = &self.inbox.recall;
+        let Some(flow) = self.flows.get(&id).filter(|flow| recall.is_presented() && !flow.in_doubt.is_empty()) else {
+            return true;
+        };
+        let (handed, seen) = (recall.had(id), recall.seen(id));
+        let (mut had, mut skipped, mut lacks): (Ranges, Ranges, Ranges) = Default::default();
+        for first in flow.whole_messages(&flow.in_doubt) {
+            match (handed.contains(first.seq), seen.contains(first.seq)) {
+                (true, _) => had.insert(first.onward()),
+                (false, true) => skipped.insert(first.onward()),
+                (false, false) if recall.covers(first.stamp, 0, &self.clock) => lacks.insert(first.onward()),
+                (false, false) => {}
+            }
+        }
+        lacks.subtract(&self.ledger_mut(id).lacked);
+        self.settle_flow(id, &had, true) && self.give_up_in_doubt(id, &skipped) && self.settle_flow(id, &lacks, false)
+    }
+
+    /// Ends the tasks that nobody has settled in their minute, and returns when to look again.
+    pub(super) fn review_tasks_in_doubt(&mut self, id: FlowId) -> Option<Instant> {
+        if !self.settle_from_record(id) {
+            return self.unless_done(false);
+        }
+        let unsettled = self.flows.get(&id)?.in_doubt.without(&self.inbox.ledgers.get(&id)?.lacked);
+        let tasks: Vec<Held> = self.flows[&id].whole_messages(&unsettled).copied().collect();
+        // The way by which they came is likely still open, so the issuer's word can be here before the application's.
+        if !tasks.is_empty() && self.ledger_mut(id).vouching.is_unasked() {
+            self.ask_issuer(id);
+        }
+        let (mut over, mut waits_ms) = (Ranges::default(), Vec::new());
+        for task in tasks {
+            match self.grace_left_ms(id, &[task]) {
+                Some(0) => over.insert(task.onward()),
+                left_ms => waits_ms.extend(left_ms),
+            }
+        }
+        let done = self.give_up_in_doubt(id, &over);
+        self.unless_done(done).or(waits_ms.into_iter().min().map(|ms| self.now() + Duration::from_millis(ms)))
+    }
+
+    /// What is left of the minute of the first of `tasks` to have arrived. `None` if it has not begun.
+    pub(super) fn grace_left_ms(&mut self, id: FlowId, tasks: &[Held]) -> Option<u64> {
+        let (flow, now) = (self.flows.get(&id)?, self.clock.steady_ms());
+        let whole_at = |task: &Held| flow.among(&task.onward().into()).map(|held| held.stamp.at).max();
+        let arrived = tasks.iter().filter_map(whole_at).min()?;
+        if self.inbox.log.waiter.is_some() {
+            self.inbox.grace.note_reading(now);
+        }
+        self.inbox.grace.left_ms(arrived, now, &mut self.vault)
+    }
+
+    /// Ends the doubt about `pieces` within their lifetimes, without settling it.
+    fn give_up_in_doubt(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        if pieces.is_empty() {
+            return true;
+        }
+        let done = self.end_doubt(id, pieces);
+        if done {
+            self.tell_when_read(id, pieces);
+            self.dirty.insert(id);
+        }
+        done
+    }
+
     /// Records that this start is the first on an empty or old disk.
     pub fn note_loss(&mut self) {
         tracing::warn!("the data folder is empty, old or badly damaged; messages from before this start are in doubt");
@@ -30,6 +130,9 @@ impl Core {
         self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
         // Those entries were made before the loss was known, and so prove nothing.
         self.inbox.ledgers.values_mut().for_each(|ledger| ledger.withdrawn = Ranges::default());
+        self.inbox.issuers.forget(&mut self.vault);
+        self.inbox.grace.begin_afresh(&mut self.vault);
+        self.inbox.recall = Recall::default();
         let mark = Note::Mark { version: FORMAT_VERSION, lost_at: self.inbox.lost_at };
         self.vault.rewrite(&mut self.inbox.enrolment_twins, &mark);
     }
@@ -71,16 +174,16 @@ impl Core {
     }
 
     /// Lets later tasks past those of `pieces` that this disk knows nothing of. Their issuer knows how they ended.
-    pub fn stop_awaiting(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let is_sound =
-            pieces.iter().len() <= MOST_RANGES && pieces.first().is_some_and(|first| self.may_record(id, first));
-        if !is_sound || self.inbox.lost_at.is_none() {
+    pub(super) fn stop_awaiting(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        if pieces.iter().len() > MOST_RANGES || !pieces.first().is_some_and(|first| self.may_record(id, first)) {
             return true;
         }
         let unknown = pieces.without(&self.ledger_mut(id).placed());
-        let done = self.inbox.log.is_open() && self.cast_doubt(id, &unknown) && self.raise_floor_over(id, pieces);
-        if done {
-            self.drop_from_doubt(id, pieces);
+        let done = self.cast_doubt(id, &unknown) && self.raise_floor_over(id, pieces);
+        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.intersection(pieces)).unwrap_or_default();
+        if done && !doubted.is_empty() {
+            self.ledger_mut(id).lacked.subtract(&doubted);
+            self.release(id, &doubted);
         }
         done
     }
@@ -95,13 +198,6 @@ impl Core {
             self.amend(id, |tally| tally.raise_floor(end));
         }
         fits
-    }
-
-    pub(super) fn drop_from_doubt(&mut self, id: FlowId, pieces: &Ranges) {
-        self.ledger_mut(id).lacked.subtract(pieces);
-        let doubted = self.flow_mut(id).in_doubt.intersection(pieces);
-        self.release(id, &doubted);
-        self.wake_other_epochs(id);
     }
 
     /// The `messages` are over, and a former self may have delivered those that this disk knows nothing of.
@@ -169,7 +265,7 @@ impl Core {
                 });
                 by_flow.entry(id.flow).or_default().insert(first.map_or(0..0, |held| held.onward()));
             }
-            for (id, pieces) in by_flow.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
+            for (id, pieces) in by_flow {
                 if !self.settle_flow(id, &pieces, was_delivered) {
                     return Err(self.vault.store().limit().into());
                 }
@@ -189,6 +285,9 @@ impl Core {
     }
 
     fn settle_flow(&mut self, id: FlowId, pieces: &Ranges, was_delivered: bool) -> bool {
+        if pieces.is_empty() {
+            return true;
+        }
         self.dirty.insert(id);
         self.wake_other_epochs(id);
         if id.class == Class::Task && !was_delivered {
@@ -203,17 +302,9 @@ impl Core {
             if !was_delivered {
                 return self.enter_from_doubt(id, batch);
             }
-            self.record_as_had(id, &batch[0], &batch.iter().map(Held::onward).collect());
+            self.amend(id, |tally| tally.delivered.add(&batch.iter().map(Held::onward).collect()));
             true
         })
-    }
-
-    /// The application had `pieces`, of which `one` is here, from a disk that is lost. The caller has checked the room.
-    pub(super) fn record_as_had(&mut self, id: FlowId, one: &Held, pieces: &Ranges) {
-        if id.class == Class::Task {
-            self.note_run_before_loss(id, one);
-        }
-        self.amend(id, |tally| tally.delivered.add(pieces));
     }
 }
 

@@ -1,65 +1,82 @@
 //! Task order across an issuer's starts. Once a task from one start has run, none from an earlier start may.
+//!
+//! No clock says which start came first. A task names starts that its issuer knows to be earlier, and if neither of two
+//! starts names the other, the device [asks](super::vouching).
+
+use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, FlowId, NodeId, wire_struct};
 
-use crate::clock::{Age, Stamp};
-use crate::core::Core;
-use crate::flow::Held;
 use crate::notes::Note;
+use crate::outbox::STARTS_NAMED;
 use crate::piece::Order;
+use crate::vault::{Twins, Vault};
 
-/// The epoch from which a device last ran one issuer's tasks.
+/// The start from which a device last ran one issuer's tasks.
 #[derive(Clone, Debug)]
 pub struct Issuer {
     pub node: NodeId,
-    pub(super) epoch: Epoch,
-    /// The first of that epoch's tasks to run here.
-    pub task: Stamp,
-    /// How long the epoch had lasted by then.
-    uptime_s: u32,
+    pub epoch: Epoch,
+    /// The starts that its first task named.
+    pub earlier: Vec<Epoch>,
 }
-wire_struct!(Issuer { node, epoch, task, uptime_s });
+wire_struct!(Issuer { node, epoch, earlier });
 
-impl Core {
-    pub(super) fn is_issuers_latest(&self, id: FlowId) -> bool {
-        self.inbox.issuers.get(&id.source).is_none_or(|(issuer, _)| issuer.epoch == id.epoch)
+/// Where a task's start stands beside the one that last ran.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    SameOrLater,
+    Earlier,
+    Unknown,
+}
+
+#[derive(Default)]
+pub struct Issuers(BTreeMap<NodeId, (Issuer, Twins)>);
+
+impl Issuers {
+    pub fn recover(&mut self, issuer: Issuer, twins: Twins) {
+        self.0.insert(issuer.node, (issuer, twins));
     }
 
-    /// The application had `task` from a disk that is lost, so no task from an earlier start may run now.
-    pub(super) fn note_run_before_loss(&mut self, id: FlowId, task: &Held) {
-        if let Some(order) =
-            self.order_of(task).filter(|order| self.epoch_is_newest(id, order, task.stamp) == Some(true))
-        {
-            self.note_issuer(id, task, &order);
+    pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {
+        self.0.get(&issuer).map(|(last, _)| last.epoch)
+    }
+
+    /// `ran_before_loss` counts only if no task of this issuer's has run since the loss.
+    pub fn precedence(&self, id: FlowId, order: &Order, ran_before_loss: Option<Epoch>) -> Precedence {
+        let Some(last) = self.last_start(id.source).or(ran_before_loss) else { return Precedence::SameOrLater };
+        if last == id.epoch || starts_named(order).any(|epoch| epoch == last) {
+            Precedence::SameOrLater
+        } else if self.0.get(&id.source).is_some_and(|(last, _)| last.earlier.contains(&id.epoch)) {
+            Precedence::Earlier
+        } else {
+            Precedence::Unknown
         }
     }
 
-    pub(super) fn note_issuer(&mut self, id: FlowId, task: &Held, order: &Order) {
-        if self.inbox.issuers.get(&id.source).is_none_or(|(issuer, _)| issuer.epoch != id.epoch) {
-            let issuer = Issuer { node: id.source, epoch: id.epoch, task: task.stamp, uptime_s: order.uptime_s };
-            let twins = self.vault.write(&Note::Issuer(issuer.clone()));
-            if let Some((_, replaced)) = self.inbox.issuers.insert(id.source, (issuer, twins)) {
-                self.vault.erase(replaced);
+    pub fn note_run(&mut self, id: FlowId, order: &Order, vault: &mut Vault) {
+        let last = self.last_start(id.source);
+        if last != Some(id.epoch) {
+            let mut earlier: Vec<Epoch> = last.into_iter().collect();
+            for epoch in starts_named(order) {
+                if earlier.len() < STARTS_NAMED && !earlier.contains(&epoch) {
+                    earlier.push(epoch);
+                }
+            }
+            let issuer = Issuer { node: id.source, epoch: id.epoch, earlier };
+            let twins = vault.write(&Note::Issuer(issuer.clone()));
+            if let Some((_, replaced)) = self.0.insert(id.source, (issuer, twins)) {
+                vault.erase(replaced);
             }
         }
     }
 
-    /// Whether no task has run here from a later start of the issuer than this task's. `None` if that is unclear.
-    ///
-    /// Starts do not overlap, so one came first if it began before any moment of the other. Only bounds that rest
-    /// on monotonic clocks or confirmed gaps are used, so a wrong clock can delay the answer but not change it.
-    pub(super) fn epoch_is_newest(&self, id: FlowId, order: &Order, task: Stamp) -> Option<bool> {
-        let Some((last, _)) = self.inbox.issuers.get(&id.source) else { return Some(true) };
-        let mut earlier = order.after.iter().filter_map(|span| span.epoch).chain(order.follows.iter().copied());
-        if last.epoch == id.epoch || earlier.any(|epoch| epoch == last.epoch) {
-            return Some(true);
-        }
-        let (last_age, age) = self.clock.ages_together(last.task, task);
-        let start_of = |age: Age, uptime_s: u32| age.plus(u64::from(uptime_s) * 1000);
-        if start_of(last_age, last.uptime_s).is_surely_older_than(age) {
-            Some(true)
-        } else {
-            start_of(age, order.uptime_s).is_surely_older_than(last_age).then_some(false)
-        }
+    /// What an old disk says is out of date. Nor is it needed: a task that is not in doubt is newer than all that ran.
+    pub fn forget(&mut self, vault: &mut Vault) {
+        std::mem::take(&mut self.0).into_values().for_each(|(_, twins)| vault.erase(twins));
     }
+}
+
+fn starts_named(order: &Order) -> impl Iterator<Item = Epoch> {
+    order.follows.iter().copied().chain(order.after.iter().filter_map(|span| span.epoch))
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 
-use super::held_up::HeldUp;
 use super::vouching::Vouching;
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
@@ -44,7 +43,6 @@ pub struct Ledger {
     /// Expired pieces whose source is to be [told](super::answers) once their entries are acknowledged.
     pub untold: Ranges,
     pub(super) vouching: Vouching,
-    pub(super) held_up: Option<HeldUp>,
     /// Pieces that were served, and lost their entries unacknowledged. They can end in doubt, but never expire.
     may_have_run: (Ranges, Twins),
     pub touched: Stamp,
@@ -66,7 +64,6 @@ impl Ledger {
             withdrawn,
             untold: Ranges::default(),
             vouching: Vouching::default(),
-            held_up: None,
             may_have_run: Default::default(),
             touched,
             twins,

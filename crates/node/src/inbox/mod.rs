@@ -8,11 +8,12 @@ mod admit;
 mod answers;
 mod close;
 mod doubt;
-mod held_up;
+mod grace;
 mod issuers;
 mod ledger;
 mod order;
 mod quota;
+mod record;
 mod reserve;
 mod serve;
 mod served;
@@ -24,20 +25,23 @@ mod withdraw;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Seq, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, MessageId, Seq, wire_struct};
 
 use crate::clock::Stamp;
 use crate::log::{Batch, Kind, Log, Marks};
 use crate::notes::Note;
 use crate::vault::Twins;
+use grace::Grace;
 pub use issuers::Issuer;
+use issuers::Issuers;
 pub use ledger::Ledger;
 pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
+use record::Recall;
 use reserve::{Arriving, TurnedAway};
 use served::Served;
 use stranded::Stranded;
-pub use vouching::{Asker, Voucher};
+pub use vouching::{Query, Voucher};
 use watch::{Doubts, Kept};
 
 /// Consecutive inbox entries for consecutive messages of one size.
@@ -81,7 +85,9 @@ impl Batch for Run {
 pub struct Inbox {
     pub log: Log<Run>,
     pub ledgers: BTreeMap<FlowId, Ledger>,
-    pub issuers: BTreeMap<NodeId, (Issuer, Twins)>,
+    pub issuers: Issuers,
+    pub grace: Grace,
+    recall: Recall,
     /// When this node last found that its disk was empty or old.
     pub lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
@@ -101,6 +107,8 @@ impl Inbox {
             log: Log::new(epoch),
             ledgers,
             issuers,
+            grace: Grace::default(),
+            recall: Recall::default(),
             lost_at,
             enrolment_twins,
             served: Served::default(),

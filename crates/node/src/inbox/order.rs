@@ -1,12 +1,12 @@
 //! Task order. Each task lists the earlier ones whose outcome its issuer did not know, and runs when each of those
-//! has its place in the inbox, as a message or as skipped. One in doubt is waited for like one that is missing.
+//! has its place in the inbox, as a message or as skipped.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
-use super::vouching::Word;
+use super::issuers::Precedence;
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
 use crate::piece::{Order, Span};
@@ -16,7 +16,8 @@ pub const SKIP_MARGIN_MS: u64 = 1500;
 /// The issuer's question says exactly how old a missing task is, which can spare it from doubt. It may never come,
 /// and the tasks behind are due within 30 s.
 const QUESTION_AWAITED_MS: u64 = 20_000;
-const UNCLEAR_RETRY: Duration = Duration::from_secs(10);
+/// An issuer gives a task that it had lost only a short time to arrive. If that ran out on the way, it may be just behind.
+const EARLIER_START_AWAITED_MS: u64 = 3000;
 
 enum Turn {
     Taken,
@@ -26,13 +27,28 @@ enum Turn {
 
 impl Core {
     pub(super) fn admit_tasks(&mut self, id: FlowId) -> Option<Instant> {
-        while let Some(task) = self.waiting(id, 1).pop() {
-            if let Turn::Waits(until) = self.try_task(id, &task) {
-                return until;
+        let mut wake_at = None;
+        while let Some(first) = self.waiting(id, 1).pop() {
+            let Turn::Waits(until) = self.try_task(id, &first) else {
+                self.wake_other_epochs(id);
+                continue;
+            };
+            // A task from doubt may wait long for its issuer's word, but holds up newer ones only for the minute.
+            let lacked = self.ledger_mut(id).lacked.clone();
+            let newer = if lacked.contains(first.seq) { self.waiting(id, usize::MAX) } else { Vec::new() };
+            match newer.iter().find(|task| !lacked.contains(task.seq)).map(|task| self.try_task(id, task)) {
+                Some(Turn::Taken) => self.wake_other_epochs(id),
+                Some(Turn::Waits(also)) => {
+                    wake_at = until.into_iter().chain(also).min();
+                    break;
+                }
+                None => {
+                    wake_at = until;
+                    break;
+                }
             }
-            self.wake_other_epochs(id);
         }
-        None
+        wake_at.into_iter().chain(self.review_tasks_in_doubt(id)).min()
     }
 
     /// The same issuer's tasks from other epochs may have been waiting for this flow.
@@ -60,81 +76,109 @@ impl Core {
 
     pub(super) fn has_placed(&self, id: FlowId, span: &Span) -> bool {
         self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.placed().covers(span.pieces()))
+            || self.is_past(id, span)
     }
 
     /// Whether none of `span` can still take its turn.
     pub(super) fn is_past(&self, id: FlowId, span: &Span) -> bool {
-        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.intersection(&span.pieces().into()));
+        self.still_to_come(id, span).next().is_none()
+    }
+
+    /// The tasks of `span` that can still take their turn. Each is known by its first piece.
+    fn still_to_come(&self, id: FlowId, span: &Span) -> impl Iterator<Item = Range<Seq>> + use<> {
+        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
         let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
-        let open = Ranges::from(span.pieces()).without(&placed).union(&doubted.unwrap_or_default());
-        open.without(&self.forsaken(id)).is_empty()
+        let open = Ranges::from(span.pieces()).without(&placed.without(&doubted).union(&self.inbox.recall.seen(id)));
+        let most = if open.is_empty() { 0 } else { usize::MAX };
+        span.each_message().take(most).filter(move |message| open.contains(message.start))
     }
 
     fn try_task(&mut self, id: FlowId, task: &Held) -> Turn {
         let now = self.now();
         let taken_if = |done| if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) };
-        let is_lacked = self.ledger_mut(id).lacked.contains(task.seq);
-        if !is_lacked && self.may_predate_loss(task.stamp, 0) {
+        let (is_lacked, is_doubtful) = (self.ledger_mut(id).lacked.contains(task.seq), self.is_doubtful(id, task));
+        if is_doubtful && !is_lacked {
             return taken_if(self.cast_doubt(id, &task.onward().into()));
         }
         let Some(order) = self.order_of(task) else {
             self.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Turn::Taken;
         };
-        let word = if is_lacked { self.issuers_word(id, task.seq) } else { Word::Open };
-        if word == Word::Settled {
-            self.drop_from_doubt(id, &task.onward().into());
-            return Turn::Taken;
-        }
-        let ledger = self.ledger_mut(id);
-        let is_overtaken = is_lacked && ledger.tally.delivered.union(&ledger.queued).last() > Some(task.seq);
-        if is_overtaken || word == Word::GivenUp || self.epoch_is_newest(id, &order, task.stamp) == Some(false) {
-            // It is cancelled, or a later task has run: on a disk that this node lost, or after its issuer lost one.
-            return taken_if(self.skip(id, [task.onward()]));
-        }
-        if word == Word::None {
-            return Turn::Waits(None);
+        let may_run = match self.precedence(id, task, &order) {
+            Precedence::Earlier => Ok(false),
+            Precedence::SameOrLater if !is_doubtful => Ok(true),
+            Precedence::SameOrLater => self.issuers_word(id, task.seq, None),
+            Precedence::Unknown => self.issuers_word(id, task.seq, self.inbox.issuers.last_start(id.source)),
+        };
+        match may_run {
+            Ok(true) => {}
+            Ok(false) => return taken_if(self.skip(id, [task.onward()])),
+            Err(ask_again_at) => return Turn::Waits(Some(ask_again_at)),
         }
         for span in &order.after {
             if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
                 return Turn::Waits(until);
             }
         }
-        if self.epoch_is_newest(id, &order, task.stamp).is_none() && !self.is_vouched_newest(id, task.seq) {
-            return Turn::Waits(Some(now + UNCLEAR_RETRY));
-        }
-        if !(order.after.iter().all(|span| self.skip_forsaken(span.flow(id), span)) && self.can_amend(id, 32)) {
+        if !self.can_amend(id, 32) {
             return taken_if(false);
         }
-        self.note_issuer(id, task, &order);
+        self.inbox.issuers.note_run(id, &order, &mut self.vault);
         taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
     }
 
-    /// Lets `task` past the tasks of `span`, if each has had its turn or has come to the end of its lifetime.
+    /// Where `task` stands beside the last that the application had from its issuer, on this disk or a lost one.
+    fn precedence(&mut self, id: FlowId, task: &Held, order: &Order) -> Precedence {
+        if !self.may_predate_loss(task.stamp, 0) {
+            return self.inbox.issuers.precedence(id, order, None);
+        }
+        let had = self.inbox.recall.had(id);
+        let ledger = self.ledger_mut(id);
+        if ledger.tally.delivered.union(&had).last() > Some(task.seq) {
+            return Precedence::Earlier;
+        }
+        self.inbox.issuers.precedence(id, order, self.inbox.recall.last_start(id.source))
+    }
+
+    /// Lets `task` past the tasks of `span`, if each has had its turn or can be waited for no longer.
     fn pass_predecessors(&mut self, id: FlowId, task: &Held, span: &Span) -> Turn {
         let (flow, now) = (span.flow(id), self.now());
+        let after = |ms| now + Duration::from_millis(ms);
         if self.is_past(flow, span) {
             return Turn::Taken;
         }
-        let may_have_run = self.may_predate_loss(task.stamp, span.oldest_s);
-        let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
-        let wait_ms = (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.proven_age_ms(id.class, task));
-        if wait_ms > 0 {
-            let end = now + Duration::from_millis(wait_ms);
-            let may_never_come = may_have_run && !self.has_placed(flow, span);
-            return Turn::Waits(Some(if may_never_come { end.min(self.say_held_up(id, task.seq)) } else { end }));
+        let may_have_run = self.may_have_delivered(task.stamp, span.oldest_s);
+        if self.may_predate_loss(task.stamp, span.oldest_s) {
+            let settled = self.ledger_mut(id).vouching.settled(task.seq, flow.epoch, span.pieces().into());
+            if !self.stop_awaiting(flow, &settled) {
+                return Turn::Waits(Some(now + STALL));
+            } else if self.is_past(flow, span) {
+                return Turn::Taken;
+            }
         }
-        let passed = self.end_doubt(flow, &span.pieces().into())
-            && if may_have_run {
-                self.pass_in_doubt(flow, span.each_message())
-            } else {
-                self.skip(flow, span.each_message())
-            };
-        if passed { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
-    }
-
-    fn skip_forsaken(&mut self, id: FlowId, span: &Span) -> bool {
-        let forsaken = self.forsaken(id).intersection(&span.pieces().into());
-        forsaken.is_empty() || self.skip(id, self.messages_among(id, &forsaken))
+        let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
+        let to_end_ms =
+            (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.proven_age_ms(id.class, task));
+        let least_ms = if span.epoch.is_some() && span.ends_in_s > 0 { EARLIER_START_AWAITED_MS } else { 0 };
+        let wait_ms = to_end_ms.max(least_ms.saturating_sub(self.clock.held_for_ms(task.stamp)));
+        if wait_ms > 0 && !may_have_run {
+            return Turn::Waits(Some(after(wait_ms)));
+        } else if wait_ms > 0 {
+            let held_up = self.waiting(id, usize::MAX);
+            let wait_ms = self.grace_left_ms(id, &held_up).map_or(wait_ms, |left_ms| left_ms.min(wait_ms));
+            if wait_ms > 0 {
+                // The lost disk's receipt may have reached the issuer since, and then nobody will send these again.
+                let ask_again_at = self.issuers_word(id, task.seq, None).err();
+                return Turn::Waits(ask_again_at.into_iter().chain([after(wait_ms)]).min());
+            }
+        }
+        let passed: Ranges = self.still_to_come(flow, span).collect();
+        let each = span.each_message().filter(|message| passed.contains(message.start));
+        let done = self.end_doubt(flow, &passed)
+            && if may_have_run { self.pass_in_doubt(flow, each) } else { self.skip(flow, each) };
+        if done && to_end_ms > margin_ms {
+            self.tell_when_read(flow, &passed);
+        }
+        if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
     }
 }

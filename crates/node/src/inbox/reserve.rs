@@ -7,7 +7,7 @@ use embermesh_store::Full;
 
 use crate::clock::Age;
 use crate::core::{Core, every_epoch_of};
-use crate::piece::{Piece, messages_of};
+use crate::piece::{Piece, Span, messages_of};
 use crate::room::Arrival;
 use crate::status::PIECE_BYTES;
 
@@ -85,9 +85,11 @@ impl Core {
     pub(super) fn begin_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Full> {
         let message = piece.head.message(piece.seq);
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
-        let is_doubtful = self.may_predate_loss(self.clock.stamp(age), 0);
+        let is_doubtful = self.may_have_delivered(self.clock.stamp(age), 0);
         let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
-        let awaited = predecessors.clone().filter(|span| !self.has_placed(span.flow(id), span));
+        // One that a lost disk may have run may never come, and is waited for only a minute.
+        let may_have_run = |span: &Span| self.may_have_delivered(self.clock.stamp(age), span.oldest_s);
+        let awaited = predecessors.clone().filter(|span| !(self.has_placed(span.flow(id), span) || may_have_run(span)));
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
         if pieces == 1 && largest_awaited == 0 && !is_doubtful {
             return Ok(());
@@ -96,7 +98,8 @@ impl Core {
         let bytes_each = piece.head.len.div_ceil(pieces) + extra;
         let bytes =
             (pieces - self.pieces_here(key, pieces)) * bytes_each + largest_awaited * (PIECE_BYTES as u64 + extra);
-        let arrival = if is_doubtful {
+        // A task is in doubt only for a minute, which cannot begin until it has room.
+        let arrival = if is_doubtful && id.class != Class::Task {
             Arrival::InDoubt
         } else if id.class.is_urgent() {
             Arrival::Urgent

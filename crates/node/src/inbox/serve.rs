@@ -39,10 +39,12 @@ impl Core {
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
+            self.outbox.lineage.learn(read.from.map_or(self.epoch, |position| position.place.epoch));
             self.drop_old_parts();
             self.unqueue_since_loss();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
         }
+        let read = &self.note_read(read);
         let index = self.inbox.log.present(read, &mut self.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         for (id, pieces) in

@@ -32,28 +32,31 @@ impl Core {
             for (pieces, latest) in self.unfinished_messages(id) {
                 let message = MessageId { flow: id, seq: pieces.start };
                 let is_stranded = latest.stamp.at + STRANDED_AFTER_MS <= self.clock.steady_ms()
-                    && self.may_predate_loss(latest.stamp, 0);
+                    && self.is_doubtful(id, &Held { seq: pieces.start, ..latest });
                 let new = is_stranded.then_some(Stranded { pieces, is_lacked: false });
                 found.extend(known.remove(&message).or(new).map(|stranded| (message, stranded)));
             }
         }
+        let had: Vec<_> = found.keys().copied().filter(|id| self.inbox.recall.had(id.flow).contains(id.seq)).collect();
         self.inbox.stranded = found;
+        // If this finds no room, the next review tries again.
+        _ = self.settle_stranded(&had, &[]);
     }
 
     /// Those that the application has still to speak of.
     pub(super) fn stranded(&self) -> impl Iterator<Item = MessageId> {
         let open = self.inbox.stranded.iter().filter(|(_, one)| !one.is_lacked);
-        open.filter_map(|(&id, _)| self.piece_of_stranded(id).map(|_| id))
+        open.filter_map(|(&id, _)| self.pieces_of_stranded(id).map(|_| id))
     }
 
     pub(super) fn settle_stranded(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
         for &id in had {
-            let Some((held, pieces)) = self.piece_of_stranded(id) else { continue };
+            let Some(pieces) = self.pieces_of_stranded(id) else { continue };
             if !self.can_amend(id.flow, 56) {
                 return Err(self.vault.store().limit().into());
             }
             self.wake_other_epochs(id.flow);
-            self.record_as_had(id.flow, &held, &pieces);
+            self.amend(id.flow, |tally| tally.delivered.add(&pieces));
         }
         for id in lacks {
             self.inbox.stranded.entry(*id).and_modify(|one| one.is_lacked = true);
@@ -61,13 +64,13 @@ impl Core {
         Ok(())
     }
 
-    /// One piece that is here, and the numbers of all, unless the message has since become whole or ended.
-    fn piece_of_stranded(&self, id: MessageId) -> Option<(Held, Ranges)> {
+    /// Its pieces, unless the message has since become whole or ended.
+    fn pieces_of_stranded(&self, id: MessageId) -> Option<Ranges> {
         let (range, flow) = (self.inbox.stranded.get(&id)?.pieces.clone(), self.flows.get(&id.flow)?);
         let pieces = Ranges::from(range.clone());
         let is_placed = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.placed().contains(id.seq));
-        let held = *flow.among(&pieces).next().filter(|_| !is_placed && !flow.held.covers(range))?;
-        Some((held, pieces))
+        let is_begun = flow.among(&pieces).next().is_some();
+        (is_begun && !is_placed && !flow.held.covers(range)).then_some(pieces)
     }
 
     /// The numbers of each message that is not whole, and the last of its pieces to have come.

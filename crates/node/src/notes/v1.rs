@@ -6,6 +6,8 @@
 use embermesh_bundle::{Malformed, Wire};
 
 use super::Note;
+use crate::clock::Stamp;
+use crate::inbox::Issuer;
 use crate::outbox::Awaited;
 
 pub const LAST_TAG: u8 = 24;
@@ -19,6 +21,10 @@ pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {
             let ((id, pieces), ((stamp, lifetime_ms), (_mark, told))): (_, (_, (Option<[u8; 8]>, _))) =
                 Wire::from_bytes(rest)?;
             Note::Awaited(Awaited { id, pieces, stamp, lifetime_ms, told })
+        }
+        [8, rest @ ..] => {
+            let ((node, epoch), (_first_task, _uptime_s)): (_, (Stamp, u32)) = Wire::from_bytes(rest)?;
+            Note::Issuer(Issuer { node, epoch, earlier: Vec::new() })
         }
         // Tag 17 held the marks by which a destination guessed at retries.
         [16] | [17, ..] => Note::Placeholder,

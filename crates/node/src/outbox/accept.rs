@@ -29,7 +29,7 @@ pub const PIECE_OVERHEAD: u64 = 128;
 pub struct Draft {
     pub id: MessageId,
     pub mirrors: u8,
-    pub(super) head: Head,
+    pub head: Head,
     pub(super) next_seq: Seq,
     origin: Origin,
     stamp: Stamp,

@@ -37,6 +37,10 @@ pub struct Awaited {
 wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, told });
 
 impl Awaited {
+    fn is_owed_a_warning(&self) -> bool {
+        matches!(self.told, Told::Nothing | Told::GivenUp)
+    }
+
     pub fn pieces(&self) -> Range<Seq> {
         self.id.seq..self.id.seq + u64::from(self.pieces)
     }
@@ -56,8 +60,13 @@ pub enum Told {
     Unknown,
     /// It is in doubt, perhaps only because its age was a guess. It is asked about once more when that is confirmed.
     InDoubt,
+    /// Its device has skipped it in doubt. Only `overdue` is still to come.
+    GivenUp,
+    /// It was cancelled by its id alone, after a lost disk. It may be so old that its device has forgotten running it, so
+    /// `expired` is never reported.
+    Forgotten,
 }
-wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown, 5 => InDoubt });
+wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown, 5 => InDoubt, 6 => GivenUp, 7 => Forgotten });
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Inquiry {
@@ -97,6 +106,19 @@ impl Core {
     pub(super) fn inquire_afresh(&mut self, id: FlowId) {
         self.outbox.inquiries.remove(&id);
         self.inquire_within(id, Duration::ZERO);
+    }
+
+    /// Asks about one message at once, so that its cancellation is a message too, however much else is awaited.
+    pub(super) fn inquire_about(&mut self, id: MessageId) {
+        self.inquire_afresh(id.flow);
+        let Some((one, _)) = self.outbox.awaited.get(&id).filter(|_| !self.clock.is_guessing_alone()) else { return };
+        let spans = vec![self.span_of(id.flow, id, one.pieces, one.stamp, one.lifetime_ms)];
+        if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
+            let (now, is_outdated) = (self.now(), self.outbox.awaited_in(id.flow).nth(1).is_some());
+            let (question, repeat_at) = (Some(question), now + REVIEW_EVERY);
+            let inquiry = Inquiry { question, times_asked: 1, repeat_at, due: now, is_answered: false, is_outdated };
+            self.outbox.inquiries.insert(id.flow, inquiry);
+        }
     }
 
     /// An answer may leave some messages open, and asking the same again at once would never end.
@@ -140,23 +162,28 @@ impl Core {
     }
 
     fn next_review_in(&self, id: FlowId) -> Duration {
-        let cancelled = self.outbox.awaited_in(id).filter(|one| one.told == Told::Nothing);
+        let cancelled = self.outbox.awaited_in(id).filter(|one| one.is_owed_a_warning());
         let waits_ms = cancelled.map(|one| self.clock.until_overdue_ms(one.stamp, one.lifetime_ms));
         let soonest = waits_ms.filter(|&ms| ms > 0).min().map_or(REVIEW_EVERY, Duration::from_millis);
         soonest.clamp(REVIEW_AT_MOST_EVERY, REVIEW_EVERY)
     }
 
-    /// A cancelled message that has had no answer is `overdue` when its lifetime would have ended.
+    /// A message that was cancelled with no answer, or given up in doubt, is `overdue` when its lifetime would have ended.
     fn warn_of_cancelled(&mut self, id: FlowId) {
         let is_due =
-            |one: &&Awaited| one.told == Told::Nothing && self.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0;
+            |one: &&Awaited| one.is_owed_a_warning() && self.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0;
         let due: Vec<Awaited> = self.outbox.awaited_in(id).filter(is_due).cloned().collect();
         for batch in due.chunks(PER_BATCH / 4) {
             let reports = batch.iter().map(|one| Report { id: one.id, outcome: Outcome::Overdue }).collect();
             if !(self.guess_stands() && self.vault.can_note(batch.len() * AWAITED_BYTES) && self.report(reports)) {
                 return;
             }
-            batch.iter().for_each(|one| self.save_awaited(Awaited { told: Told::Overdue, ..one.clone() }));
+            for one in batch {
+                match one.told {
+                    Told::GivenUp => self.retire(one.id, false),
+                    _ => self.save_awaited(Awaited { told: Told::Overdue, ..one.clone() }),
+                }
+            }
         }
     }
 
@@ -165,6 +192,7 @@ impl Core {
         let is_due = |one: &&Awaited| match one.told {
             Told::Hearsay => self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
             Told::InDoubt => !self.clock.is_unsure_of(one.stamp),
+            Told::GivenUp => false,
             _ => true,
         };
         for awaited in self.outbox.awaited_in(id).filter(is_due) {
@@ -182,7 +210,7 @@ impl Core {
         (!spans.is_empty()).then_some(Control::Close { flow: id, spans })
     }
 
-    fn save_awaited(&mut self, awaited: Awaited) {
+    pub(super) fn save_awaited(&mut self, awaited: Awaited) {
         self.note_more_to_ask(awaited.id.flow);
         let twins = self.vault.write(&Note::Awaited(awaited.clone()));
         if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, twins)) {

@@ -1,38 +1,49 @@
-//! The earlier starts in which this node issued tasks. A task names them, so that its device needs no clock to
-//! tell that it is newer than theirs.
+//! The earlier starts of this node. A task names them, so that its device can tell that it is newer than theirs.
+//!
+//! Starts do not overlap, so any other start that this one hears of came before it.
 
 use embermesh_bundle::Epoch;
 
-use crate::core::Core;
 use crate::notes::Note;
-use crate::vault::Twins;
+use crate::vault::{Twins, Vault};
 
-const STARTS_NAMED: usize = 3;
+pub const STARTS_NAMED: usize = 8;
 
-#[derive(Default)]
 pub struct Lineage {
-    /// Latest first.
+    this_start: Epoch,
+    /// Those from which a device is likeliest to have run its last task come first.
     earlier: Vec<Epoch>,
     twins: Twins,
-    includes_this_start: bool,
+    is_saved: bool,
 }
 
 impl Lineage {
-    pub fn recovered(mut earlier: Vec<Epoch>, twins: Twins) -> Self {
-        earlier.truncate(STARTS_NAMED);
-        Self { earlier, twins, includes_this_start: false }
+    pub fn new(this_start: Epoch) -> Self {
+        Self { this_start, earlier: Vec::new(), twins: Twins::default(), is_saved: false }
     }
-}
 
-impl Core {
-    /// The starts for a new task to name. Later starts will name this one, if there is room to note it.
-    pub(super) fn extend_lineage(&mut self) -> Vec<Epoch> {
-        let lineage = &mut self.outbox.lineage;
-        if !lineage.includes_this_start && self.vault.can_note(0) {
-            lineage.includes_this_start = true;
-            let starts = [self.epoch].into_iter().chain(lineage.earlier.iter().copied()).collect();
-            self.vault.rewrite(&mut lineage.twins, &Note::Lineage(starts));
+    pub fn recover(&mut self, mut earlier: Vec<Epoch>, twins: Twins) {
+        earlier.truncate(STARTS_NAMED);
+        (self.earlier, self.twins) = (earlier, twins);
+    }
+
+    /// Adds a start that a lost disk took with it, and that the application's position or a device has named.
+    pub fn learn(&mut self, start: Epoch) {
+        if start != self.this_start && !self.earlier.contains(&start) {
+            // Such names take turns in the second half of a full list, so that no device can push out the rest.
+            self.earlier.insert(self.earlier.len().min(STARTS_NAMED / 2), start);
+            self.earlier.truncate(STARTS_NAMED);
+            self.is_saved = false;
         }
-        lineage.earlier.clone()
+    }
+
+    /// The starts for a new task to name. Later starts will name this one, if there is room to note it.
+    pub fn for_a_task(&mut self, vault: &mut Vault) -> Vec<Epoch> {
+        if !self.is_saved && vault.can_note(0) {
+            self.is_saved = true;
+            let starts = [self.this_start].into_iter().chain(self.earlier.iter().copied()).collect();
+            vault.rewrite(&mut self.twins, &Note::Lineage(starts));
+        }
+        self.earlier.clone()
     }
 }

@@ -2,6 +2,7 @@
 
 mod accept;
 mod awaited;
+mod cancel;
 mod lineage;
 mod outcomes;
 mod overdue;
@@ -20,9 +21,10 @@ use crate::piece::messages_of;
 use crate::tally::Tally;
 use crate::vault::Twins;
 pub use accept::{Draft, PIECE_OVERHEAD};
-pub use awaited::Awaited;
 use awaited::Inquiry;
-pub use lineage::Lineage;
+pub use awaited::{Awaited, Told};
+use lineage::Lineage;
+pub use lineage::STARTS_NAMED;
 use upload::{Gathering, Upload};
 
 /// A flow that this start of the node is numbering.
@@ -67,7 +69,7 @@ impl Outbox {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
             has_a_past: false,
-            lineage: Lineage::default(),
+            lineage: Lineage::new(epoch),
             uploads: BTreeMap::new(),
             gatherings: BTreeMap::new(),
             gatherings_begun: 0,

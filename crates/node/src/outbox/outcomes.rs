@@ -1,12 +1,15 @@
 //! How a source reports what a destination says of its messages.
 
+use std::time::Duration;
+
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
-use super::awaited::Told;
+use super::awaited::{AWAITED_BYTES, Awaited, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Clock;
 use crate::core::Core;
+use crate::flow::Held;
 use crate::notes::{Note, Origin};
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
@@ -31,7 +34,10 @@ impl Core {
             return false;
         }
         let mut tally = tally.clone();
-        let early = self.outbox.awaited_in(id).filter(|one| is_alive(&self.clock, one.stamp, one.lifetime_ms));
+        // A task may have been cancelled on a disk that its device then lost, and have run on the next.
+        let may_be_early =
+            |one: &&Awaited| id.class == Class::Task || is_alive(&self.clock, one.stamp, one.lifetime_ms);
+        let early = self.outbox.awaited_in(id).filter(may_be_early);
         early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
         self.outbox.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
         self.conclude(id, &tally)
@@ -53,7 +59,7 @@ impl Core {
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
         let told_in_doubt = self.outbox.doubted.get(&id).map(|(pieces, _)| pieces.clone()).unwrap_or_default();
-        let (mut reports, mut doubted) = (Vec::new(), Vec::new());
+        let mut reports = Vec::new();
         if let Some(flow) = self.flows.get(&id) {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
             let is_awaited = |seq| self.outbox.awaited.contains_key(&MessageId { flow: id, seq });
@@ -65,12 +71,16 @@ impl Core {
                 let tells_doubt = held.origin != Origin::Received && !told_in_doubt.contains(held.seq);
                 let outcome = outcome_of(held.seq, asked || was_warned, tells_doubt);
                 reports.extend(outcome.map(|outcome| Report { id: MessageId { flow: id, seq: held.seq }, outcome }));
-                doubted.extend((id.class == Class::Task && !closed.contains(held.seq)).then_some(*held));
             }
         }
-        let answered: Vec<_> = self.outbox.awaited_in(id).filter(|one| arrived.contains(one.id.seq)).cloned().collect();
+        let is_answered = |one: &&Awaited| match one.told {
+            Told::GivenUp => tally.delivered.contains(one.id.seq),
+            _ => arrived.contains(one.id.seq),
+        };
+        let answered: Vec<_> = self.outbox.awaited_in(id).filter(is_answered).cloned().collect();
         for awaited in answered.iter().filter(|awaited| awaited.told != Told::Expired) {
             let outcome = outcome_of(awaited.id.seq, true, matches!(awaited.told, Told::Nothing | Told::Overdue));
+            let outcome = outcome.filter(|outcome| awaited.told != Told::Forgotten || *outcome == Outcome::Delivered);
             // Nothing more will be heard of it, and its lifetime was ended by the application.
             if outcome == Some(Outcome::InDoubt) && awaited.told == Told::Nothing {
                 reports.push(Report { id: awaited.id, outcome: Outcome::Overdue });
@@ -95,7 +105,6 @@ impl Core {
             }
         }
         self.remember(id, tally);
-        self.close_settled_predecessors(id, &doubted);
         true
     }
 
@@ -105,13 +114,25 @@ impl Core {
         if !self.conclude(id, &notice.0.tally) {
             return false;
         }
+        self.let_go_of_skipped(id, &notice.0.tally.in_doubt);
         self.hear_notice(self.me, notice, None);
         self.note_answered(id);
         true
     }
 
+    /// An answer calls a task in doubt only once its device has skipped it for good, so its copy is no more use.
+    fn let_go_of_skipped(&mut self, id: FlowId, in_doubt: &Ranges) {
+        let Some(flow) = self.flows.get(&id).filter(|_| id.class == Class::Task) else { return };
+        let is_unwarned = |held: &&Held| held.origin != Origin::Received && !flow.overdue.contains(held.seq);
+        for first in flow.whole_messages(in_doubt).filter(is_unwarned).copied().collect::<Vec<_>>() {
+            if self.vault.can_note(AWAITED_BYTES) {
+                self.await_outcome(id, &first, Told::GivenUp, Duration::ZERO);
+            }
+        }
+    }
+
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
-    fn retire(&mut self, id: MessageId, in_doubt: bool) {
+    pub(super) fn retire(&mut self, id: MessageId, in_doubt: bool) {
         if let Some((mut awaited, twins)) = self.outbox.awaited.remove(&id) {
             if in_doubt && id.flow.epoch != self.epoch {
                 // This is not written down, so a restart repeats the report.

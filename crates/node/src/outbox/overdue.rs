@@ -1,4 +1,4 @@
-//! What a source may truthfully say when a lifetime ends, or is cut short, with no word from the destination.
+//! What a source may truthfully say when a lifetime ends with no word from the destination.
 //!
 //! A missing receipt proves nothing. So the source says only `overdue`, and asks the destination, which alone can make
 //! `expired` true by promising never to deliver. The exception is a message of which no copy has left.
@@ -9,7 +9,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
 use super::awaited::{AWAITED_BYTES, Told};
 use super::reports::PER_BATCH;
-use crate::api::{Outcome, Refusal, Report};
+use crate::api::{Outcome, Report};
 use crate::core::Core;
 use crate::flow::Held;
 use crate::log::MARKS_BYTES;
@@ -56,30 +56,6 @@ impl Core {
             flow.release(pieces, &mut self.vault);
         }
         finished
-    }
-
-    pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
-        if self.is_given_up(id) {
-            return Ok(());
-        }
-        let is_own = id.flow.source == self.me && id.flow.class != Class::Control;
-        let flow = self.flows.get(&id.flow).filter(|flow| is_own && !flow.embargoed.contains(id.seq));
-        let flow = flow.ok_or(Refusal::UnknownMessage)?;
-        let held = *flow.get(id.seq).filter(|held| held.is_first).ok_or(Refusal::UnknownMessage)?;
-        self.give_up(id.flow, &held)
-    }
-
-    /// Ends a message early. Even if no copy has left, an old disk could bring it back, so the destination decides.
-    pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), Refusal> {
-        self.room_to_note(AWAITED_BYTES)?;
-        let told = match first.origin {
-            Origin::Received => Told::Unknown,
-            _ if self.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
-            _ => Told::Nothing,
-        };
-        self.await_outcome(id, first, told, Duration::ZERO);
-        self.inquire_afresh(id);
-        Ok(())
     }
 
     pub(super) fn guess_stands(&self) -> bool {

@@ -1,15 +1,16 @@
-//! What a task says about the tasks before it.
+//! What an issuer says of a task's place: in the task itself, and when its device asks.
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq};
 
-use super::awaited::Told;
+use super::awaited::{Awaited, Told};
 use crate::api::Refusal;
 use crate::clock::Stamp;
 use crate::control::Control;
 use crate::core::{Core, every_epoch_of};
 use crate::flow::Held;
+use crate::inbox::{Query, Voucher};
 use crate::notes::Origin;
 use crate::piece::{Order, Span};
 use crate::wire::MOST_RANGES;
@@ -18,22 +19,23 @@ use crate::wire::MOST_RANGES;
 const LISTED_SINGLY: usize = 4;
 const MOST_SPANS: usize = 256;
 const MOST_UNSETTLED: usize = 10_000;
+/// A task that came back after a lost disk may wait for one that nobody has any more. New tasks pass it after this.
+const LOST_TASK_AWAITED_S: u32 = 15;
 
 impl Core {
     /// Lists every task to the same device whose outcome is open, in any epoch.
     pub(super) fn order_for(&mut self, flow: FlowId) -> Result<Order, Refusal> {
-        let epochs = every_epoch_of(flow);
         let mut open: Vec<Span> = Vec::new();
-        for (&id, other) in self.flows.range(epochs.clone()) {
+        for (&id, other) in self.flows.range(every_epoch_of(flow)) {
             let firsts = other.all().filter(|held| held.is_first);
             open.extend(firsts.map(|held| {
                 let message = MessageId { flow: id, seq: held.seq };
-                self.span_of(flow, message, held.to_end, held.stamp, held.lifetime_ms)
+                let span = self.span_of(flow, message, held.to_end, held.stamp, held.lifetime_ms);
+                let longest_s = if self.had_lost(id, held) { LOST_TASK_AWAITED_S } else { u32::MAX };
+                Span { ends_in_s: span.ends_in_s.min(longest_s), ..span }
             }));
         }
-        let ids = MessageId { flow: *epochs.start(), seq: 0 }..=MessageId { flow: *epochs.end(), seq: Seq::MAX };
-        let awaited = self.outbox.awaited.range(ids).map(|(_, (one, _))| one).filter(|one| one.told != Told::Expired);
-        open.extend(awaited.map(|one| self.span_of(flow, one.id, one.pieces, one.stamp, 0)));
+        open.extend(self.awaited_tasks(flow).map(|one| self.span_of(flow, one.id, one.pieces, one.stamp, 0)));
         if open.len() >= MOST_UNSETTLED {
             return Err(Refusal::TooManyUnsettled);
         }
@@ -51,37 +53,45 @@ impl Core {
             return Err(Refusal::TooManyUnsettled);
         }
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
-        let (uptime_s, follows) = (self.clock.uptime().as_secs() as u32, self.extend_lineage());
-        Ok(Order { uptime_s, follows, issued_s, after, ..Order::default() })
+        let mut follows = self.outbox.lineage.for_a_task(&mut self.vault);
+        if self.outbox.remembered.get(&flow).is_some_and(|known| !known.delivered.is_empty()) {
+            // The device has run a task from this start, so it needs no names.
+            follows.clear();
+        }
+        Ok(Order { uptime_s: 0, follows, issued_s, after, ..Order::default() })
     }
 
-    /// A device that has lost its disk waits for all that `waiting` tasks list. Some of that has been settled since,
-    /// and will never be sent again. If there is no room to say so, it waits until their lifetimes are over.
-    pub fn close_settled_predecessors(&mut self, id: FlowId, waiting: &[Held]) {
-        let mut listed: BTreeMap<FlowId, Ranges> = BTreeMap::new();
-        for task in waiting.iter().filter(|task| task.origin != Origin::Received) {
-            for span in self.order_of(task).into_iter().flat_map(|order| order.after) {
-                listed.entry(span.flow(id)).or_default().insert(span.pieces());
-            }
+    /// Answers a device's [question](crate::inbox::Query). Returns false if it has to wait.
+    pub fn vouch(&mut self, query: Query) -> bool {
+        let id = query.flow;
+        if query.tasks.iter().len() > MOST_RANGES || id.class != Class::Task {
+            return true;
+        } else if id.epoch != self.epoch && self.outbox.reports.awaits_its_reader() {
+            // Only the reader's position can show that this disk is old.
+            return false;
         }
-        for (flow, pieces) in listed {
-            let mut settled = self.settled_among(flow, pieces);
-            if !settled.is_empty() {
-                _ = self.send_control(
-                    id.destination,
-                    &Control::Settled { flow, pieces: settled.split_lowest(MOST_RANGES) },
-                );
-            }
-        }
+        query.last_run.into_iter().for_each(|start| self.outbox.lineage.learn(start));
+        let flow = self.flows.get(&id).filter(|_| !self.outbox.outdated.0.contains(&id.epoch));
+        let never_lost = flow.into_iter().flat_map(|flow| flow.all()).filter(|held| !self.had_lost(id, held));
+        let may_run = never_lost.map(|held| held.seq).collect();
+        let mut open: BTreeMap<Epoch, Ranges> =
+            self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held.clone())).collect();
+        self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));
+        let voucher = Voucher { may_run, open: open.into_iter().collect() };
+        self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok()
     }
 
-    /// Those of this node's own `pieces` whose outcome is no longer open.
-    pub fn settled_among(&self, id: FlowId, mut pieces: Ranges) -> Ranges {
-        if let Some(open) = self.flows.get(&id) {
-            pieces.subtract(&open.held);
-        }
-        self.outbox.awaited_in(id).for_each(|one| pieces.remove(one.pieces()));
-        pieces
+    /// Whether one of this node's own pieces is here only because a neighbour brought it back.
+    fn had_lost(&self, id: FlowId, held: &Held) -> bool {
+        held.origin == Origin::Received && id.epoch != self.epoch
+    }
+
+    /// The tasks to the same device that are over, and that it may not yet have passed.
+    fn awaited_tasks(&self, flow: FlowId) -> impl Iterator<Item = &Awaited> {
+        let epochs = every_epoch_of(flow);
+        let ids = MessageId { flow: *epochs.start(), seq: 0 }..=MessageId { flow: *epochs.end(), seq: Seq::MAX };
+        let awaited = self.outbox.awaited.range(ids).map(|(_, (one, _))| one);
+        awaited.filter(|one| !matches!(one.told, Told::Expired | Told::GivenUp | Told::Forgotten))
     }
 
     pub(super) fn span_of(

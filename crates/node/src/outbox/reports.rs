@@ -52,7 +52,8 @@ impl Core {
     pub fn read_reports(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
         self.outbox.reports.admit(reader, read, self.clock.now(), &mut self.vault)?;
         self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
-        if read.from.is_some_and(|position| self.outbox.reports.is_foreign(position)) {
+        if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
+            self.outbox.lineage.learn(position.place.epoch);
             self.note_outdated();
         }
         let log = &mut self.outbox.reports;

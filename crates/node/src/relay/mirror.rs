@@ -30,9 +30,8 @@ const MOST_ABSENCES: usize = 4;
 /// double the copies.
 pub fn mirrors_for(class: Class) -> u8 {
     match class {
-        Class::Task | Class::Alert | Class::Reading => 3,
+        Class::Task | Class::Alert | Class::Reading | Class::Control => 3,
         Class::Bulk => 2,
-        Class::Control => 0,
     }
 }
 

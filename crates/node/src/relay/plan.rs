@@ -79,6 +79,7 @@ impl Core {
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
+        self.heed_cancellations(id);
         self.review_ages(id);
         let (recheck_at, lapse_at) = (self.recheck_doubts(id), self.review_landed(id));
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));

@@ -1,0 +1,70 @@
+//! A cancellation is as durable as a message.
+
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
+use embermesh_node::api::Outcome::{Delivered, Expired};
+
+use crate::*;
+
+#[test]
+fn a_cancelled_task_does_not_run_though_its_issuer_loses_its_disk() {
+    for (cancel_after_s, away_s) in [(5.0, 15.0), (32.0, 15.0), (32.0, 3.0 * HOUR_S)] {
+        for loss in [WIPE, [Kill, Restore(0), Start]] {
+            let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+            mesh.connect(1, 3);
+            mesh.run_for(20.0);
+            let cancelled = mesh.task(1, 2, DAY_S);
+            mesh.act(1, [Snapshot(0)]);
+            mesh.run_for(cancel_after_s);
+            let before = mesh.task(1, 2, DAY_S);
+            mesh.call(1, Request::Cancel(cancelled));
+            mesh.run_for(30.0);
+            mesh.act(1, loss);
+            mesh.run_for(away_s);
+            let after = mesh.task(1, 2, DAY_S);
+            mesh.connect(2, 3);
+            mesh.meet(1, 2, 30.0);
+            let case = format!("{cancel_after_s} {away_s} {loss:?}");
+            assert_eq!((mesh.delivered(2), mesh.was_skipped(cancelled)), (vec![before, after], true), "{case}");
+            assert_eq!(mesh.outcomes(cancelled), [Expired], "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_mirror_delivers_nothing_that_a_source_cancelled_before_it_burnt() {
+    for (source, destination, class) in [(1, 2, Class::Task), (2, 1, Class::Reading), (2, 1, Class::Bulk)] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        mesh.connect(source, 3);
+        // More than one question can name.
+        let sent: Vec<_> = (0..70)
+            .map(|n| mesh.send(source, destination, class, &vec![7; 10 + n % 2 * 3000], DAY_S).unwrap())
+            .collect();
+        mesh.run_for(40.0);
+        assert!(sent.iter().all(|&id| mesh.holds(3, id)));
+        sent[1..].iter().for_each(|&id| _ = mesh.call(source, Request::Cancel(id)));
+        mesh.run_for(30.0);
+        mesh.act(source, [Kill]);
+        mesh.run_for(2.0 * HOUR_S);
+        mesh.meet(destination, 3, 120.0);
+        assert_eq!(mesh.delivered(destination), sent[..1], "{class}");
+    }
+}
+
+#[test]
+fn an_issuer_can_cancel_a_task_that_it_lost_with_its_disk() {
+    for bytes in [20, 9000] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let ran = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 10.0);
+        let lost = mesh.send(1, 2, Class::Task, &vec![7; bytes], DAY_S).unwrap();
+        let next = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 40.0);
+        mesh.act(1, WIPE);
+        assert!([ran, lost].iter().all(|&id| matches!(mesh.call(1, Request::Cancel(id)), Reply::Done)));
+        mesh.meet(1, 2, 30.0);
+        mesh.meet(2, 3, 90.0);
+        assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![ran, next], true));
+        assert_eq!((mesh.outcomes(ran), mesh.outcomes(lost)), (vec![Delivered, Delivered], vec![]));
+    }
+}

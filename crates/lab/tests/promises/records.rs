@@ -1,0 +1,95 @@
+//! The application's record is the ledger's second copy.
+
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_node::api::Outcome::{Delivered, Expired};
+use embermesh_node::api::Record;
+
+use crate::*;
+
+/// Presents all that the node's application has been served, as a record that reaches back `covers_s`.
+fn present(mesh: &mut Harness, node: u32, covers_s: Option<f64>) {
+    let mut record = Record { covers: covers_s.map(Duration::from_secs_f64), ..Record::default() };
+    mesh.inbox(node).iter().for_each(|entry| record.note(entry));
+    assert!(matches!(mesh.call(node, Request::PresentRecord(Box::new(record))), Reply::Done));
+}
+
+#[test]
+fn a_record_settles_what_is_in_doubt_and_what_comes_later() {
+    for is_presented_first in [true, false] {
+        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let had = mesh.readings(2, 1, 3);
+        mesh.meet(2, 3, 30.0);
+        mesh.meet(1, 3, 30.0);
+        let lacks = mesh.readings(2, 1, 4);
+        mesh.act(1, WIPE);
+        mesh.meet(1, 2, if is_presented_first { 0.0 } else { 30.0 });
+        present(&mut mesh, 1, None);
+        mesh.meet(1, 2, 30.0);
+        let all = [had, lacks].concat();
+        assert_eq!((mesh.received(1), mesh.in_doubt(1), mesh.holdings(2)), (all.clone(), vec![], vec![]));
+        assert!(all.iter().all(|&id| mesh.outcomes(id).last() == Some(&Delivered)));
+    }
+}
+
+#[test]
+fn a_record_settles_nothing_from_before_it_began() {
+    let mut mesh = pair();
+    let old = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(600.0);
+    let young = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(100.0);
+    mesh.act(1, WIPE);
+    mesh.run_for(1.0);
+    present(&mut mesh, 1, Some(300.0));
+    mesh.run_for(HOUR_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(1), mesh.in_doubt(1)), (vec![young], vec![old]));
+}
+
+#[test]
+fn with_a_record_tasks_go_on_in_order_with_no_word_from_their_issuer() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone, Drone]);
+    let ran = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 30.0);
+    mesh.meet(2, 3, 30.0);
+    let second = mesh.task(1, 2, DAY_S);
+    mesh.act(1, POWER_CUT);
+    let third = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 4, 30.0);
+    mesh.act(2, WIPE);
+    mesh.run_for(1.0);
+    present(&mut mesh, 2, None);
+    mesh.meet(2, 4, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.inbox(2).len()), (vec![ran, second, third], 3));
+}
+
+#[test]
+fn a_record_keeps_a_task_from_before_its_issuers_loss_from_running_after_a_later_one() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let old = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, WIPE);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, WIPE);
+    mesh.run_for(1.0);
+    present(&mut mesh, 2, None);
+    mesh.meet(2, 3, 90.0);
+    mesh.meet(1, 2, 30.0);
+    assert!(mesh.delivered(2) == [new] && mesh.was_skipped(old));
+}
+
+#[test]
+fn a_record_lets_a_replaced_node_say_truly_how_lifetimes_ended() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let had = mesh.reading(2, 1, 200.0);
+    mesh.meet(2, 3, 30.0);
+    let never_came = mesh.reading(2, 1, 200.0);
+    mesh.act(2, POWER_CUT);
+    mesh.meet(1, 3, 30.0);
+    mesh.act(1, WIPE);
+    mesh.run_for(300.0);
+    present(&mut mesh, 1, None);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.outcomes(had).pop(), mesh.outcomes(never_came).pop()), (Some(Delivered), Some(Expired)));
+}

@@ -1,0 +1,59 @@
+//! The application's record is the ledger's second copy. Where it reaches, a lost disk leaves nothing in doubt.
+
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges};
+
+use crate::api::{Delivery, Entry, Record};
+use crate::clock::{Age, Clock, Stamp};
+use crate::piece::pieces_in;
+
+impl Record {
+    /// Adds an entry that the application has dealt with.
+    pub fn note(&mut self, entry: &Entry) {
+        match entry {
+            Entry::Skipped(id) => self.skipped.entry(id.flow).or_default().insert_one(id.seq),
+            Entry::Message(Delivery { id, len, .. }) => {
+                self.had.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(*len));
+                self.last_tasks.extend((id.flow.class == Class::Task).then_some((id.flow.source, *id)));
+            }
+        }
+    }
+}
+
+/// A record as it was presented to this start. Until one is, it knows nothing.
+#[derive(Default)]
+pub struct Recall(Option<(Record, Stamp)>);
+
+impl Recall {
+    pub fn new(record: Record, clock: &Clock) -> Self {
+        Self(Some((record, clock.stamp(Age::default()))))
+    }
+
+    pub fn is_presented(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Whether the record would show it, had the application been handed what was accepted `earlier_s` before `stamp`.
+    pub fn covers(&self, stamp: Stamp, earlier_s: u32, clock: &Clock) -> bool {
+        let Some((record, presented)) = &self.0 else { return false };
+        let Some(span) = record.covers else { return true };
+        let (since, message) = clock.ages_together(*presented, stamp);
+        let span_ms = u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
+        since.plus(span_ms).is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))
+    }
+
+    /// It has at least the first piece of each message that the application was handed.
+    pub fn had(&self, id: FlowId) -> Ranges {
+        self.0.as_ref().and_then(|(record, _)| record.had.get(&id)).cloned().unwrap_or_default()
+    }
+
+    /// The same, with those that it was told are skipped.
+    pub fn seen(&self, id: FlowId) -> Ranges {
+        let skipped = self.0.as_ref().and_then(|(record, _)| record.skipped.get(&id));
+        self.had(id).union(&skipped.cloned().unwrap_or_default())
+    }
+
+    pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {
+        let last: &MessageId = self.0.as_ref()?.0.last_tasks.get(&issuer)?;
+        Some(last.flow.epoch)
+    }
+}

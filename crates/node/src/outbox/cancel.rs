@@ -1,0 +1,83 @@
+//! Cancelling: the source ends a lifetime early, and asks the destination to make that true.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, MessageId};
+
+use super::awaited::{AWAITED_BYTES, Awaited, Told};
+use crate::api::{MAX_LIFETIME, Refusal};
+use crate::clock::{Age, Stamp};
+use crate::core::Core;
+use crate::flow::Held;
+use crate::notes::Origin;
+use crate::piece::{MAX_SEQ, Span};
+
+impl Core {
+    pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
+        if self.is_given_up(id) {
+            return Ok(());
+        } else if id.flow.source != self.me || id.flow.class == Class::Control {
+            return Err(Refusal::UnknownMessage);
+        }
+        let flow = self.flows.get(&id.flow).filter(|flow| !flow.embargoed.contains(id.seq));
+        match flow.and_then(|flow| flow.get(id.seq)).copied() {
+            Some(first) if first.is_first => self.give_up(id.flow, &first),
+            None if self.may_have_forgotten(id) => self.cancel_forgotten(id),
+            _ => Err(Refusal::UnknownMessage),
+        }
+    }
+
+    /// Ends a message early. Even if no copy has left, an old disk could bring it back, so the destination decides.
+    pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), Refusal> {
+        self.room_to_note(AWAITED_BYTES)?;
+        let told = match first.origin {
+            Origin::Received => Told::Unknown,
+            _ if self.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
+            _ => Told::Nothing,
+        };
+        self.await_outcome(id, first, told, Duration::ZERO);
+        self.inquire_about(MessageId { flow: id, seq: first.seq });
+        Ok(())
+    }
+
+    /// A cancellation that a lost disk had made has come back, so this one awaits the outcomes in its place.
+    pub fn resume_cancellation(&mut self, flow: FlowId, spans: &[Span], cancelled: Stamp) {
+        for (span, pieces) in spans.iter().flat_map(|span| span.each_message().map(move |pieces| (span, pieces))) {
+            let id = MessageId { flow, seq: pieces.start };
+            if self.is_given_up(id) || !self.vault.can_note(AWAITED_BYTES) {
+                continue;
+            }
+            if let Some(first) = self.flows.get(&flow).and_then(|flow| flow.get(id.seq)).copied() {
+                _ = self.give_up(flow, &first);
+            } else if flow.epoch != self.epoch
+                && !self.outbox.remembered.get(&flow).is_some_and(|known| known.is_closed(id.seq))
+            {
+                let age = self.clock.age(cancelled);
+                let guessed = age.guessed || span.oldest_s == u32::MAX;
+                let stamp =
+                    self.clock.stamp(Age { most: age.plus(u64::from(span.oldest_s) * 1000).most, guessed, ..age });
+                let lifetime_ms = span.ends_in_s.saturating_mul(1000);
+                self.save_awaited(Awaited { id, pieces: span.pieces_each, stamp, lifetime_ms, told: Told::Unknown });
+                self.inquire_within(flow, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Whether `id` can be that of a task that a lost disk had accepted.
+    fn may_have_forgotten(&self, id: MessageId) -> bool {
+        let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.me;
+        let is_known = self.outbox.remembered.get(&id.flow).is_some_and(|known| known.is_closed(id.seq));
+        let has_lost = self.inbox.lost_at.is_some() || self.outbox.outdated.1.is_written();
+        is_possible && self.keyring.me().issuer && id.flow.epoch != self.epoch && has_lost && !is_known
+    }
+
+    /// Nothing is known of the task but its id, so this ends its first piece, without which it cannot run.
+    fn cancel_forgotten(&mut self, id: MessageId) -> Result<(), Refusal> {
+        self.room_to_note(AWAITED_BYTES)?;
+        let stamp = self.clock.stamp(Age { guessed: true, ..Age::default() });
+        let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
+        self.save_awaited(Awaited { id, pieces: 1, stamp, lifetime_ms, told: Told::Forgotten });
+        self.inquire_about(id);
+        Ok(())
+    }
+}
