@@ -16,49 +16,20 @@ pub enum Gossip {
         serial: Serial,
         hops_left: u8,
     },
-    Seek(Seek),
-    /// The sender has these trails. Those that are the answer to a search travel on toward its seeker.
-    Trails {
-        ways: Vec<Way>,
-        answers: Option<SeekId>,
-    },
+    Lookup(Lookup),
+    /// The sender has these trails, which also answer any lookups for them.
+    Trails(Vec<Way>),
     /// The sender has no trail to these.
     TrailsLost(Vec<NodeId>),
-    /// Somebody is looking for each of these.
-    RollCall {
-        wanted: Nodes,
-        age_ms: u16,
-    },
 }
 wire_enum!(Gossip {
     0 => Adverts(adverts),
     1 => Retractions(destinations),
     2 => Refresh { destination, serial, hops_left },
-    3 => Seek(seek),
-    4 => Trails { ways, answers },
+    3 => Lookup(lookup),
+    4 => Trails(ways),
     5 => TrailsLost(destinations),
-    6 => RollCall { wanted, age_ms },
 });
-
-impl Gossip {
-    /// Takes in the entries of `later` if one record can say both. Returns whether it did.
-    pub(crate) fn absorb(&mut self, later: &mut Self) -> bool {
-        fn append<T>(entries: &mut Vec<T>, more: &mut Vec<T>) -> bool {
-            let fits = entries.len() + more.len() <= MAX_ENTRIES;
-            if fits {
-                entries.append(more);
-            }
-            fits
-        }
-        match (self, later) {
-            (Self::TrailsLost(lost), Self::TrailsLost(more)) => append(lost, more),
-            (Self::Trails { ways, answers }, Self::Trails { ways: more, answers: also }) => {
-                answers == also && append(ways, more)
-            }
-            _ => false,
-        }
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Way {
@@ -105,23 +76,23 @@ impl Serial {
     }
 }
 
+/// Chosen at random by the node that makes a lookup. No node passes on the same name and destination twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SeekId {
-    pub seeker: NodeId,
-    pub number: u16,
-}
-wire_struct!(SeekId { seeker, number });
+pub struct Name(pub u32);
+wire_struct!(Name { 0 });
 
+/// Somebody wants a route to each of these.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Seek {
-    pub id: SeekId,
-    /// A search that skips the sensors costs a few percent of one that does not.
-    pub hubs_only: bool,
-    /// The time that it has spent in nodes, which ends it however it loops.
-    pub age_ms: u16,
-    pub wanted: Vec<NodeId>,
+pub struct Lookup {
+    /// It crosses only the links of this post's gradient, which form a tree. With none, it crosses every link.
+    pub root: Option<NodeId>,
+    /// How much longer it may spend in nodes.
+    pub life_ms: u16,
+    /// How much longer it keeps to the hubs. If they can answer, the sensors never hear of it.
+    pub hubs_ms: u16,
+    pub wanted: Vec<(Name, Nodes)>,
 }
-wire_struct!(Seek { id, hubs_only, age_ms, wanted });
+wire_struct!(Lookup { root, life_ms, hubs_ms, wanted });
 
 /// Each is written as its step from the last, so in rising order most take one byte.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,16 +3,18 @@
 //! While a path exists, [`Router`] finds it and one copy follows it. Across gaps, a [`Scheme`] decides which
 //! neighbours are worth a copy.
 
-mod floods;
+mod budget;
 mod gossip;
 mod gradient;
+mod lookups;
+mod names;
 pub mod policy;
 mod quests;
 mod router;
 mod table;
 mod trails;
 
-pub use gossip::{Gossip, Way};
+pub use gossip::{Gossip, Lookup, Way};
 pub use policy::{Appetite, Encounter, Policy, Profile, Scheme, Visit};
 pub use quests::Zeal;
 pub use router::{Hop, Router};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_routing::{Gossip, Router, Zeal};
+use embermesh_routing::{Gossip, Lookup, Router, Zeal};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -316,6 +316,6 @@ fn a_flood_grows_old_while_it_waits_for_a_link() {
         }
         router.next_gossip(peer, now + Duration::from_secs(seconds))
     };
-    assert!(matches!(sent_after(10), Some(Gossip::RollCall { age_ms: 10_000.., .. })));
+    assert!(matches!(sent_after(10), Some(Gossip::Lookup(Lookup { life_ms: ..15_000, .. }))));
     assert_eq!(sent_after(30), None);
 }

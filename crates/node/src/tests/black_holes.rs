@@ -89,15 +89,10 @@ fn one_that_claims_a_trail_to_a_device() {
     // Trucks pass on no gradient to a sensor, so only a search finds it.
     let mut mesh = Mesh::new(&[Post, Truck, Truck, Sensor], &[(1, 2), (2, 3), (3, 4)]);
     mesh.capture(&[1], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
-        let answers = match record {
-            Record::Hello(_) => None,
-            Record::Gossip(Gossip::Seek(seek)) => Some(seek.id),
-            _ => return voice.swallow(from, record, pieces),
-        };
-        voice.say(
-            from,
-            &Record::Gossip(Gossip::Trails { ways: vec![Way { destination: NodeId(4), cost: 0 }], answers }),
-        );
+        if !matches!(record, Record::Hello(_) | Record::Gossip(Gossip::Lookup(_))) {
+            return voice.swallow(from, record, pieces);
+        }
+        voice.say(from, &Record::Gossip(Gossip::Trails(vec![Way { destination: NodeId(4), cost: 0 }])));
     });
     mesh.run_for(30);
     let id = mesh.send(1, 4, Task, b"land");

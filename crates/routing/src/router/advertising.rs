@@ -46,7 +46,7 @@ impl Router {
             if let (Some(selected), Some(hops_left)) = (gradient.selected.filter(behind), hops_left.checked_sub(1))
                 && gradient.should_request(selected.via, serial, self.now)
             {
-                self.say(selected.via, Gossip::Refresh { destination, serial, hops_left });
+                self.request_serial(selected.via, destination, serial, hops_left);
             }
         } else {
             return;
@@ -54,6 +54,13 @@ impl Router {
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
             neighbour.stale.insert(destination);
             self.talkative.insert(from);
+        }
+    }
+
+    fn request_serial(&mut self, peer: NodeId, destination: NodeId, serial: Serial, hops_left: u8) {
+        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            neighbour.refreshes.insert(destination, (serial, hops_left));
+            self.talkative.insert(peer);
         }
     }
 
@@ -92,7 +99,7 @@ impl Router {
             self.tidied_at = now;
             self.gradients.retain(|one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);
         }
-        self.review_floods(now);
+        self.review_lookups(now);
     }
 
     fn select(&mut self, destination: NodeId, now: Instant) -> Option<Kind> {
@@ -106,7 +113,7 @@ impl Router {
             .filter(|&(via, serial)| gradient.should_request(via, serial, now));
         self.reviews.extend(gradient.review_at().map(|at| (at, destination)));
         if let Some((via, serial)) = request {
-            self.say(via, Gossip::Refresh { destination, serial, hops_left: REFRESH_HOPS });
+            self.request_serial(via, destination, serial, REFRESH_HOPS);
         }
         if has_route {
             self.quests.end(destination);
@@ -115,7 +122,7 @@ impl Router {
                 self.quests.restart(now);
             }
         } else if had_route {
-            // A search may have been answered from this gradient.
+            // A lookup may have been answered from this gradient.
             self.drop_trail(destination);
         }
         Some(kind)
@@ -146,8 +153,10 @@ impl Router {
     /// The gossip that keeps the gradients, which should go ahead of all else.
     pub fn next_advice(&mut self, peer: NodeId) -> Option<Gossip> {
         let neighbour = self.neighbours.get_mut(&peer)?;
-        let (mut adverts, mut retractions) = (Vec::new(), Vec::new());
-        while adverts.len() + retractions.len() < MAX_ENTRIES
+        let (mut adverts, retractions) = (Vec::new(), &mut neighbour.retractions);
+        // Retractions that are waiting go first, or one could cancel a later advert.
+        let most = if retractions.is_empty() { MAX_ENTRIES } else { 0 };
+        while adverts.len() + retractions.len() < most
             && let Some(destination) = neighbour.stale.pop_first()
         {
             let told = neighbour.told.get(&destination);
@@ -173,10 +182,14 @@ impl Router {
                 None => retractions.extend(neighbour.told.remove(&destination).map(|_| destination)),
             }
         }
-        if !retractions.is_empty() {
-            neighbour.advice.push_front(Gossip::Retractions(retractions));
+        if !adverts.is_empty() {
+            Some(Gossip::Adverts(adverts))
+        } else if !retractions.is_empty() {
+            Some(Gossip::Retractions(std::mem::take(retractions)))
+        } else {
+            let (destination, (serial, hops_left)) = neighbour.refreshes.pop_first()?;
+            Some(Gossip::Refresh { destination, serial, hops_left })
         }
-        if adverts.is_empty() { neighbour.advice.pop_front() } else { Some(Gossip::Adverts(adverts)) }
     }
 }
 

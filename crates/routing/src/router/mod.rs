@@ -5,20 +5,22 @@ mod flooding;
 mod outlets;
 mod trailing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Role};
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use smallvec::SmallVec;
 
-use crate::floods::Floods;
-use crate::gossip::{Distance, Gossip, Serial, Way};
+use crate::budget::Budget;
+use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
+use crate::lookups::Lookups;
 use crate::quests::Quests;
 use crate::table::{Kind, Table};
 use crate::trails::Trails;
 
-const MOST_QUEUED_GOSSIP: usize = 4096;
+/// What a record costs beyond its own bytes, as most go alone in a frame.
+const FRAME_BYTES: u64 = 40;
 
 /// A way toward a destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,15 +43,16 @@ struct Neighbour {
     /// For 1,000 bytes, as it was when they met. A later price may be a penalty.
     airtime_us: u32,
     met_at: Instant,
-    /// When the floods sent to it so far will have been paid for, at their share of the link.
-    floods_paid_at: Instant,
     told: BTreeMap<NodeId, Distance>,
     /// Destinations whose advert may be out of date. What to say is decided only when there is air to say it.
     stale: BTreeSet<NodeId>,
-    /// Retractions and refreshes.
-    advice: VecDeque<Gossip>,
-    /// Floods and trails, each with when it was queued.
-    queue: VecDeque<(Instant, Gossip)>,
+    /// Routes that it has been told of, and that have gone.
+    retractions: Vec<NodeId>,
+    /// For each destination, the serial to ask it for and the hops that the request has left.
+    refreshes: BTreeMap<NodeId, (Serial, u8)>,
+    /// The destinations whose trails it has yet to hear of.
+    trails_found: BTreeSet<NodeId>,
+    trails_lost: BTreeSet<NodeId>,
 }
 
 /// One node's view of the paths that exist now.
@@ -67,11 +70,14 @@ pub struct Router {
     /// The neighbours that have been told that this node is next to them.
     told_of_me: BTreeSet<NodeId>,
     quests: Quests,
-    /// It starts at random, so that a restarted node's searches are not taken for repeats.
-    searches_made: u16,
+    /// It starts at random, so that a restarted node's lookups are not taken for echoes.
+    last_name: Name,
     next_doubt_at: Instant,
-    floods: Floods,
+    lookups: Lookups,
+    budget: Budget,
+    /// When lookups are next passed on, and when they last were.
     spread_at: Option<Instant>,
+    spread_last: Instant,
     /// As of the last call to [`Router::settle`].
     now: Instant,
     unsettled: BTreeSet<NodeId>,
@@ -94,9 +100,11 @@ impl Router {
             trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
             told_of_me: BTreeSet::new(),
             quests: Quests::default(),
-            searches_made: seed,
+            last_name: Name(u32::from(seed) << 16 ^ me.0.wrapping_mul(0x9e37_79b9)),
             next_doubt_at: Instant::ZERO,
-            floods: Floods::default(),
+            lookups: Lookups::default(),
+            budget: Budget::default(),
+            spread_last: Instant::ZERO,
             spread_at: None,
             now: Instant::ZERO,
             unsettled: BTreeSet::new(),
@@ -172,14 +180,15 @@ impl Router {
                 cost,
                 airtime_us,
                 met_at: self.now,
-                floods_paid_at: self.now,
                 told: BTreeMap::new(),
                 stale,
-                advice: VecDeque::new(),
-                queue: VecDeque::new(),
+                retractions: Vec::new(),
+                refreshes: BTreeMap::new(),
+                trails_found: BTreeSet::new(),
+                trails_lost: BTreeSet::new(),
             },
         );
-        self.review_floods(self.now);
+        self.review_lookups(self.now);
         self.talkative.insert(peer);
     }
 
@@ -193,7 +202,8 @@ impl Router {
     pub fn part(&mut self, peer: NodeId, now: Instant) {
         self.neighbours.remove(&peer);
         self.told_of_me.remove(&peer);
-        self.floods.part_with(peer);
+        self.lookups.part_with(peer);
+        self.review_lookups(now);
         for (destination, gradient) in self.gradients.all_mut() {
             if gradient.forget(peer) {
                 self.unsettled.insert(destination);
@@ -213,11 +223,10 @@ impl Router {
             Gossip::Refresh { destination, serial, hops_left } => {
                 self.hear_refresh(from, destination, serial, hops_left)
             }
-            Gossip::Seek(seek) => self.hear_seek(from, seek, now),
-            Gossip::RollCall { wanted, age_ms } => self.hear_call(from, wanted, age_ms, now),
-            Gossip::Trails { ways, answers } => {
+            Gossip::Lookup(lookup) => self.hear_lookup(from, &lookup, now),
+            Gossip::Trails(ways) => {
                 for Way { destination, cost } in ways {
-                    self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, answers, now);
+                    self.hear_trail(Hop { via: from, cost: cost.saturating_add(link_cost) }, destination, now);
                 }
             }
             Gossip::TrailsLost(destinations) => {
@@ -231,7 +240,7 @@ impl Router {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        [self.reviews.first().map(|&(at, _)| at), self.quests.due(), self.spread_at, self.floods.deadline()]
+        [self.reviews.first().map(|&(at, _)| at), self.quests.due(), self.spread_at, self.lookups.deadline()]
             .into_iter()
             .flatten()
             .min()
@@ -239,12 +248,11 @@ impl Router {
 
     pub fn handle_timeout(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
         self.settle(now);
-        self.floods.forget_old(now);
-        self.ask(now, still_wanted);
+        self.lookups.forget_old(now);
+        self.look_up(now, still_wanted);
         if self.spread_at.take_if(|at| *at <= now).is_some() {
-            self.spread_floods(now);
+            self.spread_lookups(now);
         }
-        self.pass_answers(now);
     }
 
     /// Destinations whose next hops have changed.
@@ -257,26 +265,16 @@ impl Router {
         std::mem::take(&mut self.talkative)
     }
 
-    /// Any gossip at all. Floods and trails come in bursts, so they should wait for urgent messages.
+    /// Any gossip at all. Lookups and trails come in bursts, so they should wait for urgent messages.
     pub fn next_gossip(&mut self, peer: NodeId, now: Instant) -> Option<Gossip> {
-        self.next_advice(peer).or_else(|| {
-            let queue = &mut self.neighbours.get_mut(&peer)?.queue;
-            std::iter::from_fn(|| queue.pop_front()).find_map(|(at, gossip)| self.floods.after_wait(gossip, now - at))
+        self.next_advice(peer).or_else(|| self.next_trails(peer)).or_else(|| {
+            let lookup = Gossip::Lookup(self.lookups.poll_record(peer, self.me, now)?);
+            let airtime_us = (lookup.to_bytes().len() as u64 + FRAME_BYTES)
+                * u64::from(self.neighbours.get(&peer)?.airtime_us)
+                / 1000;
+            self.budget.charge(Duration::from_micros(airtime_us), now);
+            Some(lookup)
         })
-    }
-
-    fn say(&mut self, peer: NodeId, mut gossip: Gossip) {
-        let Some(Neighbour { advice, queue, .. }) = self.neighbours.get_mut(&peer) else { return };
-        if matches!(gossip, Gossip::Refresh { .. }) {
-            if advice.len() < MOST_QUEUED_GOSSIP {
-                advice.push_back(gossip);
-            }
-        } else if !queue.back_mut().is_some_and(|(_, last)| last.absorb(&mut gossip))
-            && queue.len() < MOST_QUEUED_GOSSIP
-        {
-            queue.push_back((self.now, gossip));
-        }
-        self.talkative.insert(peer);
     }
 }
 

@@ -1,78 +1,102 @@
-//! Which neighbours a flood must go to.
+//! Which neighbours a lookup must go to.
 //!
-//! A hub knows the small islands that it touches, so it floods only into those that lead to another hub or are too
-//! large to be known whole. It deals with each of them through one sensor.
+//! A hub knows the small islands that it touches, so it asks only in those that lead to another hub or are too large
+//! to be known whole. With no tree to follow, it deals with each of them through one sensor.
+
+use std::collections::BTreeMap;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use smallvec::SmallVec;
 
-use super::Router;
-use crate::floods::{Reach, Wave};
-use crate::table::Kind;
+use super::Neighbour;
+use crate::lookups::{Key, Peers, Pending};
+use crate::table::{Kind, Table};
 
-/// A neighbour that a flood must go to, unless it has reached one that leads to the same place.
-pub(super) struct Outlet {
-    pub peer: NodeId,
-    met_at: Instant,
-    same_island: SmallVec<[NodeId; 4]>,
+pub(super) struct Outlets<'a> {
+    role: Role,
+    neighbours: &'a BTreeMap<NodeId, Neighbour>,
+    gradients: &'a Table,
+    me: NodeId,
+    /// A hub's fellow hubs, or a sensor's next hop toward the nearest.
+    to_hubs: Vec<NodeId>,
+    all: Vec<NodeId>,
 }
 
-impl Outlet {
-    pub fn awaits(&self, wave: &Wave, takes_newcomers: bool, now: Instant) -> bool {
-        wave.stands(now)
-            && (self.met_at <= wave.heard_at || (takes_newcomers && wave.is_young(now)))
-            && !wave.reached.iter().any(|one| *one == self.peer || self.same_island.contains(one))
-    }
-}
-
-impl Router {
-    pub(super) fn outlets(&self, reach: Reach) -> Vec<Outlet> {
-        let is_sensor = self.role == Role::Sensor;
-        let doors = match (reach, is_sensor) {
-            (Reach::Hubs, true) => {
-                self.hubs().map(|(_, hop)| hop).min_by_key(|hop| hop.cost).map(|hop| hop.via).into_iter().collect()
-            }
-            (Reach::Everywhere, false) => self.doors(),
-            _ => SmallVec::new(),
+impl<'a> Outlets<'a> {
+    pub fn new(role: Role, neighbours: &'a BTreeMap<NodeId, Neighbour>, gradients: &'a Table, me: NodeId) -> Self {
+        let (to_hubs, all) = if role == Role::Sensor {
+            let hubs = gradients.reachable(Kind::Post).chain(gradients.reachable(Kind::Carrier));
+            let nearest = hubs.map(|(_, selected)| selected).min_by_key(|selected| selected.distance().cost);
+            (nearest.map(|selected| selected.via).into_iter().collect(), neighbours.keys().copied().collect())
+        } else {
+            let hubs = neighbours.iter().filter(|(_, one)| one.role != Role::Sensor).map(|(&peer, _)| peer);
+            let mut all: Vec<NodeId> = hubs.clone().chain(doors(gradients)).collect();
+            all.sort_unstable();
+            all.dedup();
+            (hubs.collect(), all)
         };
-        let outlets = self.neighbours.iter().filter_map(|(&peer, neighbour)| {
-            let is_hub = neighbour.role != Role::Sensor;
-            let is_outlet = match (reach, is_sensor) {
-                (Reach::Everywhere, true) => !(is_hub && self.defers_for(peer, neighbour.cost)),
-                (_, false) if is_hub => true,
-                _ => doors.contains(&peer),
-            };
-            let same_island = || self.ways_into_island(peer).collect();
-            is_outlet.then(|| Outlet { peer, met_at: neighbour.met_at, same_island: same_island() })
-        });
-        outlets.collect()
+        Self { role, neighbours, gradients, me, to_hubs, all }
     }
 
-    /// For a hub, the neighbours that are on the same island as `sensor`, and so pass floods to it.
-    pub(super) fn ways_into_island(&self, sensor: NodeId) -> impl Iterator<Item = NodeId> {
-        let gradient = (self.role != Role::Sensor).then(|| self.gradients.get(sensor)).flatten();
+    /// Those that have yet to be asked, and whether the lookup is still keeping to the hubs.
+    pub fn next_for(&self, key: Key, pending: &Pending, now: Instant) -> (Peers, bool) {
+        let hubs_only = now < pending.widens_at && !self.to_hubs.is_empty();
+        let mut next = Peers::new();
+        for &peer in if hubs_only { &self.to_hubs } else { &self.all } {
+            let Some(neighbour) = self.neighbours.get(&peer).filter(|_| !pending.asked.contains(&peer)) else {
+                continue;
+            };
+            // A sensor's way to its nearest hub may be on no post's tree.
+            let is_lift = hubs_only && self.role == Role::Sensor;
+            let is_due = match key.root {
+                Some(root) => {
+                    pending.askers.iter().any(|&asker| asker != peer) && (is_lift || self.is_on_tree(peer, root))
+                }
+                None => {
+                    let has_it =
+                        |one| [&pending.askers, &pending.asked, &next].iter().any(|peers| peers.contains(&one));
+                    !Self::same_island(self.role, self.gradients, peer).chain([peer]).any(has_it)
+                        && (is_lift || !self.defers_for(peer, neighbour))
+                }
+            };
+            if is_due && (neighbour.met_at <= pending.heard_at || pending.is_young(now)) {
+                next.push(peer);
+            }
+        }
+        (next, hubs_only)
+    }
+
+    /// For a hub, the neighbours that are on the same island as `sensor`, and so pass lookups to it.
+    pub fn same_island(role: Role, gradients: &Table, sensor: NodeId) -> impl Iterator<Item = NodeId> {
+        let gradient = (role != Role::Sensor).then(|| gradients.get(sensor)).flatten();
         let gradient = gradient.filter(|gradient| gradient.role == Role::Sensor);
         gradient.into_iter().flat_map(|gradient| gradient.candidates.iter().map(|one| one.via))
     }
 
-    /// The neighbours that lead to a hub, or that know more sensors than they have room to advertise.
-    fn doors(&self) -> SmallVec<[NodeId; 16]> {
-        let ways_to = |kind| self.gradients.of(kind).flat_map(|(_, gradient)| &gradient.candidates).map(|one| one.via);
-        let mut doors: SmallVec<_> = ways_to(Kind::Post).chain(ways_to(Kind::Carrier)).collect();
-        let mut ways: Vec<NodeId> = ways_to(Kind::Sensor).collect();
-        ways.sort_unstable();
-        let crowded = ways.chunk_by(NodeId::eq).filter(|same| same.len() > Kind::Sensor.places());
-        doors.extend(crowded.map(|same| same[0]));
-        doors
+    /// Whether either end may be the other's next hop to `root`. A neighbour advertises no route that it has through
+    /// this node, so one that does advertise `root` is served by another.
+    fn is_on_tree(&self, peer: NodeId, root: NodeId) -> bool {
+        let Some(gradient) = self.gradients.get(root) else { return true };
+        gradient.selected.is_none_or(|next| next.via == peer) || gradient.candidates.iter().all(|one| one.via != peer)
     }
 
     /// Whether a sensor next to this one, with a lower number, is as near to `hub`, and so will tell it.
-    fn defers_for(&self, hub: NodeId, link_cost: u32) -> bool {
+    fn defers_for(&self, hub: NodeId, link: &Neighbour) -> bool {
         let is_sensor = |node| self.neighbours.get(&node).is_some_and(|one| one.role == Role::Sensor);
         let candidates = self.gradients.get(hub).into_iter().flat_map(|gradient| &gradient.candidates);
         // One that is even slightly farther may be a few hops of a faster radio away, and behind this node.
-        let is_as_near = |cost: u32| cost <= link_cost && link_cost - cost < link_cost / 5;
+        let is_as_near = |cost: u32| cost <= link.cost && link.cost - cost < link.cost / 5;
         let mut as_near = candidates.filter(|one| is_as_near(one.advertised.cost));
-        as_near.any(|one| one.via < self.me && is_sensor(one.via))
+        self.role == Role::Sensor
+            && link.role != Role::Sensor
+            && as_near.any(|one| one.via < self.me && is_sensor(one.via))
     }
+}
+
+/// The neighbours that lead to a hub, or that know more sensors than they have room to advertise.
+fn doors(gradients: &Table) -> Vec<NodeId> {
+    let ways_to = |kind| gradients.of(kind).flat_map(|(_, gradient)| &gradient.candidates).map(|one| one.via);
+    let mut ways: Vec<NodeId> = ways_to(Kind::Sensor).collect();
+    ways.sort_unstable();
+    let crowded = ways.chunk_by(NodeId::eq).filter(|same| same.len() > Kind::Sensor.places());
+    ways_to(Kind::Post).chain(ways_to(Kind::Carrier)).chain(crowded.map(|same| same[0])).collect()
 }

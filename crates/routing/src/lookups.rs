@@ -1,0 +1,207 @@
+//! The route lookups that are passing through this node: who asked, and who has been asked.
+//!
+//! A lookup *stands* for some seconds, in which it goes to any neighbour that turns out to need it, at most once each.
+//! One that was given to a neighbour that had silently gone, or that came just before a link did, is therefore not lost.
+//! Lookups for one destination merge while they stand, whoever made them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use smallvec::SmallVec;
+
+use crate::gossip::{Lookup, MAX_ENTRIES, Name, Nodes};
+use crate::names::Names;
+
+/// Longer than it takes to meet a new neighbour, or to miss one that does not answer.
+const STANDS_FOR: Duration = Duration::from_secs(8);
+/// How long a lookup may spend in nodes on its way.
+pub(crate) const LIFE: Duration = Duration::from_secs(25);
+/// The least of its life that each hop takes, which makes the life a hop limit too.
+const LEAST_HOP: Duration = Duration::from_millis(50);
+/// An answer may come from as far as the lookup can go, so the way back is kept for longer than it stands.
+const ANSWER_AWAITED_FOR: Duration = Duration::from_secs(45);
+/// Lookups whose lives differ by less than this go in one record.
+const ALIKE_WITHIN_MS: u16 = 1000;
+const MOST_PENDING: usize = 4096;
+
+/// Lookups merge only if they follow the same tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key {
+    pub destination: NodeId,
+    pub root: Option<NodeId>,
+}
+
+pub(crate) type Peers = SmallVec<[NodeId; 4]>;
+
+#[derive(Debug)]
+pub(crate) struct Pending {
+    name: Name,
+    pub heard_at: Instant,
+    ends_at: Instant,
+    /// Until then it keeps to the hubs.
+    pub widens_at: Instant,
+    /// Those that it came from, which may include this node.
+    pub askers: Peers,
+    /// Those that it went to.
+    pub asked: Peers,
+    is_answered: bool,
+}
+
+impl Pending {
+    fn stands(&self, now: Instant) -> bool {
+        !self.is_answered && now < self.ends_at && now - self.heard_at < STANDS_FOR
+    }
+
+    /// Only this long may it go to new neighbours, or a moving hub would carry it from island to island.
+    pub fn is_young(&self, now: Instant) -> bool {
+        self.ends_at - now > LIFE - STANDS_FOR
+    }
+}
+
+/// What a lookup means to a node that cannot answer it from a gradient.
+pub(crate) enum Heard {
+    Nothing,
+    /// Somebody more is waiting, so it may have further to go.
+    Waiting,
+    /// The answer has passed through here since the lookup did.
+    Answered,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Lookups {
+    pending: BTreeMap<Key, Pending>,
+    names: Names,
+    /// What each neighbour is to be asked when there is air for it, and whether that is for hubs only.
+    unsent: BTreeMap<NodeId, BTreeMap<Key, bool>>,
+    last_heard: Option<Instant>,
+    tidy_at: Option<Instant>,
+}
+
+impl Lookups {
+    /// Takes in one of a lookup's destinations. `has_route` says whether an earlier answer still holds.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        lookup: &Lookup,
+        (name, destination): (Name, NodeId),
+        has_route: bool,
+        now: Instant,
+    ) -> Heard {
+        let key = Key { destination, root: lookup.root };
+        let is_new = self.names.admit(name, destination, now);
+        // One that has stood for long may have ended further on, so a new one takes its place.
+        let is_spent = |known: &Pending| now - known.heard_at >= STANDS_FOR / 2 || (known.is_answered && !has_route);
+        if is_new && self.pending.get(&key).map_or(self.pending.len() < MOST_PENDING, is_spent) {
+            let askers = self.pending.remove(&key).filter(|old| !old.is_answered).map(|old| old.askers);
+            let [ends_at, widens_at] =
+                [lookup.life_ms, lookup.hubs_ms].map(|ms| now + Duration::from_millis(ms.into()).min(LIFE));
+            let (askers, asked) = (askers.unwrap_or_default(), Peers::new());
+            self.pending
+                .insert(key, Pending { name, heard_at: now, ends_at, widens_at, askers, asked, is_answered: false });
+            self.last_heard = Some(now);
+            (now + ANSWER_AWAITED_FOR).bring_forward(&mut self.tidy_at);
+        }
+        let Some(pending) = self.pending.get_mut(&key) else { return Heard::Nothing };
+        let is_known = pending.askers.contains(&from);
+        if !is_known {
+            pending.askers.push(from);
+        }
+        if is_new {
+            pending.widens_at = pending.widens_at.min(now + Duration::from_millis(lookup.hubs_ms.into()));
+        }
+        match (is_known && !is_new, pending.is_answered) {
+            (true, _) => Heard::Nothing,
+            (false, true) => Heard::Answered,
+            (false, false) => Heard::Waiting,
+        }
+    }
+
+    pub fn is_wanted(&self, destination: NodeId) -> bool {
+        self.pending.range(every_root(destination)).any(|(_, pending)| !pending.is_answered)
+    }
+
+    /// The lookups for `destination` that were waiting for an answer, and now have one.
+    pub fn answer(&mut self, destination: NodeId) -> impl Iterator<Item = (Key, &Pending)> {
+        self.pending.range_mut(every_root(destination)).filter_map(|(&key, pending)| {
+            (!std::mem::replace(&mut pending.is_answered, true)).then_some((key, &*pending))
+        })
+    }
+
+    /// Whether `peer` has asked for `destination` since `then`, which shows that it has no route there.
+    pub fn has_asked(&self, peer: NodeId, destination: NodeId, since: Instant) -> bool {
+        let mut waiting = self.pending.range(every_root(destination)).filter(|(_, one)| !one.is_answered);
+        waiting.any(|(_, pending)| pending.askers.first() == Some(&peer) && pending.heard_at >= since)
+    }
+
+    pub fn any_stand(&self, now: Instant) -> bool {
+        self.last_heard.is_some_and(|at| now - at < STANDS_FOR)
+    }
+
+    pub fn standing(&self, now: Instant) -> impl Iterator<Item = (Key, &Pending)> {
+        self.pending.iter().filter(move |(_, pending)| pending.stands(now)).map(|(&key, pending)| (key, pending))
+    }
+
+    pub fn ask(&mut self, peer: NodeId, key: Key, hubs_only: bool) {
+        self.pending.get_mut(&key).expect("it is one of those that stand").asked.push(peer);
+        self.unsent.entry(peer).or_default().insert(key, hubs_only);
+    }
+
+    /// The next record for `peer`, of those lookups that are still worth asking.
+    pub fn poll_record(&mut self, peer: NodeId, me: NodeId, now: Instant) -> Option<Lookup> {
+        let mut unsent = self.unsent.remove(&peer)?;
+        let (mut record, mut wanted) = (None::<Lookup>, Vec::new());
+        unsent.retain(|key, &mut hubs_only| {
+            // The first answer to this node's own lookup may be a lie, so every neighbour is asked all the same.
+            let is_open = |one: &&Pending| !one.is_answered || one.askers.contains(&me);
+            let Some(pending) = self.pending.get(key).filter(is_open) else { return false };
+            let life_ms = (pending.ends_at - now.max(pending.heard_at + LEAST_HOP)).as_millis() as u16;
+            let hubs_ms = if hubs_only { (pending.widens_at - now).as_millis() as u16 } else { 0 };
+            if life_ms == 0 {
+                return false;
+            }
+            let record = record.get_or_insert(Lookup { root: key.root, life_ms, hubs_ms, wanted: Vec::new() });
+            let is_alike = record.root == key.root
+                && record.life_ms.abs_diff(life_ms) < ALIKE_WITHIN_MS
+                && record.hubs_ms.abs_diff(hubs_ms) <= record.hubs_ms.min(hubs_ms);
+            let fits = is_alike && wanted.len() < MAX_ENTRIES;
+            if fits {
+                (record.life_ms, record.hubs_ms) = (record.life_ms.min(life_ms), record.hubs_ms.max(hubs_ms));
+                wanted.push((pending.name, key.destination));
+            }
+            !fits
+        });
+        if !unsent.is_empty() {
+            self.unsent.insert(peer, unsent);
+        }
+        wanted.sort_unstable();
+        let by_name = wanted.chunk_by(|one, other| one.0 == other.0);
+        let wanted = by_name.map(|same| (same[0].0, Nodes(same.iter().map(|&(_, node)| node).collect())));
+        Some(Lookup { wanted: wanted.collect(), ..record? })
+    }
+
+    /// What went to `peer` may not have arrived, and it will ask again if it comes back.
+    pub fn part_with(&mut self, peer: NodeId) {
+        self.unsent.remove(&peer);
+        for pending in self.pending.values_mut() {
+            pending.asked.retain(|one| *one != peer);
+            pending.askers.retain(|one| *one != peer);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.tidy_at
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        if self.tidy_at.is_some_and(|at| at <= now) {
+            self.pending.retain(|_, pending| now - pending.heard_at < ANSWER_AWAITED_FOR);
+            self.names.forget_old(now);
+            self.tidy_at = (!self.pending.is_empty()).then_some(now + STANDS_FOR);
+        }
+    }
+}
+
+fn every_root(destination: NodeId) -> std::ops::RangeInclusive<Key> {
+    Key { destination, root: None }..=Key { destination, root: Some(NodeId(u32::MAX)) }
+}
