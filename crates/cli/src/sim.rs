@@ -54,9 +54,9 @@ pub struct Args {
     /// Search small random meshes for broken promises
     #[arg(long, group = "mode")]
     explore: bool,
-    /// Play one seed of the search; with --out, write it as a workload beside its record
-    #[arg(long, value_name = "SEED", group = "mode")]
-    replay: Option<u64>,
+    /// Play one seed of the search, or a case's script; with --out, write the script and a workload beside its record
+    #[arg(long, value_name = "SEED|FILE", group = "mode")]
+    replay: Option<String>,
     /// Before replaying, take away whatever the symptom that contains this text does not need
     #[arg(long, value_name = "SYMPTOM", num_args = 0..=1, default_missing_value = "")]
     #[arg(conflicts_with_all = ["workload", "explore"])]
@@ -71,7 +71,7 @@ struct SearchArgs {
     /// How many seeds to explore
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The seed to explore first
+    /// The seed to explore first. Those from 2000000000 are large meshes under overload
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     first_seed: u64,
 }
@@ -93,9 +93,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     embermesh_trust::remember_signatures(REMEMBERED_SIGNATURES);
     let tuning = args.tuning.into();
     rayon::ThreadPoolBuilder::new().num_threads(args.jobs.map_or(0, NonZero::get)).build_global()?;
-    let passed = match (&args.workload, args.out.as_deref(), args.replay) {
+    let passed = match (&args.workload, args.out.as_deref(), args.replay.as_deref()) {
         (Some(workload), Some(out), _) => simulate(workload, out, &args)?,
-        (_, out, Some(seed)) => replay(shrunk(Case::from_seed(seed, tuning), args.shrink)?, out, args.log_nodes)?,
+        (_, out, Some(case)) => replay(shrunk(find_case(case, tuning)?, args.shrink)?, out, args.log_nodes)?,
         _ => explore(&args.search, tuning)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -168,6 +168,14 @@ fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
     Ok(found.failed == 0)
 }
 
+fn find_case(seed_or_file: &str, tuning: Tuning) -> anyhow::Result<Case> {
+    let read = || anyhow::Ok(Case::from_script(&fs::read_to_string(seed_or_file)?, tuning)?);
+    match seed_or_file.parse() {
+        Ok(seed) => Ok(Case::from_seed(seed, tuning)),
+        Err(_) => read().with_context(|| format!("cannot read the case in {seed_or_file}")),
+    }
+}
+
 fn shrunk(case: Case, symptom: Option<String>) -> anyhow::Result<Case> {
     let Some(text) = symptom else { return Ok(case) };
     let shrunk = with_quiet_panics(|| {
@@ -192,6 +200,7 @@ fn replay(case: Case, out: Option<&Path>, log_nodes: Vec<u32>) -> anyhow::Result
         let mut workload = case.workload.clone();
         workload.traffic.iter_mut().filter(|row| row.kind == Class::Alert).for_each(|row| row.kind = Class::Reading);
         workload.save(&out.join("workload"))?;
+        case.write_script(&mut fs::File::create(out.join("case.jsonl"))?)?;
     }
     log_in_virtual_time(log_nodes)?;
     let Trial { script, record, summary, .. } = case.play()?;

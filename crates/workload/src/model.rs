@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use embermesh_bundle::{BadName, Class, NodeId, Role};
+use serde::{Deserialize, Serialize};
 
 use crate::{Scene, limits};
 
@@ -26,7 +27,7 @@ pub struct Workload {
     pub scene: Option<Scene>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Radio {
     pub name: String,
     pub rate_bps: u64,
@@ -44,7 +45,7 @@ pub struct Radio {
     pub told_bps: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Node {
     pub id: NodeId,
     pub role: Role,
@@ -53,7 +54,7 @@ pub struct Node {
     pub storage_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Contact {
     pub start_s: f64,
     pub end_s: f64,
@@ -65,7 +66,7 @@ pub struct Contact {
 }
 
 /// `count` messages, the first at `at_s` and then one each `every_s`. Those before time 0 are the backlog.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     pub at_s: f64,
     pub from: NodeId,
@@ -89,7 +90,7 @@ pub struct Message {
     pub lifetime_s: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     pub at_s: f64,
     pub node: NodeId,
@@ -99,7 +100,8 @@ pub struct Fault {
     pub value: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Kill,
     PowerLoss,

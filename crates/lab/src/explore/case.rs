@@ -1,5 +1,6 @@
 //! One case of the search: playing it, and what is demanded at its end.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{Reply, Request};
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, FaultKind, Workload};
+use serde::{Deserialize, Serialize};
 
 use super::drill::{self, Order};
 use crate::check::{Findings, Promise};
@@ -16,6 +18,9 @@ use crate::{EventKind, Msg, Record, Script, Summary};
 
 /// The end of each case, in which nothing but beacons and keep-alives may be on air.
 pub(super) const QUIET_S: f64 = 60.0;
+/// How long after an overload a mesh has to be as prompt as ever.
+pub(super) const RECOVERY_S: f64 = 60.0;
+const PROMPT_S: f64 = 30.0;
 /// For each node, radios together. A carrier's beacons and its neighbours' answers take about half of this.
 const QUIET_BYTES_A_SECOND: f64 = 1000.0;
 
@@ -33,14 +38,25 @@ pub struct Case {
     pub(super) one_way: Vec<Contact>,
     /// In order of time.
     pub(super) twists: Vec<(f64, Twist)>,
-    /// Whether the links and disks are fast enough for the 30 s promise to be possible.
-    pub(super) timely: bool,
+    pub(super) demand: Demand,
     /// If there are any, they take the place of the workload's traffic.
     pub(super) orders: Vec<Order>,
 }
 
+/// How soon messages must arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Demand {
+    /// By the end. The links or the disks are too slow for the 30 s promise.
+    Eventually,
+    Promptly,
+    /// The 30 s promise, but counting from the heal, since the checker cannot see an overload.
+    Recovery,
+}
+
 /// What a workload cannot express.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub(super) enum Twist {
     /// The first message of this row of traffic.
     Cancel {
@@ -50,6 +66,11 @@ pub(super) enum Twist {
     FailSync(NodeId),
     FillDisk {
         node: NodeId,
+        for_s: f64,
+    },
+    /// The whole mesh can receive only so much.
+    Bottleneck {
+        datagrams_per_s: f64,
         for_s: f64,
     },
 }
@@ -71,6 +92,21 @@ pub struct Symptom {
 }
 
 impl Case {
+    pub(super) fn empty(options: Options) -> Self {
+        let (workload, mischief, one_way, twists, orders) = Default::default();
+        Self {
+            workload,
+            options,
+            heal_s: 0.0,
+            settled_s: 0.0,
+            mischief,
+            one_way,
+            twists,
+            demand: Demand::Eventually,
+            orders,
+        }
+    }
+
     /// Empty if the case passes. A panic in a node is a symptom.
     pub fn symptoms(&self) -> Vec<Symptom> {
         self.symptoms_and_digest().0
@@ -113,7 +149,7 @@ impl Case {
         inside.findings.0.extend(findings.0);
 
         let mut summary = Summary::new(&script, &record, Some(&inside));
-        summary.verdicts.retain(|verdict| self.timely || verdict.promise != Promise::Prompt);
+        summary.verdicts.retain(|verdict| self.demand == Demand::Promptly || verdict.promise != Promise::Prompt);
         Ok(Trial { script, record, summary, digest })
     }
 
@@ -133,7 +169,7 @@ impl Case {
         let mut agenda = Vec::new();
         for &(at_s, twist) in &self.twists {
             agenda.push((at_s, twist, true));
-            if let Twist::FillDisk { for_s, .. } = twist {
+            if let Twist::FillDisk { for_s, .. } | Twist::Bottleneck { for_s, .. } = twist {
                 agenda.push((at_s + for_s, twist, false));
             }
         }
@@ -149,6 +185,9 @@ impl Case {
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
+                Twist::Bottleneck { datagrams_per_s, .. } => {
+                    mesh.airspace().set_limit(begins.then_some(datagrams_per_s))
+                }
             }
         }
         mesh.run_until(self.heal_s)?;
@@ -210,17 +249,23 @@ impl Case {
     }
 
     fn check_outcomes(&self, script: &Script, record: &Record, findings: &mut Findings) {
-        let happened = |msg, kind| {
-            record
-                .events
-                .iter()
-                .any(|event| event.msg == Some(msg) && event.kind == kind && event.t_s <= self.settled_s)
-        };
+        let mut first_s = HashMap::new();
+        for event in record.events.iter().filter(|event| event.t_s <= self.settled_s) {
+            first_s.entry((event.msg, event.kind as usize)).or_insert(event.t_s);
+        }
+        let when = |msg, kind: EventKind| first_s.get(&(Some(msg), kind as usize)).copied();
+        let happened = |msg, kind| when(msg, kind).is_some();
         for (sent, msg) in self.workload.messages().zip(0..) {
             if !(self.kept_its_disk(sent.from) && self.kept_its_disk(sent.to) && happened(msg, EventKind::Accepted)) {
                 continue;
             }
             let example = || format!("message {msg}: {:?}", script.message(msg));
+            let accepted_s = when(msg, EventKind::Accepted).unwrap_or_default();
+            let due_s = accepted_s.max(self.heal_s + RECOVERY_S) + PROMPT_S;
+            let is_late = when(msg, EventKind::Delivered).is_none_or(|delivered_s| delivered_s > due_s);
+            if self.demand == Demand::Recovery && is_late && accepted_s + sent.lifetime_s > due_s {
+                findings.add(Promise::Settles, "no recovery from an overload", example);
+            }
             if !happened(msg, EventKind::Delivered) && !happened(msg, EventKind::ReportExpired) {
                 findings.add(Promise::Settles, "neither delivered nor reported expired", example);
             } else if matches!(sent.kind, Class::Task | Class::Bulk)

@@ -10,9 +10,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::FIRST_DRILL;
-use super::case::{Case, QUIET_S, Twist};
+use super::case::{Case, Demand, QUIET_S, Twist};
 use super::drill::Order;
+use super::{FIRST_DRILL, FIRST_OVERLOAD, overload};
 use crate::sim::Options;
 
 const HOUR_S: f64 = 3600.0;
@@ -26,6 +26,9 @@ const MOST_FULL_S: f64 = 15.0;
 
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
+        if seed >= FIRST_OVERLOAD {
+            return overload::draw(seed, Options { tuning, ..Options::default() });
+        }
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
         let heal_s = *[20.0, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty");
         let mut draw = Draw { dice, heal_s, settled_s: 0.0, workload: Workload { seed, ..Workload::default() } };
@@ -61,7 +64,7 @@ impl Case {
             mischief,
             one_way,
             twists,
-            timely,
+            demand: if timely { Demand::Promptly } else { Demand::Eventually },
             orders,
         }
     }

@@ -3,6 +3,8 @@
 mod case;
 mod drill;
 mod generate;
+mod overload;
+mod script;
 mod shrink;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,11 +19,13 @@ pub use self::case::{Case, Symptom, Trial};
 
 /// The seeds from here on give drills: cases of orders to groups, and their results.
 pub const FIRST_DRILL: u64 = 1_000_000_000;
+/// The seeds from here on give meshes of 30 to 300 nodes that must recover from an overload.
+pub const FIRST_OVERLOAD: u64 = 2_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;
-/// Thousands of times what a case takes.
-const PATIENCE: Duration = Duration::from_secs(60);
+/// Many times what the largest case takes.
+const PATIENCE: Duration = Duration::from_secs(600);
 
 /// What a search found.
 #[derive(Debug, Default)]

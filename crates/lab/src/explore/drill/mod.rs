@@ -22,7 +22,7 @@ use crate::sim::{Harness, Mesh};
 const TICK_S: f64 = 0.5;
 
 /// The first node sends it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub(super) struct Order {
     pub at_s: f64,
     pub members: Vec<NodeId>,
