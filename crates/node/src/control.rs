@@ -8,7 +8,7 @@ use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal
 use crate::clock::Stamp;
 use crate::core::{Core, Effect};
 use crate::inbox::{Query, Voucher};
-use crate::outbox::Draft;
+use crate::outbox::{Draft, Lodged};
 use crate::piece::{Marked, SealKind, Span};
 use crate::relay::mirrors_for;
 use crate::wire::{MOST_RANGES, SharedNotice};
@@ -27,6 +27,10 @@ pub enum Control {
     Outcomes(SharedNotice),
     /// From a device: its application has finished a task.
     Finished { task: MessageId, result: TaskResult },
+    /// From a neighbour: these reports of mine are unread, so send them back to me.
+    Lodge(Lodged),
+    /// From that neighbour, who keeps them until this is obeyed.
+    Returned(Lodged),
     /// From a post: when this carrier will be in reach of which post.
     Plan(Vec<Visit>),
     /// From a device that cannot tell whether some tasks may still run.
@@ -42,6 +46,8 @@ wire_enum!(Control {
     8 => Close { flow, spans },
     9 => Vouch(query),
     10 => Vouched { query, voucher },
+    20 => Lodge(lodged),
+    21 => Returned(lodged),
 });
 
 impl Control {
@@ -71,6 +77,7 @@ impl Core {
                 (cancels_for.clamp(QUESTION_LIFETIME, MAX_LIFETIME), mirrors_for(Class::Task))
             }
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
+            Control::Returned(_) => (MAX_LIFETIME, 0),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
             _ => (QUESTION_LIFETIME, 0),
         };
@@ -91,8 +98,9 @@ impl Core {
         self.flows.get(&id.flow).is_some_and(|flow| flow.held.contains(id.seq))
     }
 
-    /// Acts on a control message from `sender`. Returns false if it must be tried again later.
-    pub fn obey_control(&mut self, sender: NodeId, body: &[u8], sent: Stamp) -> bool {
+    /// Acts on a control message. Returns false if it must be tried again later.
+    pub fn obey_control(&mut self, message: MessageId, body: &[u8], sent: Stamp) -> bool {
+        let sender = message.flow.source;
         let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
         match Control::from_bytes(body) {
             Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
@@ -116,6 +124,11 @@ impl Core {
             Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
                 self.report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
             }
+            Ok(Control::Lodge(lodged)) => {
+                self.hear_lodged(sender, lodged);
+                true
+            }
+            Ok(Control::Returned(lodged)) => self.hear_own_reports(message, lodged),
             Ok(Control::Plan(visits)) => {
                 self.hear_plan(sender, visits, sent);
                 true

@@ -187,6 +187,7 @@ impl Core {
             self.router.deadline(),
             self.relay.deadline(),
             self.outbox.close_at,
+            self.outbox.safekeeping.deadline(),
             self.outbox.reports.deadline(&self.vault),
             self.inbox.log.deadline(&self.vault),
         ];
@@ -216,6 +217,9 @@ impl Core {
         }
         if is_due(self.outbox.close_at) {
             self.ask_for_outcomes();
+        }
+        if is_due(self.outbox.safekeeping.deadline()) {
+            self.lodge_reports();
         }
         if is_due(self.outbox.reports.deadline(&self.vault)) {
             self.show_reports();

@@ -113,6 +113,15 @@ impl Keyring {
         signature.is_ok_and(|signature| self.credentials.has_signed(digest.as_bytes(), &signature))
     }
 
+    /// For what only this node will check, perhaps on another disk.
+    pub fn sign_for_itself(&self, digest: &[u8; 32]) -> Signature {
+        self.credentials.sign(digest)
+    }
+
+    pub fn has_signed(&self, digest: &[u8; 32], signature: &Signature) -> bool {
+        self.credentials.has_signed(digest, signature)
+    }
+
     pub fn sign_notice(&self, flow: FlowId, tally: Tally) -> Notice {
         self.sign_tally(NOTICE_DOMAIN, flow, tally)
     }

@@ -92,6 +92,7 @@ pub struct Log<B> {
     marks: Marks,
     marks_twins: Twins,
     is_seal_unsaved: bool,
+    began_empty: bool,
     batches: VecDeque<Stored<B>>,
     /// The first item that watchers can still see.
     kept_from: u64,
@@ -112,6 +113,7 @@ impl<B: Batch> Log<B> {
             marks,
             marks_twins,
             is_seal_unsaved: false,
+            began_empty: true,
             batches,
             kept_from: 0,
             kept_bytes: 0,
@@ -141,6 +143,7 @@ impl<B: Batch> Log<B> {
         self.batches.make_contiguous().sort_unstable_by_key(|stored| stored.index);
         self.kept_from = self.batches.front().map_or(u64::MAX, |first| first.index).min(self.marks.acknowledged);
         self.set_aside(0, vault);
+        self.began_empty = self.marks.end == 0;
         if let Some(last) = self.marks.starts.last_mut().filter(|_| !self.marks.is_sealed) {
             (last.index, last.revision) = (self.marks.end, self.marks.revision);
             (self.marks.is_sealed, self.is_seal_unsaved) = (true, true);
@@ -160,6 +163,26 @@ impl<B: Batch> Log<B> {
     /// The first index that no position from an earlier start can acknowledge.
     pub fn beyond_earlier_starts(&self) -> u64 {
         self.marks.starts.last().map_or(0, |start| start.index)
+    }
+
+    /// The position that the application brought from a lost disk.
+    pub fn lost_position(&self) -> Option<Place> {
+        self.marks.forgiven
+    }
+
+    /// Whether everything in this log is from this start.
+    pub fn began_empty(&self) -> bool {
+        self.began_empty
+    }
+
+    /// Has [`Self::had_reached`] answer for this start. `None` if there is no room.
+    pub fn note_start(&mut self, vault: &mut Vault) -> Option<()> {
+        self.watchers.note_start(self.marks.end, vault)
+    }
+
+    /// Whether it is this disk, and no lost one, that had `index` items in the start `epoch`.
+    pub fn had_reached(&self, epoch: Epoch, index: u64) -> bool {
+        self.watchers.history().reached(epoch, index, self.marks.end)
     }
 
     pub fn acknowledged(&self) -> u64 {

@@ -8,7 +8,7 @@ use embermesh_trust::Decree;
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp};
 use crate::flight_plan::FlightPlan;
-use crate::inbox::{Issuer, Run};
+use crate::inbox::{Issuer, Pack, Run};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
 use crate::outbox::Awaited;
@@ -63,6 +63,8 @@ pub enum Note {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// The ledgers of finished starts.
+    Pack(Pack),
     Decree(Box<Decree>),
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
     Census(u32),
@@ -103,6 +105,7 @@ wire_enum!(Note {
     31 => LogHistory { log, history },
     32 => Served(index),
     33 => MayHaveRun { flow, pieces },
+    34 => Pack(pack),
     40 => Awaited(awaited),
     50 => Issuer(issuer),
     51 => Grace(reads),
@@ -116,6 +119,7 @@ impl Note {
             _ => matches!(
                 self,
                 Self::Served(_)
+                    | Self::Pack(_)
                     | Self::MayHaveRun { .. }
                     | Self::Calendar(_)
                     | Self::Ledger { .. }
@@ -134,6 +138,7 @@ impl Note {
             Self::Mark { lost_at, .. } => lost_at.map(|stamp| stamp.at),
             Self::Keys(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
+            Self::Pack(pack) => Some(pack.packed.at),
             Self::Ledger { touched, .. } => Some(touched.at),
             Self::Grace(reads) => reads.last().copied(),
             Self::FlightPlan(plan) => Some(plan.published.at),

@@ -9,7 +9,7 @@ use embermesh_store::{Failed, Full, RecordId, Store};
 
 use crate::clock::{Calendar, Clock};
 use crate::config::Config;
-use crate::core::Core;
+use crate::core::{Core, flows_to};
 use crate::flow::{Flow, Held};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
@@ -128,6 +128,9 @@ impl Core {
         notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
         core.recover_inbox();
         core.outbox.reports.finish_recovery(&mut core.vault);
+        if core.outbox.reports.unread() > 0 {
+            core.outbox.safekeeping.handle_unread(core.clock.now());
+        }
         let has_lost = !core.inbox.enrolment_twins.is_written() || !notes_are_whole;
         if !is_owned || has_lost {
             core.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
@@ -240,6 +243,7 @@ impl Core {
                 self.inbox.log.watchers.recover(history, twins, &mut self.vault)
             }
             Note::LogHistory { history, .. } => self.outbox.reports.watchers.recover(history, twins, &mut self.vault),
+            Note::Pack(pack) => self.inbox.ledgers.shelve(pack, twins),
             Note::Served(index) => self.inbox.served.recover(index, twins, &mut self.vault),
             Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, twins),
             Note::FlightPlan(plan) => self.follow_plan(&plan, twins),
@@ -260,13 +264,16 @@ impl Core {
 
     fn recover_inbox(&mut self) {
         self.inbox.log.finish_recovery(&mut self.vault);
+        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.ledger_mut(id);
+        }
         self.recover_readers();
         let entries =
             self.inbox.log.unacknowledged().map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
             self.ledger_mut(id).queued.insert(pieces);
         }
-        for (id, ledger) in &mut self.inbox.ledgers {
+        for (id, ledger) in self.inbox.ledgers.iter_mut() {
             ledger.untold = ledger.queued.intersection(&ledger.tally.expired.union(&ledger.tally.in_doubt));
             ledger.queued.subtract(&ledger.tally.arrived());
             if let Some(flow) = self.flows.get_mut(id) {

@@ -6,7 +6,7 @@
 
 mod own;
 
-use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 use embermesh_store::Full;
 
 use crate::api::Refusal;
@@ -34,6 +34,8 @@ const WATCHERS_SHARE: u64 = 5;
 const WATCHERS_UNDER: u64 = 75;
 /// Each piece that is kept takes memory too.
 const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
+/// Some tens of thousands of reports.
+const MOST_LODGED_BYTES: u64 = 1 << 20;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
 /// In a small store that is a piece or two to the round trip, so this many of a flow's pieces may be in memory besides.
@@ -194,6 +196,13 @@ impl Core {
             self.flows.entry(id).or_default().discard(&pieces, &mut self.vault);
             self.dirty.insert(id);
         }
+    }
+
+    /// Whether more unread reports may wait here on their way to `node`, which may be this one.
+    pub fn has_room_to_lodge(&self, node: NodeId) -> bool {
+        let controls = self.flows.range(flows_to(node)).filter(|(id, _)| id.class == Class::Control);
+        let bytes: u64 = controls.map(|(_, flow)| flow.bytes).sum();
+        bytes < self.share(PASSING_SHARE).min(MOST_LODGED_BYTES) && self.fits(MIRRORS, 0).is_ok()
     }
 
     /// How much may be kept for watchers now.

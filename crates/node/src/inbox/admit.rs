@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 
 use super::{Run, largest_of};
 use crate::clock::Age;
@@ -126,12 +126,16 @@ impl Core {
     fn obey_waiting_controls(&mut self, id: FlowId) -> Option<Instant> {
         let mut done = true;
         for first in self.waiting(id, usize::MAX) {
+            let message = MessageId { flow: id, seq: first.seq };
+            if self.outbox.safekeeping.is_unanswered(message) {
+                continue;
+            }
             let Some((body, _)) = self.read_pieces(id, first.onward()) else { continue };
             // The room is checked on both sides, since obeying can use some.
-            if self.can_amend(id, 32) && self.obey_control(id.source, &body, first.stamp) && self.can_amend(id, 1) {
+            if self.can_amend(id, 32) && self.obey_control(message, &body, first.stamp) && self.can_amend(id, 1) {
                 self.amend(id, |tally| tally.delivered.insert(first.onward()));
             } else {
-                done = false;
+                done &= self.outbox.safekeeping.is_unanswered(message);
             }
         }
         self.unless_done(done)

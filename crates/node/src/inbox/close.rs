@@ -95,6 +95,9 @@ impl Core {
         }
         let finished = self.expire_entries(id, &messages);
         self.flows.entry(id).or_default().has_lapsed_entries = !finished;
+        if !finished {
+            self.serve_inbox();
+        }
         // The first read arms the next sweep, and only the application can end an entry that it was served.
         finished || !self.inbox.log.is_open() || messages.without(&self.served_in(id)).is_empty()
     }

@@ -129,7 +129,7 @@ impl Core {
         let has_served = self.inbox.log.is_open();
         self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
         // Those entries were made before the loss was known, and so prove nothing.
-        self.inbox.ledgers.values_mut().for_each(|ledger| ledger.withdrawn = Ranges::default());
+        self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| ledger.withdrawn = Ranges::default());
         self.inbox.issuers.forget(&mut self.vault);
         self.inbox.grace.begin_afresh(&mut self.vault);
         self.inbox.recall = Recall::default();

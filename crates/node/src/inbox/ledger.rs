@@ -12,7 +12,7 @@ use crate::core::{Core, Effect};
 use crate::flow::Flow;
 use crate::notes::Note;
 use crate::tally::Tally;
-use crate::vault::Twins;
+use crate::vault::{Twins, Vault};
 use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many. Other holders wait
@@ -93,6 +93,17 @@ impl Ledger {
         Some(())
     }
 
+    /// Whether its tally is synced, and is all that there is to remember.
+    pub(super) fn is_finished(&self) -> bool {
+        let pending = [&self.queued, &self.once_in_doubt, &self.lacked, &self.untold, &self.may_have_run.0];
+        pending.iter().all(|set| set.is_empty()) && self.published.arrived() == self.tally.arrived()
+    }
+
+    pub(super) fn erase(self, vault: &mut Vault) {
+        vault.erase(self.twins);
+        vault.erase(self.may_have_run.1);
+    }
+
     /// The pieces that are not to be given an entry: they have had one, or are over, or are in doubt.
     pub(super) fn placed(&self) -> Ranges {
         self.tally.arrived().without(&self.lacked).union(&self.queued)
@@ -102,18 +113,18 @@ impl Ledger {
 impl Core {
     pub fn ledger_mut(&mut self, id: FlowId) -> &mut Ledger {
         let touched = self.clock.stamp(Age::default());
-        self.inbox.ledgers.entry(id).or_insert_with(|| Ledger::new(Tally::default(), touched, Twins::default()))
+        self.inbox.ledgers.get_or_begin(id, touched)
     }
 
     /// Damage can bring an older version of a ledger back.
-    pub fn recover_ledger(&mut self, id: FlowId, mut ledger: Ledger) {
-        if let Some(mut other) = self.inbox.ledgers.remove(&id) {
-            if (other.touched.at, other.tally.closed().count()) > (ledger.touched.at, ledger.tally.closed().count()) {
-                std::mem::swap(&mut ledger, &mut other);
-            }
-            self.vault.erase(other.twins);
+    pub fn recover_ledger(&mut self, id: FlowId, ledger: Ledger) {
+        let progress = |ledger: &Ledger| (ledger.touched.at, ledger.tally.closed().count());
+        let Some(mut other) = self.inbox.ledgers.replace(id, ledger) else { return };
+        let ledger = self.ledger_mut(id);
+        if progress(&other) > progress(ledger) {
+            std::mem::swap(ledger, &mut other);
         }
-        self.inbox.ledgers.insert(id, ledger);
+        other.erase(&mut self.vault);
     }
 
     /// The caller has checked the room.
@@ -217,12 +228,9 @@ impl Core {
 
     pub fn retire_ledgers(&mut self) {
         let is_old = |stamp| self.clock.least_age(stamp) > RETIRE_AFTER;
-        for (_, ledger) in
-            self.inbox.ledgers.extract_if(.., |id, ledger| is_old(ledger.touched) && !self.flows.contains_key(id))
-        {
-            self.vault.erase(ledger.twins);
-            self.vault.erase(ledger.may_have_run.1);
-        }
-        self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.contains_key(id));
+        self.inbox.ledgers.retire(is_old, |id| self.flows.contains_key(&id), &mut self.vault);
+        let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held.is_empty());
+        self.inbox.ledgers.tidy(self.clock.stamp(Age::default()), is_idle, &mut self.vault);
+        self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.get(id).is_some());
     }
 }

@@ -11,6 +11,7 @@ mod doubt;
 mod grace;
 mod issuers;
 mod ledger;
+mod ledgers;
 mod order;
 mod quota;
 mod record;
@@ -35,6 +36,8 @@ use grace::Grace;
 pub use issuers::Issuer;
 use issuers::Issuers;
 pub use ledger::Ledger;
+use ledgers::Ledgers;
+pub use ledgers::Pack;
 pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
 use record::Recall;
@@ -84,7 +87,7 @@ impl Batch for Run {
 
 pub struct Inbox {
     pub log: Log<Run>,
-    pub ledgers: BTreeMap<FlowId, Ledger>,
+    pub ledgers: Ledgers,
     pub issuers: Issuers,
     pub grace: Grace,
     recall: Recall,

@@ -4,12 +4,12 @@
 use embermesh_bundle::{Class, FlowId, Seq};
 
 use crate::api::{MAX_INLINE_BYTES, MAX_MESSAGE_BYTES};
-use crate::core::{Core, every_epoch_of};
+use crate::core::Core;
 use crate::status::PIECE_BYTES;
 
-/// Each start of a source that sends something takes one ledger.
-const LEAST_EPOCHS: u64 = 256;
-const STORE_BYTES_PER_EPOCH: u64 = 64 << 10;
+/// The part of the store that the ledgers of one source's starts may take, for each class.
+const STORE_PER_SOURCE: u64 = 12;
+const LEAST_BYTES_PER_SOURCE: u64 = 24 << 10;
 const MOST_RANGES: u64 = 16_384;
 const STORE_BYTES_PER_RANGE: u64 = 256;
 /// A control message is read into memory whole.
@@ -26,8 +26,8 @@ pub fn largest_of(class: Class) -> u64 {
 
 impl Core {
     pub(super) fn may_keep_ledger(&self, id: FlowId) -> bool {
-        let most = (self.vault.store().capacity_bytes() / STORE_BYTES_PER_EPOCH).max(LEAST_EPOCHS);
-        self.inbox.ledgers.contains_key(&id) || (self.inbox.ledgers.range(every_epoch_of(id)).count() as u64) < most
+        let most_bytes = (self.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_BYTES_PER_SOURCE);
+        self.inbox.ledgers.bytes_of_every_epoch(id) < most_bytes || self.inbox.ledgers.get(&id).is_some()
     }
 
     /// A ledger that is full of holes takes only what follows on from something, which is how they get filled.

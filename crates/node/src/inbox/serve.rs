@@ -204,7 +204,7 @@ impl Core {
             let Some(ledger) = self.inbox.ledgers.get(id) else { continue };
             let newer = flow.whole_messages(&ledger.queued).filter(|held| !self.may_predate_loss(held.stamp, 0));
             let newer: Ranges = newer.map(Held::onward).collect();
-            self.inbox.ledgers.entry(*id).and_modify(|ledger| ledger.queued.subtract(&newer));
+            self.inbox.ledgers.get_mut(id).into_iter().for_each(|ledger| ledger.queued.subtract(&newer));
         }
     }
 

@@ -90,9 +90,20 @@ impl Watchers {
 
     /// With no room, the last start that was noted seems to have gone on until the next that is.
     pub fn handle_append(&mut self, end: u64, vault: &mut Vault) {
-        if self.history.is_kept() && !self.history.has(self.epoch) && vault.can_note(2 * HISTORY_BYTES) {
-            self.save(end, vault);
+        if self.history.is_kept() {
+            self.note_start(end, vault);
         }
+    }
+
+    pub fn note_start(&mut self, end: u64, vault: &mut Vault) -> Option<()> {
+        if !self.history.has(self.epoch) {
+            vault.can_note(2 * HISTORY_BYTES).then(|| self.save(end, vault))?;
+        }
+        Some(())
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
     }
 
     pub fn hang_up(&mut self, request: RequestId) -> bool {

@@ -8,6 +8,7 @@ mod outcomes;
 mod overdue;
 mod predecessors;
 mod reports;
+mod safekeeping;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,8 @@ use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
 use lineage::Lineage;
 pub use lineage::STARTS_NAMED;
+pub use safekeeping::Lodged;
+use safekeeping::Safekeeping;
 use upload::{Gathering, Upload};
 
 /// A flow that this start of the node is numbering.
@@ -51,6 +54,7 @@ pub struct Outbox {
     /// How recent messages ended, for [`crate::api::Request::Trace`].
     pub remembered: BTreeMap<FlowId, Tally>,
     pub reports: Log<Vec<Report>>,
+    pub safekeeping: Safekeeping,
     /// The starts whose messages a lost disk may already have reported, or issued tasks past.
     pub outdated: (Vec<Epoch>, Twins),
     /// The pieces still held whose messages have been reported `in_doubt`.
@@ -78,6 +82,7 @@ impl Outbox {
             close_at: None,
             remembered: BTreeMap::new(),
             reports: Log::new(epoch),
+            safekeeping: Safekeeping::default(),
             outdated: Default::default(),
             doubted: BTreeMap::new(),
             refused_until: BTreeMap::new(),

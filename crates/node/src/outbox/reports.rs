@@ -45,6 +45,7 @@ impl Core {
         let fits = self.vault.can_note(reports.to_bytes().len() + MARKS_BYTES);
         if fits {
             self.outbox.reports.append(reports, &mut self.vault);
+            self.outbox.safekeeping.handle_unread(self.clock.now());
         }
         fits
     }
@@ -62,6 +63,7 @@ impl Core {
         let read = &Read { wait, ..*read };
         let index = log.present(read, &mut self.vault);
         log.acknowledge(index, &mut self.vault);
+        self.dirty.extend(self.outbox.safekeeping.handle_read(index).map(|message| message.flow));
         if let Some(displaced) = log.wait(request, read, self.clock.now()) {
             let page = log.empty_page();
             self.reply_when_synced(displaced.request, Reply::Reports(page));

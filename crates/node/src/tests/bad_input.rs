@@ -190,7 +190,11 @@ fn outcomes_too_long_to_pass_on_are_refused() {
     let tally = Tally { delivered: (0..20_000).step_by(2).collect(), ..Tally::default() };
     let notice = mesh.rogue().voice.keyring.sign_notice(task.flow, tally);
     let (outcomes, post) = (Control::Outcomes(SharedNotice(notice.into())), mesh.core(1));
-    post.obey_control(NodeId(ROGUE), &outcomes.to_bytes(), post.clock.stamp(Age::default()));
+    let message = MessageId {
+        flow: FlowId { source: NodeId(ROGUE), destination: NodeId(1), class: Class::Control, epoch: Epoch::new(1) },
+        seq: 0,
+    };
+    post.obey_control(message, &outcomes.to_bytes(), post.clock.stamp(Age::default()));
     mesh.run_for(30);
     assert_eq!((mesh.status(1).counters.rejected, mesh.neighbours(1)), (1, vec![2]));
 }

@@ -1,0 +1,66 @@
+//! Reports that the application has not read outlive the node's disk.
+
+use embermesh_node::api::{Outcome, TaskResult};
+
+use super::*;
+
+/// Post 1 and devices 2 and 3. The post's application has read its reports, and has stopped.
+fn unattended() -> Harness {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    mesh.act(1, [Action::StopApplication]);
+    mesh
+}
+
+#[test]
+fn every_kind_of_unread_report_comes_back_to_an_empty_or_old_disk() {
+    for loss in [Action::Erase, Action::Restore(0)] {
+        let mut mesh = unattended();
+        mesh.act(1, [Action::Snapshot(0)]);
+        // The second lives long enough to be copied, so only its device could call it expired.
+        let (done, unreachable) = (mesh.task(1, 2, HOUR_S), mesh.task(1, 3, 30.0));
+        mesh.run_for(40.0);
+        mesh.act(2, [Action::StopApplication]);
+        let expired = mesh.task(1, 2, 3.0);
+        let result = TaskResult { succeeded: false, text: "lens fogged".into() };
+        mesh.call(2, Request::Finish { task: done, result: result.clone() });
+        mesh.run_for(10.0);
+        mesh.act(1, [Action::Kill, loss, Action::Start, Action::StartApplication]);
+        mesh.run_for(60.0);
+        assert_eq!(mesh.outcomes(done), [Outcome::Delivered, Outcome::Finished(result)]);
+        assert_eq!(mesh.outcomes(expired).last(), Some(&Outcome::Expired));
+        assert_eq!(mesh.outcomes(unreachable), [Outcome::Overdue]);
+    }
+}
+
+#[test]
+fn a_neighbour_keeps_reports_only_until_they_are_read_and_none_repeats() {
+    let mut mesh = unattended();
+    let tasks: Vec<_> = (0..300).map(|_| mesh.task(1, 2, HOUR_S)).collect();
+    for _ in 0..20 {
+        mesh.run_for(30.0);
+        mesh.act(1, POWER_CUT);
+    }
+    mesh.run_for(30.0);
+    assert_ne!(mesh.holdings(2), []);
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!((mesh.holdings(1), mesh.holdings(2)), (vec![], vec![]));
+    mesh.act(1, WIPE);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.reports(1).iter().map(|report| report.id).collect::<Vec<_>>(), tasks);
+}
+
+#[test]
+fn reports_outlive_two_disks_in_a_row() {
+    let mut mesh = unattended();
+    let task = mesh.task(1, 2, HOUR_S);
+    for _ in 0..2 {
+        mesh.run_for(60.0);
+        mesh.act(1, WIPE);
+    }
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
+}

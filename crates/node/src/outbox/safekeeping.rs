@@ -1,0 +1,177 @@
+//! A second disk for reports that the application has not read.
+//!
+//! The node lodges them with a neighbour, who sends them straight back as a message of its own. The node leaves that
+//! message unanswered until the application has read the reports. So the neighbour keeps it, as any source does, and
+//! sends it again to a node that has lost its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embermesh_bundle::{Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
+use embermesh_trust::Signature;
+
+use super::reports::{PER_BATCH, one_by_one};
+use crate::api::{Outcome, Report};
+use crate::control::Control;
+use crate::core::Core;
+
+/// An application that is reading has had a report by now. The wait grows while more and more go unread.
+const LODGED_AFTER: Duration = Duration::from_secs(1);
+const LODGED_AT_THE_LATEST: Duration = Duration::from_secs(20);
+/// What has not come back by now is lodged with another neighbour, at doubling intervals.
+const RETURNED_WITHIN: Duration = Duration::from_secs(30);
+const MOST_DOUBLINGS: u32 = 7;
+const MOST_LODGED_AT_ONCE: usize = 4 * PER_BATCH;
+
+/// Reports with their indexes in the log. They are signed, so that no neighbour can invent one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lodged {
+    epoch: Epoch,
+    reports: Vec<(u64, Report)>,
+    signature: Signature,
+}
+wire_struct!(Lodged { epoch, reports, signature });
+
+fn digest(epoch: Epoch, reports: &[(u64, Report)]) -> [u8; 32] {
+    blake3::derive_key("embermesh 2 lodged reports", &(epoch, reports.to_vec()).to_bytes())
+}
+
+/// A warning is true only until the final report. Any other is true for ever, and does no harm if it repeats.
+fn is_warning(report: &Report) -> bool {
+    matches!(report.outcome, Outcome::Overdue | Outcome::InDoubt)
+}
+
+#[derive(Debug, Default)]
+pub struct Safekeeping {
+    lodge_at: Option<Instant>,
+    /// The indexes that have been lodged and have not come back, and when to give up on them.
+    away: (Ranges, Instant),
+    failures: u32,
+    /// The indexes that have come back, and so are on a second disk.
+    safe: Ranges,
+    /// The messages that brought them, each with how far the application must read before it is answered.
+    unanswered: BTreeMap<MessageId, u64>,
+    /// The messages whose final reports have been put back in this start.
+    restored: BTreeSet<MessageId>,
+}
+
+impl Safekeeping {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.lodge_at
+    }
+
+    pub fn handle_unread(&mut self, now: Instant) {
+        let wait = (LODGED_AFTER + LODGED_AFTER * self.unanswered.len() as u32 / 4).min(LODGED_AT_THE_LATEST);
+        (now + wait).bring_forward(&mut self.lodge_at);
+    }
+
+    pub fn is_unanswered(&self, message: MessageId) -> bool {
+        self.unanswered.contains_key(&message)
+    }
+
+    /// Returns the messages that can be answered now.
+    pub fn handle_read(&mut self, acknowledged: u64) -> impl Iterator<Item = MessageId> {
+        self.safe.remove(0..acknowledged);
+        self.away.0.remove(0..acknowledged);
+        self.unanswered.extract_if(.., move |_, end| *end <= acknowledged).map(|(message, _)| message)
+    }
+}
+
+impl Core {
+    pub fn lodge_reports(&mut self) {
+        let (now, log, keeping) = (self.clock.now(), &self.outbox.reports, &mut self.outbox.safekeeping);
+        keeping.lodge_at = None;
+        if now >= keeping.away.1 && !keeping.away.0.is_empty() {
+            (keeping.away.0, keeping.failures) = (Ranges::default(), keeping.failures + 1);
+        }
+        let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.safe).without(&keeping.away.0);
+        let reports = exposed.iter().flat_map(|indexes| {
+            one_by_one(log.items_from(indexes.start)).take_while(move |&(_, after)| after <= indexes.end)
+        });
+        let reports = reports.take(MOST_LODGED_AT_ONCE).map(|(report, after)| (after - 1, report.clone()));
+        let (warnings, others): (Vec<_>, Vec<_>) = reports.partition(|(_, report)| is_warning(report));
+        let is_all = warnings.len() + others.len() < MOST_LODGED_AT_ONCE;
+        let is_lodged =
+            [warnings, others].into_iter().all(|reports| reports.is_empty() || self.lodge(reports).is_some());
+        let keeping = &mut self.outbox.safekeeping;
+        keeping.lodge_at = match (is_lodged, is_all) {
+            (false, _) => Some(now + LODGED_AT_THE_LATEST),
+            (true, false) => Some(now + LODGED_AFTER),
+            (true, true) => (!keeping.away.0.is_empty()).then_some(keeping.away.1),
+        };
+    }
+
+    fn lodge(&mut self, reports: Vec<(u64, Report)>) -> Option<()> {
+        // One that has long been in earshot is the likeliest to be there after a loss.
+        let mut neighbours: Vec<_> =
+            self.neighbours.values().map(|one| (one.role.is_carrier(), one.met_at, one.node)).collect();
+        neighbours.sort_unstable();
+        let failures = self.outbox.safekeeping.failures;
+        let &(.., neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
+        if !(self.has_room_to_lodge(self.me) && self.has_room_to_lodge(neighbour)) {
+            return None;
+        }
+        self.outbox.reports.note_start(&mut self.vault)?;
+        let indexes: Ranges = reports.iter().map(|&(index, _)| index).collect();
+        let signature = self.keyring.sign_for_itself(&digest(self.epoch, &reports));
+        self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.epoch, reports, signature })).ok()?;
+        let (now, (away, until)) = (self.clock.now(), &mut self.outbox.safekeeping.away);
+        if away.is_empty() {
+            *until = now + RETURNED_WITHIN * (1 << failures.min(MOST_DOUBLINGS));
+        }
+        away.add(&indexes);
+        Some(())
+    }
+
+    /// With no room it is dropped, and its owner tries another neighbour.
+    pub fn hear_lodged(&mut self, owner: NodeId, lodged: Lodged) {
+        if self.has_room_to_lodge(owner) {
+            _ = self.send_control(owner, &Control::Returned(lodged));
+        }
+    }
+
+    /// Returns whether the neighbour need keep them no longer.
+    pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, reports, signature }: Lodged) -> bool {
+        let is_genuine = self.keyring.has_signed(&digest(epoch, &reports), &signature);
+        let Some((last, report)) = reports.last().filter(|_| is_genuine) else { return true };
+        let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
+        let is_still_here = one_by_one(log.items_from(*last)).next() == Some((report, last + 1));
+        if !(log.had_reached(epoch, last + 1) || is_still_here) {
+            return self.restore_reports(message, epoch, reports);
+        }
+        let unread: Ranges =
+            reports.iter().map(|&(index, _)| index).filter(|&index| index >= log.acknowledged()).collect();
+        if unread.without(&keeping.safe).is_empty() {
+            return true;
+        }
+        keeping.safe.add(&unread);
+        keeping.away.0.subtract(&unread);
+        keeping.unanswered.insert(message, last + 1);
+        false
+    }
+
+    /// Puts back what a lost disk had lodged in the start `epoch`.
+    fn restore_reports(&mut self, message: MessageId, epoch: Epoch, mut reports: Vec<(u64, Report)>) -> bool {
+        let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
+        if !log.is_open() && reports.iter().any(|(_, report)| is_warning(report)) {
+            keeping.unanswered.insert(message, 0);
+            return false;
+        }
+        // A warning goes back only if the application is known to have had no final report since: from the lost disk,
+        // by its position or its having none, and from this disk, by what this start remembers.
+        let read_to = log.lost_position().filter(|place| place.epoch == epoch).map(|place| place.index);
+        let has_ended = |id: MessageId| {
+            keeping.restored.contains(&id)
+                || self.outbox.remembered.get(&id.flow).is_some_and(|one| one.is_closed(id.seq))
+        };
+        let may_warn = |id| read_to.is_some() == log.lost_position().is_some() && log.began_empty() && !has_ended(id);
+        reports
+            .retain(|(index, report)| *index >= read_to.unwrap_or(0) && (!is_warning(report) || may_warn(report.id)));
+        let reports: Vec<Report> = reports.into_iter().map(|(_, report)| report).collect();
+        if log.began_empty() {
+            keeping.restored.extend(reports.iter().filter(|report| !is_warning(report)).map(|report| report.id));
+        }
+        self.vault.can_note(2 * reports.to_bytes().len())
+            && reports.chunks(PER_BATCH).all(|batch| self.report(batch.to_vec()))
+    }
+}
