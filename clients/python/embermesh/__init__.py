@@ -2,7 +2,7 @@
 
 from .bookmark import Bookmark, FileBookmark
 from .errors import Error, Refused, Unreachable
-from .model import Class, Message, Order, Outgoing, Page, Report, Result, Skipped
+from .model import Class, Message, Order, Outgoing, Page, Report, Result, Skipped, View
 from .node import Node
 
 __all__ = [
@@ -20,4 +20,5 @@ __all__ = [
     "Result",
     "Skipped",
     "Unreachable",
+    "View",
 ]

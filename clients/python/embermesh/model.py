@@ -1,6 +1,7 @@
 """What is sent and received."""
 
 from base64 import b64decode, b64encode
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Generic, Literal, Self, TypeVar
 from uuid import uuid4
@@ -47,11 +48,13 @@ class Message:
     hops: int
     age_s: float
     next: str
+    in_doubt: bool = False
+    """Only for a watcher: a lost disk may have delivered it, so it may be a repeat."""
 
 
 @dataclass(frozen=True)
 class Skipped:
-    """A message that expired, and will never be handed over."""
+    """A message that is not to be started, and will not be handed over from now on."""
 
     id: str
     source: int
@@ -64,7 +67,9 @@ def entry_from(json: Json) -> Message | Skipped:
     if json["kind"] == "skipped":
         return Skipped(*heading, json["next"])
     body = b64decode(json["base64"]) if "base64" in json else None
-    return Message(*heading, json["bytes"], body, json["hops"], json["age_s"], json["next"])
+    return Message(
+        *heading, json["bytes"], body, json["hops"], json["age_s"], json["next"], json.get("in_doubt", False)
+    )
 
 
 @dataclass(frozen=True)
@@ -90,6 +95,20 @@ class Report:
 class Page(Generic[T]):
     items: list[T]
     next: str
+
+
+@dataclass(frozen=True)
+class View(Generic[T]):
+    items: list[T]
+    next: str
+    missed: int
+    """How many items the node gave up before this watcher came for them."""
+    lost_track: bool
+    """The node's disk is not the one that was last watched, so nobody can count what was missed."""
+
+    @classmethod
+    def from_json(cls, json: Json, item_from: Callable[[Json], T]) -> Self:
+        return cls([item_from(item) for item in json["items"]], json["next"], json["missed"], json["lost_track"])
 
 
 @dataclass(frozen=True)

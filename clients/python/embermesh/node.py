@@ -3,7 +3,7 @@
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import BinaryIO, TypeVar
+from typing import BinaryIO, Literal, TypeVar
 from urllib.parse import quote
 
 from .bookmark import Bookmark
@@ -19,6 +19,7 @@ from .model import (
     Report,
     Result,
     Skipped,
+    View,
     encode,
     entry_from,
     new_key,
@@ -39,6 +40,8 @@ class Node:
 
     A call is repeated while the node is away or refuses for now. After `patience_s` of that, it raises `Unreachable`
     or `Refused`. Threads may share one `Node`.
+
+    `reader` names this application to the inbox and the reports. The first to read one owns it, and others are refused.
     """
 
     def __init__(
@@ -48,7 +51,9 @@ class Node:
         token: str | None = None,
         authorities: str | os.PathLike[str] | None = None,
         patience_s: float = 60.0,
+        reader: str | None = None,
     ) -> None:
+        self._reader = reader
         address = address or os.environ.get("EMBERMESH_SOCKET") or USUAL_SOCKET
         pem_file = None if authorities is None else os.fspath(authorities)
         self._transport = Transport(os.fspath(address), token and token.strip(), patience_s, pem_file)
@@ -88,11 +93,11 @@ class Node:
 
     def read_inbox(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Message | Skipped]:
         """Acknowledges everything before `position`, and returns what follows. With `most=0` it only acknowledges."""
-        page = self._read("/v1/inbox", position, most, wait_s)
+        page = self._read("/v1/inbox", position, most, wait_s, self._reader)
         return Page([entry_from(entry) for entry in page["entries"]], page["next"])
 
     def read_reports(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Report]:
-        page = self._read("/v1/reports", position, most, wait_s)
+        page = self._read("/v1/reports", position, most, wait_s, self._reader)
         return Page([Report.from_json(report) for report in page["reports"]], page["next"])
 
     def follow_inbox(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Message | Skipped]:
@@ -105,6 +110,21 @@ class Node:
     def follow_reports(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Report]:
         """Like `follow_inbox`. It needs a bookmark of its own."""
         return _follow(bookmark, lambda position: self.read_reports(position, most=most, wait_s=LONG_POLL_S))
+
+    def watch_inbox(self, after: str | None, *, most: int = 1000, wait_s: float = 0) -> View[Message | Skipped]:
+        """Looks at the inbox, whoever owns it, and acknowledges nothing. `after` is the last view's `next`."""
+        return View.from_json(self._read("/v1/inbox/watch", after, most, wait_s, None), entry_from)
+
+    def watch_reports(self, after: str | None, *, most: int = 1000, wait_s: float = 0) -> View[Report]:
+        return View.from_json(self._read("/v1/reports/watch", after, most, wait_s, None), Report.from_json)
+
+    def take_over(self, log: Literal["inbox", "reports"], position: str | None) -> None:
+        """Makes this application the owner, whoever is now. It acknowledges everything before `position`."""
+        self.call("GET", f"/v1/{log}", None, reader=self._reader, claim="take_over", max=0, **{"from": position})
+
+    def resign(self) -> None:
+        """Lets the next reader own the inbox and the reports."""
+        self.call("DELETE", "/v1/owner", reader=self._reader)
 
     def download(self, message: Message, into: BinaryIO) -> None:
         """Writes the body of an entry that is not yet acknowledged."""
@@ -155,8 +175,8 @@ class Node:
         content = b"" if body is None else json.dumps(body).encode()
         return dict(json.loads(self._transport.call(method, path, query, content)))
 
-    def _read(self, path: str, position: str | None, most: int, wait_s: float) -> Json:
-        query = {"from": position, "max": most, "wait_s": wait_s}
+    def _read(self, path: str, position: str | None, most: int, wait_s: float, reader: str | None) -> Json:
+        query = {"from": position, "max": most, "wait_s": wait_s, "reader": reader}
         return dict(json.loads(self._transport.call("GET", path, query, b"", wait_s)))
 
 
