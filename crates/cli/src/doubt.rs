@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{MessageId, Ranges};
 use embermesh_client::Client;
+use embermesh_client::json::Base64;
 use embermesh_client::json::limits::MAX_PAGE_ENTRIES;
-use embermesh_client::json::{Entry, EntryKind};
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::target::Target;
@@ -51,7 +52,8 @@ struct Verdicts {
     /// These join the inbox
     #[arg(long, value_name = "ID", num_args = 1..)]
     lacks: Vec<MessageId>,
-    /// Settle all of them, from a file with the id of every message that the application has, one a line
+    /// Settle all of them, from a file with a line for every message that the application has: its id, or what `recv` or
+    /// the MQTT bridge wrote
     #[arg(long, value_name = "PATH", conflicts_with_all = ["had", "lacks"])]
     record: Option<PathBuf>,
 }
@@ -108,26 +110,55 @@ async fn settle_all(client: &Client, record: &HashMap<MessageId, Served>) -> Res
 fn read_record(path: &Path) -> Result<HashMap<MessageId, Served>> {
     let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
-    let mut record = HashMap::new();
+    let (mut record, mut parts) = (HashMap::new(), HashMap::<MessageId, Ranges>::new());
     for (line, number) in lines.filter(|(line, _)| !line.is_empty()) {
-        let (id, served) = read_line(line).with_context(|| format!("{}:{number}", path.display()))?;
-        if served == Served::Whole || !record.contains_key(&id) {
-            record.insert(id, served);
-        }
+        let Some(line) = read_line(line).with_context(|| format!("{}:{number}", path.display()))? else { continue };
+        let is_whole = match (line.bytes, line.offset) {
+            (None, _) => {
+                record.entry(line.id).or_insert(Served::Skipped);
+                false
+            }
+            (Some(_), None) => true,
+            (Some(bytes), Some(offset)) => {
+                let had = parts.entry(line.id).or_default();
+                had.insert(offset..offset.saturating_add(line.base64.map_or(0, |part| part.0.len() as u64)));
+                had.covers(0..bytes)
+            }
+        };
+        record.extend(is_whole.then_some((line.id, Served::Whole)));
     }
     Ok(record)
 }
 
-/// An id, or a line that `embermesh recv` printed, as text or as JSON.
-fn read_line(line: &str) -> Result<(MessageId, Served)> {
-    let (id, was_skipped) = if line.starts_with('{') {
-        let Entry { item: embermesh_client::json::Item { id, kind, .. }, .. } = serde_json::from_str(line)?;
-        (id, matches!(kind, EntryKind::Skipped))
-    } else {
-        let mut words = line.split_whitespace();
-        (words.next().unwrap_or_default().parse()?, words.next() == Some("skipped"))
-    };
-    Ok((id, if was_skipped { Served::Skipped } else { Served::Whole }))
+/// What `embermesh recv --json` and the MQTT bridge have in common. A skipped message has no `bytes`.
+#[derive(Deserialize)]
+struct Line {
+    id: MessageId,
+    bytes: Option<u64>,
+    /// The bridge publishes a large message in parts.
+    offset: Option<u64>,
+    base64: Option<Base64>,
+}
+
+/// An id, or a line that `embermesh recv` or `mosquitto_sub` printed. `None` for the bridge's other topics.
+fn read_line(line: &str) -> Result<Option<Line>> {
+    if line.starts_with('{') {
+        return Ok(Some(serde_json::from_str(line)?));
+    }
+    let (first, rest) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
+    match (first.parse(), line.find(" {")) {
+        (Ok(id), _) => {
+            let bytes = (rest.split_whitespace().next() != Some("skipped")).then_some(0);
+            Ok(Some(Line { id, bytes, offset: None, base64: None }))
+        }
+        // `mosquitto_sub -v` puts the topic first.
+        (Err(_), Some(at)) if line[..at].contains('/') => {
+            let json: serde_json::Value = serde_json::from_str(&line[at..])?;
+            Ok(json.get("id").is_some().then(|| serde_json::from_value(json)).transpose()?)
+        }
+        (Err(_), None) if first.contains('/') && !rest.is_empty() => Ok(None),
+        (Err(error), _) => Err(anyhow::Error::new(error)),
+    }
 }
 
 #[cfg(test)]
@@ -144,10 +175,38 @@ mod tests {
     }
 
     #[test]
+    fn what_the_mqtt_bridge_published_is_a_record_and_a_file_counts_only_with_all_its_parts() {
+        let id = |seq| format!("3-1-bulk-b9a175d84ce1-{seq}");
+        let part = |seq, offset| json!({ "id": id(seq), "bytes": 6, "offset": offset, "base64": "YWJj" });
+        let payloads = [
+            json!({ "id": id(0), "source": 3, "class": "bulk", "hops": 1, "bytes": 4, "text": "a {b" }),
+            json!({ "id": id(1), "skipped": true }),
+            json!({ "id": id(2) }),
+            part(3, 3),
+            part(3, 0),
+            part(4, 0),
+            part(4, 0),
+        ];
+        for topic in ["", "north slope/bulk/3 "] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let lines = payloads.iter().map(|payload| format!("{topic}{payload}\r\n")).collect::<String>();
+            fs::write(&file, format!("{lines}fleet/status online\nfleet/task/2 {{\"text\": \"climb\"}}\n")).unwrap();
+            let record = read_record(file.path()).unwrap();
+            let (whole, skipped) = (Some(&Served::Whole), Some(&Served::Skipped));
+            let served = [0, 1, 2, 3, 4].map(|seq| record.get(&id(seq).parse().unwrap()));
+            assert_eq!(served, [whole, skipped, skipped, whole, None]);
+
+            fs::write(&file, &lines[..lines.len() - 5]).unwrap();
+            assert!(read_record(file.path()).unwrap_err().to_string().ends_with(":7"));
+        }
+    }
+
+    #[test]
     fn the_saved_output_of_recv_in_json_is_a_record_too() {
         let entries = [("1-3-task-b9a175d84ce1-0", "skipped"), ("1-3-task-b9a175d84ce1-1", "message")];
         let line = |(id, kind)| {
-            json!({ "kind": kind, "id": id, "source": 1, "class": "task", "next": "cb76140e07fb.0.2" }).to_string()
+            let bytes = (kind == "message").then_some(0);
+            json!({ "kind": kind, "id": id, "source": 1, "class": "task", "bytes": bytes }).to_string()
         };
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, entries.map(line).join("\n")).unwrap();

@@ -1,6 +1,5 @@
 //! Reads the inbox or the reports: as their owner, who acknowledges only what has been handled, or as a watcher.
 
-use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -48,6 +47,14 @@ pub trait Feed {
 
     async fn read(&self, client: &Client, read: Read) -> Result<Page<Self::Item>, Error>;
     async fn watch(&self, client: &Client, watch: Watch) -> Result<View<Self::Seen>, Error>;
+    /// Comes before the owner's first read.
+    async fn begin(&self, _: &Bookmark, _: Claim) -> Result<()> {
+        Ok(())
+    }
+    /// Comes before the owner stores `position`.
+    async fn save(&self, _position: Position) -> Result<()> {
+        Ok(())
+    }
     /// The item is acknowledged if this succeeds.
     async fn take(&self, client: &Client, bookmark: &Bookmark, item: Self::Item, next: Position) -> Result<()>;
     async fn show(&self, client: &Client, seen: Self::Seen, next: Vantage) -> Result<()>;
@@ -84,16 +91,19 @@ impl Reader {
         let name = self.reader.clone().unwrap_or_else(|| bookmark.reader_name());
         let reader = |claim| client.reading_as(api::Reader { name: name.clone(), claim });
         let from = bookmark.load()?;
+        let claim = if self.position.is_some() { Claim::Own } else { Claim::StandIn };
+        feed.begin(bookmark, claim).await?;
         if self.take_over {
             let (usurper, read) = (reader(Claim::TakeOver), Read { from, max_entries: 0, wait: Duration::ZERO });
             self.patiently(async || feed.read(&usurper, read).await).await?;
         }
-        let client = reader(if self.position.is_some() { Claim::Own } else { Claim::StandIn });
+        let client = reader(claim);
         let read = async |from, max_entries, wait| {
             feed.read(&client, Read { from, max_entries, wait }).await.map(|page| (page.items, page.next))
         };
         let take = async |item, next| feed.take(&client, bookmark, item, next).await;
-        let outcome = self.pages(bookmark, from, left, read, take).await;
+        let save = async |position| feed.save(position).await.and_then(|()| bookmark.save(&position));
+        let outcome = self.pages(from, left, read, take, save).await;
         match outcome.as_ref().err().and_then(|failure| failure.downcast_ref()) {
             Some(Error::Refused(Refusal::NotOwner { owner })) => Ok(Some(reader_called(owner))),
             _ => outcome.map(|()| None),
@@ -111,17 +121,17 @@ impl Reader {
             Ok((view.items, view.next))
         };
         let show = async |seen, next| feed.show(client, seen, next).await;
-        self.pages(bookmark, bookmark.load()?, left, watch, show).await
+        self.pages(bookmark.load()?, left, watch, show, async |vantage| bookmark.save(&vantage)).await
     }
 
     /// A position is saved before it is presented, because presenting it is the acknowledgement.
-    async fn pages<T, P: Copy + PartialEq + Display>(
+    async fn pages<T, P: Copy + PartialEq>(
         &self,
-        bookmark: &Bookmark,
         mut from: Option<P>,
         left: &mut usize,
         read: impl AsyncFn(Option<P>, usize, Duration) -> Result<(Vec<(T, P)>, P), Error>,
         handle: impl AsyncFn(T, P) -> Result<()>,
+        save: impl AsyncFn(P) -> Result<()>,
     ) -> Result<()> {
         let mut wait = if self.follow { FOLLOW_WAIT } else { *self.wait };
         // A node that has just started may answer its first read at once, so the wait begins with the second.
@@ -138,7 +148,9 @@ impl Reader {
                 (from, *left) = (Some(next), *left - 1);
             }
             from = if outcome.is_ok() { Some(next) } else { from };
-            from.filter(|_| from != saved).map_or(Ok(()), |position| bookmark.save(&position))?;
+            if let Some(position) = from.filter(|_| from != saved) {
+                save(position).await?;
+            }
             if let Err(failure) = outcome {
                 // A body can fail to come because the node restarted, or found it damaged. The next page tells.
                 let is_passing =

@@ -7,10 +7,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use bstr::BStr;
-use embermesh_client::{Client, Error, json};
-use embermesh_node::api::{Entry, Page, Position, Read, Refusal, Sighting, Vantage, View, Watch};
+use embermesh_client::{Client, Error, Recorder, json};
+use embermesh_node::api::{Claim, Entry, Page, Position, Read, Refusal, Sighting, Vantage, View, Watch};
 use embermesh_trust::Draft;
 use serde::Serialize;
+use tokio::sync::Mutex;
 
 use crate::bookmark::{Bookmark, PRIVATE};
 use crate::reader::{Feed, Reader};
@@ -25,6 +26,9 @@ pub struct Args {
     reader: Reader,
     #[command(flatten)]
     target: Target,
+    /// Only the owner has one.
+    #[arg(skip)]
+    recorder: Box<Mutex<Option<Recorder>>>,
 }
 
 #[derive(Serialize)]
@@ -48,7 +52,19 @@ impl Feed for Args {
     type Seen = Sighting;
 
     async fn read(&self, client: &Client, read: Read) -> Result<Page<Entry>, Error> {
-        client.inbox(read).await
+        self.recorder.lock().await.as_mut().expect("the owner has begun").read(client, read).await
+    }
+
+    async fn begin(&self, bookmark: &Bookmark, claim: Claim) -> Result<()> {
+        let path = bookmark.beside("record").path().to_owned();
+        let recorder = Recorder::open(&path).with_context(|| path.display().to_string())?;
+        *self.recorder.lock().await = Some(if claim == Claim::StandIn { recorder.standing_in() } else { recorder });
+        Ok(())
+    }
+
+    async fn save(&self, position: Position) -> Result<()> {
+        let mut recorder = self.recorder.lock().await;
+        recorder.as_mut().expect("the owner has begun").save(position).context("the record beside the position")
     }
 
     async fn watch(&self, client: &Client, watch: Watch) -> Result<View<Sighting>, Error> {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_node::api::{
-    Entry, Page, Read, Reader, Refusal, Reply, Report, Request, Sighting, Submission, TaskResult, View, Visit, Watch,
+    Entry, Page, Read, Reader, Record, Refusal, Reply, Report, Request, Sighting, Submission, TaskResult, View, Visit,
+    Watch,
 };
 use embermesh_node::status::{Status, Trace};
 use embermesh_trust::Decree;
@@ -109,6 +110,11 @@ impl Client {
         self.post_for_done("/v1/doubts", &json::Settlement { had, lacks }).await
     }
 
+    /// Has the node settle its doubts from `record`, until it stops. A [`Recorder`](crate::Recorder) does this unasked.
+    pub async fn present_record(&self, record: &Record) -> Result<(), Error> {
+        self.post_for_done("/v1/record", &json::Record::from(record)).await
+    }
+
     /// Returns once the node has synced the decree. It then spreads through the mesh.
     pub async fn publish(&self, decree: &Decree) -> Result<(), Error> {
         self.post_for_done("/v1/decrees", &json::Publication { decree_base64: json::Base64(decree.to_bytes()) }).await
@@ -171,6 +177,7 @@ impl Client {
             Request::Finish { task, result } => self.finish(task, result).await.map(|()| Reply::Done),
             Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),
             Request::SettleDoubt { had, lacks } => self.settle_doubt(had, lacks).await.map(|()| Reply::Done),
+            Request::PresentRecord(record) => self.present_record(&record).await.map(|()| Reply::Done),
             Request::Publish(decree) => self.publish(&decree).await.map(|()| Reply::Done),
             Request::Plan { carrier, visits } => self.plan(carrier, visits).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),

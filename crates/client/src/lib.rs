@@ -5,9 +5,11 @@
 //! # use embermesh_node::api::Read;
 //! # async fn example() -> Result<(), embermesh_client::Error> {
 //! let client = embermesh_client::Client::unix("/run/embermesh/api.sock");
-//! let mut from = None;
+//! // With this, a node that has lost its disk can tell what the application has had.
+//! let mut recorder = embermesh_client::Recorder::open("inbox.record").map_err(embermesh_client::Error::Local)?;
+//! let mut from = recorder.position();
 //! loop {
-//!     let page = client.inbox(Read { from, max_entries: 1000, wait: Duration::from_secs(30) }).await?;
+//!     let page = recorder.read(&client, Read { from, max_entries: 1000, wait: Duration::from_secs(30) }).await?;
 //!     page.items.iter().for_each(|(entry, _)| println!("{entry:?}"));
 //!     from = Some(page.next); // Presenting this acknowledges the page.
 //! }
@@ -18,9 +20,11 @@ mod calls;
 mod error;
 mod files;
 pub mod json;
+mod recorder;
 pub mod tls;
 mod transport;
 
 pub use calls::Client;
 pub use error::Error;
+pub use recorder::Recorder;
 pub use transport::Address;

@@ -54,7 +54,11 @@ fn keys(batch: &[Submission]) -> Vec<&str> {
 
 fn page(entries: Vec<Entry>) -> Reply {
     let next = position(entries.len());
-    Reply::Inbox(Page { items: entries.into_iter().zip((1..).map(position)).collect(), next })
+    Reply::Inbox(Page {
+        items: entries.into_iter().zip((1..).map(position)).collect(),
+        next,
+        continuity: Default::default(),
+    })
 }
 
 fn message(seq: u64, len: usize, body: Option<Vec<u8>>) -> Entry {

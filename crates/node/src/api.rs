@@ -201,6 +201,19 @@ pub struct Page<T> {
     pub items: Vec<(T, Position)>,
     /// Where to read from next, even if the page is empty.
     pub next: Position,
+    pub continuity: Continuity,
+}
+
+/// What a page of the inbox tells an application that keeps a [`Record`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Continuity {
+    /// Nobody has acknowledged anything beyond the position that was presented. With no position: the node has delivered
+    /// nothing yet, on any disk.
+    pub follows_on: bool,
+    /// Of the start that the page's positions name.
+    pub uptime: Duration,
+    /// The node has lost a disk, and has not been shown a record since it started.
+    pub wants_record: bool,
 }
 
 /// A look at the inbox or the reports by anyone. It changes nothing.

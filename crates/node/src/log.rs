@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{Epoch, Instant, Wire, wire_enum, wire_struct};
 
-use crate::api::{Page, Position, Read, Reader, Refusal, RequestId, Watch};
+use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use crate::notes::Note;
 use crate::position::Place;
 use crate::vault::{Ticket, Twins, Vault};
@@ -296,12 +296,16 @@ impl<B: Batch> Log<B> {
         let next = items.last().map_or(self.position(self.marks.acknowledged), |&(_, next)| next);
         // Only an application that has the latest revision can show a disk from before it to be old.
         let has_news = !items.is_empty() || waiter.revision < self.marks.revision;
-        (has_news || waiter.max_entries == 0 || waiter.until <= now).then_some(Page { items, next })
+        (has_news || waiter.max_entries == 0 || waiter.until <= now).then_some(Page {
+            items,
+            next,
+            continuity: Continuity::default(),
+        })
     }
 
     /// What a displaced reader gets, once everything written so far is synced.
     pub fn empty_page<T>(&self) -> Page<T> {
-        Page { items: Vec::new(), next: self.position(self.marks.acknowledged) }
+        Page { items: Vec::new(), next: self.position(self.marks.acknowledged), continuity: Continuity::default() }
     }
 
     pub fn end(&self) -> u64 {

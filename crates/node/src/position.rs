@@ -35,6 +35,13 @@ pub struct Place {
 }
 wire_struct!(Place { epoch, index, revision });
 
+impl Position {
+    /// The start of the node that handed it out.
+    pub fn start(self) -> Epoch {
+        self.place.epoch
+    }
+}
+
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Place { epoch, revision, index } = self.place;

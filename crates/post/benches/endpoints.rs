@@ -52,7 +52,11 @@ fn time_watching(mut watcher: Watcher, nodes: u32) -> Result<()> {
                 (format!("{node}-1-reading-00c0ffee1234-{seq}").parse()?, Duration::from_secs((REPEATS - seq) as u64));
             anyhow::Ok((Entry::Message(Delivery { id, len: 300, body: Some(body.clone().into()), hops: 3, age }), next))
         };
-        let page = Reply::Inbox(Page { items: (2..=nodes).map(entry).collect::<Result<_>>()?, next });
+        let page = Reply::Inbox(Page {
+            items: (2..=nodes).map(entry).collect::<Result<_>>()?,
+            next,
+            continuity: Default::default(),
+        });
         let started = Instant::now();
         watcher.reply(RequestId(0), &page);
         times.push(started.elapsed() / (nodes - 1));

@@ -10,6 +10,7 @@ mod plain_udp;
 mod plans;
 mod post;
 mod readers;
+mod record;
 mod rig;
 mod settings;
 mod shell;

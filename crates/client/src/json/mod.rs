@@ -5,6 +5,7 @@ pub mod limits;
 mod plans;
 mod problem;
 mod receiving;
+mod record;
 mod sending;
 mod watching;
 
@@ -12,6 +13,7 @@ pub use fields::{Base64, Seconds};
 pub use plans::{Plan, Visit};
 pub use problem::Problem;
 pub use receiving::*;
+pub use record::Record;
 pub use sending::*;
 pub use watching::*;
 

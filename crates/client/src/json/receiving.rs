@@ -1,7 +1,7 @@
 //! The inbox, the reports, and messages in doubt.
 
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{self, Claim, Delivery, Page, Position, Read, Reader};
+use embermesh_node::api::{self, Claim, Continuity, Delivery, Page, Position, Read, Reader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -53,6 +53,12 @@ pub struct Inbox {
     /// Where to read from next, even if there are no entries.
     #[schema(value_type = String)]
     pub next: Position,
+    /// Nobody has acknowledged anything beyond `from`. With no `from`: the node has delivered nothing yet, on any disk.
+    pub follows_on: bool,
+    /// How long the node has been running. The part of a position before its first dot names the start.
+    pub uptime_s: Seconds,
+    /// The node has lost a disk, and can settle its doubts from the application's record.
+    pub wants_record: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -132,6 +138,9 @@ impl From<Page<api::Entry>> for Inbox {
         Self {
             entries: page.items.into_iter().map(|(entry, next)| Entry { item: entry.into(), next }).collect(),
             next: page.next,
+            follows_on: page.continuity.follows_on,
+            uptime_s: Seconds(page.continuity.uptime),
+            wants_record: page.continuity.wants_record,
         }
     }
 }
@@ -141,6 +150,11 @@ impl From<Inbox> for Page<api::Entry> {
         Self {
             items: inbox.entries.into_iter().map(|entry| (entry.item.into(), entry.next)).collect(),
             next: inbox.next,
+            continuity: Continuity {
+                follows_on: inbox.follows_on,
+                uptime: inbox.uptime_s.0,
+                wants_record: inbox.wants_record,
+            },
         }
     }
 }
@@ -234,7 +248,11 @@ impl From<Page<api::Report>> for Reports {
 
 impl From<Reports> for Page<api::Report> {
     fn from(json: Reports) -> Self {
-        Self { items: json.reports.into_iter().map(Into::into).collect(), next: json.next }
+        Self {
+            items: json.reports.into_iter().map(Into::into).collect(),
+            next: json.next,
+            continuity: Continuity::default(),
+        }
     }
 }
 

@@ -32,6 +32,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/inbox/watch", get(receiving::watch_inbox))
         .route("/v1/reports/watch", get(receiving::watch_reports))
         .route("/v1/owner", delete(receiving::resign))
+        .route("/v1/record", post(receiving::present_record))
         .route("/v1/doubts", get(receiving::doubts).post(receiving::settle_doubts))
         .route("/v1/messages/{id}", get(state::trace))
         .route("/v1/messages/{id}/body", get(files::download))
@@ -59,6 +60,7 @@ fn routes(node: Handle) -> Router {
         receiving::resign,
         receiving::doubts,
         receiving::settle_doubts,
+        receiving::present_record,
         state::trace,
         files::download,
         sending::cancel,

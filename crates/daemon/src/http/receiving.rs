@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::response::Response;
 use embermesh_client::json::{
-    Done, DoubtQuery, Doubts, Inbox, ReadQuery, Reports, ResignQuery, SeenEntry, SeenReport, Settlement, View,
+    Done, DoubtQuery, Doubts, Inbox, ReadQuery, Record, Reports, ResignQuery, SeenEntry, SeenReport, Settlement, View,
     WatchQuery,
 };
 use embermesh_node::api::{Reply, Request};
@@ -79,11 +79,20 @@ pub async fn doubts(State(node): State<Handle>, Query(query): Query<DoubtQuery>)
     }
 }
 
-/// Settle messages in doubt from the application's own record
+/// Settle some messages in doubt
 #[utoipa::path(post, path = "/v1/doubts", request_body = Settlement, responses((status = 200, body = Done), Failure))]
 pub async fn settle_doubts(
     State(node): State<Handle>,
     Json(Settlement { had, lacks }): Json<Settlement>,
 ) -> Result<Json<Done>, Failure> {
     done(node.call(Request::SettleDoubt { had, lacks }).await?)
+}
+
+/// Present the application's record
+///
+/// Do so when a page of the inbox says `wants_record`. Until it stops, the node then settles by itself whatever the
+/// record reaches back to.
+#[utoipa::path(post, path = "/v1/record", request_body = Record, responses((status = 200, body = Done), Failure))]
+pub async fn present_record(State(node): State<Handle>, Json(record): Json<Record>) -> Result<Json<Done>, Failure> {
+    done(node.call(Request::PresentRecord(Box::new(record.into()))).await?)
 }

@@ -16,13 +16,14 @@ use embermesh_bundle::NodeId;
 use serde::Serialize;
 
 pub use self::history::Life;
+pub(crate) use self::troubles::RESTART_S;
 use self::troubles::Troubles;
 use crate::{Msg, Record, Script};
 
 /// Allowed for clock error, and for the time that client calls take.
 const SLACK_S: f64 = 5.0;
 /// For an application to settle a task in doubt. No lost disk holds up a task for longer.
-const DOUBT_S: f64 = 60.0;
+pub(crate) const DOUBT_S: f64 = 60.0;
 const MOST_EXAMPLES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

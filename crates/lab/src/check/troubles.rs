@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::history::Story;
 
 /// For a node to come back, and its application to catch up.
-const RESTART_S: f64 = 10.0;
+pub const RESTART_S: f64 = 10.0;
 
 pub(super) type Span = Range<f64>;
 

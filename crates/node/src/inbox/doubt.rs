@@ -9,7 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 
 use super::record::Recall;
-use crate::api::{Read, Record, Refusal};
+use crate::api::{Continuity, Read, Reader, Record, Refusal};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, flows_to};
 use crate::flow::{Flow, Held};
@@ -37,19 +37,31 @@ impl Core {
 
     /// Returns the read as it is to be served. After a loss, the first of a start is answered at once, so that the
     /// application can present its record.
-    pub(super) fn note_read(&mut self, read: &Read) -> Read {
+    pub(super) fn note_read(&mut self, reader: &Reader, read: &Read) -> Read {
         if self.inbox.grace.handle_read(self.clock.steady_ms()) {
             self.dirty
                 .extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id).filter(|id| id.class == Class::Task));
         }
-        let is_urgent = self.inbox.lost_at.is_some() && !self.inbox.log.is_open();
+        let (log, has_lost) = (&self.inbox.log, self.inbox.lost_at.is_some());
+        let follows_on = match read.from {
+            Some(position) => log.is_foreign(position) || position.place.index >= log.acknowledged(),
+            None => log.acknowledged() == 0 && !has_lost,
+        };
+        self.inbox.recall.handle_read(&reader.name, follows_on);
+        let is_urgent = has_lost && !log.is_open();
         Read { wait: if is_urgent { Duration::ZERO } else { read.wait }, ..*read }
+    }
+
+    pub(super) fn continuity(&self) -> Continuity {
+        let recall = &self.inbox.recall;
+        let wants_record = self.inbox.lost_at.is_some() && !recall.is_presented();
+        Continuity { follows_on: recall.reader_follows_on(), uptime: self.clock.uptime(), wants_record }
     }
 
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.
     pub fn present_record(&mut self, record: Record) {
         if self.inbox.lost_at.is_some() {
-            self.inbox.recall = Recall::new(record, &self.clock);
+            self.inbox.recall.present(record, &self.clock);
             let ids: Vec<FlowId> = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect();
             ids.iter().for_each(|&id| self.reconsider(id));
             self.dirty.extend(ids);

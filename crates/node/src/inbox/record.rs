@@ -21,20 +21,37 @@ impl Record {
 
 /// A record as it was presented to this start. Until one is, it knows nothing.
 #[derive(Default)]
-pub struct Recall(Option<(Record, Stamp)>);
+pub struct Recall {
+    presented: Option<(Record, Stamp)>,
+    reader: String,
+    /// As [`crate::api::Continuity`] says it of the last read.
+    reader_follows_on: bool,
+}
 
 impl Recall {
-    pub fn new(record: Record, clock: &Clock) -> Self {
-        Self(Some((record, clock.stamp(Age::default()))))
+    pub fn present(&mut self, record: Record, clock: &Clock) {
+        self.presented = Some((record, clock.stamp(Age::default())));
+    }
+
+    /// One owner's record says nothing of what the next has had.
+    pub fn handle_read(&mut self, reader: &str, follows_on: bool) {
+        if self.reader != reader {
+            *self = Self { reader: reader.to_owned(), ..Self::default() };
+        }
+        self.reader_follows_on = follows_on;
+    }
+
+    pub fn reader_follows_on(&self) -> bool {
+        self.reader_follows_on
     }
 
     pub fn is_presented(&self) -> bool {
-        self.0.is_some()
+        self.presented.is_some()
     }
 
     /// Whether the record would show it, had the application been handed what was accepted `earlier_s` before `stamp`.
     pub fn covers(&self, stamp: Stamp, earlier_s: u32, clock: &Clock) -> bool {
-        let Some((record, presented)) = &self.0 else { return false };
+        let Some((record, presented)) = &self.presented else { return false };
         let Some(span) = record.covers else { return true };
         let (since, message) = clock.ages_together(*presented, stamp);
         let span_ms = u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
@@ -43,17 +60,17 @@ impl Recall {
 
     /// It has at least the first piece of each message that the application was handed.
     pub fn had(&self, id: FlowId) -> Ranges {
-        self.0.as_ref().and_then(|(record, _)| record.had.get(&id)).cloned().unwrap_or_default()
+        self.presented.as_ref().and_then(|(record, _)| record.had.get(&id)).cloned().unwrap_or_default()
     }
 
     /// The same, with those that it was told are skipped.
     pub fn seen(&self, id: FlowId) -> Ranges {
-        let skipped = self.0.as_ref().and_then(|(record, _)| record.skipped.get(&id));
+        let skipped = self.presented.as_ref().and_then(|(record, _)| record.skipped.get(&id));
         self.had(id).union(&skipped.cloned().unwrap_or_default())
     }
 
     pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {
-        let last: &MessageId = self.0.as_ref()?.0.last_tasks.get(&issuer)?;
+        let last: &MessageId = self.presented.as_ref()?.0.last_tasks.get(&issuer)?;
         Some(last.flow.epoch)
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
 use super::served::SERVED_BYTES;
-use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reader, Refusal, Reply, RequestId};
+use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
 use crate::core::{Core, flows_to};
 use crate::flow::Held;
 use crate::piece::pieces_in;
@@ -44,7 +44,7 @@ impl Core {
             self.unqueue_since_loss();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
         }
-        let read = &self.note_read(read);
+        let read = &self.note_read(reader, read);
         let index = self.inbox.log.present(read, &mut self.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         for (id, pieces) in
@@ -115,7 +115,7 @@ impl Core {
                 break;
             }
         }
-        let page = self.inbox.log.page(items, self.now())?;
+        let page = Page { continuity: self.continuity(), ..self.inbox.log.page(items, self.now())? };
         self.inbox.served.handle_page(served_end, &mut self.vault);
         self.replies.push_back((self.inbox.log.waiter.take()?.request, Reply::Inbox(page)));
         Some(())

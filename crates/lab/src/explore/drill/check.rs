@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use embermesh_bundle::NodeId;
-use embermesh_node::api::Outcome;
+use embermesh_node::api::{Entry, Outcome};
 use embermesh_post::orders::Desk;
 use embermesh_post::picture::groups::{OrderState, combine};
 use embermesh_post::picture::tasks::{Counts, TaskState};
+use embermesh_workload::FaultKind;
 
 use super::Drill;
 use super::device::{Device, result_of};
 use super::post::Errand;
-use crate::check::Promise;
+use crate::check::{DOUBT_S, Promise, RESTART_S};
 
 impl Drill<'_> {
     /// Whatever the post shows is true, at every moment.
@@ -100,6 +101,7 @@ impl Drill<'_> {
                 self.orders[number].members.contains(&node)
                     && earlier.iter().all(|one| one.order != number)
                     && run.at_s < self.earliest_end_s(number)
+                    && !self.may_have_given_up(node, number, run.at_s)
             };
             let is_in_turn = !(0..run.order).any(was_passed) || !self.case.kept_its_disk(self.post.node);
             self.demand(is_in_turn, Promise::TaskOrder, "an order passed one within its lifetime", run.order, node);
@@ -143,6 +145,21 @@ impl Drill<'_> {
             .filter(|device| device.node == member)
             .flat_map(|device| &device.runs)
             .any(|run| run.order == number)
+    }
+
+    /// Whether, by `at_s`, the device had lost a disk that may have run the order, and been served a skip a minute on.
+    fn may_have_given_up(&self, device: NodeId, number: usize, at_s: f64) -> bool {
+        let sent_s = self.post.tried_s.get(&(Errand::Send, number)).copied().unwrap_or(f64::INFINITY);
+        let mut losses = self
+            .case
+            .workload
+            .faults
+            .iter()
+            .filter(|fault| fault.node == device && matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback));
+        let was_told = self.harness.inbox(device.0).iter().any(|entry| matches!(entry, Entry::Skipped(_)));
+        was_told
+            && losses
+                .any(|loss| sent_s <= loss.at_s + loss.for_s + RESTART_S && loss.at_s + loss.for_s + DOUBT_S <= at_s)
     }
 
     fn earliest_end_s(&self, number: usize) -> f64 {

@@ -1,0 +1,199 @@
+//! The application's record of what it has been served, from which a node that has lost its disk settles its doubts.
+//!
+//! The file is a line of JSON for each save, so that a busy post appends a few bytes and does not rewrite it all. The
+//! Python client keeps the same file.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use embermesh_bundle::Ranges;
+use embermesh_node::api::{Delivery, Entry, Page, Position, Read, Record};
+use embermesh_trust::Draft;
+use serde::{Deserialize, Serialize};
+
+use crate::{Client, Error, json};
+
+/// When the newer half of the record has more runs of ids than this, the older half is forgotten.
+const MOST_RUNS: usize = 16_384;
+const REWRITE_AFTER_BYTES: usize = 256 << 10;
+
+/// Keeps the record in a file, which must not be lost with the node's data folder.
+///
+/// Use [`Recorder::read`] in place of [`Client::inbox`], and call [`Recorder::save`] just before you store a position.
+pub struct Recorder {
+    path: PathBuf,
+    /// The older and the newer. Each one's `covers` is how long it was being filled with no entry missed, or `None` if
+    /// that was since the node's first entry.
+    halves: [Record; 2],
+    place: Place,
+    /// What has been served and not yet saved, without the bodies.
+    served: VecDeque<(Entry, Position)>,
+    last_of_page: Option<Position>,
+    /// Others may have been the owner since this last read, on a disk that is now lost.
+    may_have_been_replaced: bool,
+    /// `None` if the file must be written afresh.
+    file_bytes_left: Option<usize>,
+}
+
+/// How far the record has come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Place {
+    /// The application has one of these two, since a crash can come between this save and its own.
+    from: Option<Position>,
+    next: Option<Position>,
+    /// The node's start that served the last page, and its uptime then. This is the only clock that the record trusts.
+    start: String,
+    uptime_s: json::Seconds,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Line {
+    half: usize,
+    place: Place,
+    record: json::Record,
+}
+
+impl Recorder {
+    /// A file that is missing or damaged gives a record that begins now, which is safe.
+    pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = path.into();
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            text => text?,
+        };
+        let (halves, place, served) = ([begun_now(), begun_now()], Place::default(), VecDeque::new());
+        let mut recorder = Self {
+            path,
+            halves,
+            place,
+            served,
+            last_of_page: None,
+            may_have_been_replaced: false,
+            file_bytes_left: None,
+        };
+        let mut appended_bytes = 0;
+        let is_sound = text.split_inclusive(|&byte| byte == b'\n').enumerate().all(|(number, text)| {
+            let Ok(line @ Line { half: 0 | 1, .. }) = serde_json::from_slice(text) else { return false };
+            appended_bytes += if number < 2 { 0 } else { text.len() };
+            merge(&mut recorder.halves[line.half], line.record.into());
+            recorder.place = line.place;
+            text.ends_with(b"\n")
+        });
+        recorder.file_bytes_left =
+            REWRITE_AFTER_BYTES.checked_sub(appended_bytes).filter(|_| is_sound && !text.is_empty());
+        Ok(recorder)
+    }
+
+    /// For a reader that gives way to any application unasked. A disk that was lost while it was not running may have
+    /// served others, so its record then says only what it had, and not what nobody had.
+    #[must_use]
+    pub fn standing_in(self) -> Self {
+        Self { may_have_been_replaced: true, ..self }
+    }
+
+    /// The position that was last saved, for an application that keeps none of its own.
+    pub fn position(&self) -> Option<Position> {
+        self.place.next
+    }
+
+    /// Reads the inbox. It first saves what `read.from` acknowledges, and presents the record if the node wants it.
+    pub async fn read(&mut self, client: &Client, read: Read) -> Result<Page<Entry>, Error> {
+        read.from.map_or(Ok(()), |from| self.save(from)).map_err(Error::Local)?;
+        let page = client.inbox(read).await?;
+        if let Some(record) = self.handle_page(read.from, &page) {
+            client.present_record(&record).await?;
+        }
+        Ok(page)
+    }
+
+    /// For a caller that reads by other means: takes in the page that followed `from`. Returns the record if the node
+    /// wants it presented.
+    pub fn handle_page(&mut self, from: Option<Position>, page: &Page<Entry>) -> Option<Record> {
+        let (start, uptime) = (page.next.start().to_string(), page.continuity.uptime);
+        let last_uptime = if start == self.place.start { self.place.uptime_s.0 } else { Duration::ZERO };
+        let follows_on = page.continuity.follows_on || (page.items.is_empty() && from == Some(page.next));
+        let is_unsure = std::mem::take(&mut self.may_have_been_replaced) && page.continuity.wants_record;
+        if follows_on && !is_unsure && from.is_some() && [self.place.from, self.place.next].contains(&from) {
+            self.halves[1].covers = self.halves[1].covers.map(|span| span + uptime.saturating_sub(last_uptime));
+        } else {
+            // What the record has is still true, but it may have missed entries, unless there have never been any.
+            self.halves.iter_mut().for_each(|half| half.last_tasks.clear());
+            self.halves[0].covers = Some(Duration::ZERO);
+            self.halves[1].covers = Some(Duration::ZERO).filter(|_| from.is_some() || !follows_on);
+            self.file_bytes_left = None;
+        }
+        self.place = Place { from, next: from, start, uptime_s: json::Seconds(uptime.max(last_uptime)) };
+        let without_body = |entry: &Entry| match entry {
+            &Entry::Message(Delivery { id, len, hops, age, .. }) => {
+                Entry::Message(Delivery { id, len, hops, age, body: None })
+            }
+            skipped => skipped.clone(),
+        };
+        self.served = page.items.iter().map(|(entry, next)| (without_body(entry), *next)).collect();
+        self.last_of_page = Some(page.next);
+        page.continuity.wants_record.then(|| self.record())
+    }
+
+    /// Adds the entries of the last page up to `position`, and returns once that would survive a crash.
+    pub fn save(&mut self, position: Position) -> io::Result<()> {
+        let found = self.served.iter().position(|&(_, next)| next == position).map(|index| index + 1);
+        let count = found.or((self.last_of_page == Some(position)).then_some(self.served.len()));
+        let Some(count) = count.filter(|_| self.place.next != Some(position) || self.file_bytes_left.is_none()) else {
+            return Ok(());
+        };
+        let mut news = Record { covers: self.halves[1].covers, ..Record::default() };
+        self.served.drain(..count).for_each(|(entry, _)| news.note(&entry));
+        (self.place.from, self.place.next) = (self.place.next, Some(position));
+        let line = self.line(1, &news);
+        merge(&mut self.halves[1], news);
+        // After a failure the file may end in part of a line.
+        let bytes_left = self.file_bytes_left.take().and_then(|left| left.checked_sub(line.len()));
+        match bytes_left.map(|_| File::options().append(true).open(&self.path)) {
+            Some(Ok(mut file)) => file.write_all(&line).and_then(|()| file.sync_data())?,
+            _ => self.rewrite()?,
+        }
+        self.file_bytes_left = bytes_left.or(Some(REWRITE_AFTER_BYTES));
+        Ok(())
+    }
+
+    fn record(&self) -> Record {
+        let [mut whole, newer] = self.halves.clone();
+        let covers = whole.covers.zip(newer.covers).map(|(older, newer)| older + newer);
+        merge(&mut whole, newer);
+        Record { covers, ..whole }
+    }
+
+    fn rewrite(&mut self) -> io::Result<()> {
+        let newer = &self.halves[1];
+        if newer.had.values().chain(newer.skipped.values()).map(|runs: &Ranges| runs.iter().len()).sum::<usize>()
+            > MOST_RUNS
+        {
+            let last_tasks = self.record().last_tasks;
+            self.halves = [Record { last_tasks, ..std::mem::take(&mut self.halves[1]) }, begun_now()];
+        }
+        let text = [self.line(0, &self.halves[0]), self.line(1, &self.halves[1])].concat();
+        Draft::holding(&self.path, 0o600, &text)?.keep()
+    }
+
+    fn line(&self, half: usize, record: &Record) -> Vec<u8> {
+        let line = Line { half, place: self.place.clone(), record: record.into() };
+        let mut text = serde_json::to_vec(&line).expect("its keys are all text");
+        text.push(b'\n');
+        text
+    }
+}
+
+fn begun_now() -> Record {
+    Record { covers: Some(Duration::ZERO), ..Record::default() }
+}
+
+fn merge(record: &mut Record, later: Record) {
+    record.covers = later.covers;
+    record.last_tasks.extend(later.last_tasks);
+    for (runs, more) in [(&mut record.had, later.had), (&mut record.skipped, later.skipped)] {
+        more.into_iter().for_each(|(flow, ranges)| runs.entry(flow).or_default().add(&ranges));
+    }
+}

@@ -1,0 +1,119 @@
+//! A record never claims to cover an entry that it may have missed.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use embermesh_bundle::MessageId;
+use embermesh_client::Recorder;
+use embermesh_node::api::{Continuity, Delivery, Entry, Page, Position, Record};
+
+fn position(start: u64, index: u64) -> Position {
+    format!("{start:012x}.0.{index}").parse().unwrap()
+}
+
+fn id(seq: u64) -> MessageId {
+    format!("1-2-task-00000000000a-{seq}").parse().unwrap()
+}
+
+/// Tasks with these numbers, at the same places in the inbox.
+fn page(start: u64, uptime_s: u64, seqs: impl IntoIterator<Item = u64>, end: u64) -> Page<Entry> {
+    let task = |seq| Entry::Message(Delivery { id: id(seq), len: 1, body: None, hops: 1, age: Duration::ZERO });
+    let items = seqs.into_iter().map(|seq| (task(seq), position(start, seq + 1))).collect();
+    let continuity = Continuity { follows_on: true, uptime: Duration::from_secs(uptime_s), wants_record: false };
+    Page { items, next: position(start, end), continuity }
+}
+
+fn take(path: &Path, from: Option<Position>, page: &Page<Entry>) -> Option<Position> {
+    let mut recorder = Recorder::open(path).unwrap();
+    assert_eq!(recorder.handle_page(from, page), None);
+    recorder.save(page.next).unwrap();
+    Some(page.next)
+}
+
+/// What `recorder` tells a node that has just started on an empty disk.
+fn presented(mut recorder: Recorder, from: Option<Position>) -> Record {
+    let mut first = page(99, 0, [], 0);
+    first.continuity.wants_record = true;
+    recorder.handle_page(from, &first).unwrap()
+}
+
+fn covers_s(path: &Path, from: Option<Position>) -> Option<u64> {
+    presented(Recorder::open(path).unwrap(), from).covers.map(|span| span.as_secs())
+}
+
+#[test]
+fn a_record_that_began_with_the_first_entry_covers_everything_through_a_crash_between_the_two_saves() {
+    let (_folder, path) = scratch();
+    let first = take(&path, None, &page(1, 5, 0..2, 2));
+    let second = take(&path, first, &page(2, 5, 2..3, 3));
+    for from in [first, second] {
+        let record = presented(Recorder::open(&path).unwrap(), from);
+        assert_eq!((record.covers, &record.had[&id(0).flow]), (None, &(0..3).into()));
+        assert_eq!(record.last_tasks.into_values().collect::<Vec<_>>(), [id(2)]);
+    }
+}
+
+#[test]
+fn only_entries_up_to_the_saved_position_count() {
+    let (_folder, path) = scratch();
+    let mut recorder = Recorder::open(&path).unwrap();
+    recorder.handle_page(None, &page(1, 5, 0..4, 4));
+    recorder.save(position(1, 2)).unwrap();
+    assert_eq!(presented(Recorder::open(&path).unwrap(), Some(position(1, 2))).had[&id(0).flow], (0..2).into());
+}
+
+#[test]
+fn a_record_that_begins_beside_an_older_position_covers_the_running_time_that_it_has_seen() {
+    let (_folder, path) = scratch();
+    let from = take(&path, Some(position(1, 7)), &page(1, 1000, 7..8, 8));
+    let from = take(&path, from, &page(1, 1030, 8..9, 9));
+    let from = take(&path, from, &page(2, 12, [], 9));
+    assert_eq!(covers_s(&path, from), Some(42));
+}
+
+#[test]
+fn a_record_that_may_have_missed_an_entry_begins_again() {
+    let (_folder, path) = scratch();
+    let from = take(&path, None, &page(1, 5, 0..2, 2));
+    let from = take(&path, from, &page(1, 6, 2..3, 3));
+    let sound = fs::read(&path).unwrap();
+    assert_eq!(covers_s(&path, from), None);
+
+    // The position moved on without it.
+    assert_eq!(covers_s(&path, Some(position(1, 9))), Some(0));
+    // An application may have taken over from a stand-in, on the disk that is lost.
+    assert_eq!(presented(Recorder::open(&path).unwrap().standing_in(), from).covers, Some(Duration::ZERO));
+    // Another reader acknowledged something.
+    let mut after_another = page(1, 7, 5..6, 6);
+    after_another.continuity.follows_on = false;
+    assert_eq!(covers_s(&path, take(&path, from, &after_another)), Some(0));
+    for damaged in [&sound[..sound.len() - 9], &[b"\xff", &sound[..]].concat(), b""] {
+        fs::write(&path, damaged).unwrap();
+        assert_eq!(covers_s(&path, from), Some(0));
+    }
+}
+
+#[test]
+fn a_record_stays_small_and_covers_only_what_it_still_has() {
+    let (_folder, path) = scratch();
+    let (mut recorder, mut from) = (Recorder::open(&path).unwrap(), None);
+    // Each second brings a page of 1,000 ids of which no two join.
+    for second in 0..200 {
+        let page = page(1, second, (2000 * second..2000 * (second + 1)).step_by(2), 2000 * (second + 1));
+        recorder.handle_page(from, &page);
+        recorder.save(page.next).unwrap();
+        from = Some(page.next);
+        assert!(fs::metadata(&path).unwrap().len() < 2 << 20);
+    }
+    let record = presented(Recorder::open(&path).unwrap(), from);
+    let (covers_s, had) = (record.covers.unwrap().as_secs(), &record.had[&id(0).flow]);
+    assert!(covers_s >= 16 && had.count() < 50_000, "{covers_s} {}", had.count());
+    assert!((2000 * (200 - covers_s)..400_000).step_by(2).all(|seq| had.contains(seq)));
+}
+
+fn scratch() -> (tempfile::TempDir, std::path::PathBuf) {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("record");
+    (folder, path)
+}
