@@ -14,7 +14,8 @@ Both came from being generous:
 
 They also found one needless refusal: `1,738` was called ambiguous in a file whose other cells (`0,02`) settle it. One
 rule mended both number faults: the file's decimal mark is that of its first number that can be read only one way, and
-three digits after any other mark are refused. `1E+00` stays refused as a node number, on purpose, since a spreadsheet
+three digits after any other mark are refused. That was too strict once the mark is known, and `1,234.5` was refused outright. Each
+number is now read under both marks, and the file's required columns, if they agree, choose between two readings. `1E+00` stays refused as a node number, on purpose, since a spreadsheet
 that writes `4.29E+09` has lost the digits that name the node.
 
 **Scenarios.** Values check themselves while being parsed, so the TOML parser's own position gives the line. Because a
@@ -23,6 +24,11 @@ few lines can ask for any amount (`on_s = 1e-300`), every list that the compiler
 Pure noise rarely gets past a parser's syntax. The property tests instead swap the numbers of a good file for awkward
 ones, and demand an error or a workload that survives being saved and loaded. A cargo-fuzz target
 (`fuzz/workload.rs`) offers each input to all ten parsers; ten minutes and 271,000 inputs found nothing.
+
+**GPX.** The first reader had met only our own samples. Of 148 public recordings with times (from GPSBabel, gpxpy and
+georust), it refused 7 for some points without a time, and read one whose times were all a placeholder of 1901 as a run
+of 1 ms. Such points are now left out, with a note. A gap of over a day gets a note too, since it is often a receiver's week
+counter wrapping.
 
 **Traces.** Each format says something that a workload cannot, and each loss is printed as a note.
 

@@ -8,10 +8,14 @@ use jiff::tz::TimeZone;
 use quick_xml::Reader;
 use quick_xml::events::{BytesStart, Event};
 
+use crate::number::Axis;
 use crate::source::Source;
 use crate::{Error, Fix};
 
 const METRES_PER_DEGREE: f64 = 111_195.0;
+/// The start of 1991. A receiver that does not know the date counts from 1970, 1980 or 1990.
+const EARLIEST_UNIX_S: f64 = 662_688_000.0;
+const CUT_SHORT: &str = "the file ends inside a <trk>; was it cut short?";
 
 /// Latitude and longitude.
 pub type Degrees = [f64; 2];
@@ -22,43 +26,75 @@ pub struct Reading {
     pub degrees: Degrees,
 }
 
-/// The points of each `<trk>` that has any, in order of time. There is at least one such track.
-pub fn read(source: &Source) -> Result<Vec<Vec<Reading>>, Error> {
+pub struct Recording {
+    /// The points of each `<trk>` that has any, in order of time. There is at least one such track.
+    pub tracks: Vec<Vec<Reading>>,
+    /// Points with no time or no fix, which receivers write while they look for satellites.
+    pub points_left_out: usize,
+}
+
+pub fn read(source: &Source) -> Result<Recording, Error> {
     let mut xml = Reader::from_str(&source.text);
     xml.config_mut().expand_empty_elements = true;
-    let (mut tracks, mut track) = (Vec::new(), Vec::<Reading>::new());
-    let (mut degrees, mut unix_s) = (None, None);
+    let (mut tracks, mut track) = (Vec::new(), None::<Vec<Reading>>);
+    let (mut left_out, mut zeros) = (Vec::new(), 0);
     loop {
         let offset = xml.buffer_position() as usize;
         let here = |cause: &dyn Display| source.error_at(offset, cause);
-        match xml.read_event().map_err(|cause| here(&cause))? {
-            Event::Start(tag) => match tag.local_name().as_ref() {
-                b"trkpt" => {
-                    let angle = |name, most| angle(&tag, name, most).map_err(|cause| here(&cause));
-                    (degrees, unix_s) = (Some([angle("lat", 90.0)?, angle("lon", 180.0)?]), None);
+        match (xml.read_event().map_err(|cause| here(&cause))?, &mut track) {
+            (Event::Start(tag), _) if tag.local_name().as_ref() == b"trk" => track = Some(Vec::new()),
+            (Event::Start(tag), Some(track)) if tag.local_name().as_ref() == b"trkpt" => {
+                match point(&mut xml, &tag).map_err(|cause| here(&cause))? {
+                    Some(reading) => track.push(reading),
+                    None => left_out.push(offset),
                 }
-                b"time" if degrees.is_some() => {
-                    let text = xml.read_text(tag.name()).map_err(|cause| here(&cause))?;
-                    let cause = || here(&format!("{text:?} is not a time like 2026-08-01T14:30:00Z"));
-                    unix_s = Some(unix_seconds(text.trim()).ok_or_else(cause)?);
-                }
-                _ => {}
-            },
-            Event::End(tag) => match tag.local_name().as_ref() {
-                b"trkpt" => match degrees.take().zip(unix_s) {
-                    Some((degrees, unix_s)) => track.push(Reading { unix_s, degrees }),
-                    None => return Err(here(&"this track point has no <time>; export a recording, not a route")),
-                },
-                b"trk" if !track.is_empty() => {
-                    track.sort_by(|a, b| a.unix_s.total_cmp(&b.unix_s));
-                    track.dedup_by_key(|reading| reading.unix_s);
-                    tracks.push(std::mem::take(&mut track));
-                }
-                _ => {}
-            },
-            Event::Eof if !track.is_empty() => return Err(here(&"the file ends inside a <trk>; was it cut short?")),
-            Event::Eof if tracks.is_empty() => return Err(Error::in_file(&source.path, "has no <trk> with points")),
-            Event::Eof => return Ok(tracks),
+            }
+            (Event::End(tag), _) if tag.local_name().as_ref() == b"trk" => {
+                tracks.extend(track.take().filter(|track| !track.is_empty()));
+            }
+            (Event::Eof, Some(_)) => return Err(here(&CUT_SHORT)),
+            (Event::Eof, None) => break,
+            _ => {}
+        }
+    }
+    for track in &mut tracks {
+        // A receiver without a fix writes zeros. A true point there has others near it.
+        let is_near_zero = |reading: &Reading| reading.degrees.iter().all(|angle| angle.abs() < 1.0);
+        if !track.iter().all(is_near_zero) {
+            zeros += track.extract_if(.., |reading| reading.degrees == [0.0; 2]).count();
+        }
+        track.sort_by(|a, b| a.unix_s.total_cmp(&b.unix_s));
+        track.dedup_by_key(|reading| reading.unix_s);
+    }
+    match (tracks.is_empty(), left_out.first()) {
+        (false, _) => Ok(Recording { tracks, points_left_out: left_out.len() + zeros }),
+        (true, Some(&first)) => {
+            Err(source
+                .error_at(first, "its track points have no <time>, or no real one; export a recording, not a route"))
+        }
+        (true, None) => Err(Error::in_file(&source.path, "has no <trk> with points; export a recording")),
+    }
+}
+
+/// Reads to the end of a `<trkpt>`. Only its own children count, since an extension may have a `<time>` too.
+fn point(xml: &mut Reader<&[u8]>, tag: &BytesStart) -> Result<Option<Reading>, String> {
+    let degrees = [angle(tag, "lat", Axis::Latitude)?, angle(tag, "lon", Axis::Longitude)?];
+    let (mut unix_s, mut has_fix) = (None, true);
+    loop {
+        let child = match xml.read_event().map_err(|cause| cause.to_string())? {
+            Event::Start(child) => child,
+            Event::End(_) => return Ok(unix_s.filter(|_| has_fix).map(|unix_s| Reading { unix_s, degrees })),
+            Event::Eof => return Err(CUT_SHORT.to_owned()),
+            _ => continue,
+        };
+        let text = xml.read_text(child.name()).map_err(|cause| format!("{cause}; was the file cut short?"))?;
+        let text = text.trim().trim_start_matches("<![CDATA[").trim_end_matches("]]>").trim();
+        match child.local_name().as_ref() {
+            b"time" if !text.is_empty() => {
+                let cause = || format!("{text:?} is not a time like 2026-08-01T14:30:00Z");
+                unix_s = Some(unix_seconds(text).ok_or_else(cause)?).filter(|&at_s| at_s >= EARLIEST_UNIX_S);
+            }
+            b"fix" => has_fix = text != "none",
             _ => {}
         }
     }
@@ -75,12 +111,10 @@ pub fn flatten(tracks: &[Vec<Reading>], origin: Degrees) -> Vec<Vec<Fix>> {
     tracks.iter().map(|track| track.iter().map(fix).collect()).collect()
 }
 
-fn angle(tag: &BytesStart, name: &str, most: f64) -> Result<f64, String> {
+fn angle(tag: &BytesStart, name: &str, axis: Axis) -> Result<f64, String> {
     let attribute = tag.try_get_attribute(name).map_err(|cause| cause.to_string())?;
     let value = attribute.ok_or_else(|| format!("this track point has no `{name}`"))?.value;
-    let text = String::from_utf8_lossy(&value);
-    let angle = text.trim().parse().ok().filter(|angle: &f64| angle.abs() <= most);
-    angle.ok_or_else(|| format!("`{name}` is {text:?}; it must be from -{most} to {most}"))
+    axis.degrees(&String::from_utf8_lossy(&value)).map_err(|cause| format!("`{name}`: {cause}"))
 }
 
 /// GPX times are UTC unless they say otherwise.

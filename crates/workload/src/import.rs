@@ -76,9 +76,9 @@ struct Quality {
 
 pub fn import(input: &Input, options: &Options) -> Result<Imported, Error> {
     let (path, trace) = match input {
-        Input::Ion { plan, max_delay_ms } => (plan.as_path(), ion::read(&Source::read(plan)?, *max_delay_ms)?),
-        Input::One { trace, sighting_s } => (trace.as_path(), one::read(&Source::read(trace)?, *sighting_s)?),
-        Input::SocioPatterns { list } => (list.as_path(), sociopatterns::read(&Source::read(list)?)?),
+        Input::Ion { plan, max_delay_ms } => (plan.as_path(), ion::read(&Source::read_lossy(plan)?, *max_delay_ms)?),
+        Input::One { trace, sighting_s } => (trace.as_path(), one::read(&Source::read_lossy(trace)?, *sighting_s)?),
+        Input::SocioPatterns { list } => (list.as_path(), sociopatterns::read(&Source::read_lossy(list)?)?),
         Input::Gpx { files, range_m } => {
             (files.first().map_or(Path::new(""), PathBuf::as_path), tracks::read(files, *range_m)?)
         }
@@ -111,6 +111,10 @@ impl Trace {
             self.notes.push(format!("the run's time 0 is the trace's {first_s}"));
         }
         let duration_s = options.duration_s.unwrap_or(to_millisecond(last_s - first_s));
+        if options.duration_s.is_none() && duration_s > limits::SECONDS {
+            let days = (duration_s / 86_400.0).round();
+            return Err(format!("spans {days} days; mend its wrong dates, or keep only its start with --duration-s"));
+        }
         within("duration_s", duration_s, 0.001, limits::SECONDS)?;
 
         let radio_of = |quality: Option<Quality>| match quality {
@@ -192,12 +196,16 @@ fn traffic(nodes: &[Node], duration_s: f64, options: &Options) -> Result<Vec<Tra
 }
 
 /// Calls back with the words of each line that has any, leaving out `#` comments.
-fn each_line(source: &Source, mut read: impl FnMut(&[&str]) -> Result<(), String>) -> Result<(), Error> {
+fn each_line(
+    source: &Source,
+    separates: fn(char) -> bool,
+    mut read: impl FnMut(&[&str]) -> Result<(), String>,
+) -> Result<(), Error> {
     const MOST_WORDS: usize = 16;
     let mut offset = 0;
     for line in source.text.split(['\n', '\r']) {
         let content = line.split('#').next().unwrap_or_default();
-        let words: Vec<&str> = content.split_whitespace().take(MOST_WORDS).collect();
+        let words: Vec<&str> = content.split(separates).filter(|word| !word.is_empty()).take(MOST_WORDS).collect();
         if !words.is_empty() {
             read(&words).map_err(|cause| source.error_at(offset, cause))?;
         }

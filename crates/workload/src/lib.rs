@@ -10,6 +10,7 @@ mod gpx;
 pub mod import;
 mod limits;
 mod model;
+pub mod number;
 mod scenario;
 mod scene;
 mod source;

@@ -6,6 +6,8 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
+use toml::Spanned;
+use toml::de::{DeTable, DeValue, Deserializer};
 
 use crate::{Error, limits};
 
@@ -20,6 +22,21 @@ pub struct Source {
 
 impl Source {
     pub fn read(path: &Path) -> Result<Self, Error> {
+        match String::from_utf8(Self::read_bytes(path)?) {
+            Ok(text) => Ok(Self::new(path, text)),
+            Err(bad) => {
+                let line = line_of(bad.as_bytes(), bad.utf8_error().valid_up_to());
+                Err(Error::at_line(path, line, "this is not UTF-8 text; save the file as UTF-8"))
+            }
+        }
+    }
+
+    /// For a format of which only the ASCII matters, and whose names and comments may be in any encoding.
+    pub fn read_lossy(path: &Path) -> Result<Self, Error> {
+        Ok(Self::new(path, String::from_utf8_lossy(&Self::read_bytes(path)?).into_owned()))
+    }
+
+    fn read_bytes(path: &Path) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::new();
         File::open(path)
             .and_then(|file| file.take(limits::FILE_BYTES + 1).read_to_end(&mut bytes))
@@ -27,13 +44,7 @@ impl Source {
         if bytes.len() as u64 > limits::FILE_BYTES {
             return Err(Error::in_file(path, format!("is over the limit of {} GiB", limits::FILE_BYTES >> 30)));
         }
-        match String::from_utf8(bytes) {
-            Ok(text) => Ok(Self::new(path, text)),
-            Err(bad) => {
-                let line = line_of(bad.as_bytes(), bad.utf8_error().valid_up_to());
-                Err(Error::at_line(path, line, "this is not UTF-8 text; save the file as UTF-8"))
-            }
-        }
+        Ok(bytes)
     }
 
     pub fn new(path: &Path, mut text: String) -> Self {
@@ -48,7 +59,14 @@ impl Source {
     }
 
     pub fn parse_toml<T: DeserializeOwned>(&self) -> Result<T, Error> {
-        toml::from_str(&self.text).map_err(|bad| self.explain(&bad))
+        T::deserialize(Deserializer::from(self.toml_table()?)).map_err(|bad| self.explain(&bad))
+    }
+
+    /// The file as TOML, in which `1e6` and `1200.0` are whole numbers too.
+    pub fn toml_table(&self) -> Result<Spanned<DeTable<'_>>, Error> {
+        let mut table = DeTable::parse(&self.text).map_err(|bad| self.explain(&bad))?;
+        table.get_mut().iter_mut().for_each(|(_, value)| make_whole(value.get_mut()));
+        Ok(table)
     }
 
     /// Says where a mistake in TOML is, and what, to someone who does not know Rust.
@@ -65,6 +83,21 @@ impl Source {
             Some((_, name)) => Error::at_line(&self.path, line, format!("{cause}; the line has {name}")),
             None => Error::at_line(&self.path, line, cause),
         }
+    }
+}
+
+fn make_whole(value: &mut DeValue) {
+    match value {
+        DeValue::Table(table) => table.iter_mut().for_each(|(_, value)| make_whole(value.get_mut())),
+        DeValue::Array(array) => array.iter_mut().for_each(|value| make_whole(value.get_mut())),
+        DeValue::Float(float) => {
+            let whole = float.as_str().parse().ok().filter(|number: &f64| number.fract() == 0.0 && number.abs() < 1e15);
+            // The parser makes integers only from text that outlives the table. It is a few bytes, once.
+            if let Some(Ok(parsed)) = whole.map(|number| DeValue::parse(number.to_string().leak())) {
+                *value = parsed.into_inner();
+            }
+        }
+        _ => {}
     }
 }
 

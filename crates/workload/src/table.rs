@@ -4,8 +4,8 @@
 //! the separator is whichever of comma, semicolon and tab makes it so. Titles above it, blank rows,
 //! `# comments`, repeated headers and other columns are passed over.
 
+use std::cell::OnceCell;
 use std::fmt::Display;
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -13,10 +13,12 @@ use csv::{ReaderBuilder, StringRecord};
 use embermesh_bundle::NodeId;
 
 use crate::Error;
+use crate::number::Readings;
 use crate::source::Source;
 
 const SEPARATORS: [u8; 3] = [b',', b';', b'\t'];
-const MARKS: [char; 2] = ['.', ','];
+/// What a column's name may end in, and so its cells too.
+const UNITS: [&str; 5] = ["s", "ms", "m", "bytes", "bps"];
 const NO_BREAK_SPACES: [char; 2] = ['\u{a0}', '\u{202f}'];
 const MOST_ROWS_ABOVE_HEADER: usize = 20;
 
@@ -25,7 +27,8 @@ pub struct Table {
     source: Source,
     separator: u8,
     /// Absent if the file does not show which it uses.
-    decimal_mark: Option<char>,
+    decimal_mark: OnceCell<Option<char>>,
+    required: Vec<usize>,
     columns: Vec<String>,
     body_offset: usize,
 }
@@ -60,8 +63,9 @@ impl Table {
                 let missing: Vec<&str> = required.iter().copied().filter(|name| times_named(name) == 0).collect();
                 if missing.is_empty() {
                     let body_offset = rows.position().byte() as usize;
-                    let decimal_mark = if separator == b',' { Some('.') } else { decimal_mark(rows) };
-                    return Ok(Self { source, separator, decimal_mark, columns, body_offset });
+                    let required = (0..columns.len()).filter(|&at| required.contains(&columns[at].as_str())).collect();
+                    let decimal_mark = OnceCell::new();
+                    return Ok(Self { source, separator, decimal_mark, required, columns, body_offset });
                 }
                 if missing.len() < nearest.0.len() {
                     nearest = (missing, offset);
@@ -70,6 +74,11 @@ impl Table {
         }
         let cause = format!("the header lacks `{}`; it should be {}", nearest.0.join("`, `"), required.join(","));
         Err(error_in_row(&source, nearest.1, cause))
+    }
+
+    fn decimal_mark(&self) -> Option<char> {
+        let rows = || reader(&self.source.text[self.body_offset..], self.separator);
+        *self.decimal_mark.get_or_init(|| shown_mark(rows(), &self.required))
     }
 
     /// Converts every row that holds data, in file order, and stops at the first error.
@@ -110,32 +119,51 @@ impl Row<'_> {
         self.text(column)?.parse().map_err(|cause| self.error(format!("`{column}`: {cause}")))
     }
 
-    /// A finite number, with a decimal point or comma. `1,234` or `1.234` must use the file's own mark.
+    /// A finite number, perhaps with its column's unit or `%`. The file's other numbers say what `1,234` is.
     pub fn number(&self, column: &str) -> Result<f64, Error> {
         let text = self.text(column)?;
-        if MARKS.into_iter().any(|mark| Some(mark) != self.table.decimal_mark && may_group_thousands(text, mark)) {
-            return Err(self.ambiguous(column, text));
+        if let Some(number) = text.parse().ok().filter(|number: &f64| number.is_finite() && !looks_grouped(text)) {
+            return Ok(number);
         }
-        self.small_number(column)
+        let unit = column.rsplit('_').next().filter(|unit| UNITS.contains(unit)).unwrap_or_default();
+        let (bare, scale) = match text.strip_suffix('%').filter(|_| column.ends_with("loss")) {
+            Some(percent) => (percent, 100.0),
+            None => (text.strip_suffix(unit).unwrap_or(text), 1.0),
+        };
+        let number = match Readings::of(bare) {
+            Readings { by_point: Some(point), by_comma: Some(comma) } if point != comma => {
+                match self.table.decimal_mark() {
+                    Some('.') => point,
+                    Some(_) => comma,
+                    None if self.table.separator == b',' && !bare.contains(',') => point,
+                    None => return Err(self.ambiguous(column, text)),
+                }
+            }
+            Readings { by_point, by_comma } => {
+                by_point.or(by_comma).ok_or_else(|| self.error(format!("`{column}`: {text:?} is not a number")))?
+            }
+        };
+        Ok(number / scale)
     }
 
     /// A finite number that is known to be under a thousand, so that a comma can only be its decimal mark.
     pub fn small_number(&self, column: &str) -> Result<f64, Error> {
         let text = self.text(column)?;
-        let number = text.parse::<f64>().or_else(|_| plain(text).parse()).ok();
-        number.filter(|n| n.is_finite()).ok_or_else(|| self.error(format!("`{column}`: {text:?} is not a number")))
+        let number = Readings::of(&text.replacen(',', ".", 1)).by_point;
+        number.ok_or_else(|| self.error(format!("`{column}`: {text:?} is not a number")))
     }
 
-    /// A whole number from 0, which a spreadsheet may have written as `300.0` or `4E+09`.
+    /// A whole number from 0, which a spreadsheet may have written as `300.0`, `4E+09` or `4,000`.
     pub fn whole(&self, column: &str) -> Result<u64, Error> {
         let text = self.text(column)?;
         if let Ok(whole) = text.parse() {
             return Ok(whole);
         }
-        if MARKS.into_iter().any(|mark| may_group_thousands(text, mark)) {
+        let number = self.number(column)?;
+        // Three decimals on a whole number are more likely to be thousands, typed by another hand.
+        if looks_grouped(text) && number < 1000.0 {
             return Err(self.ambiguous(column, text));
         }
-        let number = self.number(column)?;
         if number < 0.0 || number.fract() != 0.0 || number >= u64::MAX as f64 {
             return Err(self.error(format!("`{column}`: {text:?} is not a whole number from 0")));
         }
@@ -182,44 +210,37 @@ fn reader(text: &str, separator: u8) -> csv::Reader<&[u8]> {
     ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes())
 }
 
-/// The mark of the first number that can be read in only one way.
-fn decimal_mark(mut rows: csv::Reader<&[u8]>) -> Option<char> {
-    let shows = |cell: &str, mark: char| {
-        cell.contains(mark) && !may_group_thousands(cell, mark) && cell.replacen(mark, ".", 1).parse::<f64>().is_ok()
-    };
-    let shown = |cell: &str| MARKS.into_iter().find(|&mark| shows(cell.trim(), mark));
-    rows.records().flatten().find_map(|cells| cells.iter().find_map(shown))
+/// The decimal mark that the numbers in these columns show, unless they disagree.
+fn shown_mark(mut rows: csv::Reader<&[u8]>, columns: &[usize]) -> Option<char> {
+    let mut shown = None;
+    for cells in rows.records().flatten() {
+        let marked = columns.iter().filter_map(|&column| cells.get(column)).filter(|cell| cell.contains(['.', ',']));
+        for mark in marked.filter_map(|cell| Readings::of(cell).shown_mark()) {
+            if *shown.get_or_insert(mark) != mark {
+                return None;
+            }
+        }
+    }
+    shown
 }
 
 fn column_name(cell: &str) -> String {
-    cell.trim().to_lowercase().replace([' ', '-'], "_")
+    let name = cell.trim().to_lowercase().replace([' ', '-'], "_");
+    // As in `Latitude (°N)` or `lon_deg`. Any other unit stays in the name, so that it is never misread.
+    let is_degrees = |word: &str| ["", "°", "°n", "°e", "deg", "degrees", "decimal", "dd", "wgs84"].contains(&word);
+    match name.split_once(['_', '(', '[']) {
+        Some((first, rest)) if rest.split(['_', '(', ')', '[', ']']).all(is_degrees) => first.to_owned(),
+        _ => name,
+    }
+}
+
+/// Whether the text ends in a mark and three digits, like `1.234`.
+fn looks_grouped(text: &str) -> bool {
+    matches!(text.as_bytes(), [.., b'.' | b',', _, _, _])
 }
 
 /// The reader's offset for a row lies before the empty lines that it passed over.
 fn error_in_row(source: &Source, offset: usize, cause: impl Display) -> Error {
     let line_ends = source.text.as_bytes()[offset..].iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
     source.error_at(offset + line_ends, cause)
-}
-
-/// A number as Rust reads it, from one with a decimal comma, a typographic minus, or thousands that leave no doubt.
-fn plain(text: &str) -> String {
-    let text = text.replacen('\u{2212}', "-", 1);
-    let groups_by = |separator: char| {
-        let mut groups = text.split(separator).skip(1);
-        groups.clone().count() > usize::from(MARKS.contains(&separator)) && groups.all(|group| is_digits(group, 3..=3))
-    };
-    match [',', '.', ' '].into_iter().find(|&separator| groups_by(separator)) {
-        Some(separator) => text.replace(separator, ""),
-        None => text.replacen(',', ".", 1),
-    }
-}
-
-/// Whether the text is like `1,234`, which is one thing in Berlin and another in Boston.
-fn may_group_thousands(text: &str, mark: char) -> bool {
-    let Some((head, tail)) = text.trim_start_matches(['-', '\u{2212}', '+']).split_once(mark) else { return false };
-    is_digits(head, 1..=3) && !head.starts_with('0') && is_digits(tail, 3..=3)
-}
-
-fn is_digits(text: &str, count: RangeInclusive<usize>) -> bool {
-    count.contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit())
 }

@@ -6,8 +6,7 @@ pub use embermesh_workload::Error as SettingsError;
 use embermesh_workload::Source;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use toml::Spanned;
-use toml::de::{DeTable, Deserializer, ValueDeserializer};
+use toml::de::{Deserializer, ValueDeserializer};
 
 use super::Settings;
 
@@ -29,23 +28,19 @@ impl SettingsFile {
 
     pub fn section<T: DeserializeOwned>(&mut self, name: &'static str) -> Result<Option<T>, SettingsError> {
         self.taken.push(name);
-        let value = self.parse()?.into_inner().remove(name);
+        let value = self.source.toml_table()?.into_inner().remove(name);
         value
             .map(|value| T::deserialize(ValueDeserializer::from(value)).map_err(|bad| self.source.explain(&bad)))
             .transpose()
     }
 
     pub fn settings(&self) -> Result<Settings, SettingsError> {
-        let mut table = self.parse()?;
+        let mut table = self.source.toml_table()?;
         for name in &self.taken {
             table.get_mut().remove(*name);
         }
         let mut settings = Settings::deserialize(Deserializer::from(table)).map_err(|bad| self.source.explain(&bad))?;
         settings.resolve_paths(self.folder());
         Ok(settings)
-    }
-
-    fn parse(&self) -> Result<Spanned<DeTable<'_>>, SettingsError> {
-        DeTable::parse(&self.source.text).map_err(|bad| self.source.explain(&bad))
     }
 }

@@ -40,7 +40,7 @@ pub fn read(source: &Source, max_delay_ms: f64) -> Result<Trace, Error> {
     let in_file = |cause| Error::in_file(&source.path, cause);
     within("max_delay_ms", max_delay_ms, 0.0, 1e7).map_err(in_file)?;
     let mut plan = Plan::default();
-    each_line(source, |words| plan.read_line(words))?;
+    each_line(source, char::is_whitespace, |words| plan.read_line(words))?;
 
     let mut trace = Trace::default();
     let (mut one_way, mut uneven, mut capped, mut allowance) = (0, 0, 0, limits::CONTACTS);

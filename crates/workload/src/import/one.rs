@@ -21,7 +21,7 @@ struct Change {
 pub fn read(source: &Source, sighting_s: f64) -> Result<Trace, Error> {
     within("sighting_s", sighting_s, 0.0, 86_400.0).map_err(|cause| Error::in_file(&source.path, cause))?;
     let (mut changes, mut other_events) = (Vec::new(), 0);
-    each_line(source, |words| {
+    each_line(source, char::is_whitespace, |words| {
         match words {
             [time, event, a, b, state, ..] if event.eq_ignore_ascii_case("conn") => {
                 changes.push(change(time, a, b, state)?)

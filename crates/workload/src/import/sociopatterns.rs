@@ -10,17 +10,21 @@ const WINDOW_S: f64 = 20.0;
 
 pub fn read(source: &Source) -> Result<Trace, Error> {
     let (mut windows, mut lines) = (Vec::new(), 0);
-    each_line(source, |words| {
-        lines += 1;
-        match words {
-            [heading, ..] if lines == 1 && heading.starts_with(char::is_alphabetic) => {}
-            [time, i, j, ..] => {
-                windows.push((quantity(time, "a time in seconds")?, [number_from_zero(i)?, number_from_zero(j)?]))
+    each_line(
+        source,
+        |c| c.is_whitespace() || ",;\"".contains(c),
+        |words| {
+            lines += 1;
+            match words {
+                [heading, ..] if lines == 1 && heading.starts_with(char::is_alphabetic) => {}
+                [time, i, j, ..] => {
+                    windows.push((quantity(time, "a time in seconds")?, [number_from_zero(i)?, number_from_zero(j)?]))
+                }
+                _ => return Err("expected `t i j`, split by spaces, tabs or commas".to_owned()),
             }
-            _ => return Err("expected `t i j`, split by spaces or tabs".to_owned()),
-        }
-        Ok(())
-    })?;
+            Ok(())
+        },
+    )?;
 
     let mut trace = Trace::default();
     let counts_from_zero = windows.iter().any(|(_, pair)| pair.contains(&0));

@@ -12,10 +12,13 @@ use crate::{Error, Scene, Track, gpx, limits};
 pub fn read(files: &[PathBuf], range_m: f64) -> Result<Trace, Error> {
     let (mut trace, mut recordings, mut owners) = (Trace::default(), Vec::new(), Vec::new());
     for file in files {
-        let tracks = gpx::read(&Source::read(file)?)?;
+        let gpx::Recording { tracks, points_left_out } = gpx::read(&Source::read_lossy(file)?)?;
         let (first, last) = (recordings.len() + 1, recordings.len() + tracks.len());
         let numbers = if first == last { format!("node {first}") } else { format!("nodes {first} to {last}") };
         trace.notes.push(format!("{}: {numbers}", file.display()));
+        trace.note(points_left_out, &format!("{}: points with no time or no fix, left out", file.display()));
+        let gaps = tracks.iter().flat_map(|track| track.windows(2)).filter(|it| it[1].unix_s - it[0].unix_s > 86_400.0);
+        trace.note(gaps.count(), &format!("{}: gaps of over a day, which may be wrong dates", file.display()));
         recordings.extend(tracks);
         owners.resize(last, file);
     }

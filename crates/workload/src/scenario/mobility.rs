@@ -189,8 +189,8 @@ fn follow_recording(
         .origin
         .ok_or_else(|| scenario.error(entry, "`gpx` needs `origin = [latitude, longitude]` at the top"))?;
     let path = scenario.source.path.with_file_name("").join(file);
-    let recording = Source::read(&path).map_err(|cause| scenario.error(entry, cause))?;
-    let tracks = gpx::flatten(&gpx::read(&recording)?, origin.0);
+    let recording = Source::read_lossy(&path).map_err(|cause| scenario.error(entry, cause))?;
+    let tracks = gpx::flatten(&gpx::read(&recording)?.tracks, origin.0);
     if tracks.len() != members.len() {
         let cause = format!("{} has {} tracks, but `count` is {}", file.display(), tracks.len(), members.len());
         return Err(scenario.error(entry, cause));

@@ -110,7 +110,8 @@ fn three_digits_after_a_mark_are_decimals_only_if_the_file_shows_that_mark_elsew
     let fault = |cells| load_with("faults.csv", format!("node;fault;at_s;for_s;value\n1;clock;{cells}"));
     assert_eq!(fault("0,5;1,250;0").unwrap().faults[0].for_s, 1.25);
     assert_eq!(fault("0.5;1.250;0").unwrap().faults[0].for_s, 1.25);
-    for cells in ["0,5;9;172.800", "1;9;172,800", "1;9;172.800"] {
+    assert_eq!(fault("0,5;9;172.800").unwrap().faults[0].value, 172_800.0);
+    for cells in ["0,5;9.5;172.800", "1;9;172,800", "1;9;172.800"] {
         assert!(fault(cells).unwrap_err().cause.contains("ambiguous"), "{cells}");
     }
 }

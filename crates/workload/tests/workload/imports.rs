@@ -95,7 +95,7 @@ fn a_mistake_names_its_line_and_cause() {
         (AS_ION, ION.replace("+80", "2026/08/01-00:00:00"), 4, "mixed"),
         (AS_ONE, ONE.replace("1 0 up", "1 0 op"), 2, "not up or down"),
         (AS_SOCIOPATTERNS, SOCIOPATTERNS.replace(" 9\n", "\n"), 4, "expected `t i j`"),
-        (AS_GPX, GPX.replace("<time>2026-08-01T12:00:30Z</time>", ""), 3, "no <time>"),
+        (AS_GPX, GPX.replace("time>", "name>"), 3, "no <time>"),
         (AS_GPX, GPX.replace("-0.005", "200"), 5, "`lon`"),
         (AS_GPX, GPX.replace("\n</trkseg></trk></gpx>", ""), 6, "cut short"),
     ];
@@ -103,4 +103,39 @@ fn a_mistake_names_its_line_and_cause() {
         let error = imported(format, &text).err().unwrap();
         assert!(error.line == Some(line) && error.cause.contains(cause), "{cause}: {error}");
     }
+}
+
+#[test]
+fn what_receivers_really_write_changes_no_track() {
+    let clean = imported(AS_GPX, GPX).unwrap().workload;
+    let first_point = |point: &str| GPX.replacen("<trkpt", &format!("{point}<trkpt"), 1);
+    let recordings = [
+        first_point(r#"<trkpt lat="3" lon="4"/>"#),
+        first_point(r#"<trkpt lat="3" lon="4"><time></time></trkpt>"#),
+        first_point(r#"<trkpt lat="3" lon="4"><time>1970-01-01T00:00:07Z</time></trkpt>"#),
+        first_point(r#"<trkpt lat="3" lon="4"><time>2026-08-01T11:00:00Z</time><fix>none</fix></trkpt>"#),
+        GPX.replacen("<trk>", r#"<trk><trkseg><trkpt lat="3" lon="4"/></trkseg></trk><trk>"#, 1),
+        GPX.replace("</time>", "</time><extensions><lap:time>17</lap:time></extensions>"),
+        GPX.replace("<time>", "<time><![CDATA[").replace("</time>", "]]></time>"),
+        GPX.replace("0.005", "0,005"),
+    ];
+    for recording in recordings {
+        assert_eq!(imported(AS_GPX, &recording).unwrap().workload, clean, "{recording}");
+    }
+}
+
+#[test]
+fn a_point_at_zero_zero_is_no_fix_in_a_track_that_is_elsewhere() {
+    let elsewhere = GPX.replace(r#"lat="0""#, r#"lat="38.5""#);
+    let no_fix = r#"<trkpt lat="0.0" lon="0.0"><time>2026-08-01T11:59:00Z</time></trkpt><trkpt"#;
+    let noisy = imported(AS_GPX, elsewhere.replacen("<trkpt", no_fix, 1)).unwrap();
+    assert_eq!(noisy.workload, imported(AS_GPX, &elsewhere).unwrap().workload);
+    assert!(noisy.notes.iter().any(|note| note.ends_with("no fix, left out: 1")));
+}
+
+#[test]
+fn a_sociopatterns_list_may_have_commas() {
+    let with_commas = SOCIOPATTERNS.replace([' ', '\t'], ",");
+    let workloads = [SOCIOPATTERNS, &with_commas].map(|list| imported(AS_SOCIOPATTERNS, list).unwrap().workload);
+    assert_eq!(workloads[0], workloads[1]);
 }

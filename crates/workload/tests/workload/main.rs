@@ -1,6 +1,7 @@
 mod folders;
 mod imports;
 mod mangled;
+mod numbers;
 mod scenarios;
 
 use std::fs;
