@@ -44,7 +44,16 @@ fn describe(status: &Status) -> String {
         row("neighbours", "none".into());
     }
     status.neighbours.iter().for_each(|neighbour| row("neighbour", describe_neighbour(neighbour)));
+    if status.in_earshot > status.neighbours.len() as u64 {
+        row("in earshot", format!("{} nodes", status.in_earshot));
+    }
     warnings(status).for_each(|warning| row("warning", warning));
+    for stranger in &status.strangers {
+        row(
+            "warning",
+            format!("{}; heard at {}, {} ago", stranger.problem, stranger.address, span(stranger.heard_s_ago)),
+        );
+    }
     lines.join("\n")
 }
 

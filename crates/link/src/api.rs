@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{NodeId, Role};
 use embermesh_trust::Certificate;
 
 /// The longest record that a lane carries.
@@ -14,6 +14,9 @@ pub const MIN_MTU: usize = 240;
 
 /// The most neighbours that are known at once. Calls from further strangers are ignored.
 pub const MAX_PEERS: usize = 8192;
+
+/// The longest banner that a beacon carries.
+pub const MAX_BANNER_BYTES: usize = 96;
 
 /// All that a node is told about one of its radios.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +51,29 @@ pub trait Outbound {
     ///
     /// One that is longer than [`MAX_RECORD_BYTES`] is logged as an error and left out. The meeting goes on.
     fn pull(&mut self, peer: NodeId, lane: Lane, out: &mut Vec<u8>);
+
+    /// This node's *banner*: what those who hear it should know in order to choose whether to meet it.
+    ///
+    /// Beacons carry it only while somebody in earshot is not met. One longer than [`MAX_BANNER_BYTES`] is left out.
+    fn banner(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
+}
+
+/// A node in earshot, on one radio. Any holder of the fleet key can forge its role and its banner.
+#[derive(Clone, Copy, Debug)]
+pub struct Heard<'a> {
+    pub peer: NodeId,
+    pub role: Role,
+    pub banner: &'a [u8],
+    /// As in [`Event::Up`].
+    pub cost: u32,
+    /// One of the two hears so few that the link meets it unasked.
+    pub is_met_unasked: bool,
+    /// It has not missed its last two beacons, and the radio is not jammed.
+    pub is_fresh: bool,
+    /// How long the radio would be busy if each node that it hears began one meeting.
+    pub round: Duration,
 }
 
 /// From `Up` to `Down` is a *meeting*: records arrive whole, once, and in order within each lane.

@@ -23,8 +23,13 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(150);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 pub enum Step {
-    /// Saying `Open` if there is a session with this incarnation, and `Hello` if not.
+    /// Saying `Open` if there is a session with this incarnation, and `Hello` if not, for as long as this node has a
+    /// use for the meeting. After that, saying `Close` if the peer may think that they are in one.
     Calling,
+    /// The same, whatever use this node has, since the peer has shown that it wants a meeting.
+    Replying,
+    /// Saying `Closed`, once.
+    Confirming,
     Offering(Box<Offer>),
     Answering(Box<Answer>),
 }
@@ -37,7 +42,10 @@ pub struct Greeting {
     pub send_due: bool,
     /// What the peer last said of itself. Its path learns this only once the incarnation is proven.
     pub last_call: Option<Call>,
+    /// How many the peer heard, before it was greeted.
+    pub peer_crowd: u32,
     began: Instant,
+    held_until: Instant,
     tries: u32,
     sent_at: Instant,
     prompted_at: Instant,
@@ -54,13 +62,32 @@ impl Greeting {
             step,
             send_due: true,
             last_call: None,
+            peer_crowd: 0,
             began: now,
+            held_until: now,
             tries: 0,
             sent_at: now,
             prompted_at: now,
             own_crowd: 0,
             handshake_airtime: Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)),
         }
+    }
+
+    /// Holds back the first call.
+    pub fn hold_until(&mut self, now: Instant, until: Instant) {
+        if self.tries == 0 {
+            (self.send_due, self.held_until) = (until <= now, until);
+        }
+    }
+
+    /// Stops calling, but stays ready for the answer to a call that has gone. Returns whether none has.
+    pub fn lapse(&mut self) -> bool {
+        self.send_due = false;
+        std::mem::replace(&mut self.tries, TRIES) == 0
+    }
+
+    pub fn is_calling(&self) -> bool {
+        matches!(self.step, Step::Calling | Step::Replying | Step::Confirming)
     }
 
     /// The peer was heard again, and is still a stranger.
@@ -101,9 +128,12 @@ impl Greeting {
     }
 
     fn quiet_until(&self) -> Instant {
+        if self.tries == 0 {
+            return self.held_until;
+        }
         // The call that led to a first greeting was made before the peer could know of its crowd.
-        let fewest = if matches!(self.step, Step::Calling) { 9 } else { 2 };
-        let crowd = self.last_call.map_or(0, |call| call.crowd()).max(fewest);
+        let fewest = if self.is_calling() { 9 } else { 2 };
+        let crowd = self.last_call.map_or(self.peer_crowd, |call| call.crowd()).max(fewest);
         let round = 3 * self.own_crowd * self.handshake_airtime;
         if self.seems_deaf() && round > LONGEST_PAUSE {
             // Greetings go before data, so calls to a crowd that cannot answer must leave room for it.

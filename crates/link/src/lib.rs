@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `wire` | the layout of datagrams |
 //! | `handshake`, `session` | Noise, and the keys that it leaves |
+//! | `earshot` | who is heard on one radio, met or not |
 //! | `greeting` | an attempt to reach a meeting |
 //! | `meeting` | lanes, acknowledgements and credit between two nodes |
 //! | `peer` | what is known of one neighbour, in a meeting or not |
@@ -15,6 +16,7 @@
 //! | `link` | the tables and timers that join them |
 
 mod api;
+mod earshot;
 mod greeting;
 mod handshake;
 mod link;
@@ -25,7 +27,9 @@ mod session;
 mod strangers;
 mod wire;
 
-pub use api::{Event, Lane, MAX_PEERS, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit};
+pub use api::{
+    Event, Heard, Lane, MAX_BANNER_BYTES, MAX_PEERS, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioSpec, Transmit,
+};
 pub use link::Link;
 #[cfg(feature = "fuzzing")]
 pub use link::fuzzing;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, Role};
 use smallvec::SmallVec;
 
+use crate::earshot::{Earshot, THRONG};
 use crate::greeting::Greeting;
 use crate::meeting::{HEAVY_LOSS, Meeting, PATIENCE};
 use crate::radio::{Radio, Turn};
@@ -17,6 +18,8 @@ use crate::wire::{Call, Incarnation};
 const CUT: Duration = Duration::from_millis(2100);
 /// A watched sensor is probed as soon as one beacon is missed.
 const WATCHED_SILENCE: Duration = Duration::from_millis(5400);
+/// A node counts toward the crowd for this long after its second missed beacon, so that a jam makes no crowd look small.
+const LINGERS_FOR: Duration = Duration::from_secs(20);
 /// About how many beacons an estimate of their loss spans.
 const BEACON_MEMORY: f32 = 24.0;
 /// How long a call's counter shuts out lower ones. Any holder of the fleet key can forge one, so not for ever.
@@ -39,8 +42,10 @@ pub struct Path {
     beaconed: Instant,
     beacon_loss: f32,
     last_call: Option<(Incarnation, u32)>,
-    /// Whether it counts toward the radio's crowd.
+    /// Whether it is in the radio's [`Earshot`].
     pub present: bool,
+    /// What its last beacon said.
+    pub banner: Vec<u8>,
     /// When it may next be tried in place of a worse radio.
     trial_after: Instant,
     /// A bit for each [`Turn`] that the peer is queued for.
@@ -59,6 +64,7 @@ impl Path {
             beacon_loss: 0.0,
             last_call: None,
             present: false,
+            banner: Vec::new(),
             trial_after: now,
             queued: 0,
         }
@@ -90,6 +96,10 @@ impl Path {
         lost
     }
 
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.last_call.map(|(incarnation, _)| incarnation)
+    }
+
     pub fn is_lossy(&self) -> bool {
         self.beacon_loss > HEAVY_LOSS
     }
@@ -105,9 +115,21 @@ impl Path {
         self.queued &= !(1 << turn.index());
     }
 
-    /// When the path's silence becomes suspect.
-    fn overdue(&self, beacons: u64) -> Instant {
-        self.heard + Duration::from_micros(beacons * self.beacon_interval.as_micros() as u64 * 21 / 20) + CUT
+    pub fn is_fresh(&self, now: Instant, earshot: &Earshot) -> bool {
+        now < self.silent_since(now, earshot) + self.overdue_after(2)
+    }
+
+    pub fn has_left(&self, now: Instant) -> bool {
+        now > self.heard + self.overdue_after(2) + LINGERS_FOR
+    }
+
+    fn silent_since(&self, now: Instant, earshot: &Earshot) -> Instant {
+        self.heard.max(earshot.clear_since(now))
+    }
+
+    /// The silence in which so many beacons must have been missed, and not only for a cut.
+    fn overdue_after(&self, beacons: u32) -> Duration {
+        self.beacon_interval * beacons * 21 / 20 + CUT
     }
 }
 
@@ -121,6 +143,12 @@ pub struct Peer {
     /// It runs beside a meeting when the peer seems to have restarted. A replayed call thus ends nothing.
     pub greeting: Option<Box<Greeting>>,
     pub starts: Starts,
+    /// As its beacons say.
+    pub role: Option<Role>,
+    /// The caller has asked for a meeting.
+    pub wanted: bool,
+    /// A meeting has ended here, and the peer may not know.
+    pub is_untold: bool,
     pub watched: bool,
     /// Its entry among the link's timers.
     pub timer: Option<Instant>,
@@ -141,17 +169,30 @@ impl Peer {
         self.session.as_ref().filter(|session| session.incarnation == incarnation)
     }
 
+    /// Whether this node has a use for a meeting: its caller wants one, or there are too few to choose among.
+    pub fn is_called(&self, earshots: &[Earshot]) -> bool {
+        self.wanted || self.paths.iter().any(|path| earshots[path.route.radio].meets_unasked(path.crowd))
+    }
+
     pub fn is_sensor(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.certificate.role == Role::Sensor)
     }
 
     /// When the silence of a peer in a meeting calls for a probe, and how long to probe for.
-    pub fn silence(&self, own_role: Role) -> Option<(Instant, Duration)> {
+    pub fn silence(&self, now: Instant, own_role: Role, earshots: &[Earshot]) -> Option<(Instant, Duration)> {
         let meeting = self.meeting.as_ref().filter(|meeting| meeting.vigil.is_calm())?;
         let path = self.paths.iter().find(|path| path.route.radio == meeting.send_radio)?;
-        // Two sensors don't drift apart, so one lost beacon between them is not worth a probe.
-        let overdue = path.overdue(if own_role == Role::Sensor && self.is_sensor() { 2 } else { 1 });
-        let watched = path.heard + WATCHED_SILENCE;
+        let earshot = &earshots[meeting.send_radio];
+        let missed = match own_role {
+            // Chance loss must not make a throng probe its hub, or the hub probe them. Traffic finds a break by itself.
+            _ if path.crowd > THRONG && path.beacon_interval < PATIENCE => 5,
+            _ if earshot.crowd().max(path.crowd) > THRONG => 2,
+            // Two sensors don't drift apart, so one lost beacon between them is not worth a probe.
+            Role::Sensor if self.is_sensor() => 2,
+            _ => 1,
+        };
+        let silent_since = path.silent_since(now, earshot);
+        let (overdue, watched) = (silent_since + path.overdue_after(missed), silent_since + WATCHED_SILENCE);
         Some(if self.watched && watched < overdue {
             (watched, CUT + Duration::from_millis(200))
         } else if meeting.is_lossy() || self.paths.len() > 1 {
@@ -195,7 +236,7 @@ impl Peer {
         let Some(meeting) = self.meeting.as_mut().filter(|_| self.paths.len() > 1) else { return };
         if meeting.vigil.probe_due && meeting.vigil.suspects_cut() {
             let path = &self.paths[meeting.vigil.probes as usize % self.paths.len()];
-            meeting.vigil.trial_radio = (now < path.overdue(2)).then_some(path.route.radio);
+            meeting.vigil.trial_radio = (now < path.heard + path.overdue_after(2)).then_some(path.route.radio);
         }
     }
 }

@@ -75,6 +75,8 @@ impl Core {
             time_is_guessed: self.clock.is_guessing(),
             reachable_posts: self.router.reachable_posts().collect(),
             neighbours: neighbours.collect(),
+            in_earshot: 0,
+            strangers: Vec::new(),
             counters: self.counters.clone(),
             faults: Vec::new(),
         }

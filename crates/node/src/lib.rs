@@ -40,6 +40,7 @@ pub mod status;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod vault;
 mod wire;
 

@@ -42,6 +42,11 @@ pub struct Neighbour {
     pub cost: u32,
     pub round_trip: Duration,
     pub met_at: Instant,
+    /// When this node last had a use for the meeting, and whether it has said that it still has.
+    pub used_at: Instant,
+    pub told_needed: bool,
+    /// What the neighbour has said of that.
+    pub needs_meeting: bool,
     pub greeting: Option<Greeting>,
     pub may_want_copies: bool,
     /// It had no room for copies, so none of any flow are offered until then.
@@ -77,6 +82,9 @@ impl Neighbour {
             cost,
             round_trip,
             met_at: now,
+            used_at: now,
+            told_needed: true,
+            needs_meeting: true,
             greeting: None,
             may_want_copies: false,
             full_until: now,

@@ -1,5 +1,6 @@
 //! The node's public face: the link layer and the core, joined.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -11,13 +12,15 @@ use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
 use crate::recover::{self, OpenError};
-use crate::status::{Counters, Holding, Status};
+use crate::status::{Counters, Holding, Status, StrangerStatus};
+use crate::ties::Ties;
 use crate::wire::{RecordKind, Tap};
 
 /// After any `handle_` call, drain [`Node::poll_reply`], [`Node::poll_transmit`] and [`Node::poll_commit`] in that
 /// order, then call [`Node::handle_timeout`] at [`Node::poll_deadline`]. Time must never run backward.
 pub struct Node {
     link: Link,
+    ties: Ties,
     pub(crate) core: Core,
     tapped: Option<Vec<(RecordKind, usize)>>,
 }
@@ -32,7 +35,7 @@ impl Node {
     pub fn open(config: Config, store: Box<dyn Store>, now: Now, seed: [u8; 32]) -> Result<Self, OpenError> {
         let link_seed = blake3::derive_key("embermesh 1 link seed", &seed);
         let link = Link::new(config.credentials.clone(), &config.radios, now.mono, link_seed);
-        let mut node = Self { link, core: Core::open(config, store, now, &seed)?, tapped: None };
+        let mut node = Self { link, ties: Ties::default(), core: Core::open(config, store, now, &seed)?, tapped: None };
         node.settle();
         Ok(node)
     }
@@ -68,7 +71,11 @@ impl Node {
     }
 
     pub fn poll_reply(&mut self) -> Option<(RequestId, Reply)> {
-        self.core.replies.pop_front()
+        let (id, mut reply) = self.core.replies.pop_front()?;
+        if let Reply::Status(status) = &mut reply {
+            self.add_link_status(status);
+        }
+        Some((id, reply))
     }
 
     /// Leaves the next datagram in `out`.
@@ -96,12 +103,21 @@ impl Node {
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        self.link.poll_deadline().into_iter().chain(self.core.deadline()).min()
+        self.link.poll_deadline().into_iter().chain(self.core.deadline()).chain(self.ties.deadline()).min()
     }
 
     /// It may be asked even after a commit has failed.
     pub fn status(&self) -> Status {
-        self.core.status()
+        let mut status = self.core.status();
+        self.add_link_status(&mut status);
+        status
+    }
+
+    /// Fills in what only the link knows.
+    fn add_link_status(&self, status: &mut Status) {
+        let now = self.core.now();
+        status.strangers = self.link.strangers(now).map(|stranger| StrangerStatus::of(stranger, now)).collect();
+        status.in_earshot = self.link.earshot().map(|heard| heard.peer).collect::<BTreeSet<_>>().len() as u64;
     }
 
     /// Whether the store takes no more because of the disk under it, rather than its cap.
@@ -127,11 +143,14 @@ impl Node {
     fn settle(&mut self) -> bool {
         let mut called = false;
         loop {
+            let mut has_changed = !self.core.dirty.is_empty();
             while let Some(event) = self.link.poll_event() {
+                has_changed = true;
                 self.core.handle_link_event(event);
             }
             self.core.settle();
-            if self.core.link_calls.is_empty() {
+            called |= self.ties.follow(has_changed, &mut self.link, &mut self.core);
+            if self.core.link_calls.is_empty() && !self.link.has_events() {
                 return called;
             }
             called = true;

@@ -1,6 +1,7 @@
 //! What a node can tell an operator, or a checker, about itself.
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Role};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Role};
+use embermesh_link::{Oddity, Stranger};
 use embermesh_trust::Credentials;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,6 +35,10 @@ pub struct Status {
     pub time_is_guessed: bool,
     pub reachable_posts: Vec<NodeId>,
     pub neighbours: Vec<NeighbourStatus>,
+    /// How many nodes of this fleet it hears. In a crowd, it meets only those that it has a use for.
+    pub in_earshot: u64,
+    /// Those heard in the last five minutes with whom no sound meeting is possible.
+    pub strangers: Vec<StrangerStatus>,
     pub counters: Counters,
     /// What is failing now. While the disk is, the other figures are the last that were known.
     pub faults: Vec<FaultStatus>,
@@ -63,6 +68,8 @@ impl Status {
             time_is_guessed: false,
             reachable_posts: Vec::new(),
             neighbours: Vec::new(),
+            in_earshot: 0,
+            strangers: Vec::new(),
             counters: Counters::default(),
             faults: Vec::new(),
         }
@@ -93,6 +100,40 @@ pub struct NeighbourStatus {
     pub last_progress_s_ago: Option<f64>,
     /// It takes custody, claims a live route, and no delivery notice ever comes back through it.
     pub suspect: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StrangerStatus {
+    pub kind: StrangerKind,
+    /// Unknown for another fleet.
+    pub node: Option<NodeId>,
+    /// The version of the wire, for `other_version`. Release 0.2.0 speaks version 1.
+    pub version: Option<u8>,
+    pub address: String,
+    pub heard_s_ago: f64,
+    /// What is wrong, in words.
+    pub problem: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StrangerKind {
+    OtherFleet,
+    OtherVersion,
+    /// Two machines run as this node.
+    Clone,
+}
+
+impl StrangerStatus {
+    pub(crate) fn of(stranger: &Stranger, now: Instant) -> Self {
+        let (kind, node, version) = match stranger.oddity {
+            Oddity::OtherFleet => (StrangerKind::OtherFleet, None, None),
+            Oddity::OtherVersion { node, version } => (StrangerKind::OtherVersion, Some(node), Some(version)),
+            Oddity::Clone { node } => (StrangerKind::Clone, Some(node), None),
+        };
+        let (address, problem) = (stranger.address.to_string(), stranger.oddity.to_string());
+        Self { kind, node, version, address, heard_s_ago: (now - stranger.heard_at).as_secs_f64(), problem }
+    }
 }
 
 /// Totals since this start. A piece is a whole message, or 2 KiB of a larger one.

@@ -71,6 +71,8 @@ pub enum Record {
         flow: FlowId,
         below: Seq,
     },
+    /// Whether the sender has a use for the meeting. It starts with one.
+    Needed(bool),
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -89,6 +91,7 @@ wire_enum!(Record {
     13 => Arrived(word),
     14 => Disowned { flow, pieces },
     15 => Probe(probe),
+    16 => Needed(is_needed),
     19 => Blocked { flow, below },
 });
 

@@ -4,6 +4,7 @@
 //! neighbours are worth a copy.
 
 mod budget;
+pub mod company;
 mod gossip;
 mod gradient;
 mod lookups;

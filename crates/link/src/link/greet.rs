@@ -3,6 +3,7 @@
 //! ```text
 //! strangers:       Beacon ->  <- Hello   Offer ->  <- Answer   probe ->  <- ack, probe   ack ->
 //! with a session:  Beacon ->  <- Open    probe ->  <- ack, probe   ack ->
+//! with no use:     Close ->   <- Closed
 //! ```
 //!
 //! The node that beaconed makes the offer. A hub that many strangers hear at once thus sets the pace itself.
@@ -15,11 +16,11 @@ use crate::handshake::Party;
 use crate::meeting::PATIENCE;
 use crate::peer::{Path, Route};
 use crate::session::Session;
-use crate::wire::{Call, Incarnation, Purpose};
-use crate::{MAX_PEERS, Oddity};
+use crate::wire::{Call, Incarnation, Intent, Purpose};
+use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 
 impl Link {
-    pub(super) fn handle_call(&mut self, route: Route, call: Call) {
+    pub(super) fn handle_call(&mut self, route: Route, call: Call, banner: &[u8]) {
         let (id, now) = (call.node, self.now);
         let me = self.identity.party;
         if id == me.node && call.incarnation != me.incarnation {
@@ -38,19 +39,33 @@ impl Link {
             return;
         }
         let proven = match (call.purpose, peer.session_with(call.incarnation)) {
-            (Purpose::Open { meeting, proof }, Some(session)) => session.accepts(meeting, proof).then_some(meeting),
+            (Purpose::Next { meeting, proof, intent }, Some(session)) => {
+                session.accepts(meeting, proof).then_some((meeting, intent))
+            }
             _ => None,
         };
+        if let Purpose::Beacon(role) = call.purpose {
+            peer.role = Some(role);
+            let earshot = &mut self.earshots[route.radio];
+            self.has_heard_news |=
+                earshot.is_jammed(now) || peer.path(route.radio).is_some_and(|path| !path.is_fresh(now, earshot));
+            earshot.heard_beacon(now, call.crowd());
+        }
         if !restarted {
             let radio = &mut self.radios[route.radio];
-            radio.beacons.heard(now, &call, &radio.channel, radio.crowd);
+            radio.beacons.heard(now, &call, &radio.channel, radio.crowd, &mut self.dice);
             radio.airtime.heard_call(now);
             let hears_only_this_stranger = !in_meeting && radio.crowd <= 1;
             if hears_only_this_stranger {
                 radio.beacons.defer(now, &call, &radio.channel, &mut self.dice);
             }
-            let lost_beacons = self.locate(id, route).map_or(0, |path| path.called(now, &call));
+            let Some(path) = self.locate(id, route, call.crowd()) else { return };
+            let lost_beacons = path.called(now, &call);
             if call.is_beacon() {
+                if path.banner != banner && banner.len() <= MAX_BANNER_BYTES {
+                    banner.clone_into(&mut path.banner);
+                    self.has_heard_news = true;
+                }
                 self.radios[route.radio].heard_beacon(now, &call, lost_beacons);
             }
         }
@@ -58,9 +73,11 @@ impl Link {
         self.note_call(call);
         let is_beacon = call.is_beacon();
         match proven {
-            Some(meeting) => self.handle_open(id, route, call.incarnation, meeting),
+            Some((meeting, Intent::Open)) => self.handle_open(id, route, call.incarnation, meeting),
+            Some((meeting, intent)) => self.handle_close(id, route, call.incarnation, meeting, intent),
             None if in_meeting && !restarted => self.handle_call_in_meeting(id, route, is_beacon),
-            None if is_beacon => self.greet(id, route, call.incarnation),
+            None if is_beacon && restarted => self.greet(id, route, call.incarnation, Step::Replying),
+            None if is_beacon => self.greet(id, route, call.incarnation, Step::Calling),
             None => self.handle_hello(id, route, call.incarnation),
         }
         self.note_call(call);
@@ -99,14 +116,59 @@ impl Link {
         }
     }
 
-    /// Calls a peer that was heard, unless it is being greeted already.
-    pub(super) fn greet(&mut self, id: NodeId, route: Route, incarnation: Incarnation) {
-        let greeting = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut());
-        match greeting.filter(|greeting| greeting.incarnation == incarnation) {
+    /// Calls a peer that was heard, if there is anything to say and it is not being greeted already.
+    pub(super) fn greet(&mut self, id: NodeId, route: Route, incarnation: Incarnation, step: Step) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let is_replying = matches!(step, Step::Replying);
+        if !(is_replying || peer.is_called(&self.earshots) || peer.is_untold) {
+            return;
+        }
+        match peer.greeting.as_mut().filter(|greeting| greeting.incarnation == incarnation) {
             // Only a repeated offer keeps an answer alive. After offers have crossed, both ends may hold one.
             Some(greeting) if matches!(greeting.step, Step::Answering(_)) => {}
             Some(greeting) if greeting.route == route || !greeting.is_failing(self.now) => greeting.prompt(self.now),
-            _ => self.set_greeting(id, route, incarnation, Step::Calling),
+            _ => self.set_greeting(id, route, incarnation, step),
+        }
+    }
+
+    /// Greets a peer on the best radio that it is heard on, without waiting for its next beacon.
+    pub(super) fn greet_where_heard(&mut self, id: NodeId) {
+        let paths = self.peers.get(&id).into_iter().flat_map(|peer| &peer.paths).filter(|path| path.present);
+        let best = paths.min_by_key(|path| self.radios[path.route.radio].channel.cost(0.0));
+        if let Some((route, incarnation)) = best.and_then(|path| Some((path.route, path.incarnation()?))) {
+            self.greet(id, route, incarnation, Step::Calling);
+        }
+    }
+
+    /// A call that nobody asked for waits while the radio listens for a crowd, and lapses with the use for it.
+    pub(super) fn review_greeting(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.greeting.is_some()) else { return };
+        let (is_called, is_prompt) = (peer.is_called(&self.earshots), peer.wanted || peer.session.is_some());
+        let Some(greeting) = peer.greeting.as_mut().filter(|one| matches!(one.step, Step::Calling)) else { return };
+        if is_called || peer.is_untold {
+            let listens_until = self.earshots[greeting.route.radio].listens_until();
+            greeting.hold_until(self.now, if is_prompt { self.now } else { listens_until });
+        } else if greeting.lapse() {
+            self.end_greeting(id);
+        }
+    }
+
+    fn handle_close(&mut self, id: NodeId, route: Route, incarnation: Incarnation, meeting: u32, intent: Intent) {
+        let Some(own) = self.peers.get(&id).and_then(|peer| peer.session.as_ref()).map(|one| one.meeting) else {
+            return;
+        };
+        if meeting > own {
+            self.end_meeting(id);
+        }
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.meeting.is_none()) else { return };
+        let Some(session) = &mut peer.session else { return };
+        (session.meeting, peer.is_untold) = (session.meeting.max(meeting), false);
+        if peer.is_called(&self.earshots) {
+            self.set_greeting(id, route, incarnation, Step::Calling);
+        } else if intent == Intent::Close {
+            self.set_greeting(id, route, incarnation, Step::Confirming);
+        } else if peer.greeting.as_ref().is_some_and(|greeting| greeting.is_calling()) {
+            self.end_greeting(id);
         }
     }
 
@@ -115,7 +177,7 @@ impl Link {
         let Some(own) = peer.session.as_ref().map(|session| session.meeting) else { return };
         match peer.meeting.as_mut() {
             Some(current) if meeting <= own => current.vigil.stir(),
-            None if meeting < own => self.set_greeting(id, route, incarnation, Step::Calling),
+            None if meeting < own => self.set_greeting(id, route, incarnation, Step::Replying),
             _ => {
                 self.end_meeting(id);
                 if let Some(session) = self.peers.get_mut(&id).and_then(|peer| peer.session.as_mut()) {
@@ -132,7 +194,7 @@ impl Link {
             Some(greeting) if matches!(greeting.step, Step::Offering(_)) && greeting.route == route => {
                 greeting.request(self.now)
             }
-            Some(greeting) if !matches!(greeting.step, Step::Calling) && !greeting.is_failing(self.now) => {}
+            Some(greeting) if !greeting.is_calling() && !greeting.is_failing(self.now) => {}
             _ => {
                 let offer = self.identity.offer(Party { node: id, incarnation });
                 self.set_greeting(id, route, incarnation, Step::Offering(Box::new(offer)));
@@ -191,6 +253,7 @@ impl Link {
         let mut greeting =
             Box::new(Greeting::new(self.now, route, &self.radios[route.radio].channel, incarnation, step));
         greeting.last_call = former.as_ref().and_then(|former| former.last_call);
+        greeting.peer_crowd = peer.path(route.radio).map_or(0, |path| path.crowd);
         peer.greeting = Some(greeting);
         // A place in the radio's queue is kept on the path.
         if peer.path(route.radio).is_none() {

@@ -1,5 +1,6 @@
 //! The link layer of one node: its radios, its peers and their timers.
 
+mod call;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod greet;
@@ -7,6 +8,7 @@ mod receive;
 mod transmit;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_trust::Credentials;
@@ -14,16 +16,20 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 
-use crate::handshake::Identity;
-use crate::meeting::Meeting;
+use crate::earshot::{Earshot, FEW};
+use crate::handshake::{HANDSHAKE_BYTES, Identity};
+use crate::meeting::{Meeting, PATIENCE};
 use crate::peer::{Path, Peer, Route};
+use crate::radio::beacons::beacon_airtime;
 use crate::radio::{Radio, Turn};
 use crate::strangers::Strangers;
-use crate::wire::{CallSeal, VERSION};
-use crate::{Dialect, Event, Lane, RadioSpec, Stranger};
+use crate::wire::{CALL_BYTES, CallSeal, VERSION};
+use crate::{Dialect, Event, Heard, Lane, RadioSpec, Stranger};
 
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
 const MAX_ABSENT_PEERS: usize = 1024;
+/// At the share of a radio that a crowd's beacons take, several of them come in the time of this many.
+const LISTENS_FOR_BEACONS: u32 = 80;
 
 /// See the [crate's documentation](crate) for the order of calls.
 pub struct Link {
@@ -37,6 +43,9 @@ pub struct Link {
     /// When any radio last received anything.
     heard_at: Instant,
     radios: Vec<Radio>,
+    /// By radio.
+    earshots: Vec<Earshot>,
+    has_heard_news: bool,
     // The hash maps are never iterated, so their order cannot show.
     peers: FxHashMap<NodeId, Box<Peer>>,
     routes: FxHashMap<Route, NodeId>,
@@ -65,6 +74,8 @@ impl Link {
             dice,
             now,
             heard_at: now,
+            earshots: radios.iter().map(|_| Earshot::default()).collect(),
+            has_heard_news: false,
             radios,
             peers: FxHashMap::default(),
             routes: FxHashMap::default(),
@@ -101,9 +112,58 @@ impl Link {
         }
     }
 
-    /// Ends a meeting without waiting any longer for the peer. They meet again as soon as they hear each other.
+    /// Everybody who has been heard lately, once for each radio.
+    pub fn earshot(&self) -> impl Iterator<Item = Heard<'_>> {
+        self.earshots.iter().zip(&self.radios).enumerate().flat_map(move |(index, (earshot, radio))| {
+            // A handshake, two hellos, and the small frames around them.
+            let meeting = 3 * radio.channel.airtime(HANDSHAKE_BYTES)
+                + 8 * beacon_airtime(&radio.channel, CALL_BYTES).as_nanos() as u64;
+            earshot.nodes().filter_map(move |id| {
+                let peer = self.peers.get(&id)?;
+                let path = peer.paths.iter().find(|path| path.route.radio == index)?;
+                Some(Heard {
+                    peer: id,
+                    role: peer.session.as_ref().map(|session| session.certificate.role).or(peer.role)?,
+                    banner: &path.banner,
+                    cost: radio.channel.cost(0.0),
+                    is_met_unasked: earshot.meets_unasked(path.crowd),
+                    is_fresh: path.is_fresh(self.now, earshot) && !earshot.is_jammed(self.now),
+                    round: Duration::from_nanos(meeting) * earshot.crowd(),
+                })
+            })
+        })
+    }
+
+    /// Whether some radio hears too many to meet them all.
+    pub fn hears_a_crowd(&self) -> bool {
+        self.earshots.iter().any(|earshot| earshot.crowd() > FEW)
+    }
+
+    /// Whether anybody new or long silent, or a new banner, has been heard since this was last asked.
+    pub fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_heard_news)
+    }
+
+    /// A wanted peer is called whenever it is heard outside a meeting. Any peer that calls is met, wanted or not.
+    pub fn want(&mut self, id: NodeId, wanted: bool) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.wanted != wanted) else { return };
+        peer.wanted = wanted;
+        if wanted && peer.meeting.is_none() {
+            self.greet_where_heard(id);
+        }
+        self.plan(id);
+    }
+
+    /// Ends a meeting without waiting any longer for the peer. If either wants another, it begins when they hear each other.
     pub fn abandon(&mut self, peer: NodeId) {
         self.end_meeting(peer);
+        self.plan(peer);
+    }
+
+    /// Ends a meeting that neither end has a use for, and tells the peer.
+    pub fn close(&mut self, peer: NodeId) {
+        self.end_meeting(peer);
+        self.greet_where_heard(peer);
         self.plan(peer);
     }
 
@@ -128,6 +188,10 @@ impl Link {
         self.strangers.recent(now)
     }
 
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -148,10 +212,18 @@ impl Link {
         if stall.is_some_and(|since| since < self.heard_at) && peer.paths.len() == 1 {
             self.events.push_back(Event::Stalled { peer: id });
         }
-        if meeting_is_over {
-            for path in peer.paths.iter().filter(|_| peer.is_sensor()) {
+        let is_jammed = peer.paths.iter().all(|path| self.earshots[path.route.radio].excuses_silence(now));
+        if let Some(meeting) = peer.meeting.as_mut().filter(|_| meeting_is_over && is_jammed) {
+            // There is no other way to take, and a crowd would need seconds of air to meet again.
+            meeting.vigil.restart(PATIENCE);
+        } else if meeting_is_over {
+            let is_sensor = peer.is_sensor();
+            for path in &mut peer.paths {
                 let radio = &mut self.radios[path.route.radio];
-                radio.beacons.hurry(now, &radio.channel, radio.crowd);
+                if is_sensor {
+                    radio.beacons.hurry(now, &radio.channel, radio.crowd);
+                }
+                leave(id, path, &mut self.earshots, &mut self.radios);
             }
             self.end_meeting(id);
         }
@@ -163,8 +235,9 @@ impl Link {
 
     /// Brings the radios' queues and the timers up to date with a peer. It follows every change to one.
     fn plan(&mut self, id: NodeId) {
+        self.review_greeting(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let silence = peer.silence(self.role);
+        let silence = peer.silence(self.now, self.role, &self.earshots);
         if let Some((_, patience)) = silence.filter(|(overdue, _)| *overdue <= self.now)
             && let Some(meeting) = &mut peer.meeting
         {
@@ -190,7 +263,7 @@ impl Link {
         let timer = [meeting_deadline, greeting_deadline, overdue].into_iter().flatten().min();
         refile(&mut self.timers, id, &mut peer.timer, timer);
 
-        let present = peer.meeting.is_some() || peer.greeting.is_some();
+        let present = peer.meeting.is_some() || peer.greeting.is_some() || peer.paths.iter().any(|path| path.present);
         if present == peer.absent_since.is_some() {
             refile(&mut self.absent, id, &mut peer.absent_since, (!present).then_some(self.now));
         }
@@ -201,9 +274,6 @@ impl Link {
 
     fn note_absence(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        for path in &mut peer.paths {
-            self.radios[path.route.radio].crowd -= u32::from(std::mem::take(&mut path.present));
-        }
         if peer.session.is_none() {
             self.forget(id);
         } else if let Some(&(_, oldest)) = self.absent.first().filter(|_| self.absent.len() > MAX_ABSENT_PEERS) {
@@ -215,8 +285,8 @@ impl Link {
         let Some(mut peer) = self.peers.remove(&id) else { return };
         refile(&mut self.timers, id, &mut peer.timer, None);
         refile(&mut self.absent, id, &mut peer.absent_since, None);
-        for path in &peer.paths {
-            self.radios[path.route.radio].crowd -= u32::from(path.present);
+        for path in &mut peer.paths {
+            leave(id, path, &mut self.earshots, &mut self.radios);
             self.release(id, path.route);
         }
         if let Some(greeting) = peer.greeting {
@@ -224,14 +294,37 @@ impl Link {
         }
     }
 
-    /// Notes that the peer is in earshot at this address.
-    fn locate(&mut self, id: NodeId, route: Route) -> Option<&mut Path> {
+    /// Forgets those who have left a radio's earshot. Returns whether any who remain are neither met nor being called.
+    fn take_roll(&mut self, index: usize) -> bool {
+        let (mut has_bystanders, mut hubs) = (false, [0; 2]);
+        for id in self.earshots[index].nodes().collect::<Vec<_>>() {
+            let peer = self.peers.get_mut(&id).expect("a peer leaves earshot before it is forgotten");
+            let is_engaged = peer.meeting.is_some() || peer.greeting.is_some();
+            if let Some(path) = peer.path(index).filter(|path| path.has_left(self.now)) {
+                leave(id, path, &mut self.earshots, &mut self.radios);
+                self.plan(id);
+            } else {
+                has_bystanders |= !is_engaged;
+                hubs[0] += u32::from(peer.role == Some(Role::Post));
+                hubs[1] += u32::from(peer.role.is_some_and(Role::is_carrier));
+            }
+        }
+        self.radios[index].beacons.hubs = hubs;
+        has_bystanders
+    }
+
+    /// Notes that the peer is in earshot at this address, and says that it hears so many.
+    fn locate(&mut self, id: NodeId, route: Route, their_crowd: u32) -> Option<&mut Path> {
         let peer = self.peers.get_mut(&id)?;
         if peer.path(route.radio).is_none() {
             peer.paths.push(Path::new(route, self.now));
         }
         let path = peer.path(route.radio)?;
-        self.radios[route.radio].crowd += u32::from(!std::mem::replace(&mut path.present, true));
+        if !std::mem::replace(&mut path.present, true) {
+            let (earshot, radio) = (&mut self.earshots[route.radio], &mut self.radios[route.radio]);
+            earshot.add(self.now, id, their_crowd, beacon_airtime(&radio.channel, CALL_BYTES) * LISTENS_FOR_BEACONS);
+            (radio.crowd, self.has_heard_news) = (earshot.crowd(), true);
+        }
         let former = std::mem::replace(&mut path.route, route);
         if former != route {
             self.release(id, former);
@@ -249,13 +342,13 @@ impl Link {
     /// Starts the meeting that the peer's session names.
     fn begin_meeting(&mut self, id: NodeId, route: Route) {
         let now = self.now;
-        let Some(path) = self.locate(id, route) else { return };
+        let Some(path) = self.locate(id, route, 0) else { return };
         path.heard = now;
         let mut meeting = Box::new(Meeting::new(route.radio, path.crowd));
         self.end_greeting(id);
         if let Some(peer) = self.peers.get_mut(&id) {
             meeting.follows_handshake = peer.session.as_ref().is_some_and(|session| session.meeting == 0);
-            peer.meeting = Some(meeting);
+            (peer.meeting, peer.is_untold) = (Some(meeting), false);
         }
     }
 
@@ -263,7 +356,7 @@ impl Link {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(meeting) = peer.meeting.take() else { return };
         meeting.end(id, &mut self.radios, &mut self.events);
-        peer.watched = false;
+        (peer.watched, peer.is_untold) = (false, true);
         // A meeting's number must never be used again under the same keys.
         peer.session = peer.session.take().and_then(|mut session| {
             session.meeting = session.meeting.checked_add(1)?;
@@ -276,6 +369,12 @@ impl Link {
             self.release(id, greeting.route);
         }
     }
+}
+
+fn leave(id: NodeId, path: &mut Path, earshots: &mut [Earshot], radios: &mut [Radio]) {
+    let earshot = &mut earshots[path.route.radio];
+    earshot.remove(id);
+    (radios[path.route.radio].crowd, path.present) = (earshot.crowd(), false);
 }
 
 /// Moves a peer's entry in a set that is ordered by time.

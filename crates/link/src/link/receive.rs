@@ -47,9 +47,8 @@ impl Link {
             return self.strangers.note(self.now, route, Oddity::OtherFleet);
         };
         if version == VERSION {
-            // A later version may append fields.
             if let Ok(call) = body.get() {
-                self.handle_call(route, call);
+                self.handle_call(route, call, body.rest());
             }
         } else if let Ok(node) = body.get() {
             self.strangers.note(self.now, route, Oddity::OtherVersion { node, version });
@@ -64,7 +63,7 @@ impl Link {
             if peer.meeting.is_none() && peer.greeting.is_none() {
                 // The peer seems to be in a meeting that has ended here.
                 let incarnation = session.incarnation;
-                self.greet(id, route, incarnation);
+                self.greet(id, route, incarnation, Step::Replying);
             }
             return;
         };

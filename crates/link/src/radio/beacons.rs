@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::channel::Channel;
 use super::recent::RecentMax;
+use crate::earshot::FEW;
 use crate::wire::{CALL_BYTES, Call, Level, Purpose};
 
 /// Carriers pass in seconds, and posts are what they look for.
@@ -27,18 +28,34 @@ const CROWD_STRETCH: u32 = 20;
 const DEFERRAL_RATIO: u32 = 4;
 /// Beacons that are sent early, to slow those of a crowd, take a fortieth at most.
 const CORRECTION_STRETCH: u32 = 40;
+/// A crowd that has lately been told its size by somebody else is not told again, as in Trickle (RFC 6206).
+const TOLD_FOR: Duration = Duration::from_secs(2);
+/// Everybody waits for a post, so the posts in earshot share a hundredth of the radio, however large the crowd.
+const POST_STRETCH: u32 = 100;
+/// The carriers in earshot of one another send this much between them at most.
+const CARRIER_BYTES_PER_S: u32 = 250;
+/// What a real radio adds to each frame, whether or not it has been measured yet.
+const FRAME_PRICE: Duration = Duration::from_millis(1);
 /// Sensors among themselves keep to 0.06% of a radio, or to this much on a slow one.
 const SENSOR_STRETCH: u32 = 1667;
 const SENSOR_BYTES_PER_S: u32 = 35;
 
 pub struct Beacons {
     pub due: Instant,
+    /// When the next is due unless it goes early.
+    regular: Instant,
     sent_at: Instant,
     /// When the last beacon went out with somebody in earshot.
     had_company_at: Instant,
     /// What the last beacon promised.
     pub interval: Level,
-    is_sensor: bool,
+    role: Role,
+    /// The length of the last beacon.
+    bytes: usize,
+    /// How many of the crowd are posts, and how many carriers.
+    pub hubs: [u32; 2],
+    /// When a beacon last spoke of a crowd like this node's.
+    crowd_told_at: Option<Instant>,
     /// The next interval, while it is shorter than the settled one. It doubles each time.
     hurried: Option<Duration>,
     /// The largest crowds that neighbours have reported: their radios have to bear these beacons too.
@@ -51,10 +68,14 @@ impl Beacons {
         let is_sensor = role == Role::Sensor;
         Self {
             due: now,
+            regular: now,
             sent_at: now,
             had_company_at: now,
             interval: tenths(if is_sensor { SENSOR_INTERVAL } else { quick_interval(channel) }),
-            is_sensor,
+            role,
+            bytes: CALL_BYTES,
+            hubs: [0; 2],
+            crowd_told_at: None,
             // Nothing is known of the crowd yet, and all of it may be starting too.
             hurried: Some((QUICK_INTERVAL / 2).max(Duration::from_nanos(channel.airtime(CALL_BYTES)) * 200)),
             any_crowd: RecentMax::default(),
@@ -64,22 +85,23 @@ impl Beacons {
 
     /// Delays the first beacon on a radio too slow for a crowd that starts together. `spread` is from 0 to 1.
     pub fn stagger(&mut self, channel: &Channel, spread: f32) {
-        self.due += (quick_interval(channel) - QUICK_INTERVAL).mul_f32(spread);
+        self.set(self.due + (quick_interval(channel) - QUICK_INTERVAL).mul_f32(spread));
     }
 
-    pub fn purpose(&self) -> Purpose {
-        if self.is_sensor { Purpose::SensorBeacon } else { Purpose::Beacon }
-    }
-
-    pub fn heard(&mut self, now: Instant, call: &Call, channel: &Channel, crowd: u32) {
-        if 2 * call.interval() < bearable_interval(channel, crowd) {
-            // The caller has yet to learn of the crowd here.
-            self.due =
-                self.due.min(self.sent_at + Duration::from_nanos(channel.airtime(CALL_BYTES)) * CORRECTION_STRETCH);
+    pub fn heard(&mut self, now: Instant, call: &Call, channel: &Channel, crowd: u32, dice: &mut impl Rng) {
+        if call.is_beacon() && call.crowd() > FEW.max(crowd / 2) {
+            (self.crowd_told_at, self.due) = (Some(now), self.regular);
+        }
+        let is_hasty =
+            call.purpose != Purpose::Beacon(Role::Post) && 2 * call.interval() < self.bearable(channel, crowd);
+        let is_told = self.crowd_told_at.is_some_and(|at| now - at < TOLD_FOR);
+        if is_hasty && !is_told && self.due == self.regular {
+            let pause = beacon_airtime(channel, CALL_BYTES) * CORRECTION_STRETCH;
+            self.due = self.due.min(now.max(self.sent_at + pause) + pause.mul_f32(dice.random()));
         }
         let until = now + (3 * call.interval()).min(Duration::from_secs(1800));
         self.any_crowd.raise(now, call.crowd(), until);
-        if call.purpose == Purpose::SensorBeacon {
+        if call.purpose == Purpose::Beacon(Role::Sensor) {
             self.sensor_crowd.raise(now, call.crowd(), until);
         }
     }
@@ -87,39 +109,61 @@ impl Beacons {
     /// Puts off the next beacon if this node turns out to be one of a large crowd, and spreads that crowd's beacons out.
     /// It breaks the last beacon's promise, so it is for a radio without meetings.
     pub fn defer(&mut self, now: Instant, call: &Call, channel: &Channel, dice: &mut impl Rng) {
-        let bearable = bearable_interval(channel, call.crowd());
-        if tenths(bearable).get() > DEFERRAL_RATIO * self.interval.get() {
+        let bearable = self.bearable(channel, call.crowd());
+        if self.role != Role::Post && tenths(bearable).get() > DEFERRAL_RATIO * self.interval.get() {
             self.interval = tenths(bearable);
-            self.due = self.due.max(now + bearable.mul_f32(dice.random()));
+            self.set(self.due.max(now + bearable.mul_f32(dice.random())));
         }
     }
 
     /// Looks for a neighbour that was lost and is as slow to beacon as this node.
     pub fn hurry(&mut self, now: Instant, channel: &Channel, crowd: u32) {
-        if self.is_sensor && self.hurried.is_none() {
+        if self.role == Role::Sensor && self.hurried.is_none() {
             let first = QUICK_INTERVAL.max(self.shortest(now, channel, crowd));
-            self.due = self.due.min(now + first);
+            self.set(self.due.min(now + first));
             self.hurried = Some(2 * first);
         }
     }
 
     /// Sets the time of the next beacon. `jitter` is from 0 to 1; it keeps neighbours out of step.
-    pub fn schedule(&mut self, now: Instant, channel: &Channel, crowd: u32, jitter: f32) {
+    pub fn schedule(&mut self, now: Instant, channel: &Channel, crowd: u32, banner_bytes: usize, jitter: f32) {
+        self.bytes = CALL_BYTES + banner_bytes;
         if crowd > 0 {
             self.had_company_at = now;
         }
         let shortest = self.shortest(now, channel, crowd).max(self.solitary(now, channel));
-        let settled =
-            shortest.max(if self.is_sensor { self.thrifty(now, channel, crowd) } else { quick_interval(channel) });
+        let settled = shortest.max(match self.role {
+            Role::Sensor => self.thrifty(now, channel, crowd),
+            Role::Post => quick_interval(channel),
+            Role::Drone | Role::Truck => quick_interval(channel).max(self.time_at(CARRIER_BYTES_PER_S) * self.hubs[1]),
+        });
         let hurried = self.hurried.map(|hurried| hurried.max(shortest)).filter(|hurried| *hurried < settled);
         self.hurried = hurried.map(|hurried| 2 * hurried);
         (self.sent_at, self.interval) = (now, tenths(settled));
         let usual = if crowd == 0 && settled == SENSOR_INTERVAL { LONE_SENSOR_INTERVAL.max(shortest) } else { settled };
-        self.due = now + hurried.unwrap_or(settled).min(usual).mul_f32(0.95 + 0.1 * jitter);
+        self.set(now + hurried.unwrap_or(settled).min(usual).mul_f32(0.95 + 0.1 * jitter));
+    }
+
+    fn set(&mut self, due: Instant) {
+        (self.due, self.regular) = (due, due);
     }
 
     fn shortest(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
-        bearable_interval(channel, crowd.max(self.any_crowd.get(now)))
+        let leading = beacon_airtime(channel, self.bytes) * POST_STRETCH * (self.hubs[0] + 1);
+        let (own, theirs) = (self.bearable(channel, crowd), self.bearable(channel, self.any_crowd.get(now)));
+        match self.role {
+            Role::Post => leading.min(own.max(theirs)),
+            // The hub of a crowd that cannot hear one another is like a post to them.
+            _ => leading.min(own).max(theirs),
+        }
+    }
+
+    fn bearable(&self, channel: &Channel, crowd: u32) -> Duration {
+        beacon_airtime(channel, self.bytes) * CROWD_STRETCH * (crowd + 1)
+    }
+
+    fn time_at(&self, bytes_per_s: u32) -> Duration {
+        Duration::from_secs(self.bytes as u64) / bytes_per_s
     }
 
     fn solitary(&self, now: Instant, channel: &Channel) -> Duration {
@@ -128,8 +172,8 @@ impl Beacons {
     }
 
     fn thrifty(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
-        let by_share = Duration::from_nanos(channel.airtime(CALL_BYTES)) * SENSOR_STRETCH;
-        let by_bytes = Duration::from_secs(CALL_BYTES as u64) / SENSOR_BYTES_PER_S;
+        let by_share = Duration::from_nanos(channel.airtime(self.bytes)) * SENSOR_STRETCH;
+        let by_bytes = self.time_at(SENSOR_BYTES_PER_S);
         SENSOR_INTERVAL.max(by_share.min(by_bytes) * (crowd.max(self.sensor_crowd.get(now)) + 1))
     }
 }
@@ -138,8 +182,8 @@ fn quick_interval(channel: &Channel) -> Duration {
     QUICK_INTERVAL.max(Duration::from_nanos(channel.airtime(CALL_BYTES)) * QUICK_STRETCH)
 }
 
-fn bearable_interval(channel: &Channel, crowd: u32) -> Duration {
-    Duration::from_nanos(channel.airtime(CALL_BYTES)) * CROWD_STRETCH * (crowd + 1)
+pub fn beacon_airtime(channel: &Channel, bytes: usize) -> Duration {
+    Duration::from_nanos(channel.airtime(bytes)) + FRAME_PRICE
 }
 
 fn tenths(interval: Duration) -> Level {

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Malformed, NodeId, Reader, Wire, wire_struct};
+use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 use subtle::ConstantTimeEq;
 
 use super::TAG_BYTES;
 use crate::MIN_MTU;
 
-/// The usual length of a beacon.
+/// The usual length of a beacon without a banner.
 pub const CALL_BYTES: usize = 14;
 /// The largest [`Level`] that fits in six bits, 960. A crowd slows its neighbours' beacons, so that bounds a lie too.
 const LARGEST_CROWD: u8 = 0x3f;
@@ -38,41 +38,55 @@ pub struct Call {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// Broadcast. Sensors say so, because they can spare the least airtime.
-    SensorBeacon,
-    Beacon,
+    /// Broadcast. The caller's banner may follow.
+    Beacon(Role),
     /// "I hear you, and we have no session."
     Hello,
-    /// "I hear you. Let us start this meeting of our session."
-    Open {
-        meeting: u32,
-        proof: Proof,
-    },
+    /// "Our earlier meetings are over, and this is the next of our session."
+    Next { meeting: u32, proof: Proof, intent: Intent },
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    /// "Let us start it."
+    Open,
+    /// "I have no use for it. Say that you have heard."
+    Close,
+    /// "I have heard."
+    Closed,
+}
+
+const ROLES: [Role; 4] = [Role::Sensor, Role::Drone, Role::Truck, Role::Post];
+const HELLO: u16 = 4;
+const INTENTS: [Intent; 3] = [Intent::Open, Intent::Close, Intent::Closed];
 
 impl Wire for Call {
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.node, self.incarnation).encode(out);
-        (self.counter, self.interval).encode(out);
-        let crowd = self.crowd.0.min(LARGEST_CROWD) << 2;
-        match self.purpose {
-            Purpose::SensorBeacon => out.push(crowd),
-            Purpose::Beacon => out.push(crowd | 1),
-            Purpose::Hello => out.push(crowd | 2),
-            Purpose::Open { meeting, proof } => (crowd | 3, (meeting, proof)).encode(out),
+        let purpose = match self.purpose {
+            Purpose::Beacon(role) => ROLES.iter().take_while(|one| **one != role).count() as u16,
+            Purpose::Hello => HELLO,
+            Purpose::Next { intent, .. } => HELLO + 1 + intent as u16,
+        };
+        let packed = u16::from(self.interval.0) << 9 | u16::from(self.crowd.0.min(LARGEST_CROWD)) << 3 | purpose;
+        ((self.node, self.incarnation), (self.counter, packed.to_le_bytes())).encode(out);
+        if let Purpose::Next { meeting, proof, .. } = self.purpose {
+            (meeting, proof).encode(out);
         }
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let (node, incarnation, counter, interval) = (input.get()?, input.get()?, input.get()?, input.get()?);
-        let shared: u8 = input.get()?;
-        let purpose = match shared & 3 {
-            0 => Purpose::SensorBeacon,
-            1 => Purpose::Beacon,
-            2 => Purpose::Hello,
-            _ => Purpose::Open { meeting: input.get()?, proof: input.get()? },
+        let ((node, incarnation), (counter, packed)) = input.get()?;
+        let packed = u16::from_le_bytes(packed);
+        let purpose = match packed & 7 {
+            role @ ..HELLO => Purpose::Beacon(ROLES[usize::from(role)]),
+            HELLO => Purpose::Hello,
+            code => {
+                let intent = INTENTS[usize::from(code - HELLO - 1)];
+                Purpose::Next { meeting: input.get()?, proof: input.get()?, intent }
+            }
         };
-        Ok(Self { node, incarnation, counter, interval, crowd: Level(shared >> 2), purpose })
+        let (interval, crowd) = (Level((packed >> 9) as u8), Level((packed >> 3) as u8 & LARGEST_CROWD));
+        Ok(Self { node, incarnation, counter, interval, crowd, purpose })
     }
 }
 
@@ -82,7 +96,7 @@ impl Call {
     }
 
     pub fn is_beacon(&self) -> bool {
-        matches!(self.purpose, Purpose::Beacon | Purpose::SensorBeacon)
+        matches!(self.purpose, Purpose::Beacon(_))
     }
 
     pub fn crowd(&self) -> u32 {
@@ -168,7 +182,7 @@ mod tests {
         #[test]
         fn a_call_opens_only_intact_and_with_its_key(node: u32, counter: u32, meeting: u32, flipped: prop::sample::Index) {
             let (interval, crowd) = (Level::at_least(50), Level::at_least(3));
-            let purpose = Purpose::Open { meeting, proof: [7; 8] };
+            let purpose = Purpose::Next { meeting, proof: [7; 8], intent: Intent::Closed };
             let call = Call { node: NodeId(node), incarnation: [1; 3], counter, interval, crowd, purpose };
             let seal = CallSeal::new(&[1; 32], VERSION);
             let mut datagram = seal.seal(&call.to_bytes());

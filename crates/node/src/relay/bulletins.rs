@@ -135,8 +135,9 @@ impl Core {
 
     /// It has copies for the post that may be stale, or is near enough to be offered them.
     fn has_use_for_bulletin(&self, post: NodeId) -> bool {
-        let is_near =
-            self.role.is_carrier() && self.scheme.expected_wait(post, self.now()).is_some_and(|wait| wait < NEAR);
+        let is_near = self.role.is_carrier()
+            && !self.scheme.is_gathered()
+            && self.scheme.expected_wait(post, self.now()).is_some_and(|wait| wait < NEAR);
         let mut may_be_stale = self.flows.range(flows_to(post)).filter(|&(id, flow)| {
             let newest = if self.role == Role::Sensor { flow.stowed.last() } else { flow.held.last() };
             id.class == Class::Reading && newest.is_some_and(|seq| seq >= self.relay.bulletins.mark(id))

@@ -32,7 +32,7 @@ impl Core {
         let is_way_in = |peer: &NodeId| {
             self.neighbours.get(peer).is_some_and(|one| one.role == Role::Sensor && one.cost <= DEAREST_LINK)
         };
-        let uses_depots = self.scheme.uses_depots() && self.scheme.is_roaming(self.now());
+        let uses_depots = self.scheme.uses_depots() && self.scheme.is_roaming(self.now()) && !self.scheme.is_gathered();
         let sensors = self.relay.partners.iter().filter(move |(peer, _)| uses_depots && is_way_in(peer));
         sensors.filter_map(move |(&peer, partner)| {
             let depot = partner.island?;

@@ -22,6 +22,8 @@ const CARRIER_PROVEN_AFTER: Duration = Duration::from_secs(8);
 const START_GRACE: Duration = Duration::from_secs(10);
 /// A link can be too lossy to carry an answer, and yet never end. This leaves time to ask another within the 30 s.
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+/// A node that has met so many and found no mirror calls no more for one.
+const MOST_MIRRORS_TRIED: usize = 8;
 const MOST_ABSENCES: usize = 4;
 
 /// How many mirrors a source may make. Each may make one fewer, so `n` allows at most `2^n` keepers.
@@ -44,6 +46,11 @@ impl Outlook<'_> {
 
     /// The pieces that need a new mirror now, and who should have them.
     pub(super) fn next_mirror(&self) -> Option<(NodeId, Ranges)> {
+        let due = self.due_for_mirror()?;
+        Some((self.best_mirror(due.first()?)?, due))
+    }
+
+    fn due_for_mirror(&self) -> Option<Ranges> {
         let (core, flow) = (self.core, self.flow);
         if flow.repairable.is_empty() {
             return None;
@@ -68,7 +75,7 @@ impl Outlook<'_> {
             self.has_come(core.now() + Duration::from_millis(wait_ms(young)));
             due.remove(young..u64::MAX);
         }
-        Some((self.best_mirror(due.first()?)?, due))
+        Some(due)
     }
 
     /// How long a task with no route takes to copy. No receipt can come meanwhile, so it need not wait as long.
@@ -130,6 +137,16 @@ impl Outlook<'_> {
 }
 
 impl Core {
+    /// Whether something needs a second disk, and no neighbour that is met will take it.
+    pub fn lacks_mirror(&self) -> bool {
+        let is_lacking = |outlook: Outlook| {
+            let first = outlook.due_for_mirror().and_then(|due| due.first());
+            first.is_some_and(|first| outlook.best_mirror(first).is_none_or(|peer| outlook.is_unresponsive(peer)))
+        };
+        let mut kept = self.flows.iter().filter(|(_, flow)| !flow.repairable.is_empty());
+        self.neighbours.len() < MOST_MIRRORS_TRIED && kept.any(|(&id, flow)| is_lacking(Outlook::new(self, id, flow)))
+    }
+
     /// Promises to keep `pieces` until they are settled, as the partner of `peer`. Returns whether it could.
     pub(super) fn become_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges, mirrors: Option<u8>) -> bool {
         let Some(flow) = self.flows.get_mut(&id) else { return false };

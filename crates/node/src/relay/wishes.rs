@@ -14,6 +14,7 @@ use super::parcels::{Contents, MOST_HOPS};
 use super::partners::Card;
 use super::summary::{Bloom, Key};
 use crate::core::Core;
+use crate::neighbour::Neighbour;
 use crate::wire::{Record, SharedNotice};
 
 const RENEW_AFTER: Duration = Duration::from_secs(100);
@@ -23,6 +24,8 @@ pub(super) const STANDS_FOR: Duration = Duration::from_secs(135);
 const SOONEST_AGAIN: Duration = Duration::from_secs(25);
 /// One wish at a time among hubs, so that the next does not ask for the notices that the last is bringing.
 const APART: Duration = Duration::from_millis(1500);
+/// A hub that joins a gathering may well find its tasks' devices there, and should not first copy them to everybody.
+const GATHERING_SETTLES: Duration = Duration::from_secs(30);
 /// The airtime of the notices that one wish may bring, which matters on slow radios.
 const ALLOWANCE: Duration = Duration::from_millis(1500);
 const NOTICE_BYTES: u64 = 200;
@@ -103,7 +106,9 @@ impl Core {
                 (false, true) => Duration::ZERO,
                 (false, false) => SOONEST_AGAIN,
             };
-            is_first_hub && wishing.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
+            let is_settled = |one: &Neighbour| now - one.met_at >= GATHERING_SETTLES;
+            let may_ask = !self.scheme.is_gathered() || self.neighbours.get(&via).is_some_and(|one| is_settled(one));
+            is_first_hub && may_ask && wishing.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
         };
         let due = self.router.hubs().filter(|&(hub, hop)| is_due(hub, hop.via));
         let Some((to, hop)) = due.min_by_key(|(_, hop)| hop.cost) else { return };

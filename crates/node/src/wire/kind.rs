@@ -41,4 +41,8 @@ impl<S: Outbound> Outbound for Tap<'_, S> {
         let record = Reader::new(&out[start..]).get().ok();
         self.seen.extend(record.map(|record| (RecordKind::of(&record), out.len() - start)));
     }
+
+    fn banner(&mut self) -> Vec<u8> {
+        self.source.banner()
+    }
 }

@@ -20,6 +20,8 @@ const COLLECTED_UP_TO: f32 = 1.5;
 const BLIND_AFTER: Duration = Duration::from_secs(30);
 /// A file has too few copies to cross the fleet by halving, so its last moves on to a wait this much shorter.
 const HANDED_OVER_UP_TO: f32 = 0.85;
+/// In a gathering, nearly everybody is a little better placed than somebody.
+const GATHERED_UP_TO: f32 = 0.75;
 const WIDE_SLACK_S: f32 = 75.0;
 
 /// Tasks and alerts are few, and may have to cross the whole fleet, which no halving reaches. Their bound is one
@@ -93,6 +95,10 @@ impl Scheme for Ember {
         }
     }
 
+    fn count_carriers(&mut self, count: usize) {
+        self.roaming.carriers_in_earshot = count;
+    }
+
     fn hear(&mut self, other: Encounter, now: Instant) {
         // A sensor's news came from carriers that have gone, so it tells a hub only what kind of place this is.
         if self.role == Role::Sensor || other.role != Role::Sensor {
@@ -135,6 +141,10 @@ impl Scheme for Ember {
         self.roaming.has_lately(now) || self.timetable.is_in_force()
     }
 
+    fn is_gathered(&self) -> bool {
+        self.roaming.is_gathered()
+    }
+
     fn makes_wishes(&self, now: Instant) -> bool {
         self.is_roaming(now) || self.roaming.is_young(now)
     }
@@ -156,6 +166,7 @@ impl Scheme for Ember {
             (Role::Sensor, ..) => (COLLECTED_UP_TO, 0.0),
             (_, Role::Sensor, _) if !(self.role.is_carrier() && self.is_roaming(now)) => return None,
             (_, role, Breadth::Lean) if role == Role::Sensor || hops > 1 => return None,
+            _ if self.roaming.is_gathered() => (GATHERED_UP_TO, 0.0),
             (_, Role::Sensor, _) => (LEFT_UP_TO, 0.0),
             (.., Breadth::Wide) => (1.0, WIDE_SLACK_S),
             _ => (1.0, 0.0),
@@ -167,8 +178,10 @@ impl Scheme for Ember {
             (None, Some(_)) => Some(Duration::ZERO),
             (Some(_), None) => None,
             // Neither has heard of the post, so any hub that moves is a further chance.
-            (None, None) => (self.role != Role::Sensor && other.role != Role::Sensor && other.profile.roaming)
-                .then_some(BLIND_AFTER),
+            (None, None) => {
+                let among_hubs = self.role != Role::Sensor && other.role != Role::Sensor;
+                (among_hubs && other.profile.roaming && !self.roaming.is_parked(now)).then_some(BLIND_AFTER)
+            }
         }
     }
 

@@ -107,6 +107,9 @@ pub trait Scheme: Send {
     /// A meeting has begun, and the neighbour has said who it is.
     fn meet(&mut self, _other: Encounter, _now: Instant) {}
 
+    /// So many carriers are in earshot, met or not.
+    fn count_carriers(&mut self, _count: usize) {}
+
     /// A neighbour, or a hub beyond some sensors, has sent its profile.
     fn hear(&mut self, _other: Encounter, _now: Instant) {}
 
@@ -132,6 +135,11 @@ pub trait Scheme: Send {
 
     /// Whether this node is on the move, as far as the scheme has noticed.
     fn is_roaming(&self, _now: Instant) -> bool {
+        false
+    }
+
+    /// Whether it stands among many carriers.
+    fn is_gathered(&self) -> bool {
         false
     }
 

@@ -12,6 +12,7 @@ use embermesh_bundle::{Instant, NodeId, Role, Wire};
 use smallvec::SmallVec;
 
 use crate::budget::Budget;
+use crate::company::link_cost;
 use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
 use crate::lookups::Lookups;
@@ -159,8 +160,7 @@ impl Router {
 
     /// Adds a neighbour or changes its cost, given in µs of airtime for 1,000 bytes.
     pub fn meet(&mut self, peer: NodeId, role: Role, airtime_us: u32) {
-        // Even the fastest hop has a price, since every hop costs bytes on air.
-        let cost = airtime_us / 100 + 8;
+        let cost = link_cost(airtime_us);
         if let Some(known) = self.neighbours.get_mut(&peer) {
             known.cost = cost;
             for (destination, gradient) in self.gradients.all_mut() {

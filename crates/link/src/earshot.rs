@@ -1,0 +1,98 @@
+//! Who is heard on one radio, met or not.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+
+/// A node that hears no more than this many on a radio meets them all. Among more, its caller chooses.
+pub const FEW: u32 = 8;
+/// A node does not leave so many behind at once, so if they all fall silent it is being jammed.
+pub const THRONG: u32 = 24;
+/// Beacons come at random, and a silence of this many usual gaps is too rare to be chance.
+const JAMMED_AFTER_GAPS: u32 = 12;
+const JAMMED_AFTER: Duration = Duration::from_millis(1500);
+const RUSH: Duration = Duration::from_secs(6);
+/// About how many beacons the usual gap, and the share of outliers, span.
+const MEMORY: u32 = 16;
+/// Nodes that start together all say at first that they hear nobody. So many spans of listening show the truth.
+const SPANS_TO_SETTLE: u32 = 10;
+
+#[derive(Default)]
+pub struct Earshot {
+    nodes: BTreeSet<NodeId>,
+    beacon_at: Instant,
+    usual_gap: Duration,
+    /// When the last jam ended.
+    clear_since: Instant,
+    listens_until: Instant,
+    /// The recent share of beacons whose senders hear few others, and from when that can be believed.
+    outliers: f32,
+    settles_at: Instant,
+}
+
+impl Earshot {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().copied()
+    }
+
+    pub fn crowd(&self) -> u32 {
+        self.nodes.len() as u32
+    }
+
+    /// Whether a node that hears `their_crowd` is met unasked: if this one hears few, or is the hub of many who do.
+    ///
+    /// Where all hear all, one that hears few is deaf or has just come, and the whole crowd must not call it.
+    pub fn meets_unasked(&self, their_crowd: u32) -> bool {
+        self.crowd() <= FEW || (their_crowd <= FEW && self.outliers > 0.5 && self.beacon_at >= self.settles_at)
+    }
+
+    fn is_throng(&self) -> bool {
+        self.crowd() > THRONG
+    }
+
+    /// The first that a node hears, or one who speaks of a crowd, may be the start of one. So the node listens for
+    /// `span` before it takes them for a few, and for as long again after each who comes meanwhile.
+    pub fn add(&mut self, now: Instant, node: NodeId, their_crowd: u32, span: Duration) {
+        if self.nodes.is_empty() || their_crowd > THRONG || (now < self.listens_until && self.crowd() <= FEW) {
+            self.listens_until = now + span;
+        }
+        if self.nodes.is_empty() {
+            self.settles_at = now + span * SPANS_TO_SETTLE;
+        }
+        self.nodes.insert(node);
+    }
+
+    pub fn remove(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+    }
+
+    pub fn listens_until(&self) -> Instant {
+        self.listens_until
+    }
+
+    pub fn heard_beacon(&mut self, now: Instant, their_crowd: u32) {
+        self.outliers += (f32::from(their_crowd <= FEW) - self.outliers) / MEMORY as f32;
+        let gap = (now - self.beacon_at).min(self.longest_lull());
+        self.clear_since = self.clear_since(now);
+        (self.beacon_at, self.usual_gap) = (now, (self.usual_gap * (MEMORY - 1) + gap) / MEMORY);
+    }
+
+    pub fn is_jammed(&self, now: Instant) -> bool {
+        self.is_throng() && now - self.beacon_at > self.longest_lull()
+    }
+
+    /// Whether an unanswered probe may be down to a jam, or to the rush that follows one.
+    pub fn excuses_silence(&self, now: Instant) -> bool {
+        self.is_throng() && now < self.clear_since(now) + RUSH
+    }
+
+    /// No neighbour's silence before this says anything about that neighbour.
+    pub fn clear_since(&self, now: Instant) -> Instant {
+        if self.is_jammed(now) { now } else { self.clear_since }
+    }
+
+    fn longest_lull(&self) -> Duration {
+        JAMMED_AFTER.max(self.usual_gap * JAMMED_AFTER_GAPS)
+    }
+}

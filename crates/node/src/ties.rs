@@ -1,0 +1,144 @@
+//! Which meetings a node in a crowd asks for, and when it lets one go.
+//!
+//! [`Company`] chooses whom to call. Whoever calls is met. A meeting ends when both ends have said that they have no use for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role, Wire};
+use embermesh_link::{Heard, Lane, Link};
+use embermesh_routing::company::{self, Banner, Candidate, Company, Rank, Situation};
+
+use crate::core::{Core, flows_to};
+use crate::wire::Record;
+
+/// A review looks at everybody in earshot, so each is followed by a rest that grows with their number.
+const REST_FOR_EACH: Duration = Duration::from_millis(4);
+/// Long enough for a few readings, since meeting again costs more than a minute of an idle meeting.
+const IDLE_FOR: Duration = Duration::from_secs(100);
+const IDLE_CHECK_EVERY: Duration = Duration::from_secs(25);
+
+#[derive(Default)]
+pub struct Ties {
+    company: Company,
+    /// As the link was last told.
+    wanted: BTreeSet<NodeId>,
+    review_at: Option<Instant>,
+    rests_until: Instant,
+    idle_check_at: Instant,
+}
+
+impl Ties {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.review_at
+    }
+
+    /// `has_changed` says that something has happened which might give a use for a meeting. Returns whether it called the link.
+    pub fn follow(&mut self, has_changed: bool, link: &mut Link, core: &mut Core) -> bool {
+        let now = core.now();
+        let has_changed = link.take_news() || has_changed;
+        let is_due = self.idle_check_at <= now;
+        if is_due || has_changed && (link.hears_a_crowd() || !self.wanted.is_empty()) {
+            now.max(self.rests_until).bring_forward(&mut self.review_at);
+        }
+        if self.review_at.take_if(|at| *at <= now).is_none() {
+            return false;
+        }
+        self.review(link, core);
+        if is_due {
+            self.idle_check_at = now + IDLE_CHECK_EVERY;
+            close_idle(link, core);
+        }
+        true
+    }
+
+    fn review(&mut self, link: &mut Link, core: &mut Core) {
+        let now = core.now();
+        let candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(core, heard)).collect();
+        let holds_for = |destination| {
+            destination != core.me && core.flows.range(flows_to(destination)).any(|(_, flow)| !flow.active().is_empty())
+        };
+        if link.hears_a_crowd() {
+            self.company.review(&Situation {
+                now,
+                me: Rank { role: core.role, node: core.me },
+                router: &core.router,
+                scheme: &*core.scheme,
+                leader: leader(core),
+                candidates: &candidates,
+                holds_for: &holds_for,
+                lacks_mirror: core.lacks_mirror(),
+            });
+        } else {
+            self.company = Company::default();
+        }
+        core.scheme.count_carriers(
+            candidates
+                .iter()
+                .filter(|one| one.rank.role.is_carrier())
+                .map(|one| one.rank.node)
+                .collect::<BTreeSet<_>>()
+                .len(),
+        );
+        self.rests_until = now + REST_FOR_EACH * candidates.len() as u32;
+        self.review_at = self.company.deadline();
+
+        let wanted = self.company.wanted();
+        self.wanted.difference(&wanted).for_each(|&peer| link.want(peer, false));
+        wanted.iter().for_each(|&peer| link.want(peer, true));
+        self.wanted = wanted;
+        let unasked = link.earshot().filter(|heard| heard.is_met_unasked).map(|heard| heard.peer);
+        for peer in unasked.chain(self.wanted.iter().copied()) {
+            if let Some(neighbour) = core.neighbours.get_mut(&peer) {
+                neighbour.used_at = now;
+                say_whether_needed(core, peer, true);
+            }
+        }
+    }
+}
+
+/// What this node's beacons say to a crowd.
+pub fn banner(core: &mut Core) -> Vec<u8> {
+    let (now, leader) = (core.now(), leader(core));
+    let waits =
+        || if core.role == Role::Sensor { Vec::new() } else { core.scheme.profile(Role::Sensor, now).prospects };
+    Banner::new(&core.router, leader, waits).to_bytes()
+}
+
+fn leader(core: &Core) -> Rank {
+    let met = core.neighbours.values().map(|one| Rank { role: one.role, node: one.node });
+    company::leader(Rank { role: core.role, node: core.me }, met)
+}
+
+fn candidate(core: &Core, heard: Heard) -> Option<Candidate> {
+    let is_met = core.neighbours.contains_key(&heard.peer);
+    (is_met || heard.is_fresh).then(|| Candidate {
+        rank: Rank { role: heard.role, node: heard.peer },
+        // A later version may append fields.
+        banner: embermesh_bundle::Reader::new(heard.banner).get().unwrap_or_default(),
+        cost: company::link_cost(heard.cost),
+        is_met,
+        round: heard.round,
+    })
+}
+
+fn close_idle(link: &mut Link, core: &mut Core) {
+    let now = core.now();
+    let idle = core.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR);
+    for peer in idle.map(|one| one.node).collect::<Vec<_>>() {
+        let is_relied_on =
+            core.flows.values().filter_map(|flow| flow.dealing(peer)).any(|one| one.watched || !one.mirrors.is_empty());
+        if is_relied_on || core.neighbours[&peer].needs_meeting {
+            say_whether_needed(core, peer, is_relied_on);
+        } else {
+            link.close(peer);
+        }
+    }
+}
+
+fn say_whether_needed(core: &mut Core, peer: NodeId, is_needed: bool) {
+    if core.neighbours.get_mut(&peer).is_some_and(|one| std::mem::replace(&mut one.told_needed, is_needed) != is_needed)
+    {
+        core.tell(peer, Lane::Normal, Record::Needed(is_needed));
+    }
+}

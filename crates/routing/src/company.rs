@@ -1,0 +1,325 @@
+//! Whom a node meets when it hears too many to meet them all.
+//!
+//! Each beacon in a crowd carries a [`Banner`], which names the nearest posts that its sender can reach, or else the
+//! highest-ranking node that it has met: its *leader*. A node needs a way to each post, and to each leader that outranks
+//! its own. So any two that hear each other are joined by some chain of meetings, though a crowd holds about one for each node.
+//!
+//! A banner can be forged. It only ever leads to a meeting, and routes are taken from what is said there.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId, Role, wire_struct};
+
+use crate::{Router, Scheme};
+
+const POSTS_ON_A_BANNER: usize = 2;
+/// A neighbour that was of use is called at once if it comes back within this time.
+const MISSED_FOR: Duration = Duration::from_secs(30);
+/// A call is given this long, and a few rounds, before another neighbour is tried.
+const ANSWER_WITHIN: Duration = Duration::from_secs(6);
+const SHUNNED_FOR: Duration = Duration::from_secs(60);
+/// A single link between two crowds must be found well within the 60 s after which a path is promised to be used.
+const LONGEST_ROUND: Duration = Duration::from_secs(12);
+const MOST_SETBACKS: u32 = 3;
+/// A carrier is worth a meeting if it expects to wait less than this share of what all who are met expect.
+const BETTER_PLACED: f32 = 0.75;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Banner {
+    /// The nearest posts to which there is a route, and what those routes cost.
+    pub posts: Vec<(NodeId, u32)>,
+    /// Only from a node with no route to a post.
+    pub leader: Option<Rank>,
+    /// From such a hub: the posts that it expects to reach soonest, and in how many seconds.
+    pub waits: Vec<(NodeId, u16)>,
+}
+wire_struct!(Banner { posts, leader, waits });
+
+/// Those that stay put and have the largest stores come first, and then the lowest numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rank {
+    pub role: Role,
+    pub node: NodeId,
+}
+wire_struct!(Rank { role, node });
+
+impl Rank {
+    fn key(self) -> (u8, Reverse<NodeId>) {
+        let roles = [Role::Sensor, Role::Drone, Role::Truck];
+        (roles.iter().take_while(|role| **role != self.role).count() as u8, Reverse(self.node))
+    }
+}
+
+/// A node in earshot.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub rank: Rank,
+    pub banner: Banner,
+    /// Of the link, in the units of a route.
+    pub cost: u32,
+    pub is_met: bool,
+    /// How long its radio would be busy if each node on it began one meeting.
+    pub round: Duration,
+}
+
+impl Candidate {
+    fn node(&self) -> NodeId {
+        self.rank.node
+    }
+
+    /// What it says that its route to `destination` costs.
+    fn distance(&self, destination: NodeId) -> Option<u32> {
+        let listed = self.banner.posts.iter().find(|(post, _)| *post == destination).map(|&(_, cost)| cost);
+        (self.node() == destination).then_some(0).or(listed)
+    }
+
+    fn wait_s(&self, post: NodeId) -> Option<f32> {
+        self.banner.waits.iter().find(|(listed, _)| *listed == post).map(|&(_, wait_s)| wait_s.into())
+    }
+
+    /// Whether it offers a way to `destination` that is better than `route` by enough to pay for a meeting.
+    fn improves_on(&self, destination: NodeId, route: Option<u32>) -> bool {
+        let offer = self.distance(destination).map(|cost| cost.saturating_add(self.cost));
+        offer.is_some_and(|offer| route.is_none_or(|cost| offer.saturating_add((self.cost / 2).max(cost / 8)) < cost))
+    }
+}
+
+/// All that a choice rests on.
+pub struct Situation<'a> {
+    pub now: Instant,
+    pub me: Rank,
+    pub router: &'a Router,
+    pub scheme: &'a dyn Scheme,
+    /// The highest-ranking of this node and those that it has met.
+    pub leader: Rank,
+    pub candidates: &'a [Candidate],
+    /// Whether this node has something to send to a destination.
+    pub holds_for: &'a dyn Fn(NodeId) -> bool,
+    /// Something needs a second disk, and no neighbour that is met will do.
+    pub lacks_mirror: bool,
+}
+
+impl Banner {
+    pub fn new(router: &Router, leader: Rank, waits: impl FnOnce() -> Vec<(NodeId, u16)>) -> Self {
+        let cost = |post| Some((post, router.route(post)?.cost));
+        let mut posts: Vec<_> = router.reachable_posts().filter_map(cost).collect();
+        if posts.is_empty() {
+            let mut waits = waits();
+            waits.sort_unstable_by_key(|&(post, wait_s)| (wait_s, post));
+            waits.truncate(POSTS_ON_A_BANNER);
+            return Self { posts, leader: Some(leader), waits };
+        }
+        posts.sort_unstable_by_key(|&(post, cost)| (cost, post));
+        posts.truncate(POSTS_ON_A_BANNER);
+        Self { posts, ..Self::default() }
+    }
+}
+
+/// What a link adds to a route, given its airtime for 1,000 bytes. Even the fastest hop costs bytes on air.
+pub fn link_cost(airtime_us: u32) -> u32 {
+    airtime_us / 100 + 8
+}
+
+/// The highest-ranking of these.
+pub fn leader(me: Rank, met: impl Iterator<Item = Rank>) -> Rank {
+    met.fold(me, |best, one| if one.key() > best.key() { one } else { best })
+}
+
+/// A node calls one neighbour at a time, each after a wait of about one round, so a whole crowd cannot ask for more
+/// meetings than its radio can make. A call that goes unanswered doubles the wait.
+#[derive(Debug, Default)]
+pub struct Company {
+    /// Those that there is a use for, and when there last was.
+    useful: BTreeMap<NodeId, Instant>,
+    pace: Pace,
+    setbacks: u32,
+    /// Those that did not answer, and until when they are passed over.
+    shunned: BTreeMap<NodeId, Instant>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Pace {
+    #[default]
+    Content,
+    /// Whoever is the best choice by then will be called.
+    Waiting {
+        until: Instant,
+    },
+    Calling {
+        peer: NodeId,
+        until: Instant,
+    },
+}
+
+impl Company {
+    /// The neighbours with which there should be a meeting.
+    pub fn wanted(&self) -> BTreeSet<NodeId> {
+        let called = if let Pace::Calling { peer, .. } = self.pace { Some(peer) } else { None };
+        self.useful.keys().copied().chain(called).collect()
+    }
+
+    /// When to review again even if nothing is heard.
+    pub fn deadline(&self) -> Option<Instant> {
+        match self.pace {
+            Pace::Content => None,
+            Pace::Waiting { until } | Pace::Calling { until, .. } => Some(until),
+        }
+    }
+
+    pub fn review(&mut self, situation: &Situation) {
+        let (now, candidates) = (situation.now, situation.candidates);
+        self.shunned.retain(|_, until| *until > now);
+        self.useful.retain(|_, at| now - *at < MISSED_FOR);
+        self.follow_call(situation);
+
+        let open = |one: &&Candidate| one.is_met || !self.shunned.contains_key(&one.node());
+        let mut choice = Choice { situation, open: candidates.iter().filter(open).collect(), useful: Vec::new() };
+        let missing = choice.make();
+        self.useful.extend(choice.useful.into_iter().map(|peer| (peer, now)));
+
+        let round = missing.map_or(Duration::ZERO, |one| one.round.min(LONGEST_ROUND));
+        let call = |one: &Candidate| Pace::Calling { peer: one.node(), until: now + ANSWER_WITHIN + 3 * one.round };
+        let is_post = |peer| candidates.iter().any(|one| one.node() == peer && one.rank.role == Role::Post);
+        // A post paces its own crowd, and nothing that is heard later could be a better choice.
+        let is_first_post = |one: &Candidate| is_post(one.node()) && situation.nearest_post().is_none();
+        self.pace = match (self.pace, missing) {
+            (Pace::Calling { peer, .. }, Some(one)) if is_first_post(one) && !is_post(peer) => call(one),
+            (Pace::Calling { .. }, _) => self.pace,
+            (_, None) => Pace::Content,
+            (_, Some(one)) if is_first_post(one) => call(one),
+            (Pace::Waiting { until }, Some(one)) if until <= now => call(one),
+            (Pace::Waiting { .. }, _) => self.pace,
+            (Pace::Content, _) => {
+                let spread = scatter(situation.me.node, now.as_micros()) as f32 / u32::MAX as f32;
+                Pace::Waiting { until: now + (round * (1 << self.setbacks)).mul_f32(0.25 + spread) }
+            }
+        };
+    }
+
+    fn follow_call(&mut self, situation: &Situation) {
+        let Pace::Calling { peer, until } = self.pace else { return };
+        if situation.candidates.iter().any(|one| one.node() == peer && one.is_met) {
+            self.useful.insert(peer, situation.now);
+            (self.pace, self.setbacks) = (Pace::Content, 0);
+        } else if until <= situation.now {
+            self.shunned.insert(peer, situation.now + SHUNNED_FOR);
+            (self.pace, self.setbacks) = (Pace::Content, MOST_SETBACKS.min(self.setbacks + 1));
+        }
+    }
+}
+
+impl Situation<'_> {
+    fn cost_to(&self, destination: NodeId) -> Option<u32> {
+        self.router.route(destination).map(|hop| hop.cost)
+    }
+
+    fn nearest_post(&self) -> Option<NodeId> {
+        let own = (self.me.role == Role::Post).then_some(self.me.node);
+        own.or_else(|| self.router.reachable_posts().min_by_key(|&post| self.cost_to(post)))
+    }
+}
+
+/// One pass over the uses for a meeting. Each notes the meetings that serve it, and returns whom it lacks.
+struct Choice<'a> {
+    situation: &'a Situation<'a>,
+    /// Those that are met, or may be called.
+    open: Vec<&'a Candidate>,
+    useful: Vec<NodeId>,
+}
+
+impl<'a> Choice<'a> {
+    /// Returns the neighbour that is most worth calling.
+    fn make(&mut self) -> Option<&'a Candidate> {
+        let situation = self.situation;
+        let is_destination = |one: &&Candidate| {
+            let route = situation.router.route(one.node());
+            (situation.holds_for)(one.node()) && one.improves_on(one.node(), route.map(|hop| hop.cost))
+        };
+        self.useful.extend(situation.candidates.iter().filter(is_destination).map(Candidate::node));
+        let (next_hop, leader, carrier) = (self.next_hops(), self.leaders(), self.carriers());
+        let mirror = || self.best_unmet(|one| situation.lacks_mirror.then_some(one.cost.max(1).ilog2()));
+        next_hop.or(leader).or_else(mirror).or(carrier).or_else(|| self.spare())
+    }
+
+    /// Any way will do to a post that nothing is sent to, except the nearest.
+    fn next_hops(&mut self) -> Option<&'a Candidate> {
+        let (situation, router) = (self.situation, self.situation.router);
+        let nearest = situation.nearest_post();
+        for post in router.reachable_posts() {
+            self.useful.extend(router.downhill(post).into_iter().take(if Some(post) == nearest { 2 } else { 1 }));
+        }
+        let matters = |post| Some(post) == nearest || situation.cost_to(post).is_none() || (situation.holds_for)(post);
+        self.best_unmet(|one| {
+            let own = (one.rank.role == Role::Post).then_some(one.node());
+            let posts = own.into_iter().chain(one.banner.posts.iter().map(|&(post, _)| post));
+            let is_gain = |&post: &NodeId| one.improves_on(post, situation.cost_to(post)) && matters(post);
+            let gains = posts.filter(|&post| post != situation.me.node).filter(is_gain);
+            gains.filter_map(|post| Some(one.distance(post)?.saturating_add(one.cost))).min()
+        })
+    }
+
+    /// A second neighbour that is nearer to the nearest post. One that hears the post itself has none.
+    fn spare(&self) -> Option<&'a Candidate> {
+        let situation = self.situation;
+        let post = situation
+            .nearest_post()
+            .filter(|&post| matches!(situation.router.downhill(post)[..], [only] if only != post))?;
+        let cost = situation.cost_to(post)?;
+        self.best_unmet(|one| {
+            let distance = one.distance(post).filter(|distance| distance.saturating_add(one.cost / 2) < cost)?;
+            Some(distance.saturating_add(one.cost)).filter(|offer| *offer <= cost.saturating_add(cost / 4))
+        })
+    }
+
+    fn leaders(&mut self) -> Option<&'a Candidate> {
+        let (situation, own) = (self.situation, self.situation.leader);
+        if situation.nearest_post().is_some() {
+            return None;
+        }
+        self.useful.extend((own != situation.me).then_some(own.node));
+        let higher = |one: &Candidate| one.banner.leader.filter(|leader| leader.key() > own.key());
+        let mut joined = BTreeSet::new();
+        for one in self.open.iter().filter(|one| one.is_met) {
+            if higher(one).is_some_and(|leader| joined.insert(leader.node)) {
+                self.useful.push(one.node());
+            }
+        }
+        self.best_unmet(|one| {
+            let leader = higher(one).filter(|leader| !joined.contains(&leader.node))?;
+            Some((Reverse(leader.key()), one.cost.saturating_mul(if leader == one.rank { 1 } else { 2 })))
+        })
+    }
+
+    /// For each post that something waits for here with no route, the hub that expects to get there soonest.
+    fn carriers(&mut self) -> Option<&'a Candidate> {
+        let situation = self.situation;
+        let posts: BTreeSet<_> = self.open.iter().flat_map(|one| &one.banner.waits).map(|&(post, _)| post).collect();
+        let mut missing = None;
+        for post in posts.into_iter().filter(|&post| situation.cost_to(post).is_none() && (situation.holds_for)(post)) {
+            // A sensor's copy goes nowhere by itself.
+            let own = situation.scheme.expected_wait(post, situation.now).filter(|_| situation.me.role != Role::Sensor);
+            let own_s = own.map_or(f32::INFINITY, |wait| wait.as_secs_f32());
+            let met = self.open.iter().filter(|one| one.is_met).filter_map(|one| Some((one.wait_s(post)?, one.node())));
+            let best = met.min_by(|a, b| a.0.total_cmp(&b.0)).filter(|&(wait_s, _)| wait_s < own_s);
+            self.useful.extend(best.map(|(_, peer)| peer));
+            let worth_s = best.map_or(own_s, |(wait_s, _)| wait_s) * BETTER_PLACED;
+            missing = missing.or(self.best_unmet(|one| one.wait_s(post).filter(|s| *s < worth_s).map(|s| s as u16)));
+        }
+        missing
+    }
+
+    /// The one that scores lowest. Of equals each node picks another, so that a crowd does not fall on one.
+    fn best_unmet<T: Ord>(&self, score: impl Fn(&Candidate) -> Option<T>) -> Option<&'a Candidate> {
+        let scored = self.open.iter().filter(|one| !one.is_met).filter_map(|&one| Some((score(one)?, one)));
+        let lot = |one: &Candidate| scatter(self.situation.me.node, one.node().0.into());
+        scored.min_by(|(a, one), (b, other)| a.cmp(b).then_with(|| lot(one).cmp(&lot(other)))).map(|(_, one)| one)
+    }
+}
+
+/// Bits that differ from node to node, and for each `salt`.
+fn scatter(node: NodeId, salt: u64) -> u32 {
+    let mix = |bits: u64| (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mix(mix(mix(node.0.into()) ^ salt)) >> 32) as u32
+}
