@@ -29,6 +29,8 @@ pub struct Earshot {
     /// The recent share of beacons whose senders hear few others, and from when that can be believed.
     outliers: f32,
     settles_at: Instant,
+    /// How long the latest greetings took to be answered, from their first try.
+    answer_times: [Option<Duration>; 8],
 }
 
 impl Earshot {
@@ -76,6 +78,16 @@ impl Earshot {
         let gap = (now - self.beacon_at).min(self.longest_lull());
         self.clear_since = self.clear_since(now);
         (self.beacon_at, self.usual_gap) = (now, (self.usual_gap * (MEMORY - 1) + gap) / MEMORY);
+    }
+
+    /// The least that an answer has lately taken. Loss makes some answers slow, and only lateness makes them all.
+    pub fn answer_time(&self) -> Duration {
+        self.answer_times.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    pub fn answered(&mut self, after: Duration) {
+        self.answer_times.rotate_right(1);
+        self.answer_times[0] = Some(after);
     }
 
     pub fn is_jammed(&self, now: Instant) -> bool {

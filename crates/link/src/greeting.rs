@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use embermesh_bundle::Instant;
 
+use crate::earshot::Earshot;
 use crate::handshake::{Answer, HANDSHAKE_BYTES, Offer};
 use crate::meeting::PATIENCE;
 use crate::peer::Route;
@@ -21,6 +22,8 @@ const LIFE: Duration = Duration::from_secs(12);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(150);
 /// Pauses grow to this, unless a crowd calls for longer ones.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A later answer was to a later try, or followed a cut.
+const LATEST_ANSWER: Duration = Duration::from_secs(8);
 
 pub enum Step {
     /// Saying `Open` if there is a session with this incarnation, and `Hello` if not, for as long as this node has a
@@ -49,8 +52,10 @@ pub struct Greeting {
     tries: u32,
     sent_at: Instant,
     prompted_at: Instant,
-    /// This node's own crowd, when it last sent.
+    first_sent_at: Option<Instant>,
+    /// This node's own crowd and [`Earshot::answer_time`], when it last sent.
     own_crowd: u32,
+    answer_time: Duration,
     handshake_airtime: Duration,
 }
 
@@ -68,7 +73,9 @@ impl Greeting {
             tries: 0,
             sent_at: now,
             prompted_at: now,
+            first_sent_at: None,
             own_crowd: 0,
+            answer_time: Duration::ZERO,
             handshake_airtime: Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)),
         }
     }
@@ -107,9 +114,17 @@ impl Greeting {
         self.tries > 0 && now - self.began > PATIENCE
     }
 
-    pub fn sent(&mut self, now: Instant, own_crowd: u32) {
-        self.own_crowd = own_crowd;
+    pub fn sent(&mut self, now: Instant, earshot: &Earshot) {
+        (self.own_crowd, self.answer_time) = (earshot.crowd(), earshot.answer_time());
+        self.first_sent_at.get_or_insert(now);
         (self.sent_at, self.tries, self.send_due) = (now, self.tries.saturating_add(1), false);
+    }
+
+    /// The peer has taken the next step.
+    pub fn answered(&mut self, now: Instant, earshots: &mut [Earshot]) {
+        if let Some(at) = self.first_sent_at.take().filter(|at| now - *at < LATEST_ANSWER) {
+            earshots[self.route.radio].answered(now - at);
+        }
     }
 
     /// Returns whether the greeting is over.
@@ -140,7 +155,9 @@ impl Greeting {
             return self.sent_at + 3 * round;
         }
         let first = SHORTEST_PAUSE + 3 * crowd * self.handshake_airtime;
-        self.sent_at + (first * (self.tries.min(100) + 1) / 2).min(LONGEST_PAUSE).max(first)
+        let backed_off = first * (self.tries.min(100) + 1) / 2;
+        // However late answers are, about two tries are on their way at once.
+        self.sent_at + backed_off.max(self.answer_time / 2).min(LONGEST_PAUSE).max(first)
     }
 
     /// The peer has been called more than once, and still says that it hears nobody.

@@ -212,6 +212,7 @@ impl Link {
             _ => {
                 let answer = self.identity.answer(Party { node: id, incarnation }, offer);
                 if let Some(answer) = answer.filter(|answer| !self.is_banned(&answer.session)) {
+                    self.note_answer(id);
                     self.set_greeting(id, route, incarnation, Step::Answering(Box::new(answer)));
                 }
             }
@@ -241,6 +242,12 @@ impl Link {
             path.called(self.now, &call);
         }
         self.begin_meeting(id, route);
+    }
+
+    pub(super) fn note_answer(&mut self, id: NodeId) {
+        if let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut()) {
+            greeting.answered(self.now, &mut self.earshots);
+        }
     }
 
     fn is_banned(&self, session: &Session) -> bool {

@@ -345,6 +345,7 @@ impl Link {
         let Some(path) = self.locate(id, route, 0) else { return };
         path.heard = now;
         let mut meeting = Box::new(Meeting::new(route.radio, path.crowd));
+        self.note_answer(id);
         self.end_greeting(id);
         if let Some(peer) = self.peers.get_mut(&id) {
             meeting.follows_handshake = peer.session.as_ref().is_some_and(|session| session.meeting == 0);
