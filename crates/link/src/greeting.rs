@@ -8,12 +8,13 @@ use std::time::Duration;
 use embermesh_bundle::Instant;
 
 use crate::earshot::Earshot;
-use crate::handshake::{Answer, HANDSHAKE_BYTES, Offer};
+use crate::handshake::{Answer, Offer};
 use crate::meeting::PATIENCE;
 use crate::peer::Route;
-use crate::radio::Channel;
 use crate::wire::{Call, Incarnation};
 
+/// An `Open` and the probes that follow it.
+pub const REOPENING_BYTES: usize = 64;
 /// A greeting is repeated this often unprompted, which is plenty at 30% loss. Then it waits to hear the peer again.
 const TRIES: u32 = 12;
 /// Fewer, since the offer may have been a replay.
@@ -37,6 +38,12 @@ pub enum Step {
     Answering(Box<Answer>),
 }
 
+impl Step {
+    pub fn is_calling(&self) -> bool {
+        matches!(self, Self::Calling | Self::Replying | Self::Confirming)
+    }
+}
+
 /// An attempt to reach a meeting with one incarnation of a peer.
 pub struct Greeting {
     pub route: Route,
@@ -56,11 +63,12 @@ pub struct Greeting {
     /// This node's own crowd and [`Earshot::answer_time`], when it last sent.
     own_crowd: u32,
     answer_time: Duration,
-    handshake_airtime: Duration,
+    /// About what one try takes of the radio, or its reply.
+    pub airtime: Duration,
 }
 
 impl Greeting {
-    pub fn new(now: Instant, route: Route, channel: &Channel, incarnation: Incarnation, step: Step) -> Self {
+    pub fn new(now: Instant, route: Route, incarnation: Incarnation, step: Step, airtime: Duration) -> Self {
         Self {
             route,
             incarnation,
@@ -76,7 +84,7 @@ impl Greeting {
             first_sent_at: None,
             own_crowd: 0,
             answer_time: Duration::ZERO,
-            handshake_airtime: Duration::from_nanos(channel.airtime(HANDSHAKE_BYTES)),
+            airtime,
         }
     }
 
@@ -93,10 +101,6 @@ impl Greeting {
         std::mem::replace(&mut self.tries, TRIES) == 0
     }
 
-    pub fn is_calling(&self) -> bool {
-        matches!(self.step, Step::Calling | Step::Replying | Step::Confirming)
-    }
-
     /// The peer was heard again, and is still a stranger.
     pub fn prompt(&mut self, now: Instant) {
         self.send_due |= self.quiet_until() <= now;
@@ -105,7 +109,7 @@ impl Greeting {
 
     /// The peer has asked for it. Requests that were held up arrive in a bunch, and one reply does for them all.
     pub fn request(&mut self, now: Instant) {
-        self.send_due |= self.sent_at + SHORTEST_PAUSE + 2 * self.handshake_airtime <= now;
+        self.send_due |= self.sent_at + SHORTEST_PAUSE + 2 * self.airtime <= now;
         self.prompted_at = now;
     }
 
@@ -147,14 +151,14 @@ impl Greeting {
             return self.held_until;
         }
         // The call that led to a first greeting was made before the peer could know of its crowd.
-        let fewest = if self.is_calling() { 9 } else { 2 };
+        let fewest = if self.step.is_calling() { 9 } else { 2 };
         let crowd = self.last_call.map_or(self.peer_crowd, |call| call.crowd()).max(fewest);
-        let round = 3 * self.own_crowd * self.handshake_airtime;
+        let round = 3 * self.own_crowd * self.airtime;
         if self.seems_deaf() && round > LONGEST_PAUSE {
             // Greetings go before data, so calls to a crowd that cannot answer must leave room for it.
             return self.sent_at + 3 * round;
         }
-        let first = SHORTEST_PAUSE + 3 * crowd * self.handshake_airtime;
+        let first = SHORTEST_PAUSE + 3 * crowd * self.airtime;
         let backed_off = first * (self.tries.min(100) + 1) / 2;
         // However late answers are, about two tries are on their way at once.
         self.sent_at + backed_off.max(self.answer_time / 2).min(LONGEST_PAUSE).max(first)

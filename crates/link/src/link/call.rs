@@ -6,8 +6,7 @@ use embermesh_bundle::{NodeId, Wire};
 use rand::Rng;
 
 use super::Link;
-use crate::greeting::Step;
-use crate::handshake::HANDSHAKE_BYTES;
+use crate::greeting::{REOPENING_BYTES, Step};
 use crate::wire::{Call, Intent, Level, Purpose};
 use crate::{MAX_BANNER_BYTES, Outbound, Transmit};
 
@@ -30,7 +29,10 @@ impl Link {
         greeting.sent(self.now, &self.earshots[index]);
         let (address, incarnation) = (greeting.route.address, greeting.incarnation);
         // The reply is booked too, or a crowd's replies would all be on their way before the first was counted.
-        let reply = radio.channel.airtime(HANDSHAKE_BYTES);
+        let reply = match greeting.step {
+            Step::Answering(_) => radio.channel.airtime(REOPENING_BYTES),
+            _ => greeting.airtime.as_nanos() as u64,
+        };
         radio.airtime.book(self.now, reply);
         radio.airtime.fear(self.now, reply / 2);
         let intent = match &greeting.step {

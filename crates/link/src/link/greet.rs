@@ -8,11 +8,13 @@
 //!
 //! The node that beaconed makes the offer. A hub that many strangers hear at once thus sets the pace itself.
 
+use std::time::Duration;
+
 use embermesh_bundle::NodeId;
 
 use super::Link;
-use crate::greeting::{Greeting, Step};
-use crate::handshake::Party;
+use crate::greeting::{Greeting, REOPENING_BYTES, Step};
+use crate::handshake::{HANDSHAKE_BYTES, Party};
 use crate::meeting::PATIENCE;
 use crate::peer::{Path, Route};
 use crate::session::Session;
@@ -167,7 +169,7 @@ impl Link {
             self.set_greeting(id, route, incarnation, Step::Calling);
         } else if intent == Intent::Close {
             self.set_greeting(id, route, incarnation, Step::Confirming);
-        } else if peer.greeting.as_ref().is_some_and(|greeting| greeting.is_calling()) {
+        } else if peer.greeting.as_ref().is_some_and(|greeting| greeting.step.is_calling()) {
             self.end_greeting(id);
         }
     }
@@ -194,7 +196,7 @@ impl Link {
             Some(greeting) if matches!(greeting.step, Step::Offering(_)) && greeting.route == route => {
                 greeting.request(self.now)
             }
-            Some(greeting) if !greeting.is_calling() && !greeting.is_failing(self.now) => {}
+            Some(greeting) if !greeting.step.is_calling() && !greeting.is_failing(self.now) => {}
             _ => {
                 let offer = self.identity.offer(Party { node: id, incarnation });
                 self.set_greeting(id, route, incarnation, Step::Offering(Box::new(offer)));
@@ -257,8 +259,10 @@ impl Link {
     fn set_greeting(&mut self, id: NodeId, route: Route, incarnation: Incarnation, step: Step) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let former = peer.greeting.take();
-        let mut greeting =
-            Box::new(Greeting::new(self.now, route, &self.radios[route.radio].channel, incarnation, step));
+        let is_reopening = step.is_calling() && peer.session_with(incarnation).is_some();
+        let airtime =
+            self.radios[route.radio].channel.airtime(if is_reopening { REOPENING_BYTES } else { HANDSHAKE_BYTES });
+        let mut greeting = Box::new(Greeting::new(self.now, route, incarnation, step, Duration::from_nanos(airtime)));
         greeting.last_call = former.as_ref().and_then(|former| former.last_call);
         greeting.peer_crowd = peer.path(route.radio).map_or(0, |path| path.crowd);
         peer.greeting = Some(greeting);
