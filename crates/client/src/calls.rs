@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_node::api::{
-    Entry, Page, Read, Reader, Record, Refusal, Reply, Report, Request, Sighting, Submission, TaskResult, View, Visit,
-    Watch,
+    Entry, Page, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View, Visit, Watch,
 };
 use embermesh_node::status::{Status, Trace};
 use embermesh_trust::Decree;
@@ -34,27 +33,6 @@ impl Client {
 
     pub fn unix(socket: impl Into<PathBuf>) -> Self {
         Self::new(Address::Unix(socket.into()))
-    }
-
-    /// Returns once the message is synced to the node's disk. A large body is streamed.
-    pub async fn submit(&self, submission: Submission) -> Result<MessageId, Error> {
-        if submission.body.len() > json::limits::SMALL_JSON_BYTES / 2 {
-            let len = submission.body.len() as u64;
-            return self.upload(submission.envelope, len, std::io::Cursor::new(submission.body)).await;
-        }
-        let accepted: json::Accepted = self.0.post("/v1/messages", &json::Message::from(submission)).await?;
-        Ok(accepted.id)
-    }
-
-    /// One result for each message, in order. The batch must keep within [`json::limits`].
-    pub async fn submit_batch(&self, batch: Vec<Submission>) -> Result<Vec<Result<MessageId, Refusal>>, Error> {
-        let batch = json::Batch { messages: batch.into_iter().map(Into::into).collect() };
-        let reply: json::BatchResults = self.0.post("/v1/batches", &batch).await?;
-        let convert = |result| match result {
-            json::BatchResult::Id(id) => Ok(Ok(id)),
-            json::BatchResult::Refused(problem) => problem.refusal().map(Err).ok_or(Error::Rejected(problem)),
-        };
-        reply.results.into_iter().map(convert).collect()
     }
 
     /// Acknowledges everything before `read.from`, and returns what follows.
@@ -155,9 +133,10 @@ impl Client {
 
     async fn dispatch(&self, request: Request) -> Result<Reply, Error> {
         match request {
+            Request::Book(intents) => self.book(intents).await.map(Reply::Booked),
             Request::Submit(mut batch) if batch.len() == 1 => match self.submit(batch.remove(0)).await {
                 Err(Error::Refused(refusal)) => Ok(Reply::Submitted(vec![Err(refusal)])),
-                other => other.map(|id| Reply::Submitted(vec![Ok(id)])),
+                other => other.map(|accepted| Reply::Submitted(vec![Ok(accepted)])),
             },
             Request::Submit(batch) => self.submit_batch(batch).await.map(Reply::Submitted),
             Request::ReadInbox(read) => self.inbox(read).await.map(Reply::Inbox),

@@ -16,7 +16,7 @@ pub enum Error {
     /// Nothing was sent.
     #[error("cannot reach a node at {address}")]
     Unreachable { address: String, source: io::Error },
-    /// The request may have taken effect. Repeat a submission under the same key.
+    /// The request may have taken effect. Repeat a submission under the same booking or key.
     #[error("the connection to the node broke")]
     Interrupted(#[from] hyper::Error),
     #[error("the reply is not from a node of this version: {0}")]
@@ -39,6 +39,11 @@ impl Error {
             Self::Interrupted(error) => !error.is_user(),
             Self::BadReply(_) | Self::BadRequest(_) | Self::Local(_) => false,
         }
+    }
+
+    /// Whether the node went away without saying yes or no, and may come back.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_temporary() && !matches!(self, Self::Refused(_))
     }
 
     /// The same in the form that the node uses, for programs that pass it on.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use embermesh_bundle::MessageId;
-use embermesh_node::api::Envelope;
+use embermesh_node::api::{Accepted, Envelope};
 use futures_util::{FutureExt, TryStreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
@@ -24,8 +24,8 @@ impl Client {
         envelope: Envelope,
         len: u64,
         source: impl AsyncRead + Send + 'static,
-    ) -> Result<MessageId, Error> {
-        // Wait for "100 Continue", so that a refusal or a repeat costs no more than its headers.
+    ) -> Result<Accepted, Error> {
+        // Wait for "100 Continue", so that a refusal costs no more than its headers.
         let wanted = Arc::new(Notify::new());
         let chunks = ReaderStream::with_capacity(source.take(len), CHUNK_BYTES).map_ok(Frame::data);
         let chunks = Arc::clone(&wanted).notified_owned().map(|()| chunks).flatten_stream();
@@ -41,7 +41,7 @@ impl Client {
                 wanted.notify_one();
             }
         });
-        Ok(self.0.exchange(request, read_json::<json::Accepted>).await?.id)
+        Ok(self.0.exchange(request, read_json::<json::Accepted>).await?.into())
     }
 
     /// Writes the body of an unacknowledged inbox entry, or of a message in doubt. Returns its length.

@@ -21,10 +21,12 @@ mod error;
 mod files;
 pub mod json;
 mod recorder;
+mod sending;
 pub mod tls;
 mod transport;
 
 pub use calls::Client;
 pub use error::Error;
 pub use recorder::Recorder;
+pub use sending::intent_of_file;
 pub use transport::Address;

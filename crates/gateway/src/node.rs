@@ -56,7 +56,9 @@ impl Application<'_> {
         let (tickets, batch): (Vec<_>, Vec<_>) = self.gateway.when(next).await.into_iter().unzip();
         let _submitting = self.submitting.lock().await;
         let results = match self.client.call(Request::Submit(batch)).await {
-            Ok(Reply::Submitted(results)) if results.len() == tickets.len() => results,
+            Ok(Reply::Submitted(results)) if results.len() == tickets.len() => {
+                results.into_iter().map(|result| result.map(|accepted| accepted.id)).collect()
+            }
             Ok(Reply::Refused(refusal)) => vec![Err(refusal); tickets.len()],
             other => {
                 self.gateway.with(|agent| agent.unanswered(tickets));

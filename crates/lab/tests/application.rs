@@ -1,12 +1,13 @@
 //! The test plays the node's part.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Role};
 use embermesh_lab::EventKind::{self, *};
 use embermesh_lab::sim::Harness;
 use embermesh_lab::{Application, Failure, Log, Msg, Script, after};
-use embermesh_node::api::{Delivery, Entry, Page, Position, Refusal, Reply, Request, RequestId, Submission};
+use embermesh_node::api::{self, Delivery, Entry, Page, Position, Refusal, Reply, Request, RequestId, Submission};
 use embermesh_workload::Traffic;
 
 const POST: NodeId = NodeId(1);
@@ -39,8 +40,23 @@ fn position(index: usize) -> Position {
     format!("000000000009.0.{index}").parse().unwrap()
 }
 
+/// Bookings are answered at once, by a real node.
 fn requests(application: &mut Application, t_s: f64) -> Vec<(RequestId, Request)> {
-    std::iter::from_fn(|| application.poll_request(at(t_s))).collect()
+    thread_local!(static NODE: RefCell<Harness> = RefCell::new(Harness::new(&[Role::Post, Role::Sensor])));
+    let mut requests = Vec::new();
+    while let Some((call, request)) = application.poll_request(at(t_s)) {
+        if let Request::Book(_) = request {
+            let reply = NODE.with_borrow_mut(|mesh| mesh.call(SENSOR.0, request));
+            application.handle_reply(at(t_s), call, reply, &mut Log::default());
+        } else {
+            requests.push((call, request));
+        }
+    }
+    requests
+}
+
+fn accepted(seqs: std::ops::Range<u64>) -> Reply {
+    Reply::Submitted(seqs.map(|seq| Ok(api::Accepted { id: id(seq), is_repeat: false, outcome: None })).collect())
 }
 
 fn submit(application: &mut Application, t_s: f64) -> Option<(RequestId, Vec<Submission>)> {
@@ -48,8 +64,8 @@ fn submit(application: &mut Application, t_s: f64) -> Option<(RequestId, Vec<Sub
     requests(application, t_s).into_iter().find_map(batch)
 }
 
-fn keys(batch: &[Submission]) -> Vec<&str> {
-    batch.iter().map(|submission| submission.envelope.key.as_deref().unwrap()).collect()
+fn booked(batch: &[Submission]) -> Vec<u64> {
+    batch.iter().map(|submission| submission.envelope.booking.unwrap().id().seq).collect()
 }
 
 fn page(entries: Vec<Entry>) -> Reply {
@@ -70,7 +86,7 @@ fn rows(script: &Script, log: Log) -> Vec<(EventKind, Option<Msg>, f64)> {
 }
 
 #[test]
-fn a_submit_is_retried_each_second_in_order_under_the_same_key() {
+fn a_submit_is_retried_each_second_in_order_under_the_same_booking() {
     let (script, mut log) = (script(1.0, 300, 2), Log::default());
     let sensor = &mut started(&script, SENSOR);
     let (call, _) = submit(sensor, 1.0).unwrap();
@@ -79,11 +95,12 @@ fn a_submit_is_retried_each_second_in_order_under_the_same_key() {
     assert_eq!(sensor.poll_deadline(), Some(at(2.5)));
 
     let (call, batch) = submit(sensor, 2.5).unwrap();
-    assert_eq!(keys(&batch), ["0"]);
+    assert_eq!(booked(&batch), [0]);
     sensor.handle_failure(at(2.5), call, Failure::Unanswered);
-    let (call, _) = submit(sensor, 3.5).unwrap();
-    sensor.handle_reply(at(3.5), call, Reply::Submitted(vec![Ok(id(0))]), &mut log);
-    assert_eq!(keys(&submit(sensor, 3.5).unwrap().1), ["1"]);
+    let (call, batch) = submit(sensor, 3.5).unwrap();
+    assert_eq!(booked(&batch), [0]);
+    sensor.handle_reply(at(3.5), call, accepted(0..1), &mut log);
+    assert_eq!(booked(&submit(sensor, 3.5).unwrap().1), [1]);
     assert_eq!(rows(&script, log), [(Refused, Some(0), 0.0), (Accepted, Some(0), 2.5)]);
 }
 
@@ -92,13 +109,13 @@ fn only_the_backlog_is_sent_before_the_clock_starts_and_its_times_are_negative()
     let (script, mut log) = (script(-2.0, 300, 4), Log::default());
     let sensor = &mut Application::new(&script, SENSOR);
     let (call, batch) = submit(sensor, 7.0).unwrap();
-    assert_eq!((keys(&batch), sensor.backlog_is_loaded()), (vec!["0", "1"], false));
-    sensor.handle_reply(at(8.0), call, Reply::Submitted(vec![Ok(id(0)), Ok(id(1))]), &mut log);
+    assert_eq!((booked(&batch), sensor.backlog_is_loaded()), (vec![0, 1], false));
+    sensor.handle_reply(at(8.0), call, accepted(0..2), &mut log);
     assert!(sensor.backlog_is_loaded() && submit(sensor, 9.0).is_none());
 
     sensor.start_clock(at(10.0));
     log.start_clock(at(10.0));
-    assert_eq!(keys(&submit(sensor, 10.0).unwrap().1), ["2"]);
+    assert_eq!(booked(&submit(sensor, 10.0).unwrap().1), [2]);
     assert_eq!((log.events()[0].t_s, log.events()[0].value), (-2.0, -3.0));
 }
 
@@ -114,7 +131,7 @@ fn deliveries_are_named_by_their_bytes_and_skips_by_an_id_learnt_later_and_elsew
     post.handle_reply(at(2.0), read, page(entries), &mut here);
     assert!(matches!(requests(post, 2.0)[..], [(_, Request::ReadInbox(read))] if read.from == Some(position(3))));
 
-    sensor.handle_reply(at(3.0), call, Reply::Submitted(vec![Ok(id(0)), Ok(id(1))]), &mut there);
+    sensor.handle_reply(at(3.0), call, accepted(0..2), &mut there);
     there.merge(serde_json::from_str(&serde_json::to_string(&here).unwrap()).unwrap());
     assert_eq!(rows(&script, there)[..3], [(Skipped, Some(0), 0.0), (Delivered, Some(1), 3.0), (Delivered, None, 3.0)]);
 }
@@ -129,7 +146,7 @@ fn a_large_body_goes_in_chunks_and_is_acknowledged_only_once_it_is_all_read() {
         if let Request::ContinueUpload { bytes, .. } = request {
             file.extend(bytes);
         }
-        let reply = if file.len() < 600_000 { Reply::Uploading(id(0)) } else { Reply::Submitted(vec![Ok(id(0))]) };
+        let reply = if file.len() < 600_000 { Reply::Uploading(id(0)) } else { accepted(0..1) };
         sensor.handle_reply(at(0.0), call, reply, &mut log);
     }
 

@@ -30,8 +30,14 @@ fn star() -> Harness {
 
 /// About 2 MB: five times the relay's store, and a quarter of an hour of its airtime.
 fn flood(mesh: &mut Harness, to: u32, class: Class) {
-    let envelope =
-        Envelope { to: NodeId(to), class, lifetime: Duration::from_secs_f64(DAY_S), key: None, receipt: false };
+    let envelope = Envelope {
+        to: NodeId(to),
+        class,
+        lifetime: Duration::from_secs_f64(DAY_S),
+        key: None,
+        booking: None,
+        receipt: false,
+    };
     mesh.call(NOISY, Request::Submit(vec![Submission { envelope, body: vec![0; 1000] }; 2000]));
 }
 

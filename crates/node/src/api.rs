@@ -8,6 +8,7 @@ pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
 
+pub use crate::outbox::{Booking, Fingerprint, Intent};
 pub use crate::position::{Position, Vantage};
 use crate::status::{Status, Trace};
 
@@ -26,6 +27,8 @@ pub struct RequestId(pub u64);
 
 #[derive(Clone, Debug)]
 pub enum Request {
+    /// Obtains ids for messages that are still to be submitted. Replies `Booked` at once, and refuses as `Submit` would.
+    Book(Vec<Intent>),
     /// Replies `Submitted` once the accepted ones are synced. After a refusal, the later messages of the batch
     /// that share its destination and class are refused too, so that a retry keeps their order.
     Submit(Vec<Submission>),
@@ -85,8 +88,10 @@ impl Request {
 
 #[derive(Clone, Debug)]
 pub enum Reply {
+    /// One result for each intent, in order.
+    Booked(Vec<Result<Booking, Refusal>>),
     /// One result for each submission, in order.
-    Submitted(Vec<Result<MessageId, Refusal>>),
+    Submitted(Vec<Result<Accepted, Refusal>>),
     Uploading(MessageId),
     Inbox(Page<Entry>),
     Body(Vec<u8>),
@@ -105,8 +110,10 @@ pub struct Envelope {
     pub to: NodeId,
     pub class: Class,
     pub lifetime: Duration,
-    /// A retry under the same key yields the same message.
+    /// A retry under the same key yields the same message, for an hour and on the same disk.
     pub key: Option<String>,
+    /// A retry under the same booking yields the same message, whatever has become of the disk.
+    pub booking: Option<Booking>,
     /// Whether to raise a `Delivered` report. Tasks always do, and every class reports expiry.
     pub receipt: bool,
 }
@@ -115,6 +122,28 @@ pub struct Envelope {
 pub struct Submission {
     pub envelope: Envelope,
     pub body: Vec<u8>,
+}
+
+impl Submission {
+    pub fn intent(&self) -> Intent {
+        self.envelope.intent(self.body.len() as u64, Fingerprint::of(&self.body))
+    }
+}
+
+impl Envelope {
+    pub fn intent(&self, len: u64, body: Fingerprint) -> Intent {
+        Intent { to: self.to, class: self.class, len, body, key: self.key.clone() }
+    }
+}
+
+/// A message that is on its source's disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    pub id: MessageId,
+    /// An earlier call had submitted it, and this one has sent nothing.
+    pub is_repeat: bool,
+    /// The latest news of a repeat, if the node has any.
+    pub outcome: Option<Outcome>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -128,6 +157,22 @@ pub enum Refusal {
     TooManyUnsettled,
     #[error("this node is sending alerts faster than its limit")]
     RateLimited,
+    #[error("the keys of the last hour fill their share of the store; send under a booking, which takes no room")]
+    TooManyKeys,
+    #[error(
+        "too many ids were booked for this destination and left unused, and the messages among them are still open"
+    )]
+    TooManyUnused,
+    #[error("that key belongs to message {id}, which has another destination, class or body")]
+    KeyInUse { id: MessageId },
+    #[error("that booking was made for another source, destination, class or body")]
+    WrongBooking,
+    #[error("that booking was never used, and no longer can be; book the message again")]
+    BookingLapsed,
+    #[error("that node is not on this post's roster; if it was enrolled since, publish its announcement")]
+    UnknownNode,
+    #[error("that node is revoked; if it has a successor, publish that one's announcement")]
+    RevokedNode,
     #[error("the message is larger than the {limit_bytes} bytes that its class and this store allow")]
     TooLarge { limit_bytes: u64 },
     #[error("a lifetime must be from 1 second to 30 days")]
@@ -155,7 +200,15 @@ pub enum Refusal {
 impl Refusal {
     /// Whether the same request can succeed later.
     pub fn is_temporary(&self) -> bool {
-        matches!(self, Self::StoreFull | Self::DiskFull | Self::TooManyUnsettled | Self::RateLimited)
+        matches!(
+            self,
+            Self::StoreFull
+                | Self::DiskFull
+                | Self::TooManyUnsettled
+                | Self::RateLimited
+                | Self::TooManyKeys
+                | Self::TooManyUnused
+        )
     }
 }
 

@@ -92,6 +92,7 @@ impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
         let at_once = |reply| Ok(Some(reply));
         let answer = match request {
+            Request::Book(intents) => at_once(Reply::Booked(self.book(&intents))),
             Request::Submit(batch) => Ok(self.submit(id, batch)),
             Request::BeginUpload { envelope, len } => Ok(self.begin_upload(id, envelope, len)),
             Request::ContinueUpload { upload, bytes } => Ok(self.continue_upload(id, upload, &bytes)),

@@ -15,7 +15,7 @@ use embermesh_store::RecordId;
 use crate::clock::Stamp;
 use crate::fleeting::Fleeting;
 use crate::notes::{Origin, StoredPiece};
-use crate::piece::NO_SHARE;
+use crate::piece::{NO_SHARE, Retried};
 use crate::relay::{Enquiry, Stall, Vigil};
 use crate::vault::{Ticket, Twins, Vault};
 use crate::wire::Purpose;
@@ -33,6 +33,7 @@ pub struct Held {
     pub to_end: u32,
     pub bytes: u16,
     pub is_first: bool,
+    pub retried: Retried,
     pub origin: Origin,
     pub depth: u8,
     pub mirrors: u8,
@@ -50,6 +51,7 @@ impl Held {
             to_end: (message.end - piece.seq) as u32,
             bytes: bytes as u16,
             is_first: piece.seq == message.start,
+            retried: Retried::of(piece.head.retry),
             origin: stored.origin,
             depth: piece.travel.depth,
             mirrors: piece.travel.mirrors,

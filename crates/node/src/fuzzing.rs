@@ -200,8 +200,14 @@ impl Mesh {
 
     fn submit(&mut self, node: usize, dice: &mut Dice) {
         let (to, class) = (NodeId(dice.below(5) as u32), Class::ALL[dice.below(4)]);
-        let envelope =
-            Envelope { to, class, lifetime: Duration::from_secs(1 << dice.below(12)), key: None, receipt: true };
+        let envelope = Envelope {
+            to,
+            class,
+            lifetime: Duration::from_secs(1 << dice.below(12)),
+            key: None,
+            booking: None,
+            receipt: true,
+        };
         let batch = vec![Submission { envelope, body: vec![7; 1 << dice.below(15)] }];
         self.act(node, |core| core.handle_request(RequestId(0), Request::Submit(batch)));
     }
@@ -241,6 +247,8 @@ impl Mesh {
             first,
             order,
             mark: (dice.below(2) == 0).then(|| [dice.below(3) as u8; 8]),
+            retry: (dice.below(4) == 0)
+                .then(|| crate::piece::Retry { start: flow.epoch, booked_s_ago: 1 << dice.below(32) }),
             seal: keyring.seal_kind(&flow),
         };
         let mut sealed = Vec::new();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Ruling, Signature, Tag};
 
+use crate::api::Refusal;
 use crate::piece::{Head, Piece, SealKind};
 use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
@@ -65,6 +66,16 @@ impl Keyring {
     pub fn may_publish_plans(&self, node: NodeId) -> bool {
         let valid = self.certificates(node).filter(|one| !self.is_revoked(node, one.generation));
         self.is_post(node) && valid.map(|one| one.issuer).min() == Some(true)
+    }
+
+    /// Whether a task for `node` could ever be answered, as far as this node can tell. Only a post has the whole roster.
+    pub fn vet_device(&self, node: NodeId) -> Result<(), Refusal> {
+        match self.certificates(node).map(|one| one.generation).max() {
+            _ if self.me().role != Role::Post => Ok(()),
+            None => Err(Refusal::UnknownNode),
+            Some(newest) if self.is_revoked(node, newest) => Err(Refusal::RevokedNode),
+            Some(_) => Ok(()),
+        }
     }
 
     pub fn seal_kind(&self, flow: &FlowId) -> SealKind {

@@ -1,25 +1,33 @@
-//! A bounded, durable memory by idempotency key. A source has one, so that a retry after a lost reply or a crash
-//! yields the same message.
+//! The idempotency keys of the last hour, so that a retry after a lost reply or a crash yields the same message.
+//!
+//! No key makes way for another. They are kept in notes, and memory holds only which note has each.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 
-use embermesh_bundle::{Malformed, MessageId, Reader, Wire};
-use embermesh_store::RECORD_OVERHEAD;
+use embermesh_bundle::{Class, Malformed, MessageId, Reader, Wire};
 
 use crate::clock::Clock;
 use crate::notes::Note;
+use crate::outbox::Fingerprint;
 use crate::vault::{Twins, Vault};
 
-const FEWEST_KEPT: u64 = 64;
-const MOST_KEPT: u64 = 262_144;
-const PER_BATCH: usize = 64;
+/// Counted while the node runs, so a long outage does not use it up.
+const KEPT_FOR_MS: u64 = 3_600_000;
+const PER_NOTE: usize = 64;
 /// A note of one key is three times the size of its share of a longer one, so a note is rewritten until it has this many.
-const GATHERED: usize = 16;
-/// The most that one key and its value take in a note.
-pub const KEY_BYTES: usize = 40;
-pub const BATCH_BYTES: usize = PER_BATCH * KEY_BYTES;
+const GATHERED: usize = 20;
+/// Keys that share a note are kept as long as the last of them.
+const GATHERED_WITHIN_MS: u64 = 20_000;
+/// The most that one key takes in a note.
+const MOST_KEY_BYTES: usize = 50;
+/// What a key takes of the store, in both copies of a gathered note.
+const STORED_KEY_BYTES: u64 = 48;
+/// The percent of the store that keys may take. They free nothing for an hour, and the node must go on relaying.
+const SHARE: u64 = 33;
+const URGENT_SHARE: u64 = 36;
 
-pub type Digest = [u8; 12];
+/// If two keys ever shared one, the second would be refused as in use.
+pub type Digest = [u8; 10];
 
 pub fn digest(key: &str) -> Digest {
     let mut digest = Digest::default();
@@ -27,70 +35,37 @@ pub fn digest(key: &str) -> Digest {
     digest
 }
 
-/// What is remembered under a key.
-pub trait Keyed: Wire + Copy {
-    /// Counted while the node runs, so a long outage does not use it up.
-    const KEPT_FOR_MS: u64;
-    /// Younger keys stay even in a small store, which then fills and refuses.
-    const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 0;
-    /// Keys that share a note are kept as long as the last of them.
-    const GATHERED_WITHIN_MS: u64 = Self::KEPT_FOR_MS;
-    /// What a key takes of the store, in both copies of a gathered note.
-    const GATHERED_BYTES: u64 = 48;
-    const STORE_BYTES_PER_KEY: u64;
-
-    fn to_note(batch: KeyBatch<Self>) -> Note;
+/// The message that was accepted under a key.
+#[derive(Clone, Copy, Debug)]
+pub struct Keyed {
+    pub id: MessageId,
+    /// 0.2.0 kept none.
+    pub body: Option<Fingerprint>,
 }
 
-impl Keyed for MessageId {
-    const KEPT_FOR_MS: u64 = 3_600_000;
-    const NEVER_CROWDED_OUT_WITHIN_MS: u64 = 60_000;
-    const GATHERED_WITHIN_MS: u64 = 20_000;
-    const GATHERED_BYTES: u64 = 36;
-    const STORE_BYTES_PER_KEY: u64 = 1024;
-
-    fn to_note(batch: KeyBatch<Self>) -> Note {
-        Note::Keys(batch)
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct KeyBatch<V> {
-    pub steady_ms: u64,
-    /// Enough of the number of its commit to tell that from the one before.
-    pub commit: u8,
-    pub keys: Vec<(Digest, V)>,
-    /// Those of earlier commits, which share its note.
-    earlier: Vec<(Digest, V)>,
-}
-
-impl<V> KeyBatch<V> {
-    fn all(&self) -> impl Iterator<Item = &(Digest, V)> {
-        self.earlier.iter().chain(&self.keys)
-    }
-
-    fn len(&self) -> usize {
-        self.earlier.len() + self.keys.len()
-    }
-
-    /// Takes in the keys of the batch before.
-    fn gather(&mut self, mut before: Self) {
-        if before.commit == self.commit {
-            self.keys.splice(0..0, before.keys);
-        } else {
-            before.earlier.append(&mut before.keys);
-        }
-        self.earlier = before.earlier;
-    }
-}
-
-/// Each value leaves out the bytes with which the one before begins too, which are most of them.
-impl<V: Wire> Wire for KeyBatch<V> {
+impl Wire for Keyed {
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.steady_ms, self.commit).encode(out);
-        (self.earlier.len() as u8, self.keys.len() as u8).encode(out);
+        self.id.encode(out);
+        self.body.iter().for_each(|body| body.encode(out));
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { id: input.get()?, body: (!input.is_empty()).then(|| input.get()).transpose()? })
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct KeyBatch {
+    pub steady_ms: u64,
+    pub keys: Vec<(Digest, Keyed)>,
+}
+
+/// Each value leaves out the bytes with which the one before begins too, which are most of its id.
+impl Wire for KeyBatch {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.steady_ms, self.keys.len()).encode(out);
         let (mut before, mut bytes) = (Vec::new(), Vec::new());
-        for (key, value) in self.all() {
+        for (key, value) in &self.keys {
             bytes.clear();
             value.encode(&mut bytes);
             let shared = before.iter().zip(&bytes).take_while(|(one, other)| one == other).count();
@@ -102,110 +77,115 @@ impl<V: Wire> Wire for KeyBatch<V> {
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let ((steady_ms, commit), (earlier, latest)): (_, (u8, u8)) = input.get()?;
-        let mut bytes = Vec::new();
-        let mut next = |_| {
-            let (key, (shared, own)): (Digest, (u8, u8)) = input.get()?;
-            bytes.truncate(shared.into());
-            bytes.extend_from_slice(input.take(own.into())?);
-            Ok((key, V::from_bytes(&bytes)?))
-        };
-        let earlier = (0..earlier).map(&mut next).collect::<Result<_, _>>()?;
-        Ok(Self { steady_ms, commit, earlier, keys: (0..latest).map(next).collect::<Result<_, _>>()? })
+        let (steady_ms, count) = input.get()?;
+        Ok(Self { steady_ms, keys: decode_keys(input, count)? })
     }
 }
 
-#[derive(Debug)]
-pub struct Keys<V> {
-    values: HashMap<Digest, V>,
-    oldest_first: VecDeque<(u64, Vec<Digest>, Twins)>,
-    unwritten: Vec<(Digest, V)>,
-    /// The latest note while it is short, and the time of its first key.
-    gathering: Option<(KeyBatch<V>, u64)>,
+pub fn decode_keys<K: Wire>(input: &mut Reader, count: usize) -> Result<Vec<(K, Keyed)>, Malformed> {
+    let mut bytes = Vec::new();
+    let next = |_| {
+        let (key, (shared, own)): (K, (u8, u8)) = input.get()?;
+        bytes.truncate(shared.into());
+        bytes.extend_from_slice(input.take(own.into())?);
+        Ok((key, Keyed::from_bytes(&bytes)?))
+    };
+    (0..count).map(next).collect()
 }
 
-impl<V> Default for Keys<V> {
-    fn default() -> Self {
-        Self { values: HashMap::new(), oldest_first: VecDeque::new(), unwritten: Vec::new(), gathering: None }
-    }
+#[derive(Debug, Default)]
+pub struct Keys {
+    /// The number of the note that has each key.
+    index: HashMap<Digest, u32>,
+    /// Each with the time of its last key.
+    notes: BTreeMap<u32, (u64, Twins)>,
+    /// The note that new keys join, and the time of its first.
+    open: KeyBatch,
+    open_number: u32,
+    opened_ms: u64,
+    is_saved: bool,
 }
 
-impl<V: Keyed> Keys<V> {
-    pub fn get(&self, key: &Digest) -> Option<V> {
-        self.values.get(key).copied()
+impl Keys {
+    /// A key whose note has lost both its copies to damage is unknown.
+    pub fn get(&self, key: &Digest, vault: &mut Vault) -> Option<Keyed> {
+        let find = |batch: &KeyBatch| batch.keys.iter().find(|(one, _)| one == key).map(|&(_, keyed)| keyed);
+        let number = self.index.get(key)?;
+        if *number == self.open_number {
+            return find(&self.open);
+        }
+        if let Note::Keys(batch) = vault.read(&self.notes.get(number)?.1)? { find(&batch) } else { None }
     }
 
-    /// A bound on the room that their notes take.
-    pub fn most_bytes(&self) -> u64 {
-        2 * (self.values.len() * KEY_BYTES) as u64 + 2 * self.oldest_first.len() as u64 * RECORD_OVERHEAD
+    pub fn count(&self) -> u64 {
+        self.index.len() as u64
     }
 
-    /// The room that they will have taken by the time that the oldest make way for the newest.
-    pub fn bytes_to_come(&self, vault: &Vault) -> u64 {
-        (Self::most_kept(vault) + GATHERED).saturating_sub(self.values.len()) as u64 * V::GATHERED_BYTES
+    /// About the room that their notes take.
+    pub fn stored_bytes(&self) -> u64 {
+        self.count() * STORED_KEY_BYTES
     }
 
-    fn most_kept(vault: &Vault) -> usize {
-        (vault.store().capacity_bytes() / V::STORE_BYTES_PER_KEY).clamp(FEWEST_KEPT, MOST_KEPT) as usize
+    pub fn has_room_for(&self, class: Class, vault: &Vault) -> bool {
+        let share = if class.is_urgent() { URGENT_SHARE } else { SHARE };
+        self.stored_bytes() < vault.store().capacity_bytes() / 100 * share
     }
 
-    pub fn unwritten_bytes(&self) -> usize {
-        self.unwritten.len() * KEY_BYTES
+    /// The room that a note needs before one more key is inserted.
+    pub fn note_bytes(&self) -> usize {
+        (self.open.keys.len() + 1) * MOST_KEY_BYTES
     }
 
-    pub fn insert(&mut self, key: Digest, value: V, clock: &Clock, vault: &mut Vault) {
-        self.values.insert(key, value);
-        self.unwritten.push((key, value));
-        if self.unwritten.len() == PER_BATCH {
-            self.write(clock, vault);
+    pub fn is_saved(&self) -> bool {
+        self.is_saved || self.open.keys.is_empty()
+    }
+
+    pub fn insert(&mut self, key: Digest, keyed: Keyed, clock: &Clock, vault: &mut Vault) {
+        if self.is_saved() && clock.steady_ms() > self.opened_ms + GATHERED_WITHIN_MS {
+            self.close();
+            self.opened_ms = clock.steady_ms();
+        }
+        self.index.insert(key, self.open_number);
+        self.open.keys.push((key, keyed));
+        self.is_saved = false;
+        if self.open.keys.len() == PER_NOTE {
+            self.save(clock, vault);
         }
     }
 
-    /// Ends a request. Older keys make way first, so all of the latest request's are kept, however many.
-    pub fn flush(&mut self, clock: &Clock, vault: &mut Vault) {
-        self.write(clock, vault);
-        self.forget_old(clock, vault);
+    /// Must follow an insertion before the next commit.
+    pub fn save(&mut self, clock: &Clock, vault: &mut Vault) {
+        if self.is_saved() {
+            return;
+        }
+        (self.open.steady_ms, self.is_saved) = (clock.steady_ms(), true);
+        let (at_ms, twins) = self.notes.entry(self.open_number).or_default();
+        *at_ms = self.open.steady_ms;
+        vault.rewrite(twins, &Note::Keys(self.open.clone()));
+        if self.open.keys.len() >= GATHERED {
+            self.close();
+            self.opened_ms = clock.steady_ms();
+        }
     }
 
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
-        let most = Self::most_kept(vault);
-        let latest_ms = self.oldest_first.back().map_or(0, |(at, ..)| *at);
-        while let Some((_, keys, twins)) = self.oldest_first.pop_front_if(|(at, keys, _)| {
-            let age_ms = clock.steady_ms().saturating_sub(*at);
-            let most = if age_ms < V::NEVER_CROWDED_OUT_WITHIN_MS { MOST_KEPT as usize } else { most };
-            let crowded_out = self.values.len().saturating_sub(keys.len()) >= most && *at < latest_ms;
-            crowded_out || age_ms > V::KEPT_FOR_MS
-        }) {
-            keys.iter().for_each(|key| _ = self.values.remove(key));
-            vault.erase(twins);
+        assert!(self.is_saved(), "keys are saved before their request ends");
+        let old = self.notes.extract_if(.., |_, (at_ms, _)| clock.steady_ms() > *at_ms + KEPT_FOR_MS);
+        if old.map(|(_, (_, twins))| vault.erase(twins)).count() > 0 {
+            self.close();
+            self.index.retain(|_, number| self.notes.contains_key(number));
+            self.index.shrink_to(2 * self.index.len());
         }
-        self.gathering.take_if(|_| self.oldest_first.is_empty());
     }
 
-    pub fn recover(&mut self, batch: KeyBatch<V>, twins: Twins) {
-        let at = self.oldest_first.partition_point(|(at, ..)| *at <= batch.steady_ms);
-        self.oldest_first.insert(at, (batch.steady_ms, batch.all().map(|(key, _)| *key).collect(), twins));
-        self.values.extend(batch.all().copied());
+    pub fn recover(&mut self, batch: &KeyBatch, twins: Twins) {
+        self.index.extend(batch.keys.iter().map(|&(key, _)| (key, self.open_number)));
+        self.notes.insert(self.open_number, (batch.steady_ms, twins));
+        self.close();
     }
 
-    fn write(&mut self, clock: &Clock, vault: &mut Vault) {
-        if self.unwritten.is_empty() {
-            return;
-        }
-        let (steady_ms, commit) = (clock.steady_ms(), vault.ticket().low_byte());
-        let mut batch = KeyBatch { steady_ms, commit, keys: std::mem::take(&mut self.unwritten), earlier: Vec::new() };
-        let (mut first_ms, mut twins) = (steady_ms, Twins::default());
-        if let Some((before, since_ms)) = self.gathering.take()
-            && steady_ms - since_ms <= V::GATHERED_WITHIN_MS
-            && vault.can_note((before.len() + batch.len()) * KEY_BYTES)
-            && let Some((.., written)) = self.oldest_first.pop_back()
-        {
-            batch.gather(before);
-            (first_ms, twins) = (since_ms, written);
-        }
-        let digests = batch.all().map(|(key, _)| *key).collect();
-        self.gathering = (batch.len() < GATHERED).then(|| (batch.clone(), first_ms));
-        vault.rewrite(&mut twins, &V::to_note(batch));
-        self.oldest_first.push_back((steady_ms, digests, twins));
+    fn close(&mut self) {
+        self.open.keys.clear();
+        self.open_number = self.open_number.wrapping_add(1);
     }
 }

@@ -2,7 +2,7 @@
 
 pub mod v1;
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Wire, wire_enum};
+use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum};
 use embermesh_trust::Decree;
 
 use crate::api::Report;
@@ -30,7 +30,7 @@ pub enum Note {
     Calendar(Calendar),
     /// This node is a mirror of what it holds of this flow.
     Keeping(FlowId),
-    Keys(KeyBatch<MessageId>),
+    Keys(KeyBatch),
     Awaited(Awaited),
     Ledger {
         flow: FlowId,
@@ -88,7 +88,6 @@ wire_enum!(Note {
     2 => Owner(node),
     3 => Calendar(calendar),
     4 => Keeping(flow),
-    5 => Keys(batch),
     7 => Ledger { flow, tally, touched },
     9 => InboxMarks(marks),
     10 => InboxRun { index, run },
@@ -107,6 +106,7 @@ wire_enum!(Note {
     33 => MayHaveRun { flow, pieces },
     34 => Pack(pack),
     40 => Awaited(awaited),
+    41 => Keys(batch),
     50 => Issuer(issuer),
     51 => Grace(reads),
 });
@@ -155,8 +155,10 @@ pub enum Origin {
     Received,
     Accepted,
     AcceptedWithReceipt,
+    /// A task that came back after a lost disk, and that the application then retried.
+    Adopted,
 }
-wire_enum!(Origin { 0 => Received, 1 => Accepted, 2 => AcceptedWithReceipt });
+wire_enum!(Origin { 0 => Received, 1 => Accepted, 2 => AcceptedWithReceipt, 3 => Adopted });
 
 #[derive(Clone, Debug)]
 pub struct StoredPiece<'a> {

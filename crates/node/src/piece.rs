@@ -39,7 +39,38 @@ pub struct Head {
     pub order: Option<Box<Order>>,
     /// Only on a first piece.
     pub mark: Option<Mark>,
+    pub retry: Option<Retry>,
     pub seal: SealKind,
+}
+
+/// Says that a message was accepted under an id that an earlier start had booked, and may have sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retry {
+    /// The start that accepted it. A task takes its turn as one of that start's.
+    pub start: Epoch,
+    /// No try was accepted earlier than this before it, by the source's wall clock.
+    pub booked_s_ago: u32,
+}
+wire_struct!(Retry { start, booked_s_ago });
+
+/// What the index keeps of a [`Retry`], in one byte. The default is for a message that is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Retried(u8);
+wire_struct!(Retried { 0 });
+
+impl Retried {
+    pub fn of(retry: Option<Retry>) -> Self {
+        Self(retry.map_or(0, |retry| retry.booked_s_ago.max(1).ilog2() as u8 + 1))
+    }
+
+    pub fn is_one(self) -> bool {
+        self.0 > 0
+    }
+
+    /// How long before the message a first try of it can have been accepted, rounded up.
+    pub fn earlier_s(self) -> u32 {
+        1u32.checked_shl(self.0.into()).map_or(u32::MAX, |above| above - 1)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,13 +87,21 @@ impl Wire for Head {
             SealKind::Tag => (false, None),
             SealKind::Signature(certificate) => (true, certificate.as_ref()),
         };
-        let flags = [self.first.is_some(), self.order.is_some(), signed, certificate.is_some(), self.mark.is_some()];
+        let flags = [
+            self.first.is_some(),
+            self.order.is_some(),
+            signed,
+            certificate.is_some(),
+            self.mark.is_some(),
+            self.retry.is_some(),
+        ];
         out.push(flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag)));
         (self.lifetime_ms, (self.floor, self.len)).encode(out);
         self.first.iter().for_each(|first| first.encode(out));
         self.order.iter().for_each(|order| order.encode(out));
         certificate.iter().for_each(|certificate| certificate.encode(out));
         self.mark.iter().for_each(|mark| mark.encode(out));
+        self.retry.iter().for_each(|retry| retry.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -73,11 +112,12 @@ impl Wire for Head {
         let order = flag(1).then(|| input.get()).transpose()?;
         let certificate = flag(3).then(|| input.get()).transpose()?;
         let mark = flag(4).then(|| input.get()).transpose()?;
+        let retry = flag(5).then(|| input.get()).transpose()?;
         let seal = if flag(2) { SealKind::Signature(certificate) } else { SealKind::Tag };
         if len > MAX_MESSAGE_BYTES || first.is_some() != (pieces_in(len) > 1) {
             return Err(Malformed("a message's length is out of range"));
         }
-        Ok(Self { lifetime_ms, floor, len, first, order, mark, seal })
+        Ok(Self { lifetime_ms, floor, len, first, order, mark, retry, seal })
     }
 }
 

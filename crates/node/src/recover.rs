@@ -131,6 +131,7 @@ impl Core {
         if core.outbox.reports.unread() > 0 {
             core.outbox.safekeeping.handle_unread(core.clock.now());
         }
+        core.outbox.remember_unread_outcomes();
         let has_lost = !core.inbox.enrolment_twins.is_written() || !notes_are_whole;
         if !is_owned || has_lost {
             core.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
@@ -224,7 +225,7 @@ impl Core {
             },
             Note::Lineage(starts) => self.outbox.lineage.recover(starts, twins),
             Note::Grace(reads) => self.inbox.grace.recover(reads, twins, &mut self.vault),
-            Note::Keys(batch) => self.outbox.keys.recover(batch, twins),
+            Note::Keys(batch) => self.outbox.keys.recover(&batch, twins),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
                 self.outbox.awaited.insert(awaited.id, (awaited, twins));

@@ -17,12 +17,6 @@ const STEP_BYTES: usize = 1536;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
 
-impl Ticket {
-    pub fn low_byte(self) -> u8 {
-        self.0 as u8
-    }
-}
-
 /// Where a note is. It is written twice, because a damaged piece can be fetched again and a note cannot.
 #[derive(Debug, Default)]
 pub struct Twins {
@@ -151,6 +145,12 @@ impl Vault {
             None => self.store.get(record, &mut self.buffer).ok()?,
         }
         StoredPiece::decode(&self.buffer).ok()
+    }
+
+    /// `None` if both copies are damaged.
+    pub fn read(&mut self, twins: &Twins) -> Option<Note> {
+        twins.records.iter().flatten().find(|&&record| self.store.get(record, &mut self.buffer).is_ok())?;
+        crate::notes::v1::read(&self.buffer).ok()
     }
 
     pub fn remove(&mut self, record: RecordId) {

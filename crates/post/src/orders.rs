@@ -88,7 +88,17 @@ impl Post {
 
     async fn send_in_turn(&self, NewOrder { group, key, lifetime_s, text, base64 }: NewOrder) -> Result<(), Failure> {
         check_name(&key)?;
-        let message = Message { to: self.me, class: Class::Task, lifetime_s, key: None, receipt: true, text, base64 };
+        let message = Message {
+            to: self.me,
+            class: Class::Task,
+            lifetime_s,
+            key: None,
+            booking: None,
+            first_try: false,
+            receipt: true,
+            text,
+            base64,
+        };
         let pattern = Submission::try_from(message).map_err(Failure::bad_request)?;
         let _turn = self.sending.lock().await;
         send(self, key, group, pattern).await
@@ -113,7 +123,9 @@ pub async fn send(desk: &impl Desk, key: String, group: String, pattern: Submiss
             body: pattern.body.clone(),
         };
         let answers = match desk.call(Request::Submit(members.iter().map(task_for).collect())).await? {
-            Reply::Submitted(answers) => answers,
+            Reply::Submitted(answers) => {
+                Vec::from_iter(answers.into_iter().map(|answer| answer.map(|accepted| accepted.id)))
+            }
             other => return Err(other.into()),
         };
         // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.

@@ -78,7 +78,9 @@ fn learn(picture: &mut Picture, now: Moment, mut awaited: Option<Awaited>, reply
         Reply::Submitted(results) => {
             for (index, result) in results.iter().enumerate() {
                 let about = if let Some(Awaited::Tasks(tasks)) = &mut awaited { tasks.remove(&index) } else { None };
-                if let Some(&id) = result.as_ref().ok().filter(|id| id.flow.class == Class::Task) {
+                if let Some(id) =
+                    result.as_ref().ok().map(|accepted| accepted.id).filter(|id| id.flow.class == Class::Task)
+                {
                     picture.tasks.accept(id, about, now);
                 }
             }

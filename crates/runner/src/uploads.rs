@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, FlowId, MessageId};
 use embermesh_client::{Client, Error};
-use embermesh_node::api::{Envelope, Refusal, Reply};
+use embermesh_node::api::{Accepted, Envelope, Refusal, Reply};
 use futures_util::stream;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
@@ -22,7 +22,7 @@ pub struct Uploads {
 struct Upload {
     pipe: DuplexStream,
     bytes_left: u64,
-    request: JoinHandle<Result<MessageId, Error>>,
+    request: JoinHandle<Result<Accepted, Error>>,
 }
 
 impl Uploads {
@@ -75,9 +75,9 @@ impl Uploads {
     }
 }
 
-async fn outcome(request: &mut JoinHandle<Result<MessageId, Error>>) -> Result<Reply, Error> {
+async fn outcome(request: &mut JoinHandle<Result<Accepted, Error>>) -> Result<Reply, Error> {
     match request.await.map_err(|error| Error::Local(error.into()))? {
-        Ok(id) => Ok(Reply::Submitted(vec![Ok(id)])),
+        Ok(accepted) => Ok(Reply::Submitted(vec![Ok(accepted)])),
         Err(Error::Refused(refusal)) => Ok(Reply::Refused(refusal)),
         Err(error) => Err(error),
     }

@@ -75,7 +75,7 @@ pub async fn file() {
 
     let started = Instant::now();
     let content = tokio::io::repeat(7).take(MAX_MESSAGE_BYTES);
-    let id = sensor.client.upload(envelope(1, Class::Bulk), MAX_MESSAGE_BYTES, content).await.unwrap();
+    let id = sensor.client.upload(envelope(1, Class::Bulk), MAX_MESSAGE_BYTES, content).await.unwrap().id;
     let page = post.client.inbox(FIRST_PAGE).await.unwrap();
     assert!(matches!(&page.items[..], [(Entry::Message(message), _)] if message.id == id));
     assert_eq!(post.client.download(id, &mut tokio::io::sink()).await.unwrap(), MAX_MESSAGE_BYTES);

@@ -29,7 +29,7 @@ async fn failing_parts(node: &Client) -> Vec<String> {
 }
 
 async fn submit_when_able(node: &Client, accepted: &mut Vec<MessageId>) {
-    eventually(async || node.submit(keyed(accepted.len())).await.map(|id| accepted.push(id)).is_ok()).await;
+    eventually(async || node.submit(keyed(accepted.len())).await.map(|one| accepted.push(one.id)).is_ok()).await;
 }
 
 async fn assert_waits_for_its_disk(rig: &Rig, sensor: &Client, next: usize) {
@@ -138,7 +138,7 @@ async fn with_no_inodes_left_all_that_was_accepted_is_still_delivered() {
         let mut accepted = Vec::new();
         while accepted.len() < 2000 {
             let batch = (accepted.len()..accepted.len() + 100).map(keyed).collect();
-            accepted.extend(sensor.client.submit_batch(batch).await.unwrap().into_iter().map(Result::unwrap));
+            accepted.extend(sensor.client.submit_batch(batch).await.unwrap().into_iter().map(|one| one.unwrap().id));
         }
         // It goes on taking any inode that the store frees.
         let hog = rig.path(full, "card");

@@ -70,7 +70,7 @@ async fn kills_in_mid_submission_lose_nothing_and_repeat_nothing() {
         let sensor = rig.start(2, &settings).await;
         while accepted.len() < round * 400 {
             let batch = (accepted.len()..accepted.len() + 50).map(keyed).collect();
-            accepted.extend(sensor.client.submit_batch(batch).await.unwrap().into_iter().map(Result::unwrap));
+            accepted.extend(sensor.client.submit_batch(batch).await.unwrap().into_iter().map(|one| one.unwrap().id));
         }
         // Its reply is never seen, so the next round repeats it under the same key.
         let (client, next) = (sensor.client.clone(), keyed(accepted.len()));
@@ -80,7 +80,7 @@ async fn kills_in_mid_submission_lose_nothing_and_repeat_nothing() {
         let _ = cut_short.await;
     }
     let sensor = rig.start(2, &settings).await;
-    accepted.push(sensor.client.submit(keyed(accepted.len())).await.unwrap());
+    accepted.push(sensor.client.submit(keyed(accepted.len())).await.unwrap().id);
     assert_arrive(&post.client, &accepted).await;
 }
 
@@ -95,13 +95,13 @@ async fn a_failed_write_is_not_accepted_and_the_node_recovers_unaided() {
     let limit_files_to = |current| {
         prlimit(Some(Pid::from_child(&sensor.process.0)), Resource::Fsize, Rlimit { current, maximum: None }).unwrap()
     };
-    let mut accepted = vec![sensor.client.submit(keyed(0)).await.unwrap()];
+    let mut accepted = vec![sensor.client.submit(keyed(0)).await.unwrap().id];
 
     limit_files_to(Some(0));
     let problem = sensor.client.submit(keyed(1)).await.unwrap_err().problem();
     assert_eq!((problem.cause.as_str(), problem.retry), ("unavailable", true));
     limit_files_to(None);
-    eventually(async || sensor.client.submit(keyed(1)).await.map(|id| accepted.push(id)).is_ok()).await;
+    eventually(async || sensor.client.submit(keyed(1)).await.map(|one| accepted.push(one.id)).is_ok()).await;
 
     let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
     assert_arrive(&post.client, &accepted).await;

@@ -55,7 +55,7 @@ async fn the_post_learns_from_its_applications_reads_and_takes_nothing_itself() 
     let body = r#"{"lat": 38.25, "lon": -122.5}"#;
     drone.client.submit(reading(1, body.as_bytes())).await.unwrap();
     let task =
-        post.client.submit(Submission { envelope: envelope(3, Class::Task), body: "climb".into() }).await.unwrap();
+        post.client.submit(Submission { envelope: envelope(3, Class::Task), body: "climb".into() }).await.unwrap().id;
     await_entries(&drone.client, 1).await;
     acknowledge(&drone.client).await;
     eventually(async || get(&post.client, "tasks").await["tasks"][0]["state"] == "delivered").await;

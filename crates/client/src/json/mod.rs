@@ -1,5 +1,6 @@
 //! The JSON of the HTTP interface. The node and this client share it, and the OpenAPI document is made from it.
 
+mod booking;
 mod fields;
 pub mod limits;
 mod plans;
@@ -9,6 +10,7 @@ mod record;
 mod sending;
 mod watching;
 
+pub use booking::*;
 pub use fields::{Base64, Seconds};
 pub use plans::{Plan, Visit};
 pub use problem::Problem;

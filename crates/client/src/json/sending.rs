@@ -1,7 +1,7 @@
 //! What an application submits, and the replies.
 
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{self, Envelope, Refusal, Submission};
+use embermesh_node::api::{self, Booking, Envelope, Outcome, Refusal, Submission};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -16,9 +16,16 @@ pub struct Message {
     pub to: NodeId,
     pub class: Class,
     pub lifetime_s: Seconds,
-    /// A retry under the same key yields the same message.
+    /// A retry under the same key yields the same message, for an hour and on the same disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
+    /// From `/v1/bookings`. A retry under it yields the same message, whatever has become of the disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub booking: Option<Booking>,
+    /// No earlier try under the booking can have been accepted. If the node has restarted, it asks for a new one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_try: bool,
     /// Whether to report delivery. Tasks always do, and every class reports expiry.
     #[serde(default)]
     pub receipt: bool,
@@ -31,21 +38,23 @@ pub struct Message {
 
 impl From<Submission> for Message {
     fn from(Submission { envelope, body }: Submission) -> Self {
-        let FileQuery { to, class, lifetime_s, key, receipt } = envelope.into();
-        Self { to, class, lifetime_s, key, receipt, text: None, base64: Some(Base64(body)) }
+        let FileQuery { to, class, lifetime_s, key, booking, first_try, receipt } = envelope.into();
+        Self { to, class, lifetime_s, key, booking, first_try, receipt, text: None, base64: Some(Base64(body)) }
     }
 }
 
 impl TryFrom<Message> for Submission {
     type Error = String;
 
-    fn try_from(Message { to, class, lifetime_s, key, receipt, text, base64 }: Message) -> Result<Self, String> {
+    fn try_from(
+        Message { to, class, lifetime_s, key, booking, first_try, receipt, text, base64 }: Message,
+    ) -> Result<Self, String> {
         let body = match (text, base64) {
             (Some(text), None) => text.into_bytes(),
             (None, Some(Base64(bytes))) => bytes,
             _ => return Err("a message needs either `text` or `base64`, and not both".into()),
         };
-        Ok(Self { envelope: FileQuery { to, class, lifetime_s, key, receipt }.try_into()?, body })
+        Ok(Self { envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt }.try_into()?, body })
     }
 }
 
@@ -61,38 +70,92 @@ pub struct FileQuery {
     pub class: Class,
     #[param(value_type = f64)]
     pub lifetime_s: Seconds,
-    /// A retry under the same key yields the same message.
+    /// A retry under the same key yields the same message, for an hour and on the same disk.
     pub key: Option<String>,
+    /// From `/v1/bookings`. A retry under it yields the same message, whatever has become of the disk.
+    #[param(value_type = Option<String>)]
+    pub booking: Option<Booking>,
+    /// No earlier try under the booking can have been accepted. If the node has restarted, it asks for a new one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_try: bool,
     /// Whether to report delivery.
     #[serde(default)]
     pub receipt: bool,
 }
 
 impl From<Envelope> for FileQuery {
-    fn from(Envelope { to, class, lifetime, key, receipt }: Envelope) -> Self {
-        Self { to, class, lifetime_s: Seconds(lifetime), key, receipt }
+    fn from(Envelope { to, class, lifetime, key, booking, receipt }: Envelope) -> Self {
+        let first_try = booking.is_some_and(|booking| booking.is_first_try());
+        Self { to, class, lifetime_s: Seconds(lifetime), key, booking, first_try, receipt }
     }
 }
 
 impl TryFrom<FileQuery> for Envelope {
     type Error = String;
 
-    fn try_from(FileQuery { to, class, lifetime_s, key, receipt }: FileQuery) -> Result<Self, String> {
-        if to == NodeId(0) {
-            return Err("`to` must be a node number, and those start at 1".into());
-        }
-        // An empty key is usually an unset variable, and would make every message a repeat of the first.
-        if key.as_ref().is_some_and(|key| key.is_empty() || key.len() > MAX_KEY_BYTES) {
-            return Err(format!("`key` must have from 1 to {MAX_KEY_BYTES} bytes"));
-        }
-        Ok(Self { to, class, lifetime: lifetime_s.0, key, receipt })
+    fn try_from(
+        FileQuery { to, class, lifetime_s, key, booking, first_try, receipt }: FileQuery,
+    ) -> Result<Self, String> {
+        check_address(to, key.as_deref())?;
+        let booking = booking.map(|booking| booking.for_first_try(first_try));
+        Ok(Self { to, class, lifetime: lifetime_s.0, key, booking, receipt })
     }
+}
+
+pub(super) fn check_address(to: NodeId, key: Option<&str>) -> Result<(), String> {
+    if to == NodeId(0) {
+        return Err("`to` must be a node number, and those start at 1".into());
+    }
+    // An empty key is usually an unset variable.
+    if key.is_some_and(|key| key.is_empty() || key.len() > MAX_KEY_BYTES) {
+        return Err(format!("`key` must have from 1 to {MAX_KEY_BYTES} bytes"));
+    }
+    Ok(())
 }
 
 /// The message is synced to the node's disk.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {
     pub id: MessageId,
+    /// An earlier call had submitted it, and this one has sent nothing.
+    pub repeat: bool,
+    /// The latest news of a repeat, if the node has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<News>,
+}
+
+/// An outcome, as a report names it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum News {
+    Delivered,
+    Overdue,
+    Expired,
+    InDoubt,
+}
+
+impl From<api::Accepted> for Accepted {
+    fn from(api::Accepted { id, is_repeat, outcome }: api::Accepted) -> Self {
+        let outcome = outcome.map(|outcome| match outcome {
+            Outcome::Delivered | Outcome::Finished(_) => News::Delivered,
+            Outcome::Overdue => News::Overdue,
+            Outcome::Expired => News::Expired,
+            Outcome::InDoubt => News::InDoubt,
+        });
+        Self { id, repeat: is_repeat, outcome }
+    }
+}
+
+impl From<Accepted> for api::Accepted {
+    fn from(Accepted { id, repeat, outcome }: Accepted) -> Self {
+        let outcome = outcome.map(|news| match news {
+            News::Delivered => Outcome::Delivered,
+            News::Overdue => Outcome::Overdue,
+            News::Expired => Outcome::Expired,
+            News::InDoubt => Outcome::InDoubt,
+        });
+        Self { id, is_repeat: repeat, outcome }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -108,15 +171,15 @@ pub struct BatchResults {
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
+#[serde(untagged)]
 pub enum BatchResult {
-    Id(MessageId),
-    Refused(Problem),
+    Accepted(Accepted),
+    Refused { refused: Problem },
 }
 
-impl From<Result<MessageId, Refusal>> for BatchResult {
-    fn from(result: Result<MessageId, Refusal>) -> Self {
-        result.map_or_else(|refusal| Self::Refused(refusal.into()), Self::Id)
+impl From<Result<api::Accepted, Refusal>> for BatchResult {
+    fn from(result: Result<api::Accepted, Refusal>) -> Self {
+        result.map_or_else(|refusal| Self::Refused { refused: refusal.into() }, |one| Self::Accepted(one.into()))
     }
 }
 

@@ -58,6 +58,7 @@ impl From<Refusal> for Failure {
             Refusal::TooLarge { .. } => StatusCode::PAYLOAD_TOO_LARGE,
             Refusal::NotAnIssuer | Refusal::NotAPlanner | Refusal::ForeignDecree => StatusCode::FORBIDDEN,
             Refusal::NotOwner { .. } => StatusCode::CONFLICT,
+            Refusal::KeyInUse { .. } | Refusal::WrongBooking | Refusal::BookingLapsed => StatusCode::CONFLICT,
             Refusal::UnknownMessage => StatusCode::NOT_FOUND,
             _ => StatusCode::BAD_REQUEST,
         };

@@ -27,8 +27,8 @@ struct Octets(Vec<u8>);
 
 /// Submit the request's body as one message, of up to 256 MiB
 ///
-/// `Content-Length` is required. With `Expect: 100-continue`, a refusal or a repeat is answered before the body is
-/// sent. If the body stops short, nothing is accepted.
+/// `Content-Length` is required. With `Expect: 100-continue`, a refusal is answered before the body is sent. A repeat
+/// is answered after it, since the bodies are compared. If the body stops short, nothing is accepted.
 #[utoipa::path(
     post, path = "/v1/files", params(FileQuery),
     request_body(content = inline(Octets), content_type = "application/octet-stream"),

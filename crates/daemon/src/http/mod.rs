@@ -24,6 +24,7 @@ use crate::Handle;
 
 fn routes(node: Handle) -> Router {
     Router::new()
+        .route("/v1/bookings", post(sending::book))
         .route("/v1/messages", post(sending::submit))
         .route("/v1/batches", post(sending::submit_batch))
         .route("/v1/files", post(files::upload))
@@ -50,6 +51,7 @@ fn routes(node: Handle) -> Router {
 #[openapi(
     info(title = "embermesh", description = "What an application asks of its node."),
     paths(
+        sending::book,
         sending::submit,
         sending::submit_batch,
         files::upload,

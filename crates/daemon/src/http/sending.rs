@@ -3,11 +3,25 @@
 use axum::extract::State;
 use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
-use embermesh_client::json::{Accepted, Batch, BatchResults, Done, Message, Plan, Publication, TaskResult};
-use embermesh_node::api::{Reply, Request, Submission};
+use embermesh_client::json::{
+    Accepted, Batch, BatchResults, BookingResults, Done, Intents, Message, Plan, Publication, TaskResult,
+};
+use embermesh_node::api::{Reply, Request};
 
 use super::{Failure, Json, Path};
 use crate::Handle;
+
+/// Obtain ids for messages that are still to be submitted
+///
+/// Every try under a booking is the same message, even if the node loses its disk in between. Nothing is sent or
+/// stored. A message is refused here if it would be refused now.
+#[utoipa::path(post, path = "/v1/bookings", request_body = Intents, responses((status = 200, body = BookingResults), Failure))]
+pub async fn book(State(node): State<Handle>, Json(intents): Json<Intents>) -> Result<Json<BookingResults>, Failure> {
+    match node.call(Request::Book(each_of(intents.messages)?)).await? {
+        Reply::Booked(results) => Ok(Json(BookingResults { results: results.into_iter().map(Into::into).collect() })),
+        other => Err(other.into()),
+    }
+}
 
 /// Submit one message
 ///
@@ -24,13 +38,7 @@ pub async fn submit(State(node): State<Handle>, Json(message): Json<Message>) ->
 /// keeps their order. If any message is malformed, none is submitted.
 #[utoipa::path(post, path = "/v1/batches", request_body = Batch, responses((status = 200, body = BatchResults), Failure))]
 pub async fn submit_batch(State(node): State<Handle>, Json(batch): Json<Batch>) -> Result<Json<BatchResults>, Failure> {
-    if batch.messages.len() > MAX_BATCH_MESSAGES {
-        return Err(Failure::too_large(format!("a batch may have {MAX_BATCH_MESSAGES} messages; split it")));
-    }
-    let submissions = batch.messages.into_iter().enumerate().map(|(index, message)| {
-        Submission::try_from(message).map_err(|cause| Failure::bad_request(format!("messages[{index}]: {cause}")))
-    });
-    match node.call(Request::Submit(submissions.collect::<Result<_, _>>()?)).await? {
+    match node.call(Request::Submit(each_of(batch.messages)?)).await? {
         Reply::Submitted(results) => Ok(Json(BatchResults { results: results.into_iter().map(Into::into).collect() })),
         other => Err(other.into()),
     }
@@ -83,9 +91,17 @@ pub async fn plan(
     done(node.call(Request::Plan { carrier, visits: visits.into_iter().map(Into::into).collect() }).await?)
 }
 
+fn each_of<T, U: TryFrom<T, Error = String>>(messages: Vec<T>) -> Result<Vec<U>, Failure> {
+    if messages.len() > MAX_BATCH_MESSAGES {
+        return Err(Failure::too_large(format!("a batch may have {MAX_BATCH_MESSAGES} messages; split it")));
+    }
+    let convert = |(index, message)| U::try_from(message).map_err(|cause| format!("messages[{index}]: {cause}"));
+    messages.into_iter().enumerate().map(convert).collect::<Result<_, _>>().map_err(Failure::bad_request)
+}
+
 pub(super) fn accepted(reply: Reply) -> Result<Json<Accepted>, Failure> {
     match reply {
-        Reply::Submitted(mut results) if results.len() == 1 => Ok(Json(Accepted { id: results.remove(0)? })),
+        Reply::Submitted(mut results) if results.len() == 1 => Ok(Json(results.remove(0)?.into())),
         other => Err(other.into()),
     }
 }

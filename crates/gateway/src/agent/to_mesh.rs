@@ -108,6 +108,7 @@ impl Agent {
             class,
             lifetime: left.min(MAX_LIFETIME),
             key: Some(format!("bundle-{:032x}", parcel.digest.bits())),
+            booking: None,
             receipt: self.settings.status_reports && Subject::of(&bundle).wants_outcome(),
         };
         if !self.is_gateway(to) {

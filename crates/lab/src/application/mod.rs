@@ -1,6 +1,6 @@
 //! The application on one node, free of I/O: it makes requests of the node's client interface and logs the replies.
 //!
-//! It is as simple as a real one may be. It outlives its node's faults, retries a submit under the same key,
+//! It is as simple as a real one may be. It outlives its node's faults, retries a submit under the same booking,
 //! remembers only its two positions, and never filters duplicates.
 
 mod planner;

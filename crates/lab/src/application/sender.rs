@@ -1,4 +1,4 @@
-//! Submits messages as they fall due, in order for each destination and kind.
+//! Submits messages as they fall due, in order for each destination and kind. Each is booked first.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -6,7 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, MessageId, NodeId};
-use embermesh_node::api::{Envelope, MAX_INLINE_BYTES, Refusal, Reply, Request, RequestId, Submission};
+use embermesh_node::api::{
+    Accepted, Booking, Envelope, Intent, MAX_INLINE_BYTES, Refusal, Reply, Request, RequestId, Submission,
+};
+
+use sha2::{Digest, Sha256};
 
 use super::{CHUNK_BYTES, Failure};
 use crate::payload::Payload;
@@ -42,6 +46,7 @@ struct Lane {
 
 struct Waiting {
     msg: Msg,
+    booking: Option<Booking>,
     /// The first try that the node may have accepted without our hearing of it.
     unanswered_try: Option<Instant>,
     refusal_noted: bool,
@@ -51,6 +56,7 @@ struct Call {
     id: RequestId,
     lane: LaneKey,
     sent_at: Instant,
+    /// How many of them the node may accept.
     messages: usize,
 }
 
@@ -83,7 +89,11 @@ impl Sender {
         }
         let key = self.ready.pop_front_if(|_| self.calls.len() < MOST_CALLS)?;
         let request = self.lanes.get_mut(&key)?.request(&self.script);
-        let messages = if let Request::Submit(batch) = &request { batch.len() } else { 1 };
+        let messages = match &request {
+            Request::Book(_) => 0,
+            Request::Submit(batch) => batch.len(),
+            _ => 1,
+        };
         self.calls.push(Call { id, lane: key, sent_at: now, messages });
         Some(request)
     }
@@ -97,6 +107,8 @@ impl Sender {
                 lane.waiting[0].unanswered_try.get_or_insert(call.sent_at);
                 false
             }
+            Reply::Booked(results) => lane.keep_bookings(now, node, results, log),
+            Reply::Refused(refusal) if call.messages == 0 => lane.keep_bookings(now, node, vec![Err(refusal)], log),
             Reply::Submitted(results) => lane.settle(now, node, &call, results, log),
             Reply::Refused(refusal) => lane.settle(now, node, &call, vec![Err(refusal)], log),
             _ => lane.fail(&call, Failure::Unanswered),
@@ -124,7 +136,7 @@ impl Sender {
         if lane.waiting.is_empty() {
             self.ready.push_back((message.to, message.kind));
         }
-        lane.waiting.push_back(Waiting { msg, unanswered_try: None, refusal_noted: false });
+        lane.waiting.push_back(Waiting { msg, booking: None, unanswered_try: None, refusal_noted: false });
     }
 
     fn end_call(&mut self, id: RequestId) -> Option<(Call, &mut Lane)> {
@@ -153,18 +165,55 @@ impl Lane {
             *sent += bytes.len() as u64;
             return Request::ContinueUpload { upload: *upload, bytes };
         }
-        if len > MAX_INLINE_BYTES {
-            return Request::BeginUpload { envelope: envelope(script, first), len };
-        }
-        let mut room = CHUNK_BYTES;
-        let submission = |&Waiting { msg, .. }: &Waiting| {
-            let len = Some(script.message(msg).bytes).filter(|&len| len <= MAX_INLINE_BYTES)?;
-            room = room.checked_sub(len)?;
-            let body = Payload::of(script.workload.seed, msg).bytes(0, len as usize);
-            Some(Submission { envelope: envelope(script, msg), body })
+        let is_booked = self.waiting[0].booking.is_some();
+        let (mut room, most) = (CHUNK_BYTES, if self.refused { 1 } else { BATCH_MESSAGES });
+        let fits = |waiting: &&Waiting| {
+            let len = script.message(waiting.msg).bytes;
+            let fits = len <= room.min(MAX_INLINE_BYTES) && waiting.booking.is_some() == is_booked;
+            room = room.saturating_sub(len);
+            fits
         };
-        let most = if self.refused { 1 } else { BATCH_MESSAGES };
-        Request::Submit(self.waiting.iter().take(most).map_while(submission).collect())
+        let batch = self.waiting.iter().take(most).take_while(fits).map(|waiting| {
+            let body =
+                Payload::of(script.workload.seed, waiting.msg).bytes(0, script.message(waiting.msg).bytes as usize);
+            Submission { envelope: waiting.envelope(script), body }
+        });
+        match (is_booked, len > MAX_INLINE_BYTES) {
+            (false, false) => Request::Book(batch.map(|submission| submission.intent()).collect()),
+            (false, true) => Request::Book(vec![self.waiting[0].intent_of_file(script)]),
+            (true, false) => Request::Submit(batch.collect()),
+            (true, true) => Request::BeginUpload { envelope: self.waiting[0].envelope(script), len },
+        }
+    }
+
+    /// Returns whether to rest before the next try. A refusal further on is met again once it is at the front.
+    fn keep_bookings(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        results: Vec<Result<Booking, Refusal>>,
+        log: &mut Log,
+    ) -> bool {
+        if let Some(Err(refusal)) = results.first() {
+            return self.note_refusal(now, node, refusal, log);
+        }
+        let bookings = results.into_iter().map_while(Result::ok);
+        self.waiting.iter_mut().zip(bookings).for_each(|(waiting, booking)| waiting.booking = Some(booking));
+        false
+    }
+
+    /// Returns whether to rest before the next try.
+    fn note_refusal(&mut self, now: Instant, node: NodeId, refusal: &Refusal, log: &mut Log) -> bool {
+        let first = &mut self.waiting[0];
+        if !std::mem::replace(&mut first.refusal_noted, true) {
+            log.note(now, EventKind::Refused, node, first.msg);
+        }
+        self.refused = refusal.is_temporary();
+        if !self.refused {
+            // No retry can help, and it would hold up its lane for ever.
+            self.waiting.pop_front();
+        }
+        self.refused
     }
 
     /// Returns whether to rest before the next try.
@@ -173,7 +222,7 @@ impl Lane {
         now: Instant,
         node: NodeId,
         call: &Call,
-        results: Vec<Result<MessageId, Refusal>>,
+        results: Vec<Result<Accepted, Refusal>>,
         log: &mut Log,
     ) -> bool {
         let was_uploading = self.upload.take().is_some();
@@ -181,20 +230,20 @@ impl Lane {
         for result in results.into_iter().take(call.messages) {
             let first = &mut self.waiting[0];
             match result {
-                Ok(id) => log.note_accepted(now, node, first.msg, id, first.unanswered_try.unwrap_or(call.sent_at)),
+                Ok(Accepted { id, .. }) => {
+                    log.note_accepted(now, node, first.msg, id, first.unanswered_try.unwrap_or(call.sent_at))
+                }
                 // The node gave up on the upload, so it starts again.
                 Err(Refusal::UnknownMessage) if was_uploading => return true,
-                Err(refusal) => {
-                    if !std::mem::replace(&mut first.refusal_noted, true) {
-                        log.note(now, EventKind::Refused, node, first.msg);
-                    }
-                    self.refused = refusal.is_temporary();
-                    if !self.refused {
-                        // No retry can help, and it would hold up its lane for ever.
-                        self.waiting.pop_front();
-                    }
-                    return self.refused;
+                Err(Refusal::BookingLapsed) => {
+                    first.booking = None;
+                    self.waiting
+                        .iter_mut()
+                        .filter(|one| one.unanswered_try.is_none())
+                        .for_each(|one| one.booking = None);
+                    return false;
                 }
+                Err(refusal) => return self.note_refusal(now, node, &refusal, log),
             }
             self.waiting.pop_front();
         }
@@ -217,13 +266,23 @@ fn due(script: &Script, msg: Msg) -> Reverse<(i64, Msg)> {
     Reverse(((script.message(msg).at_s * 1e6).round() as i64, msg))
 }
 
-fn envelope(script: &Script, msg: Msg) -> Envelope {
-    let message = script.message(msg);
-    Envelope {
-        to: message.to,
-        class: message.kind,
-        lifetime: Duration::from_secs_f64(message.lifetime_s),
-        key: Some(msg.to_string()),
-        receipt: matches!(message.kind, Class::Task | Class::Bulk),
+impl Waiting {
+    fn envelope(&self, script: &Script) -> Envelope {
+        let message = script.message(self.msg);
+        Envelope {
+            to: message.to,
+            class: message.kind,
+            lifetime: Duration::from_secs_f64(message.lifetime_s),
+            key: None,
+            booking: self.booking.map(|booking| booking.for_first_try(self.unanswered_try.is_none())),
+            receipt: matches!(message.kind, Class::Task | Class::Bulk),
+        }
+    }
+
+    fn intent_of_file(&self, script: &Script) -> Intent {
+        let (payload, len) = (Payload::of(script.workload.seed, self.msg), script.message(self.msg).bytes);
+        let chunks =
+            (0..len).step_by(CHUNK_BYTES as usize).map(|at| payload.bytes(at, CHUNK_BYTES.min(len - at) as usize));
+        self.envelope(script).intent(len, chunks.fold(Sha256::new(), Sha256::chain_update).into())
     }
 }

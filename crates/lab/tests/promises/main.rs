@@ -1,5 +1,6 @@
 //! The node's promises, each shown on a few simulated nodes. `docs/guarantees.md` says which test shows which.
 
+mod bookings;
 mod cancels;
 mod clocks;
 mod custody;
@@ -7,8 +8,8 @@ mod damage;
 mod flight_plans;
 mod full_stores;
 mod grace;
+mod keys;
 mod lost_disks;
-mod lost_keys;
 mod lost_reports;
 mod lost_tasks;
 mod many_starts;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
-use embermesh_node::api::{Entry, Envelope, Refusal, Reply, Request, Submission};
+use embermesh_node::api::{Accepted, Entry, Envelope, Refusal, Reply, Request, Submission};
 
 const HOUR_S: f64 = 3600.0;
 const DAY_S: f64 = 86_400.0;
@@ -131,7 +132,7 @@ fn with_small_stores(roles: &[Role], small: &[u32]) -> Harness {
 
 fn envelope(to: u32, class: Class, key: Option<&str>) -> Envelope {
     let lifetime = Duration::from_secs_f64(DAY_S);
-    Envelope { to: NodeId(to), class, lifetime, key: key.map(str::to_owned), receipt: true }
+    Envelope { to: NodeId(to), class, lifetime, key: key.map(str::to_owned), booking: None, receipt: true }
 }
 
 fn submit(envelope: Envelope) -> Request {
@@ -140,7 +141,24 @@ fn submit(envelope: Envelope) -> Request {
 
 fn accepted(reply: Reply) -> MessageId {
     match reply {
-        Reply::Submitted(mut results) => results.remove(0).unwrap(),
+        Reply::Submitted(mut results) => results.remove(0).unwrap().id,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Submits a message at node 1, as an upload if it is large.
+fn answer(mesh: &mut Harness, message: &Submission) -> Result<Accepted, Refusal> {
+    let Submission { envelope, body } = message.clone();
+    let mut reply = match body.len() as u64 {
+        ..=65_536 => mesh.call(1, Request::Submit(vec![message.clone()])),
+        len => mesh.call(1, Request::BeginUpload { envelope, len }),
+    };
+    for bytes in body.chunks(30_000).map(<[u8]>::to_vec) {
+        let Reply::Uploading(upload) = reply else { break };
+        reply = mesh.call(1, Request::ContinueUpload { upload, bytes });
+    }
+    match reply {
+        Reply::Submitted(mut results) => results.remove(0),
         other => panic!("{other:?}"),
     }
 }

@@ -27,21 +27,20 @@ fn a_message_that_the_application_lacked_and_did_not_read_in_time_is_reported_ex
 }
 
 #[test]
-#[ignore = "to be rewritten with ids obtained beforehand"]
 fn a_retry_of_a_task_that_has_run_does_not_overtake_an_earlier_task_in_doubt() {
     let mut mesh = pair();
-    let keyed = submit(envelope(2, Class::Task, Some("k")));
-    let first_try = accepted(mesh.call(1, keyed.clone()));
+    let message = bookings::booked(&mut mesh, Class::Task, 300, DAY_S);
+    let first_try = bookings::try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
     mesh.act(1, WIPE);
     let next = mesh.task(1, 2, DAY_S);
-    let retry = accepted(mesh.call(1, keyed));
+    let retry = bookings::try_once(&mut mesh, &message);
     mesh.act(2, WIPE);
     mesh.meet(1, 2, 30.0);
-    assert_eq!(mesh.in_doubt(2), [next]);
-    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks: vec![next] });
+    assert_eq!(sorted(mesh.in_doubt(2)), sorted([next, retry]));
+    mesh.call(2, Request::SettleDoubt { had: vec![retry], lacks: vec![next] });
     mesh.meet(1, 2, 30.0);
-    assert_eq!((mesh.delivered(2), mesh.outcomes(retry)), (vec![first_try, next], vec![Delivered]));
+    assert_eq!((mesh.delivered(2), mesh.outcomes(retry).pop()), (vec![first_try, next], Some(Delivered)));
 }
 
 #[test]

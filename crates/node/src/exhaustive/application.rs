@@ -39,7 +39,7 @@ impl Application {
     pub fn send(&mut self, to: NodeId, messages: &[(Class, usize, u64)]) {
         for (index, &(class, bytes, lifetime_s)) in messages.iter().enumerate() {
             let (lifetime, key) = (Duration::from_secs(lifetime_s), Some(index.to_string()));
-            let envelope = Envelope { to, class, lifetime, key, receipt: true };
+            let envelope = Envelope { to, class, lifetime, key, booking: None, receipt: true };
             self.to_send.push(Submission { envelope, body: vec![index as u8; bytes] });
         }
     }
@@ -101,7 +101,7 @@ impl Application {
                 let Submission { envelope, body } = &self.to_send[self.accepted.len()];
                 let ends_at = self.first_tried_at.take().unwrap() + envelope.lifetime;
                 let pieces = crate::piece::pieces_in(body.len() as u64);
-                self.accepted.push(Accepted { id: results.remove(0).unwrap(), pieces, ends_at });
+                self.accepted.push(Accepted { id: results.remove(0).unwrap().id, pieces, ends_at });
             }
             Reply::Inbox(page) => {
                 self.positions[call] = Some(page.next);

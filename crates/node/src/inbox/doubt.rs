@@ -32,7 +32,8 @@ impl Core {
 
     /// Whether a former self may have given an entry to the message that begins with `first`.
     pub(super) fn is_doubtful(&self, id: FlowId, first: &Held) -> bool {
-        self.may_have_delivered(first.stamp, 0) || self.inbox.recall.seen(id).contains(first.seq)
+        self.may_have_delivered(first.stamp, first.retried.earlier_s())
+            || self.inbox.recall.seen(id).contains(first.seq)
     }
 
     /// Returns the read as it is to be served. After a loss, the first of a start is answered at once, so that the
@@ -80,7 +81,9 @@ impl Core {
             match (handed.contains(first.seq), seen.contains(first.seq)) {
                 (true, _) => had.insert(first.onward()),
                 (false, true) => skipped.insert(first.onward()),
-                (false, false) if recall.covers(first.stamp, 0, &self.clock) => lacks.insert(first.onward()),
+                (false, false) if recall.covers(first.stamp, first.retried.earlier_s(), &self.clock) => {
+                    lacks.insert(first.onward())
+                }
                 (false, false) => {}
             }
         }

@@ -9,7 +9,7 @@ use embermesh_bundle::{Epoch, FlowId, NodeId, wire_struct};
 
 use crate::notes::Note;
 use crate::outbox::STARTS_NAMED;
-use crate::piece::Order;
+use crate::piece::{Order, Retry};
 use crate::vault::{Twins, Vault};
 
 /// The start from which a device last ran one issuer's tasks.
@@ -30,6 +30,23 @@ pub enum Precedence {
     Unknown,
 }
 
+/// Where a task stands among its issuer's starts.
+pub struct Descent {
+    issuer: NodeId,
+    /// The start that accepted it. For a retry, that is later than the one that numbered it.
+    start: Epoch,
+    earlier: Vec<Epoch>,
+}
+
+impl Descent {
+    pub fn of(id: FlowId, order: &Order, retry: Option<Retry>) -> Self {
+        let start = retry.map_or(id.epoch, |retry| retry.start);
+        let listed = order.after.iter().filter_map(|span| span.epoch);
+        let named = [id.epoch].into_iter().chain(order.follows.iter().copied()).chain(listed);
+        Self { issuer: id.source, start, earlier: named.filter(|&epoch| epoch != start).collect() }
+    }
+}
+
 #[derive(Default)]
 pub struct Issuers(BTreeMap<NodeId, (Issuer, Twins)>);
 
@@ -43,29 +60,29 @@ impl Issuers {
     }
 
     /// `ran_before_loss` counts only if no task of this issuer's has run since the loss.
-    pub fn precedence(&self, id: FlowId, order: &Order, ran_before_loss: Option<Epoch>) -> Precedence {
-        let Some(last) = self.last_start(id.source).or(ran_before_loss) else { return Precedence::SameOrLater };
-        if last == id.epoch || starts_named(order).any(|epoch| epoch == last) {
+    pub fn precedence(&self, task: &Descent, ran_before_loss: Option<Epoch>) -> Precedence {
+        let Some(last) = self.last_start(task.issuer).or(ran_before_loss) else { return Precedence::SameOrLater };
+        if last == task.start || task.earlier.contains(&last) {
             Precedence::SameOrLater
-        } else if self.0.get(&id.source).is_some_and(|(last, _)| last.earlier.contains(&id.epoch)) {
+        } else if self.0.get(&task.issuer).is_some_and(|(last, _)| last.earlier.contains(&task.start)) {
             Precedence::Earlier
         } else {
             Precedence::Unknown
         }
     }
 
-    pub fn note_run(&mut self, id: FlowId, order: &Order, vault: &mut Vault) {
-        let last = self.last_start(id.source);
-        if last != Some(id.epoch) {
+    pub fn note_run(&mut self, task: &Descent, vault: &mut Vault) {
+        let last = self.last_start(task.issuer);
+        if last != Some(task.start) {
             let mut earlier: Vec<Epoch> = last.into_iter().collect();
-            for epoch in starts_named(order) {
+            for &epoch in &task.earlier {
                 if earlier.len() < STARTS_NAMED && !earlier.contains(&epoch) {
                     earlier.push(epoch);
                 }
             }
-            let issuer = Issuer { node: id.source, epoch: id.epoch, earlier };
+            let issuer = Issuer { node: task.issuer, epoch: task.start, earlier };
             let twins = vault.write(&Note::Issuer(issuer.clone()));
-            if let Some((_, replaced)) = self.0.insert(id.source, (issuer, twins)) {
+            if let Some((_, replaced)) = self.0.insert(task.issuer, (issuer, twins)) {
                 vault.erase(replaced);
             }
         }
@@ -75,8 +92,4 @@ impl Issuers {
     pub fn forget(&mut self, vault: &mut Vault) {
         std::mem::take(&mut self.0).into_values().for_each(|(_, twins)| vault.erase(twins));
     }
-}
-
-fn starts_named(order: &Order) -> impl Iterator<Item = Epoch> {
-    order.follows.iter().copied().chain(order.after.iter().filter_map(|span| span.epoch))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
-use super::issuers::Precedence;
+use super::issuers::{Descent, Precedence};
 use crate::core::{Core, STALL, every_epoch_of};
 use crate::flow::Held;
 use crate::piece::{Order, Span};
@@ -100,11 +100,13 @@ impl Core {
         if is_doubtful && !is_lacked {
             return taken_if(self.cast_doubt(id, &task.onward().into()));
         }
-        let Some(order) = self.order_of(task) else {
+        let head = self.vault.get_piece(task.record).map(|stored| stored.piece.head);
+        let Some((order, retry)) = head.and_then(|head| Some((head.order?, head.retry))) else {
             self.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Turn::Taken;
         };
-        let may_run = match self.precedence(id, task, &order) {
+        let descent = Descent::of(id, &order, self.ledger_mut(id).vouching.retry_of(task.seq).or(retry));
+        let may_run = match self.precedence(id, task, &descent) {
             Precedence::Earlier => Ok(false),
             Precedence::SameOrLater if !is_doubtful => Ok(true),
             Precedence::SameOrLater => self.issuers_word(id, task.seq, None),
@@ -123,21 +125,21 @@ impl Core {
         if !self.can_amend(id, 32) {
             return taken_if(false);
         }
-        self.inbox.issuers.note_run(id, &order, &mut self.vault);
+        self.inbox.issuers.note_run(&descent, &mut self.vault);
         taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
     }
 
     /// Where `task` stands beside the last that the application had from its issuer, on this disk or a lost one.
-    fn precedence(&mut self, id: FlowId, task: &Held, order: &Order) -> Precedence {
-        if !self.may_predate_loss(task.stamp, 0) {
-            return self.inbox.issuers.precedence(id, order, None);
+    fn precedence(&mut self, id: FlowId, task: &Held, descent: &Descent) -> Precedence {
+        if !self.may_predate_loss(task.stamp, task.retried.earlier_s()) {
+            return self.inbox.issuers.precedence(descent, None);
         }
         let had = self.inbox.recall.had(id);
         let ledger = self.ledger_mut(id);
         if ledger.tally.delivered.union(&had).last() > Some(task.seq) {
             return Precedence::Earlier;
         }
-        self.inbox.issuers.precedence(id, order, self.inbox.recall.last_start(id.source))
+        self.inbox.issuers.precedence(descent, self.inbox.recall.last_start(id.source))
     }
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or can be waited for no longer.

@@ -7,7 +7,7 @@ use embermesh_store::Full;
 
 use crate::clock::Age;
 use crate::core::{Core, every_epoch_of};
-use crate::piece::{Piece, Span, messages_of};
+use crate::piece::{Piece, Retried, Span, messages_of};
 use crate::room::Arrival;
 use crate::status::PIECE_BYTES;
 
@@ -85,7 +85,7 @@ impl Core {
     pub(super) fn begin_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Full> {
         let message = piece.head.message(piece.seq);
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
-        let is_doubtful = self.may_have_delivered(self.clock.stamp(age), 0);
+        let is_doubtful = self.may_have_delivered(self.clock.stamp(age), Retried::of(piece.head.retry).earlier_s());
         let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
         // One that a lost disk may have run may never come, and is waited for only a minute.
         let may_have_run = |span: &Span| self.may_have_delivered(self.clock.stamp(age), span.oldest_s);

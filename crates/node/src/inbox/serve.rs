@@ -202,7 +202,9 @@ impl Core {
     fn unqueue_since_loss(&mut self) {
         for (id, flow) in self.flows.range(flows_to(self.me)) {
             let Some(ledger) = self.inbox.ledgers.get(id) else { continue };
-            let newer = flow.whole_messages(&ledger.queued).filter(|held| !self.may_predate_loss(held.stamp, 0));
+            let newer = flow
+                .whole_messages(&ledger.queued)
+                .filter(|held| !self.may_predate_loss(held.stamp, held.retried.earlier_s()));
             let newer: Ranges = newer.map(Held::onward).collect();
             self.inbox.ledgers.get_mut(id).into_iter().for_each(|ledger| ledger.queued.subtract(&newer));
         }

@@ -13,6 +13,7 @@ use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_stru
 
 use crate::control::Control;
 use crate::core::Core;
+use crate::piece::Retry;
 use crate::wire::MOST_RANGES;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -36,8 +37,10 @@ pub struct Voucher {
     pub may_run: Ranges,
     /// The issuer's tasks for this device that have no outcome yet, by start.
     pub open: Vec<(Epoch, Ranges)>,
+    /// The tasks that it has as retries. The device may have their first tries, which name an earlier start.
+    pub retries: Vec<(Seq, Retry)>,
 }
-wire_struct!(Voucher { may_run, open });
+wire_struct!(Voucher { may_run, open, retries });
 
 /// How far a device has come with its question about one flow.
 #[derive(Debug, Default)]
@@ -68,6 +71,10 @@ impl Vouching {
             return Ranges::default();
         };
         voucher.open.iter().filter(|(epoch, _)| *epoch == start).fold(listed, |left, (_, open)| left.without(open))
+    }
+
+    pub fn retry_of(&self, task: Seq) -> Option<Retry> {
+        self.answer.as_ref()?.1.retries.iter().find(|(seq, _)| *seq == task).map(|&(_, retry)| retry)
     }
 
     pub fn is_unasked(&self) -> bool {

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
-use crate::api::{Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
+use super::Fingerprint;
+use super::identity::{Identity, Place, Refused};
+use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
 use crate::flow::Held;
 use crate::inbox::largest_of;
-use crate::keys::{BATCH_BYTES, Digest, digest};
+use crate::keys::{Digest, Keyed, digest};
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{Head, Piece, Travel, pieces_in};
 use crate::relay::{may_split, mirrors_for};
@@ -24,6 +26,11 @@ const ALERT_BURST: u32 = 30;
 /// What storing a piece adds to its body, apart from a certificate or a list of predecessors.
 pub const PIECE_OVERHEAD: u64 = 128;
 
+/// The room that a message takes, with `extra_bytes` in the head of each piece.
+pub(super) fn stored_bytes(len: u64, extra_bytes: u64) -> u64 {
+    len + pieces_in(len) * (PIECE_OVERHEAD + extra_bytes)
+}
+
 /// A message that has its numbers, and whose pieces are being written.
 #[derive(Debug)]
 pub struct Draft {
@@ -31,6 +38,7 @@ pub struct Draft {
     pub mirrors: u8,
     pub head: Head,
     pub(super) next_seq: Seq,
+    place: Place,
     origin: Origin,
     stamp: Stamp,
 }
@@ -41,52 +49,81 @@ impl Draft {
     }
 }
 
+impl Origin {
+    pub(super) fn of(envelope: &Envelope) -> Self {
+        if envelope.receipt || envelope.class == Class::Task { Self::AcceptedWithReceipt } else { Self::Accepted }
+    }
+}
+
 impl Core {
     pub fn submit(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
-        let mut results = Vec::with_capacity(batch.len());
-        let mut refused: Vec<(NodeId, Class, Refusal)> = Vec::new();
-        let mut accepted: Vec<(FlowId, Ranges)> = Vec::new();
-        for Submission { envelope, body } in batch {
+        let mut refused = Refused::default();
+        let mut written: Vec<(FlowId, Ranges)> = Vec::new();
+        let mut submit = |Submission { envelope, body }: &Submission| {
+            let (to, class, len) = (envelope.to, envelope.class, body.len() as u64);
             let key = envelope.key.as_deref().map(digest);
-            if let Some(id) = key.and_then(|key| self.outbox.keys.get(&key)) {
-                results.push(Ok(id));
-                continue;
+            let fingerprint = (key.is_some() || envelope.booking.is_some()).then(|| Fingerprint::of(body));
+            let place = match refused.note(to, class, self.identify(envelope, key, len, fingerprint))? {
+                Identity::Repeat(id) => return refused.note(to, class, self.repeat(id, envelope)),
+                Identity::New(place) => place,
+            };
+            match refused.holds_up(to, class) {
+                // That refusal says that the message was never sent, and this one may have been.
+                Err(Refusal::BookingLapsed) if !matches!(place, Place::Booked(_)) => {}
+                verdict => verdict?,
             }
-            let behind = refused.iter().find(|(to, class, _)| (*to, *class) == (envelope.to, envelope.class));
-            let outcome = behind.map_or(Ok(()), |(.., refusal)| Err(refusal.clone())).and_then(|()| {
-                let mut draft = self.vet(&envelope, body.len() as u64)?;
-                self.write_whole(&mut draft, &body).map(|()| draft)
-            });
-            match &outcome {
-                Ok(draft) => {
-                    self.note_accepted(draft, key);
-                    match accepted.last_mut().filter(|(flow, _)| *flow == draft.id.flow) {
-                        Some((_, pieces)) => pieces.insert(draft.pieces()),
-                        None => accepted.push((draft.id.flow, draft.pieces().into())),
-                    }
-                }
-                Err(refusal) => {
-                    self.counters.submissions_refused += 1;
-                    if behind.is_none() && refusal.is_temporary() {
-                        refused.push((envelope.to, envelope.class, refusal.clone()));
-                    }
-                }
+            let mut draft = refused.note(to, class, self.vet(envelope, len, place))?;
+            refused.note(to, class, self.write_whole(&mut draft, body))?;
+            let accepted = refused.note(to, class, self.accept(&draft, key, fingerprint))?;
+            match written.last_mut().filter(|(flow, _)| *flow == draft.id.flow) {
+                Some((_, pieces)) => pieces.insert(draft.pieces()),
+                None => written.push((draft.id.flow, draft.pieces().into())),
             }
-            results.push(outcome.map(|draft| draft.id));
-        }
-        if results.iter().all(Result::is_err) {
-            return Some(Reply::Submitted(results));
-        }
-        self.confirm(request, results, accepted)
+            Ok(accepted)
+        };
+        let results = batch.iter().map(&mut submit).collect();
+        self.confirm(request, results, written)
     }
 
-    pub(super) fn note_accepted(&mut self, draft: &Draft, key: Option<Digest>) {
+    /// Accepts a message whose pieces are all written.
+    pub(super) fn accept(
+        &mut self,
+        draft: &Draft,
+        key: Option<Digest>,
+        body: Option<Fingerprint>,
+    ) -> Result<Accepted, Refusal> {
+        let id @ MessageId { flow, seq } = draft.id;
+        if let Place::Retried(..) = draft.place {
+            self.place_retry(draft).inspect_err(|_| self.abandon(draft))?;
+        } else if flow.class == Class::Task {
+            // A device takes a flow's tasks in the order of their numbers.
+            self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
+        }
         self.counters.accepted += 1;
-        if draft.id.flow.class.is_urgent() {
-            self.router.renew_search(draft.id.flow.destination);
+        if flow.class.is_urgent() {
+            self.router.renew_search(flow.destination);
         }
         if let Some(key) = key {
-            self.outbox.keys.insert(key, draft.id, &self.clock, &mut self.vault);
+            self.outbox.keys.insert(key, Keyed { id, body }, &self.clock, &mut self.vault);
+        }
+        Ok(Accepted { id, is_repeat: false, outcome: None })
+    }
+
+    /// A task that has missed its turn is given up. Only its device can say whether its first try ran.
+    fn place_retry(&mut self, draft: &Draft) -> Result<(), Refusal> {
+        let id = draft.id;
+        self.adopt(id.flow, draft.pieces(), draft.origin)?;
+        let is_overtaken = id.flow.class == Class::Task && self.is_overtaken(id);
+        let first = self.flow_mut(id.flow).get(id.seq).copied().filter(|_| is_overtaken);
+        first.map_or(Ok(()), |first| self.give_up(id.flow, &first))
+    }
+
+    /// Takes back what has been written of a message that is not accepted. None of that has left.
+    pub(super) fn abandon(&mut self, draft: &Draft) {
+        let written = self.flow_mut(draft.id.flow).embargoed.intersection(&draft.pieces().into());
+        self.release(draft.id.flow, &written);
+        if let Place::Booked(id) = draft.place {
+            self.outbox.outflows.entry(id.flow).or_default().numbering.give_back(draft.pieces());
         }
     }
 
@@ -94,58 +131,103 @@ impl Core {
     pub(super) fn confirm(
         &mut self,
         request: RequestId,
-        results: Vec<Result<MessageId, Refusal>>,
-        accepted: Vec<(FlowId, Ranges)>,
+        results: Vec<Result<Accepted, Refusal>>,
+        written: Vec<(FlowId, Ranges)>,
     ) -> Option<Reply> {
-        self.outbox.keys.flush(&self.clock, &mut self.vault);
+        let refusals = results.iter().filter(|result| result.is_err()).count();
+        self.counters.submissions_refused += refusals as u64;
+        if refusals == results.len() {
+            return Some(Reply::Submitted(results));
+        }
+        self.outbox.keys.save(&self.clock, &mut self.vault);
         let reply = self.reply_when_synced(request, Reply::Submitted(results));
-        accepted.into_iter().for_each(|(flow, pieces)| self.after_sync(Effect::LiftEmbargo(flow, pieces)));
+        written.into_iter().for_each(|(flow, pieces)| self.after_sync(Effect::LiftEmbargo(flow, pieces)));
         reply
     }
 
-    /// Checks an application's envelope, and gives the message its numbers.
-    pub(super) fn vet(&mut self, envelope: &Envelope, len: u64) -> Result<Draft, Refusal> {
-        let now = self.now();
-        let limit_bytes = match envelope.class {
+    /// The refusals that no later try can overcome, unless the fleet changes.
+    pub(super) fn vet_address(&self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
+        let limit_bytes = match class {
             Class::Control => return Err(Refusal::ReservedClass),
             Class::Task if !self.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
             class => largest_of(class).min(self.largest_message()),
         };
-        if len > limit_bytes {
-            return Err(Refusal::TooLarge { limit_bytes });
-        } else if envelope.to == self.me {
-            return Err(Refusal::ToSelf);
-        } else if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&envelope.lifetime) {
+        match class {
+            _ if len > limit_bytes => Err(Refusal::TooLarge { limit_bytes }),
+            _ if to == self.me => Err(Refusal::ToSelf),
+            Class::Task => self.keyring.vet_device(to),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks an application's envelope, and gives the message its numbers.
+    pub(super) fn vet(&mut self, envelope: &Envelope, len: u64, place: Place) -> Result<Draft, Refusal> {
+        let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.now());
+        self.vet_address(to, class, len)?;
+        if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
             return Err(Refusal::BadLifetime);
-        } else if envelope.class == Class::Alert && self.outbox.alerts_paid_until - now >= ALERT_BURST * ALERTS_APART {
+        } else if class == Class::Alert && self.outbox.alerts_paid_until - now >= ALERT_BURST * ALERTS_APART {
             return Err(Refusal::RateLimited);
+        } else if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, &self.vault) {
+            return Err(Refusal::TooManyKeys);
         }
-        let mut draft = self.draft(envelope.to, envelope.class, envelope.lifetime, len)?;
-        if envelope.receipt || envelope.class == Class::Task {
-            draft.origin = Origin::AcceptedWithReceipt;
-        }
-        if envelope.class == Class::Alert {
+        let draft = Draft { origin: Origin::of(envelope), ..self.draft_at(place, to, class, lifetime, len)? };
+        if class == Class::Alert {
             self.outbox.alerts_paid_until = self.outbox.alerts_paid_until.max(now) + ALERTS_APART;
         }
         Ok(draft)
     }
 
     pub fn draft(&mut self, to: NodeId, class: Class, lifetime: Duration, len: u64) -> Result<Draft, Refusal> {
+        self.draft_at(Place::Next, to, class, lifetime, len)
+    }
+
+    /// The lowest piece of a flow of this start whose outcome is open, or that may yet be sent.
+    pub(super) fn floor_of(&self, flow: FlowId) -> Seq {
+        self.outbox.floor(flow, self.flows.get(&flow).map(|flow| &flow.held))
+    }
+
+    fn draft_at(
+        &mut self,
+        place: Place,
+        to: NodeId,
+        class: Class,
+        lifetime: Duration,
+        len: u64,
+    ) -> Result<Draft, Refusal> {
         let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
-        let order = (class == Class::Task).then(|| self.order_for(flow)).transpose()?.map(Box::new);
+        let (MessageId { flow, seq }, retry) = match place {
+            Place::Next => (MessageId { flow, seq: self.outbox.next_seq(flow) }, None),
+            Place::Booked(id) => (id, None),
+            Place::Retried(id, retry) => (id, Some(retry)),
+        };
+        let mut order = (class == Class::Task).then(|| self.order_for(flow)).transpose()?.map(Box::new);
+        // Later tasks of a retry's own flow may have come back after a lost disk.
+        order.iter_mut().for_each(|order| order.after.retain(|span| span.epoch.is_some() || span.first < seq));
         let extra = order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64);
-        self.admit_own(flow, len + pieces_in(len) * (PIECE_OVERHEAD + extra))?;
-        self.room_to_note(BATCH_BYTES.min(self.outbox.keys.unwritten_bytes() + 64))?;
-        let floor = self.outbox.floor(flow, self.flows.get(&flow).map(|flow| &flow.held));
-        let outflow = self.outbox.outflows.entry(flow).or_default();
-        let seq = outflow.next_seq;
-        outflow.next_seq += pieces_in(len);
+        self.admit_own(flow, stored_bytes(len, extra))?;
+        self.room_to_note(self.outbox.keys.note_bytes())?;
+        // Only the start that numbered a flow knows which of its ids may still be used.
+        let (floor, now) = (if retry.is_some() { 0 } else { self.floor_of(flow) }, self.now());
+        if retry.is_none() {
+            self.outbox.outflows.entry(flow).or_default().numbering.take(seq..seq + pieces_in(len), now);
+        }
         let (lifetime_ms, first) = (lifetime.as_millis() as u32, (pieces_in(len) > 1).then_some(seq));
         Ok(Draft {
             id: MessageId { flow, seq },
             mirrors: mirrors_for(class),
-            head: Head { lifetime_ms, floor, len, first, order, mark: None, seal: self.keyring.seal_kind(&flow) },
+            head: Head {
+                lifetime_ms,
+                floor,
+                len,
+                first,
+                order,
+                mark: None,
+                retry,
+                seal: self.keyring.seal_kind(&flow),
+            },
             next_seq: seq,
+            place,
             origin: Origin::Accepted,
             stamp: self.clock.stamp(Age::default()),
         })
@@ -156,17 +238,21 @@ impl Core {
         chunks.try_for_each(|chunk| self.write_piece(draft, chunk))
     }
 
-    /// Writes the draft's next piece. On failure the whole draft is gone, and its numbers are never used.
+    /// Writes the draft's next piece. On failure the whole draft is abandoned.
     pub(super) fn write_piece(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {
         let (id, seq, now) = (draft.id.flow, draft.next_seq, self.now());
+        if draft.head.retry.is_some() && self.flows.get(&id).is_some_and(|flow| flow.held.contains(seq)) {
+            // This piece of the first try has come back, and may be its only copy.
+            draft.next_seq += 1;
+            return Ok(());
+        }
         let mut sealed = Vec::with_capacity(body.len() + draft.head.seal_len());
         let head = draft.head.clone();
         self.keyring.seal(&id, seq, &head, body, &mut sealed);
         let travel = Travel { hops: 0, depth: 0, mirrors: draft.mirrors };
         let piece = Piece { seq, head, travel, sealed: &sealed };
         let stored = StoredPiece { flow: id, stamp: draft.stamp, origin: draft.origin, piece };
-        let (record, bytes) =
-            self.vault.put_piece(&stored).inspect_err(|_| self.release(id, &draft.pieces().into()))?;
+        let (record, bytes) = self.vault.put_piece(&stored).inspect_err(|_| self.abandon(draft))?;
         draft.next_seq += 1;
         let is_fresh = id.class == Class::Reading
             && self.outbox.outflows.get_mut(&id).is_some_and(|outflow| {
@@ -179,8 +265,12 @@ impl Core {
         let flow = self.flow_mut(id);
         flow.insert(Held::new(&stored, record, bytes));
         flow.note_share(seq, 0, splits);
-        let optional = [(&mut flow.repairable, draft.mirrors > 0), (&mut flow.fresh, is_fresh)];
-        let always = [&mut flow.custody, &mut flow.kept, &mut flow.embargoed, &mut flow.unshared];
+        let optional = [
+            (&mut flow.repairable, draft.mirrors > 0),
+            (&mut flow.fresh, is_fresh),
+            (&mut flow.unshared, draft.head.retry.is_none()),
+        ];
+        let always = [&mut flow.custody, &mut flow.kept, &mut flow.embargoed];
         let sets = optional.into_iter().filter_map(|(set, applies)| applies.then_some(set)).chain(always);
         sets.for_each(|set| set.insert_one(seq));
         flow.written = written;

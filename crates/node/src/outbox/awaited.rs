@@ -12,7 +12,7 @@ use crate::control::Control;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::Note;
-use crate::piece::Span;
+use crate::piece::{Retried, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// A review reads all that is awaited in its flow.
@@ -32,9 +32,10 @@ pub struct Awaited {
     pub pieces: u32,
     pub stamp: Stamp,
     pub lifetime_ms: u32,
+    pub retried: Retried,
     pub told: Told,
 }
-wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, told });
+wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
 
 impl Awaited {
     fn is_owed_a_warning(&self) -> bool {
@@ -84,8 +85,8 @@ impl Core {
     pub(super) fn await_outcome(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
         let id = MessageId { flow, seq: first.seq };
         if !self.is_given_up(id) {
-            let Held { to_end: pieces, stamp, lifetime_ms, .. } = *first;
-            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, told });
+            let Held { to_end: pieces, stamp, lifetime_ms, retried, .. } = *first;
+            self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
         }
         self.flows.entry(flow).or_default().discard(&first.onward().into(), &mut self.vault);
         self.dirty.insert(flow);
@@ -112,7 +113,7 @@ impl Core {
     pub(super) fn inquire_about(&mut self, id: MessageId) {
         self.inquire_afresh(id.flow);
         let Some((one, _)) = self.outbox.awaited.get(&id).filter(|_| !self.clock.is_guessing_alone()) else { return };
-        let spans = vec![self.span_of(id.flow, id, one.pieces, one.stamp, one.lifetime_ms)];
+        let spans = vec![self.span_of(id.flow, id, one.pieces, one.stamp, one.retried, one.lifetime_ms)];
         if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
             let (now, is_outdated) = (self.now(), self.outbox.awaited_in(id.flow).nth(1).is_some());
             let (question, repeat_at) = (Some(question), now + REVIEW_EVERY);
@@ -196,7 +197,8 @@ impl Core {
             _ => true,
         };
         for awaited in self.outbox.awaited_in(id).filter(is_due) {
-            let span = self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.lifetime_ms);
+            let span =
+                self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.retried, awaited.lifetime_ms);
             let is_close = |last: &&mut Span| {
                 last.oldest_s.abs_diff(span.oldest_s) <= SPAN_WIDTH_S && (last.ends_in_s > 0) == (span.ends_in_s > 0)
             };

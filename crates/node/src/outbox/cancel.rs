@@ -10,7 +10,7 @@ use crate::clock::{Age, Stamp};
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::Origin;
-use crate::piece::{MAX_SEQ, Span};
+use crate::piece::{MAX_SEQ, Retried, Span};
 
 impl Core {
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
@@ -57,7 +57,14 @@ impl Core {
                 let stamp =
                     self.clock.stamp(Age { most: age.plus(u64::from(span.oldest_s) * 1000).most, guessed, ..age });
                 let lifetime_ms = span.ends_in_s.saturating_mul(1000);
-                self.save_awaited(Awaited { id, pieces: span.pieces_each, stamp, lifetime_ms, told: Told::Unknown });
+                self.save_awaited(Awaited {
+                    id,
+                    pieces: span.pieces_each,
+                    stamp,
+                    lifetime_ms,
+                    retried: Retried::default(),
+                    told: Told::Unknown,
+                });
                 self.inquire_within(flow, Duration::ZERO);
             }
         }
@@ -76,7 +83,14 @@ impl Core {
         self.room_to_note(AWAITED_BYTES)?;
         let stamp = self.clock.stamp(Age { guessed: true, ..Age::default() });
         let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
-        self.save_awaited(Awaited { id, pieces: 1, stamp, lifetime_ms, told: Told::Forgotten });
+        self.save_awaited(Awaited {
+            id,
+            pieces: 1,
+            stamp,
+            lifetime_ms,
+            retried: Retried::default(),
+            told: Told::Forgotten,
+        });
         self.inquire_about(id);
         Ok(())
     }

@@ -2,8 +2,11 @@
 
 mod accept;
 mod awaited;
+mod booking;
 mod cancel;
+mod identity;
 mod lineage;
+mod numbering;
 mod outcomes;
 mod overdue;
 mod predecessors;
@@ -15,7 +18,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
-use crate::api::Report;
+use crate::api::{Outcome, Report};
 use crate::keys::Keys;
 use crate::log::Log;
 use crate::piece::messages_of;
@@ -24,8 +27,10 @@ use crate::vault::Twins;
 pub use accept::{Draft, PIECE_OVERHEAD};
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
+pub use booking::{Booking, Fingerprint, Intent};
 use lineage::Lineage;
 pub use lineage::STARTS_NAMED;
+use numbering::Numbering;
 pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 use upload::{Gathering, Upload};
@@ -33,25 +38,25 @@ use upload::{Gathering, Upload};
 /// A flow that this start of the node is numbering.
 #[derive(Debug, Default)]
 struct Outflow {
-    next_seq: Seq,
+    numbering: Numbering,
     /// When the present allowance of fresh bytes began, and how much of it is used.
     fresh: (Instant, u64),
 }
 
 pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
-    pub keys: Keys<MessageId>,
+    pub keys: Keys,
     /// There was a start before this one, of which the disk may have lost all or part.
     pub has_a_past: bool,
     pub lineage: Lineage,
     uploads: BTreeMap<MessageId, Upload>,
     gatherings: BTreeMap<MessageId, Gathering>,
-    gatherings_begun: u64,
+    uploads_begun: u64,
     /// Messages whose lifetime is over and whose outcome is not yet known.
     pub awaited: BTreeMap<MessageId, (Awaited, Twins)>,
     inquiries: BTreeMap<FlowId, Inquiry>,
     pub close_at: Option<Instant>,
-    /// How recent messages ended, for [`crate::api::Request::Trace`].
+    /// How recent messages ended, for a trace or a repeat.
     pub remembered: BTreeMap<FlowId, Tally>,
     pub reports: Log<Vec<Report>>,
     pub safekeeping: Safekeeping,
@@ -76,7 +81,7 @@ impl Outbox {
             lineage: Lineage::new(epoch),
             uploads: BTreeMap::new(),
             gatherings: BTreeMap::new(),
-            gatherings_begun: 0,
+            uploads_begun: 0,
             awaited: BTreeMap::new(),
             inquiries: BTreeMap::new(),
             close_at: None,
@@ -99,14 +104,27 @@ impl Outbox {
         self.awaited.range(messages_of(flow)).map(|(_, (one, _))| one)
     }
 
+    /// An application that has not read a final report may yet repeat its message, and that must not send it again.
+    pub fn remember_unread_outcomes(&mut self) {
+        for Report { id, outcome } in self.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch) {
+            match outcome {
+                Outcome::Delivered => self.remembered.entry(id.flow).or_default().delivered.insert_one(id.seq),
+                Outcome::Expired => self.remembered.entry(id.flow).or_default().expired.insert_one(id.seq),
+                _ => {}
+            }
+        }
+    }
+
     pub fn next_seq(&self, flow: FlowId) -> Seq {
-        self.outflows.get(&flow).map_or(0, |outflow| outflow.next_seq)
+        self.outflows.get(&flow).map_or(0, |outflow| outflow.numbering.next())
     }
 
     /// The lowest piece of a flow whose outcome is still open, given the pieces that are `held`.
     fn floor(&self, flow: FlowId, held: Option<&Ranges>) -> Seq {
-        let uploading = self.uploads.keys().find(|id| id.flow == flow).map(|id| id.seq);
+        let uploading = self.uploads.values().filter_map(|upload| upload.draft.as_ref().map(|draft| draft.id));
+        let uploading = uploading.filter(|id| id.flow == flow).map(|id| id.seq).min();
+        let lowest_open = self.outflows.get(&flow).map_or(0, |outflow| outflow.numbering.lowest_open());
         let awaited = self.awaited_in(flow).next().map(|awaited| awaited.id.seq);
-        [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(self.next_seq(flow), Seq::min)
+        [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(lowest_open, Seq::min)
     }
 }

@@ -11,6 +11,7 @@ use crate::clock::Clock;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::{Note, Origin};
+use crate::piece::Retried;
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
 
@@ -48,13 +49,14 @@ impl Core {
             return true;
         }
         // Below the floor, a former self of this node has reported the outcome, and nobody need remember it now.
-        let outcome_of = |seq, wants_receipt: bool, tells_doubt: bool| {
+        // But a retry's booking may have lapsed unused, and then no report was ever made.
+        let outcome_of = |seq, wants_receipt: bool, tells_doubt: bool, retried: Retried| {
             if tally.delivered.contains(seq) {
                 wants_receipt.then_some(Outcome::Delivered)
             } else if tally.expired.contains(seq) {
                 Some(Outcome::Expired)
             } else {
-                (tells_doubt && tally.in_doubt.contains(seq)).then_some(Outcome::InDoubt)
+                (tells_doubt && (tally.in_doubt.contains(seq) || retried.is_one())).then_some(Outcome::InDoubt)
             }
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
@@ -69,7 +71,7 @@ impl Core {
                 let asked = held.origin == Origin::AcceptedWithReceipt || id.class == Class::Task;
                 // A copy that has come back may be of a message that has had its final report.
                 let tells_doubt = held.origin != Origin::Received && !told_in_doubt.contains(held.seq);
-                let outcome = outcome_of(held.seq, asked || was_warned, tells_doubt);
+                let outcome = outcome_of(held.seq, asked || was_warned, tells_doubt, held.retried);
                 reports.extend(outcome.map(|outcome| Report { id: MessageId { flow: id, seq: held.seq }, outcome }));
             }
         }
@@ -79,7 +81,12 @@ impl Core {
         };
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(is_answered).cloned().collect();
         for awaited in answered.iter().filter(|awaited| awaited.told != Told::Expired) {
-            let outcome = outcome_of(awaited.id.seq, true, matches!(awaited.told, Told::Nothing | Told::Overdue));
+            let outcome = outcome_of(
+                awaited.id.seq,
+                true,
+                matches!(awaited.told, Told::Nothing | Told::Overdue),
+                awaited.retried,
+            );
             let outcome = outcome.filter(|outcome| awaited.told != Told::Forgotten || *outcome == Outcome::Delivered);
             // Nothing more will be heard of it, and its lifetime was ended by the application.
             if outcome == Some(Outcome::InDoubt) && awaited.told == Told::Nothing {

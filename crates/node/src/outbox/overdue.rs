@@ -46,7 +46,7 @@ impl Core {
                     let told = match held.origin {
                         Origin::Received if core.is_surely_ending(id.class, held) => Told::Unknown,
                         Origin::Received => Told::Hearsay,
-                        Origin::Accepted | Origin::AcceptedWithReceipt => Told::Overdue,
+                        Origin::Accepted | Origin::AcceptedWithReceipt | Origin::Adopted => Told::Overdue,
                     };
                     core.await_outcome(id, held, told, ASK_AFTER);
                 }

@@ -12,7 +12,7 @@ use crate::core::{Core, every_epoch_of};
 use crate::flow::Held;
 use crate::inbox::{Query, Voucher};
 use crate::notes::Origin;
-use crate::piece::{Order, Span};
+use crate::piece::{Order, Retried, Span};
 use crate::wire::MOST_RANGES;
 
 /// The latest predecessors are listed one by one. Older ones are merged, since their own successors know better.
@@ -30,12 +30,14 @@ impl Core {
             let firsts = other.all().filter(|held| held.is_first);
             open.extend(firsts.map(|held| {
                 let message = MessageId { flow: id, seq: held.seq };
-                let span = self.span_of(flow, message, held.to_end, held.stamp, held.lifetime_ms);
+                let span = self.span_of(flow, message, held.to_end, held.stamp, held.retried, held.lifetime_ms);
                 let longest_s = if self.had_lost(id, held) { LOST_TASK_AWAITED_S } else { u32::MAX };
                 Span { ends_in_s: span.ends_in_s.min(longest_s), ..span }
             }));
         }
-        open.extend(self.awaited_tasks(flow).map(|one| self.span_of(flow, one.id, one.pieces, one.stamp, 0)));
+        open.extend(
+            self.awaited_tasks(flow).map(|one| self.span_of(flow, one.id, one.pieces, one.stamp, one.retried, 0)),
+        );
         if open.len() >= MOST_UNSETTLED {
             return Err(Refusal::TooManyUnsettled);
         }
@@ -54,7 +56,9 @@ impl Core {
         }
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
         let mut follows = self.outbox.lineage.for_a_task(&mut self.vault);
-        if self.outbox.remembered.get(&flow).is_some_and(|known| !known.delivered.is_empty()) {
+        if flow.epoch == self.epoch
+            && self.outbox.remembered.get(&flow).is_some_and(|known| !known.delivered.is_empty())
+        {
             // The device has run a task from this start, so it needs no names.
             follows.clear();
         }
@@ -71,19 +75,27 @@ impl Core {
             return false;
         }
         query.last_run.into_iter().for_each(|start| self.outbox.lineage.learn(start));
-        let flow = self.flows.get(&id).filter(|_| !self.outbox.outdated.0.contains(&id.epoch));
-        let never_lost = flow.into_iter().flat_map(|flow| flow.all()).filter(|held| !self.had_lost(id, held));
-        let may_run = never_lost.map(|held| held.seq).collect();
+        let is_outdated = |held: &Held| {
+            self.outbox.outdated.0.contains(&id.epoch) && !self.is_new_here(MessageId { flow: id, seq: held.seq })
+        };
+        let tasks = self.flows.get(&id).into_iter().flat_map(|flow| flow.all());
+        let never_lost = tasks.filter(|held| !self.had_lost(id, held) && !is_outdated(held));
+        let never_lost: Vec<Held> = never_lost.copied().collect();
+        let may_run = never_lost.iter().map(|held| held.seq).collect();
+        let retried =
+            never_lost.iter().filter(|held| held.is_first && held.retried.is_one() && query.tasks.contains(held.seq));
+        let retries =
+            retried.filter_map(|held| Some((held.seq, self.vault.get_piece(held.record)?.piece.head.retry?))).collect();
         let mut open: BTreeMap<Epoch, Ranges> =
             self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held.clone())).collect();
         self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));
-        let voucher = Voucher { may_run, open: open.into_iter().collect() };
+        let voucher = Voucher { may_run, open: open.into_iter().collect(), retries };
         self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok()
     }
 
     /// Whether one of this node's own pieces is here only because a neighbour brought it back.
     fn had_lost(&self, id: FlowId, held: &Held) -> bool {
-        held.origin == Origin::Received && id.epoch != self.epoch
+        matches!(held.origin, Origin::Received | Origin::Adopted) && id.epoch != self.epoch
     }
 
     /// The tasks to the same device that are over, and that it may not yet have passed.
@@ -100,6 +112,7 @@ impl Core {
         id: MessageId,
         pieces_each: u32,
         stamp: Stamp,
+        retried: Retried,
         lifetime_ms: u32,
     ) -> Span {
         let age = self.clock.age(stamp);
@@ -110,7 +123,7 @@ impl Core {
             messages: 1,
             pieces_each,
             ends_in_s: seconds(u64::from(lifetime_ms).saturating_sub(age.least)),
-            oldest_s: if age.guessed { u32::MAX } else { seconds(age.most) },
+            oldest_s: if age.guessed { u32::MAX } else { seconds(age.most).saturating_add(retried.earlier_s()) },
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, Wire};
+use embermesh_bundle::{Epoch, MessageId, Wire};
 
 use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Watch};
 use crate::core::Core;
@@ -111,7 +111,16 @@ impl Core {
 
     /// `overdue` would take back a final report, if the application has had one.
     fn is_withheld(&self, report: &Report) -> bool {
-        report.outcome == Outcome::Overdue && self.outbox.outdated.0.contains(&report.id.flow.epoch)
+        report.outcome == Outcome::Overdue
+            && self.outbox.outdated.0.contains(&report.id.flow.epoch)
+            && !self.is_new_here(report.id)
+    }
+
+    /// Whether this start stored an open message, as it does a retry. Then no old disk has brought it back.
+    pub(super) fn is_new_here(&self, id: MessageId) -> bool {
+        let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(|held| held.stamp);
+        let stamp = self.outbox.awaited.get(&id).map(|(one, _)| one.stamp).or(held);
+        stamp.is_some_and(|stamp| stamp.at >= self.clock.start_stamp().at)
     }
 
     /// The application will never acknowledge what it is not shown, unless something follows it.
@@ -124,10 +133,12 @@ impl Core {
 
     /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.
     fn note_outdated(&mut self) {
-        let held = self.flows.keys().filter(|id| id.source == self.me).copied();
-        let awaited = self.outbox.awaited.keys().map(|id| id.flow);
+        let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
+        let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));
+        let open =
+            held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id)).map(|id| id.flow);
         let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id.flow);
-        let epochs: BTreeSet<Epoch> = held.chain(awaited).chain(unread).map(|flow| flow.epoch).collect();
+        let epochs: BTreeSet<Epoch> = open.chain(unread).map(|flow| flow.epoch).collect();
         let (outdated, twins) = &mut self.outbox.outdated;
         *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch).collect();
         // Reading is what frees a full store, so it cannot wait for this.

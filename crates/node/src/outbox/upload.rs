@@ -3,26 +3,31 @@
 use std::cmp::Ordering;
 
 use embermesh_bundle::{Class, FlowId, MessageId};
+use sha2::{Digest as _, Sha256};
 
 use super::Draft;
-use crate::api::{Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
+use super::identity::Identity;
+use crate::api::{Accepted, Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
 use crate::core::Core;
-use crate::keys::{Digest, digest};
+use crate::keys::digest;
 use crate::piece::MAX_SEQ;
 use crate::status::PIECE_BYTES;
 
 #[derive(Debug)]
 pub struct Upload {
-    draft: Draft,
-    key: Option<Digest>,
+    envelope: Envelope,
+    /// `None` for what looks like a repeat. Its body is only compared.
+    pub(super) draft: Option<Draft>,
+    len: u64,
     received: u64,
-    /// The start of a piece whose rest has not come yet.
+    hasher: Sha256,
+    /// The start of a piece whose rest has not come yet, or the last piece until the whole has been checked.
     partial: Vec<u8>,
 }
 
 impl Upload {
     pub fn bytes_to_come(&self) -> u64 {
-        self.draft.head.len - self.received
+        if self.draft.is_some() { self.len - self.received } else { 0 }
     }
 }
 
@@ -36,61 +41,84 @@ pub struct Gathering {
 
 impl Core {
     pub fn begin_upload(&mut self, request: RequestId, envelope: Envelope, len: u64) -> Option<Reply> {
-        let key = envelope.key.as_deref().map(digest);
-        if let Some(id) = key.and_then(|key| self.outbox.keys.get(&key)) {
-            return self.confirm(request, vec![Ok(id)], Vec::new());
-        }
+        // Two tries of one message may overlap, so an upload is not named by its message.
+        self.outbox.uploads_begun += 1;
+        let flow = FlowId { destination: envelope.to, source: self.me, class: envelope.class, epoch: self.epoch };
+        let name = MessageId { flow, seq: MAX_SEQ + self.outbox.uploads_begun };
         if envelope.class == Class::Task && len <= MAX_INLINE_BYTES {
-            self.outbox.gatherings_begun += 1;
-            let flow = FlowId { destination: envelope.to, source: self.me, class: Class::Task, epoch: self.epoch };
-            let id = MessageId { flow, seq: MAX_SEQ + self.outbox.gatherings_begun };
-            return self.gather(request, id, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);
+            return self.gather(request, name, Gathering { task: Submission { envelope, body: Vec::new() }, len }, &[]);
         }
-        match self.vet(&envelope, len) {
+        let identity = self.identify(&envelope, envelope.key.as_deref().map(digest), len, None);
+        let draft = match identity {
+            Ok(Identity::New(place)) => self.vet(&envelope, len, place).map(Some),
+            other => other.map(|_| None),
+        };
+        match draft {
             Ok(draft) => {
-                let id = draft.id;
-                self.outbox.uploads.insert(id, Upload { draft, key, received: 0, partial: Vec::new() });
-                self.continue_upload(request, id, &[])
+                let upload = Upload { envelope, draft, len, received: 0, hasher: Sha256::new(), partial: Vec::new() };
+                self.outbox.uploads.insert(name, upload);
+                self.continue_upload(request, name, &[])
             }
             Err(refusal) => self.refuse_upload(refusal),
         }
     }
 
-    pub fn continue_upload(&mut self, request: RequestId, id: MessageId, bytes: &[u8]) -> Option<Reply> {
-        if let Some(gathering) = self.outbox.gatherings.remove(&id) {
-            return self.gather(request, id, gathering, bytes);
+    pub fn continue_upload(&mut self, request: RequestId, name: MessageId, bytes: &[u8]) -> Option<Reply> {
+        if let Some(gathering) = self.outbox.gatherings.remove(&name) {
+            return self.gather(request, name, gathering, bytes);
         }
-        let Some(mut upload) = self.outbox.uploads.remove(&id) else {
+        let Some(mut upload) = self.outbox.uploads.remove(&name) else {
             return self.refuse_upload(Refusal::UnknownMessage);
         };
-        if let Err(refusal) = self.write_upload(&mut upload, bytes) {
-            self.release(id.flow, &upload.draft.pieces().into());
-            return self.refuse_upload(refusal);
-        }
-        if upload.bytes_to_come() > 0 {
-            self.outbox.uploads.insert(id, upload);
-            // Holding the reply back is what stops a fast client from filling memory with unwritten pieces.
-            let must_wait = self.vault.store().wants_commit();
-            return if must_wait {
-                self.reply_when_synced(request, Reply::Uploading(id))
-            } else {
-                Some(Reply::Uploading(id))
-            };
-        }
-        // A retry under the same key may have finished first.
-        if let Some(first) = upload.key.and_then(|key| self.outbox.keys.get(&key)) {
-            self.release(id.flow, &upload.draft.pieces().into());
-            return self.confirm(request, vec![Ok(first)], Vec::new());
-        }
-        self.note_accepted(&upload.draft, upload.key);
-        self.confirm(request, vec![Ok(id)], vec![(id.flow, upload.draft.pieces().into())])
+        let accepted = match self.write_upload(&mut upload, bytes) {
+            Ok(()) if upload.received < upload.len => {
+                self.outbox.uploads.insert(name, upload);
+                // Holding the reply back is what stops a fast client from filling memory with unwritten pieces.
+                let (must_wait, reply) = (self.vault.store().wants_commit(), Reply::Uploading(name));
+                return if must_wait { self.reply_when_synced(request, reply) } else { Some(reply) };
+            }
+            verdict => verdict.and_then(|()| self.finish_upload(&mut upload)),
+        };
+        let is_new = accepted.as_ref().is_ok_and(|accepted| !accepted.is_repeat);
+        upload.draft.take_if(|_| !is_new).inspect(|draft| self.abandon(draft));
+        let written = upload.draft.map(|draft| (draft.id.flow, draft.pieces().into()));
+        self.confirm(request, vec![accepted], Vec::from_iter(written))
     }
 
-    pub fn abort_upload(&mut self, id: MessageId) {
-        self.outbox.gatherings.remove(&id);
-        if let Some(upload) = self.outbox.uploads.remove(&id) {
-            self.release(id.flow, &upload.draft.pieces().into());
+    pub fn abort_upload(&mut self, name: MessageId) {
+        self.outbox.gatherings.remove(&name);
+        if let Some(draft) = self.outbox.uploads.remove(&name).and_then(|upload| upload.draft) {
+            self.abandon(&draft);
         }
+    }
+
+    pub(super) fn abort_upload_of(&mut self, id: MessageId) {
+        let is_of_it = |upload: &Upload| upload.draft.as_ref().is_some_and(|draft| draft.id == id);
+        if let Some((&name, _)) = self.outbox.uploads.iter().find(|(_, upload)| is_of_it(upload)) {
+            self.abort_upload(name);
+        }
+    }
+
+    fn finish_upload(&mut self, upload: &mut Upload) -> Result<Accepted, Refusal> {
+        let envelope = &upload.envelope;
+        let (key, body) = (envelope.key.as_deref().map(digest), std::mem::take(&mut upload.hasher).into());
+        let Some(draft) = &mut upload.draft else {
+            return match self.identify(envelope, key, upload.len, Some(body))? {
+                Identity::Repeat(id) => self.repeat(id, envelope),
+                // The first try has been forgotten meanwhile, so the upload must start again.
+                Identity::New(_) => Err(Refusal::UnknownMessage),
+            };
+        };
+        if envelope.booking.is_some_and(|booking| booking.body != body) {
+            return Err(Refusal::WrongBooking);
+        }
+        // A retry under the same key may have finished first.
+        if let Some(first) = self.id_under(key, envelope.to, envelope.class, Some(body))? {
+            return self.repeat(first, envelope);
+        }
+        self.room_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
+        self.write_piece(draft, &upload.partial)?;
+        self.accept(draft, key, Some(body))
     }
 
     fn gather(&mut self, request: RequestId, id: MessageId, mut gathering: Gathering, bytes: &[u8]) -> Option<Reply> {
@@ -106,19 +134,22 @@ impl Core {
     }
 
     fn write_upload(&mut self, upload: &mut Upload, mut bytes: &[u8]) -> Result<(), Refusal> {
-        if bytes.len() as u64 > upload.bytes_to_come() {
+        upload.received += bytes.len() as u64;
+        if upload.received > upload.len {
             return Err(Refusal::UploadOverrun);
         }
-        while upload.draft.next_seq < upload.draft.pieces().end {
+        if upload.envelope.key.is_some() || upload.envelope.booking.is_some() {
+            upload.hasher.update(bytes);
+        }
+        while let Some(draft) = upload.draft.as_mut().filter(|_| !bytes.is_empty()) {
+            if upload.partial.len() == PIECE_BYTES {
+                self.room_to_note(PIECE_BYTES)?;
+                self.write_piece(draft, &upload.partial)?;
+                upload.partial.clear();
+            }
             let (taken, rest) = bytes.split_at(bytes.len().min(PIECE_BYTES - upload.partial.len()));
             upload.partial.extend_from_slice(taken);
-            (upload.received, bytes) = (upload.received + taken.len() as u64, rest);
-            if upload.partial.len() < PIECE_BYTES && upload.bytes_to_come() > 0 {
-                break;
-            }
-            self.room_to_note(PIECE_BYTES)?;
-            self.write_piece(&mut upload.draft, &upload.partial)?;
-            upload.partial.clear();
+            bytes = rest;
         }
         Ok(())
     }

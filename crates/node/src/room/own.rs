@@ -18,6 +18,8 @@ const TRICKLE_BYTES: u64 = 6 << 10;
 const LEAST_TRICKLE_BYTES: u64 = PIECE_BYTES as u64 + PIECE_OVERHEAD + QUESTION_BYTES;
 /// What a trickle leaves for a question to its destination.
 const QUESTION_BYTES: u64 = 256;
+/// What a trickle is allowed for keys and other notes, which in a small store would take all its margin.
+const NOTES_BYTES: u64 = 4 << 10;
 const RECENT_MS: u64 = 30_000;
 /// How long a refused message is taken to be waiting.
 const RETRIED_WITHIN: Duration = Duration::from_secs(30);
@@ -68,7 +70,7 @@ impl Core {
             return 0;
         }
         let trickle_bytes = if bytes > TRICKLE_BYTES { TRICKLE_BYTES } else { LEAST_TRICKLE_BYTES };
-        trickle_bytes + self.outbox.keys.bytes_to_come(&self.vault)
+        trickle_bytes + NOTES_BYTES.saturating_sub(self.outbox.keys.stored_bytes())
     }
 
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
@@ -80,8 +82,8 @@ impl Core {
             return Err(Full::Cap);
         }
         // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.
-        let urgent_bytes = self.urgent_bytes();
-        let level = FILLS_A_GAP.min(PASSING + (self.outbox.keys.most_bytes() + urgent_bytes) / self.share(1).max(1));
+        let stuck_bytes = self.urgent_bytes() + self.outbox.keys.stored_bytes() + NOTES_BYTES;
+        let level = FILLS_A_GAP.min(PASSING + stuck_bytes / self.share(1).max(1));
         self.fits(level, bytes + QUESTION_BYTES)
     }
 

@@ -88,7 +88,16 @@ fn a_piece_too_long_to_pass_on_and_a_notice_too_large_to_keep_are_refused() {
     let flow = FlowId { destination: NodeId(1), source: NodeId(ROGUE), class: Class::Task, epoch: Epoch::new(1) };
     let span = Span { epoch: None, first: 0, messages: 1, pieces_each: 1, ends_in_s: 1, oldest_s: 1 };
     let order = Some(Box::new(Order { uptime_s: 1, after: vec![span; 2720], ..Order::default() }));
-    let head = Head { lifetime_ms: 1 << 30, floor: 0, len: 0, first: None, order, mark: None, seal: SealKind::Tag };
+    let head = Head {
+        lifetime_ms: 1 << 30,
+        floor: 0,
+        len: 0,
+        first: None,
+        order,
+        mark: None,
+        retry: None,
+        seal: SealKind::Tag,
+    };
     let voice = &mut mesh.rogue().voice;
     let piece = Piece { seq: 0, head, travel: Travel::default(), sealed: &[0; TAG_BYTES] };
     voice.pass(NodeId(2), flow, Purpose::Forward, piece, Age::default());

@@ -116,7 +116,16 @@ fn revoking_the_old_keys_loses_no_waiting_message() {
 fn a_posts_revoked_key_cannot_forge_readings_for_its_successor() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     let flow = mesh.send(2, 1, Reading, b"").flow;
-    let head = Head { lifetime_ms: 9, floor: 0, len: 0, first: None, order: None, mark: None, seal: SealKind::Tag };
+    let head = Head {
+        lifetime_ms: 9,
+        floor: 0,
+        len: 0,
+        first: None,
+        order: None,
+        mark: None,
+        retry: None,
+        seal: SealKind::Tag,
+    };
     // A pair key is the same at both ends, so whoever has the post's old secret can make this tag too.
     let mut sealed = Vec::new();
     Keyring::new(mesh.credentials(2)).seal(&flow, 7, &head, b"", &mut sealed);

@@ -168,9 +168,9 @@ impl Mesh {
 
     /// Submits a message that lives for a day, and asks for its receipt.
     pub fn send(&mut self, from: u32, to: u32, class: Class, body: &[u8]) -> MessageId {
-        let envelope = Envelope { to: NodeId(to), class, lifetime: DAY, key: None, receipt: true };
+        let envelope = Envelope { to: NodeId(to), class, lifetime: DAY, key: None, booking: None, receipt: true };
         match self.call(from, Request::Submit(vec![Submission { envelope, body: body.to_vec() }])) {
-            Reply::Submitted(mut results) => results.remove(0).unwrap(),
+            Reply::Submitted(mut results) => results.remove(0).unwrap().id,
             other => panic!("{other:?}"),
         }
     }

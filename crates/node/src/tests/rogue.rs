@@ -103,7 +103,7 @@ impl Voice {
         let (len, seal) = (body.len() as u64, self.keyring.seal_kind(&id.flow));
         // A floor in another's name tries to make the destination forget. Its own flows it leaves full of holes.
         let floor = if id.flow.source == self.keyring.me().node { 0 } else { id.seq };
-        let head = Head { lifetime_ms: 1 << 30, floor, len, first: None, order, mark: None, seal };
+        let head = Head { lifetime_ms: 1 << 30, floor, len, first: None, order, mark: None, retry: None, seal };
         let mut sealed = Vec::new();
         self.keyring.seal(&id.flow, id.seq, &head, body, &mut sealed);
         let piece = Piece { seq: id.seq, head, travel: Travel::default(), sealed: &sealed };

@@ -181,7 +181,7 @@ async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
         message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
     let submission = Submission::try_from(message).map_err(Failure::bad_request)?;
     match post.node.call(Request::Submit(vec![submission])).await? {
-        Reply::Submitted(mut results) if results.len() == 1 => Ok(json!({ "key": key, "id": results.remove(0)? })),
+        Reply::Submitted(mut results) if results.len() == 1 => Ok(json!({ "key": key, "id": results.remove(0)?.id })),
         other => Err(other.into()),
     }
 }

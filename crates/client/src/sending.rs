@@ -1,0 +1,111 @@
+//! Submitting messages: in one call, or under a booking and with retries.
+
+use std::io::SeekFrom;
+use std::time::{Duration, Instant};
+
+use embermesh_node::api::{Accepted, Booking, Envelope, Intent, Refusal, Submission};
+use sha2::{Digest, Sha256};
+use tokio::io::AsyncSeekExt;
+
+use crate::{Client, Error, json};
+
+/// Long enough for a node to restart.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PAUSE: Duration = Duration::from_millis(100);
+
+impl Client {
+    /// Books an id for the message, submits it, and tries again for 10 s if no answer comes.
+    ///
+    /// The booking stays in `submission`. Sending that again yields the same message, even if the node has lost its disk.
+    pub async fn send(&self, submission: &mut Submission) -> Result<Accepted, Error> {
+        let (intent, body) = (submission.intent(), &submission.body);
+        let submit = |envelope| self.submit(Submission { envelope, body: body.clone() });
+        self.send_booked(&mut submission.envelope, intent, submit).await
+    }
+
+    /// Like [`Client::send`], for the whole of a file.
+    pub async fn send_file(&self, envelope: &mut Envelope, file: &std::fs::File) -> Result<Accepted, Error> {
+        let intent = intent_of_file(envelope, file).await?;
+        let len = intent.len;
+        let upload = |envelope| async move { self.upload(envelope, len, rewound(file).await?).await };
+        self.send_booked(envelope, intent, upload).await
+    }
+
+    /// Obtains ids for messages that are still to be submitted. One result for each, in order.
+    pub async fn book(&self, intents: Vec<Intent>) -> Result<Vec<Result<Booking, Refusal>>, Error> {
+        let intents = json::Intents { messages: intents.into_iter().map(Into::into).collect() };
+        let reply: json::BookingResults = self.0.post("/v1/bookings", &intents).await?;
+        let convert = |result| match result {
+            json::BookingResult::Booked(booked) => Ok(Ok(booked.booking)),
+            json::BookingResult::Refused { refused } => refusal_in(refused),
+        };
+        reply.results.into_iter().map(convert).collect()
+    }
+
+    pub async fn book_one(&self, intent: Intent) -> Result<Booking, Error> {
+        Ok(self.book(vec![intent]).await?.pop().ok_or_else(|| Error::bad_reply("it has no booking"))??)
+    }
+
+    /// One try. Returns once the message is synced to the node's disk. A large body is streamed.
+    pub async fn submit(&self, submission: Submission) -> Result<Accepted, Error> {
+        if submission.body.len() > json::limits::SMALL_JSON_BYTES / 2 {
+            let len = submission.body.len() as u64;
+            return self.upload(submission.envelope, len, std::io::Cursor::new(submission.body)).await;
+        }
+        Ok(self.0.post::<json::Accepted>("/v1/messages", &json::Message::from(submission)).await?.into())
+    }
+
+    /// One try, with one result for each message, in order. The batch must keep within [`json::limits`].
+    pub async fn submit_batch(&self, batch: Vec<Submission>) -> Result<Vec<Result<Accepted, Refusal>>, Error> {
+        let batch = json::Batch { messages: batch.into_iter().map(Into::into).collect() };
+        let reply: json::BatchResults = self.0.post("/v1/batches", &batch).await?;
+        let convert = |result| match result {
+            json::BatchResult::Accepted(accepted) => Ok(Ok(accepted.into())),
+            json::BatchResult::Refused { refused } => refusal_in(refused),
+        };
+        reply.results.into_iter().map(convert).collect()
+    }
+
+    async fn send_booked<F: Future<Output = Result<Accepted, Error>>>(
+        &self,
+        envelope: &mut Envelope,
+        intent: Intent,
+        submit: impl Fn(Envelope) -> F,
+    ) -> Result<Accepted, Error> {
+        let mut first_failure = None;
+        loop {
+            if envelope.booking.is_none() {
+                envelope.booking = Some(self.book_one(intent.clone()).await?.for_first_try(true));
+            }
+            let this_try = envelope.clone();
+            envelope.booking = envelope.booking.map(|booking| booking.for_first_try(false));
+            match submit(this_try).await {
+                Err(Error::Refused(Refusal::BookingLapsed)) => envelope.booking = None,
+                Err(error)
+                    if error.is_unanswered() && first_failure.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
+                {
+                    tokio::time::sleep(PAUSE).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+}
+
+/// What books an id for the whole of `file`.
+pub async fn intent_of_file(envelope: &Envelope, file: &std::fs::File) -> Result<Intent, Error> {
+    let (mut file, mut hasher) = (rewound(file).await?.into_std().await, Sha256::new());
+    let hashed = tokio::task::spawn_blocking(move || std::io::copy(&mut file, &mut hasher).map(|len| (len, hasher)));
+    let (len, hasher) = hashed.await.map_err(std::io::Error::from).flatten().map_err(Error::Local)?;
+    Ok(envelope.intent(len, hasher.into()))
+}
+
+async fn rewound(file: &std::fs::File) -> Result<tokio::fs::File, Error> {
+    let mut file = tokio::fs::File::from_std(file.try_clone().map_err(Error::Local)?);
+    file.seek(SeekFrom::Start(0)).await.map_err(Error::Local)?;
+    Ok(file)
+}
+
+fn refusal_in<T>(problem: json::Problem) -> Result<Result<T, Refusal>, Error> {
+    problem.refusal().map(Err).ok_or(Error::Rejected(problem))
+}

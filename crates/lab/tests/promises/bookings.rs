@@ -1,0 +1,409 @@
+//! Every try under one booking is one message, whatever becomes of the disks, and an unused booking harms nothing.
+
+use embermesh_bundle::Role::{Drone, Post};
+use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_node::api::{Accepted, Booking};
+
+use crate::*;
+
+/// Node 1 has synced a message for node 2, and died before it could reply. Node 3 has a copy.
+fn with_a_reply_lost(class: Class, bytes: usize) -> (Harness, Submission) {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let message = booked(&mut mesh, class, bytes, DAY_S);
+    try_once(&mut mesh, &message);
+    mesh.act(1, POWER_CUT);
+    mesh.meet(1, 3, 40.0);
+    (mesh, message)
+}
+
+pub fn book(mesh: &mut Harness, message: &Submission) -> Result<Booking, Refusal> {
+    match mesh.call(1, Request::Book(vec![message.intent()])) {
+        Reply::Booked(mut results) => results.remove(0),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// A message from node 1 to node 2.
+pub fn booked(mesh: &mut Harness, class: Class, bytes: usize, lifetime_s: f64) -> Submission {
+    let envelope = Envelope { lifetime: Duration::from_secs_f64(lifetime_s), ..envelope(2, class, None) };
+    let mut message = Submission { envelope, body: vec![7; bytes] };
+    message.envelope.booking = Some(book(mesh, &message).unwrap());
+    message
+}
+
+pub fn try_once(mesh: &mut Harness, message: &Submission) -> MessageId {
+    let id = answer(mesh, message).unwrap().id;
+    assert_eq!(Some(id), message.envelope.booking.map(|booking| booking.id()));
+    id
+}
+
+fn with_lifetime(mut message: Submission, lifetime_s: u64) -> Submission {
+    message.envelope.lifetime = Duration::from_secs(lifetime_s);
+    message
+}
+
+#[test]
+fn a_retry_after_a_lost_disk_is_delivered_once_whichever_arrives_first() {
+    for (class, bytes) in [(Class::Reading, 300), (Class::Alert, 300), (Class::Task, 5000), (Class::Bulk, 100_000)] {
+        for order in [[1, 3], [3, 1]] {
+            let (mut mesh, message) = with_a_reply_lost(class, bytes);
+            mesh.act(1, WIPE);
+            let id = try_once(&mut mesh, &message);
+            for neighbour in order {
+                mesh.meet(2, neighbour, 40.0);
+                mesh.act(2, POWER_CUT);
+            }
+            assert_eq!((mesh.inbox(2).len(), mesh.delivered(2)), (1, vec![id]), "{class} {order:?}");
+            assert_eq!((mesh.outcomes(id), mesh.holdings(3)), (vec![Delivered], vec![]), "{class} {order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_retry_of_what_was_delivered_sends_nothing_new_after_any_loss_at_either_end_on_any_clock() {
+    let (wipe, rollback) = (WIPE.to_vec(), vec![Kill, Restore(0), Start]);
+    for (at_source, at_destination) in [(&wipe, &vec![]), (&rollback, &vec![]), (&wipe, &wipe), (&wipe, &rollback)] {
+        for (jump_s, after_s) in [(0.0, 0.0), (0.0, 2.0 * HOUR_S), (DAY_S, 0.0), (-DAY_S, 0.0)] {
+            let mut mesh = pair();
+            mesh.meet(1, 2, 10.0);
+            mesh.act(1, [Snapshot(0)]);
+            mesh.act(2, [Snapshot(0), SetClock { offset_s: jump_s }]);
+            let classes = [Class::Task, Class::Task, Class::Alert, Class::Reading];
+            let messages = classes.map(|class| booked(&mut mesh, class, 300, 30.0 * DAY_S));
+            let ids = messages.each_ref().map(|message| try_once(&mut mesh, message));
+            mesh.meet(1, 2, 30.0);
+            mesh.run_for(after_s);
+            mesh.act(2, at_destination.clone());
+            mesh.act(1, at_source.clone());
+            mesh.meet(1, 2, 90.0);
+            messages.iter().for_each(|message| _ = try_once(&mut mesh, message));
+            mesh.meet(1, 2, 30.0);
+            let had = mesh.in_doubt(2);
+            mesh.call(2, Request::SettleDoubt { had, lacks: Vec::new() });
+            let new = [Class::Alert, Class::Task].map(|class| mesh.send(1, 2, class, &READING, DAY_S).unwrap());
+            mesh.meet(1, 2, 60.0);
+            let case = format!("{at_source:?} and {at_destination:?}, {jump_s} s out, after {after_s} s");
+            assert_eq!(mesh.received(2), sorted(ids.into_iter().chain(new)), "{case}");
+            assert!(ids.iter().all(|&id| mesh.outcomes(id).pop() == Some(Delivered)), "{case}");
+            assert_eq!(mesh.holdings(1), [], "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_retry_that_never_leaves_is_not_reported_expired_if_the_first_try_was_delivered() {
+    let (mut mesh, message) = with_a_reply_lost(Class::Reading, 300);
+    mesh.meet(2, 3, 40.0);
+    mesh.act(1, WIPE);
+    let id = try_once(&mut mesh, &with_lifetime(message, 5));
+    mesh.run_for(10.0);
+    mesh.meet(1, 2, 40.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![id], vec![Overdue, Delivered]));
+}
+
+#[test]
+fn a_retry_that_never_arrives_is_not_skipped_if_the_first_try_has_run() {
+    let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
+    mesh.meet(2, 3, 40.0);
+    mesh.act(1, WIPE);
+    let id = try_once(&mut mesh, &with_lifetime(message, 5));
+    mesh.run_for(6.0);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 40.0);
+    assert_eq!((mesh.inbox(2).len(), mesh.delivered(2)), (2, vec![id, next]));
+    assert_eq!(mesh.outcomes(id), [Overdue, Delivered]);
+}
+
+#[test]
+fn a_retry_that_never_arrives_is_not_reported_expired_by_a_destination_that_has_lost_the_first_try() {
+    for class in [Class::Reading, Class::Task] {
+        let (mut mesh, message) = with_a_reply_lost(class, 300);
+        mesh.meet(2, 3, 40.0);
+        mesh.act(2, WIPE);
+        mesh.act(1, WIPE);
+        mesh.meet(1, 2, 120.0);
+        let id = try_once(&mut mesh, &with_lifetime(message, 5));
+        mesh.run_for(10.0);
+        mesh.meet(1, 2, 60.0);
+        assert!(mesh.delivered(2) == [id] && !mesh.outcomes(id).contains(&Expired), "{class}");
+    }
+}
+
+#[test]
+fn cancelling_a_retry_cancels_the_first_try_too() {
+    let (mut mesh, message) = with_a_reply_lost(Class::Reading, 300);
+    mesh.act(1, WIPE);
+    let id = try_once(&mut mesh, &message);
+    mesh.call(1, Request::Cancel(id));
+    mesh.meet(1, 2, 40.0);
+    mesh.meet(2, 3, 40.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![], vec![Expired]));
+}
+
+#[test]
+fn a_first_try_that_has_come_back_is_a_repeat_and_gets_its_reports() {
+    for (class, bytes) in [(Class::Reading, 300), (Class::Bulk, 100_000)] {
+        let mut mesh = Harness::new(&[Post, Post, Drone]);
+        let message = booked(&mut mesh, class, bytes, 300.0);
+        let id = try_once(&mut mesh, &message);
+        mesh.connect(1, 3);
+        mesh.run_for(40.0);
+        mesh.act(1, WIPE);
+        assert!(mesh.run_until(200.0, |mesh| mesh.holds(1, id)));
+        mesh.run_for(10.0);
+        assert_eq!(answer(&mut mesh, &message), Ok(Accepted { id, is_repeat: true, outcome: None }));
+        mesh.run_for(300.0);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(mesh.outcomes(id), [Overdue, Expired], "{class}");
+    }
+}
+
+#[test]
+fn a_task_that_was_booked_before_a_restart_runs_between_those_accepted_before_and_after_it() {
+    for fault in [POWER_CUT, WIPE] {
+        for is_linked in [false, true] {
+            let mut mesh = pair();
+            let first = mesh.task(1, 2, DAY_S);
+            mesh.meet(1, 2, 30.0);
+            let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+            mesh.act(1, fault);
+            let mut ids = vec![first];
+            for turn in 0..3 {
+                ids.push(if turn == 1 { try_once(&mut mesh, &message) } else { mesh.task(1, 2, DAY_S) });
+                if is_linked {
+                    mesh.meet(1, 2, 30.0);
+                }
+            }
+            mesh.meet(1, 2, 30.0);
+            assert_eq!(mesh.delivered(2), ids, "{fault:?} {is_linked}");
+        }
+    }
+}
+
+#[test]
+fn a_task_from_before_a_lost_disk_does_not_run_after_the_retry_of_a_later_one() {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let earlier = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    mesh.act(1, WIPE);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(2, 3, 60.0);
+    mesh.meet(1, 2, 60.0);
+    assert!(mesh.delivered(2) == [id] && mesh.was_skipped(earlier));
+}
+
+#[test]
+fn the_retry_of_a_task_runs_in_its_place_when_both_ends_have_lost_their_disks() {
+    let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
+    mesh.act(1, WIPE);
+    mesh.act(2, WIPE);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(2, 3, 20.0);
+    mesh.meet(1, 2, 20.0);
+    let lacks = mesh.in_doubt(2);
+    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.inbox(2).len(), mesh.delivered(2), mesh.holdings(2)), (1, vec![id], vec![]));
+    assert_eq!(mesh.outcomes(id).pop(), Some(Delivered));
+}
+
+#[test]
+fn the_retry_of_a_task_that_was_skipped_for_a_newer_one_is_skipped_too() {
+    let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
+    mesh.act(1, WIPE);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(2, 3, 90.0);
+    mesh.meet(1, 2, 30.0);
+    assert!(matches!(mesh.inbox(2), [Entry::Message(_), Entry::Skipped(_)]));
+    mesh.act(2, POWER_CUT);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id), mesh.was_skipped(id)), (vec![new], vec![Expired], true));
+}
+
+#[test]
+fn a_first_try_that_runs_on_the_strength_of_its_retry_shuts_out_no_later_task() {
+    let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
+    mesh.act(1, WIPE);
+    let before = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(2, 3, 90.0);
+    let (id, after) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.delivered(2), [before, id, after]);
+}
+
+#[test]
+fn the_retry_of_a_task_that_never_arrived_and_was_passed_is_skipped_too() {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let message = booked(&mut mesh, Class::Task, 300, 60.0);
+    let (id, next) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, WIPE);
+    mesh.run_for(40.0);
+    mesh.meet(2, 3, 40.0);
+    assert!(mesh.was_skipped(id));
+    try_once(&mut mesh, &with_lifetime(message, 3600));
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![next], vec![Expired]));
+}
+
+#[test]
+fn the_retry_of_a_task_that_ended_in_doubt_neither_runs_nor_is_called_expired() {
+    let mut mesh = pair();
+    let message = booked(&mut mesh, Class::Task, 300, 60.0);
+    let id = try_once(&mut mesh, &message);
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    mesh.run_for(60.0);
+    assert!(mesh.was_skipped(id));
+    try_once(&mut mesh, &message);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 120.0);
+    let outcomes = mesh.outcomes(id);
+    assert!(mesh.delivered(2) == [next] && outcomes.contains(&InDoubt) && !outcomes.contains(&Expired));
+}
+
+#[test]
+fn a_message_that_expired_unsent_stays_expired_if_it_is_retried_before_that_is_read() {
+    let mut mesh = pair();
+    let message = booked(&mut mesh, Class::Reading, 300, 5.0);
+    mesh.act(1, [Action::StopApplication]);
+    let id = try_once(&mut mesh, &message);
+    mesh.run_for(2.0 * HOUR_S);
+    mesh.act(1, POWER_CUT);
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    assert_eq!(answer(&mut mesh, &message), Ok(Accepted { id, is_repeat: true, outcome: Some(Expired) }));
+    mesh.run_for(30.0);
+    assert_eq!(mesh.inbox(2), []);
+}
+
+#[test]
+fn a_booking_fits_no_other_message_before_or_after_a_lost_disk() {
+    for (class, bytes) in [(Class::Reading, 10_000), (Class::Bulk, 100_000)] {
+        let mut mesh = Harness::new(&[Post, Post, Drone]);
+        let message = booked(&mut mesh, class, bytes, DAY_S);
+        let mut others = [(); 4].map(|()| message.clone());
+        others[0].body[bytes - 1] ^= 1;
+        others[1].body.push(7);
+        others[2].envelope.to = NodeId(3);
+        others[3].envelope.class = Class::Task;
+        for fault in [vec![], POWER_CUT.to_vec(), WIPE.to_vec()] {
+            mesh.act(1, fault);
+            for _ in 0..2 {
+                others.iter().for_each(|other| assert_eq!(answer(&mut mesh, other), Err(Refusal::WrongBooking)));
+                try_once(&mut mesh, &message);
+            }
+        }
+        mesh.meet(1, 2, 30.0);
+        assert_eq!((mesh.delivered(2).len(), mesh.holdings(1)), (1, vec![]));
+    }
+}
+
+#[test]
+fn readings_may_use_their_bookings_in_any_order_in_any_start() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    let messages: Vec<_> = (0..6).map(|index| booked(&mut mesh, Class::Reading, 1000 * index, DAY_S)).collect();
+    let mut ids = Vec::new();
+    for (index, fault) in [(5, &[][..]), (3, &[]), (0, &[]), (4, &POWER_CUT), (1, &WIPE), (2, &[])] {
+        mesh.act(1, fault.iter().copied());
+        ids.extend([try_once(&mut mesh, &messages[index]), mesh.reading(1, 2, DAY_S)]);
+        mesh.run_for(20.0);
+    }
+    assert_eq!(mesh.received(2), sorted(ids));
+}
+
+#[test]
+fn an_unused_booking_holds_up_no_task_and_cannot_overtake_one() {
+    for restarts in [false, true] {
+        let mut mesh = pair();
+        let passed = booked(&mut mesh, Class::Task, 5000, DAY_S);
+        let first = mesh.task(1, 2, DAY_S);
+        if restarts {
+            mesh.act(1, POWER_CUT);
+            try_once(&mut mesh, &passed);
+        } else {
+            assert_eq!(answer(&mut mesh, &passed), Err(Refusal::BookingLapsed));
+        }
+        let second = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 20.0);
+        assert_eq!(mesh.delivered(2), [first, second]);
+        assert_eq!(mesh.outcomes(passed.envelope.booking.unwrap().id()), Vec::from_iter(restarts.then_some(Expired)));
+    }
+}
+
+#[test]
+fn a_first_try_under_a_booking_from_before_a_restart_is_told_to_book_again() {
+    let mut mesh = pair();
+    let mut message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    message.envelope.booking = message.envelope.booking.map(|booking| booking.for_first_try(true));
+    mesh.act(1, POWER_CUT);
+    assert_eq!((answer(&mut mesh, &message), mesh.holdings(1)), (Err(Refusal::BookingLapsed), vec![]));
+}
+
+#[test]
+fn a_booking_that_was_passed_an_hour_ago_lapses_and_its_later_use_is_never_lost_in_silence() {
+    for lifetime_s in [5.0, DAY_S] {
+        let mut mesh = pair();
+        mesh.connect(1, 2);
+        let passed = booked(&mut mesh, Class::Reading, 300, lifetime_s);
+        let untouched = booked(&mut mesh, Class::Alert, 300, DAY_S);
+        for _ in 0..4 {
+            mesh.reading(1, 2, DAY_S);
+            mesh.run_for(HOUR_S / 1.5);
+        }
+        assert_eq!(answer(&mut mesh, &passed), Err(Refusal::BookingLapsed));
+        let alert = try_once(&mut mesh, &untouched);
+        mesh.cut(1, 2);
+        mesh.act(1, POWER_CUT);
+        let id = try_once(&mut mesh, &passed);
+        mesh.run_for(60.0);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!((mesh.outcomes(alert).pop(), mesh.outcomes(id).pop()), (Some(Delivered), Some(InDoubt)));
+    }
+}
+
+#[test]
+fn an_application_that_abandons_every_other_booking_cannot_fill_a_small_destination_with_holes() {
+    let mut mesh = with_small_stores(&[Post, Role::Sensor], &[2]);
+    mesh.connect(1, 2);
+    let (mut ids, mut refusals) = (Vec::new(), 0);
+    let mut message = Submission { envelope: envelope(2, Class::Reading, None), body: READING.to_vec() };
+    while ids.len() < 1000 {
+        match book(&mut mesh, &message).and_then(|_| book(&mut mesh, &message)) {
+            Ok(booking) => {
+                message.envelope.booking = Some(booking);
+                ids.push(try_once(&mut mesh, &message));
+            }
+            Err(refusal) => {
+                refusals += 1;
+                assert!(refusal == Refusal::TooManyUnused && refusals < 40);
+                mesh.run_for(600.0);
+            }
+        }
+    }
+    mesh.run_for(60.0);
+    assert!(mesh.received(2) == ids && refusals > 0);
+}
+
+#[test]
+fn a_second_upload_under_a_booking_takes_over_from_one_that_hangs() {
+    let mut mesh = pair();
+    let message = booked(&mut mesh, Class::Bulk, 100_000, DAY_S);
+    let begin = Request::BeginUpload { envelope: message.envelope.clone(), len: 100_000 };
+    let Reply::Uploading(upload) = mesh.call(1, begin) else { panic!() };
+    mesh.call(1, Request::ContinueUpload { upload, bytes: vec![9; 50_000] });
+    let later = mesh.send(1, 2, Class::Bulk, &READING, DAY_S).unwrap();
+    mesh.meet(1, 2, 20.0);
+    let id = try_once(&mut mesh, &message);
+    mesh.call(1, Request::AbortUpload(upload));
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [later, id]);
+}

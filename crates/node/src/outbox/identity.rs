@@ -1,0 +1,229 @@
+//! Which message a call means: one that has been accepted, one that has its id, or a new one.
+
+use std::ops::Range;
+
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Seq};
+
+use super::accept::stored_bytes;
+use super::awaited::{AWAITED_BYTES, Told};
+use super::numbering::Standing;
+use super::{Booking, Fingerprint, Intent};
+use crate::api::{Accepted, Envelope, Outcome, Refusal, Report};
+use crate::core::{Core, every_epoch_of};
+use crate::flow::Held;
+use crate::keys::{Digest, digest};
+use crate::notes::{Origin, StoredPiece};
+use crate::piece::{Piece, Retry, pieces_in};
+
+/// Where a message that is to be written gets its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    Next,
+    /// This start booked it, and it has not been used.
+    Booked(MessageId),
+    /// It may have been used already, on a disk that is lost or for a message that is long over. An old disk looks
+    /// just like a restart, so that goes for every booking of an earlier start.
+    Retried(MessageId, Retry),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Identity {
+    Repeat(MessageId),
+    New(Place),
+}
+
+impl Core {
+    /// Gives each message an id. Nothing is written: a start's ids are its own, whatever its disk has lost.
+    pub fn book(&mut self, intents: &[Intent]) -> Vec<Result<Booking, Refusal>> {
+        let (now, booked_s) = (self.now(), self.date_s());
+        let (mut refused, mut batch_bytes) = (Refused::default(), 0);
+        let mut book = |&Intent { to, class, len, body, ref key }: &Intent| {
+            if let Some(id) = self.id_under(key.as_deref().map(digest), to, class, Some(body))? {
+                return Ok(Booking::new(id, len, body, booked_s));
+            }
+            refused.holds_up(to, class)?;
+            let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
+            // An id that is booked for a full store would most likely stay unused.
+            self.vet_address(to, class, len)?;
+            let verdict = self.admit_own(flow, batch_bytes + stored_bytes(len, 0)).map_err(Refusal::from);
+            refused.note(to, class, verdict)?;
+            let floor = self.floor_of(flow);
+            let numbering = &mut self.outbox.outflows.entry(flow).or_default().numbering;
+            refused.note(to, class, numbering.may_book(floor, now).then_some(()).ok_or(Refusal::TooManyUnused))?;
+            batch_bytes += stored_bytes(len, 0);
+            Ok(Booking::new(MessageId { flow, seq: numbering.book(pieces_in(len), now) }, len, body, booked_s))
+        };
+        let results: Vec<_> = intents.iter().map(&mut book).collect();
+        self.counters.submissions_refused += results.iter().filter(|result| result.is_err()).count() as u64;
+        results
+    }
+
+    /// An upload has no fingerprint of its `body` until its end.
+    pub(super) fn identify(
+        &mut self,
+        envelope: &Envelope,
+        key: Option<Digest>,
+        len: u64,
+        body: Option<Fingerprint>,
+    ) -> Result<Identity, Refusal> {
+        let (to, class) = (envelope.to, envelope.class);
+        if let Some(booking) = envelope.booking {
+            let flow = FlowId { destination: to, source: self.me, class, ..booking.id.flow };
+            if (flow, len) != (booking.id.flow, booking.len) || body.is_some_and(|body| body != booking.body) {
+                return Err(Refusal::WrongBooking);
+            }
+        }
+        if let Some(id) = self.id_under(key, to, class, body)? {
+            return Ok(Identity::Repeat(id));
+        }
+        let Some(booking @ Booking { id, .. }) = envelope.booking else { return Ok(Identity::New(Place::Next)) };
+        // The application has given up on an earlier try, though its connection may not show that yet.
+        self.abort_upload_of(id);
+        let standing = match self.outbox.outflows.get(&id.flow) {
+            _ if id.flow.epoch != self.epoch => Standing::Forgotten,
+            Some(outflow) => outflow.numbering.standing(id.seq),
+            None => Standing::NeverGiven,
+        };
+        match standing {
+            Standing::Unused => Ok(Identity::New(Place::Booked(id))),
+            Standing::Used => Ok(Identity::Repeat(id)),
+            Standing::Lapsed => Err(Refusal::BookingLapsed),
+            Standing::NeverGiven => Err(Refusal::WrongBooking),
+            Standing::Forgotten if self.knows_of(id, booking.pieces()) => Ok(Identity::Repeat(id)),
+            Standing::Forgotten if booking.is_first_try() => Err(Refusal::BookingLapsed),
+            Standing::Forgotten => {
+                // A clock that has gone back says nothing of how long ago that was.
+                let booked_s_ago = self.date_s().checked_sub(booking.booked_s).map_or(u32::MAX, |seconds| seconds + 1);
+                let retry = Retry { start: self.epoch, booked_s_ago };
+                Ok(Identity::New(Place::Retried(id, retry)))
+            }
+        }
+    }
+
+    /// The message that was accepted under `key`, unless that was a different one.
+    pub(super) fn id_under(
+        &mut self,
+        key: Option<Digest>,
+        to: NodeId,
+        class: Class,
+        body: Option<Fingerprint>,
+    ) -> Result<Option<MessageId>, Refusal> {
+        let Some(keyed) = key.and_then(|key| self.outbox.keys.get(&key, &mut self.vault)) else { return Ok(None) };
+        let is_same = (keyed.id.flow.destination, keyed.id.flow.class) == (to, class)
+            && keyed.body.zip(body).is_none_or(|(first, this)| first == this);
+        if is_same { Ok(Some(keyed.id)) } else { Err(Refusal::KeyInUse { id: keyed.id }) }
+    }
+
+    /// Answers a repeat. If the first try went with a lost disk, its reports are owed afresh.
+    pub(super) fn repeat(&mut self, id: MessageId, envelope: &Envelope) -> Result<Accepted, Refusal> {
+        let outcome = self.outcome_of(id);
+        if let Some(booking) = envelope.booking.filter(|booking| booking.id == id && id.flow.epoch != self.epoch) {
+            let origin = Origin::of(envelope);
+            self.adopt(id.flow, booking.pieces(), origin)?;
+            let is_owed = |outcome: &Outcome| match outcome {
+                Outcome::Delivered => origin == Origin::AcceptedWithReceipt,
+                other => *other == Outcome::Expired,
+            };
+            if !self.report(
+                outcome.iter().filter(|one| is_owed(one)).map(|one| Report { id, outcome: one.clone() }).collect(),
+            ) {
+                return Err(self.vault.store().limit().into());
+            }
+        }
+        Ok(Accepted { id, is_repeat: true, outcome })
+    }
+
+    /// Makes this node the source again of whatever has come back to it of one message. It keeps its age and its seal.
+    pub(super) fn adopt(&mut self, id: FlowId, pieces: Range<Seq>, origin: Origin) -> Result<(), Refusal> {
+        let first = MessageId { flow: id, seq: pieces.start };
+        let came_back =
+            self.outbox.awaited.get(&first).filter(|(one, _)| [Told::Hearsay, Told::Unknown].contains(&one.told));
+        if let Some(awaited) = came_back.map(|(one, _)| one.clone()) {
+            self.room_to_note(AWAITED_BYTES)?;
+            self.save_awaited(super::Awaited { told: Told::Nothing, ..awaited });
+        }
+        // Only the first piece of a message decides what is reported.
+        let held = self.flows.get(&id).and_then(|flow| flow.get(first.seq)).copied();
+        let Some(held) = held.filter(|held| held.origin == Origin::Received) else { return Ok(()) };
+        self.room_to_note(held.bytes.into())?;
+        let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) = self.vault.get_piece(held.record)
+        else {
+            return Ok(());
+        };
+        let (sealed, origin) = (&sealed.to_vec(), if id.class == Class::Task { Origin::Adopted } else { origin });
+        let stored = StoredPiece { flow: id, stamp: held.stamp, origin, piece: Piece { seq, head, travel, sealed } };
+        let (record, bytes) = self.vault.put_piece(&stored)?;
+        let (now, flow) = (self.now(), self.flow_mut(id));
+        // It may have been found overdue while nobody was to be told.
+        flow.overdue.remove(pieces);
+        flow.sweep_by(now);
+        flow.mend(Held::new(&stored, record, bytes)).into_iter().for_each(|old| self.vault.remove(old));
+        Ok(())
+    }
+
+    /// Whether a retried task can no longer have its turn, because one that must follow it has been accepted.
+    pub(super) fn is_overtaken(&mut self, task: MessageId) -> bool {
+        let firsts =
+            self.flows.range(every_epoch_of(task.flow)).flat_map(|(&id, flow)| flow.all().map(move |held| (id, *held)));
+        firsts.filter(|(_, held)| held.is_first).collect::<Vec<_>>().iter().any(|(id, other)| {
+            if *id == task.flow {
+                return other.seq > task.seq && other.origin == Origin::AcceptedWithReceipt;
+            }
+            let mut listed = self.order_of(other).into_iter().flat_map(|order| order.after);
+            listed.any(|span| span.flow(*id) == task.flow && span.pieces().contains(&task.seq))
+        })
+    }
+
+    fn knows_of(&self, id: MessageId, pieces: Range<Seq>) -> bool {
+        self.flows.get(&id.flow).is_some_and(|flow| flow.held.covers(pieces))
+            || self.outbox.awaited.contains_key(&id)
+            || matches!(self.outcome_of(id), Some(Outcome::Delivered | Outcome::Expired))
+    }
+
+    /// The latest news of one of this node's messages.
+    fn outcome_of(&self, id: MessageId) -> Option<Outcome> {
+        if let Some((awaited, _)) = self.outbox.awaited.get(&id) {
+            return match awaited.told {
+                Told::Overdue => Some(Outcome::Overdue),
+                Told::Expired => Some(Outcome::Expired),
+                Told::InDoubt => Some(Outcome::InDoubt),
+                _ => None,
+            };
+        }
+        let sets = match self.flows.get(&id.flow).filter(|flow| flow.held.contains(id.seq)) {
+            Some(flow) => vec![(&flow.overdue, Outcome::Overdue), (&flow.in_doubt, Outcome::InDoubt)],
+            None => {
+                let known = self.outbox.remembered.get(&id.flow)?;
+                vec![
+                    (&known.delivered, Outcome::Delivered),
+                    (&known.expired, Outcome::Expired),
+                    (&known.in_doubt, Outcome::InDoubt),
+                ]
+            }
+        };
+        sets.into_iter().find(|(set, _)| set.contains(id.seq)).map(|(_, outcome)| outcome)
+    }
+
+    fn date_s(&self) -> u32 {
+        (self.clock.date_ms().end() / 1000).clamp(0, i64::from(u32::MAX - 1)) as u32
+    }
+}
+
+/// The refusals in one batch that a later try can overcome. Each holds up the later messages of its destination and
+/// class, so that they keep their order.
+#[derive(Default)]
+pub struct Refused(Vec<(NodeId, Class, Refusal)>);
+
+impl Refused {
+    pub fn holds_up(&self, to: NodeId, class: Class) -> Result<(), Refusal> {
+        self.0.iter().find(|one| (one.0, one.1) == (to, class)).map_or(Ok(()), |(.., refusal)| Err(refusal.clone()))
+    }
+
+    pub fn note<T>(&mut self, to: NodeId, class: Class, verdict: Result<T, Refusal>) -> Result<T, Refusal> {
+        verdict.inspect_err(|refusal| {
+            if (refusal.is_temporary() || *refusal == Refusal::BookingLapsed) && self.holds_up(to, class).is_ok() {
+                self.0.push((to, class, refusal.clone()));
+            }
+        })
+    }
+}
