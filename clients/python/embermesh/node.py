@@ -154,7 +154,7 @@ class Node:
         return self.call("GET", "/v1/status")
 
     def set_group(self, name: str, members: Iterable[int]) -> None:
-        """This and the next two need a node with a `[post]` table."""
+        """This and the calls from here to `call` need a node with a `[post]` table."""
         self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})
 
     def send_order(self, group: str, body: bytes | str, *, lifetime_s: float, key: str | None = None) -> Order:
@@ -169,6 +169,26 @@ class Node:
 
     def order(self, key: str) -> Order:
         return Order.from_json(self.call("GET", f"/v1/post/orders/{quote(key, safe='')}"))
+
+    def alerts(self, *, node: int | None = None, most: int = 100) -> list[Json]:
+        """The last to arrive comes first."""
+        return list(self.call("GET", "/v1/post/alerts", node=node, max=most)["alerts"])
+
+    def acknowledge_alerts(self, through: int, *, node: int | None = None) -> None:
+        """`through` is the `number` of the latest that was seen."""
+        self.call("POST", "/v1/post/alerts/acknowledge", {"through": through, "node": node})
+
+    def files(self, *, node: int | None = None, most: int = 100) -> list[Json]:
+        return list(self.call("GET", "/v1/post/files", node=node, max=most)["files"])
+
+    def picture(self, message_id: str) -> bytes:
+        return self._transport.call("GET", f"/v1/post/files/{quote(message_id, safe='')}", {}, b"")
+
+    def set_layer(self, name: str, geojson: Json) -> None:
+        self.call("PUT", f"/v1/post/layers/{quote(name, safe='')}", geojson)
+
+    def remove_layer(self, name: str) -> None:
+        self.call("DELETE", f"/v1/post/layers/{quote(name, safe='')}")
 
     def call(self, method: str, path: str, body: Json | None = None, **query: object) -> Json:
         """Makes any call of the HTTP interface. It must be one that is safe to repeat."""

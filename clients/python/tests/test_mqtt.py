@@ -16,7 +16,7 @@ from datetime import UTC, datetime
 import paho.mqtt.client as mqtt
 import pytest
 from paho.mqtt.enums import CallbackAPIVersion
-from rig import PATIENCE_S, Rig, await_growth, eventually, free_port
+from rig import BINARY, PATIENCE_S, Rig, await_growth, eventually, free_port
 
 from embermesh import Outgoing, Result
 
@@ -372,3 +372,18 @@ def test_tls_proves_the_broker_and_the_post_to_each_other(rig, broker):
     broker.start_post(more=tls + "'ca.pem'", port=port)
     assert eventually(lambda: broker.on("alert/2"))[0]["text"] == "fire"
     broker.await_subscription()
+
+
+def test_recv_beside_the_bridge_sees_everything_and_takes_nothing_from_it(rig, broker):
+    post = broker.start_post()
+    eventually(lambda: post.status()["inbox_owner"] == "mqtt")
+    sensor, printed = rig.start(2), rig.folder / "printed"
+    with printed.open("w") as out:
+        rig.spawn([BINARY, "recv", "--follow", "--json", "-s", rig.home(1) / "api.sock"], stdout=out, cwd=rig.folder)
+    eventually(lambda: sensor.send(Outgoing(1, "probe")) and printed.read_text())
+    sent = {one for _ in range(20) for one in sensor.send_batch([Outgoing(1, f"{n:300}") for n in range(50)])}
+    eventually(lambda: {one["id"] for one in broker.on("reading/2")} >= sent)
+    eventually(lambda: {json.loads(line)["id"] for line in printed.read_text().split("\n")[:-1]} >= sent)
+    rig.kill(1)
+    post = rig.start(1, "[post]")
+    eventually(lambda: post.status()["inbox_owner"] != "mqtt")

@@ -10,12 +10,10 @@ use embermesh_client::Client;
 use embermesh_client::json::{Done, Seconds};
 use embermesh_post::http::groups::{GroupList, NewGroups, NewOrder, OrderView};
 use embermesh_workload::Table;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 
+use crate::post::{NO_BODY, at_post, path};
 use crate::target::Target;
-
-const NO_BODY: Option<&()> = None;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,7 +94,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
             target.print(&done, || format!("removed {name}"))
         }),
         Action::Send { name, text, key, lifetime, target } => at_post(&target, async |client| {
-            let new = NewOrder { group: name, key, lifetime_s: Seconds(*lifetime), text: Some(text), base64: None };
+            let new = NewOrder {
+                group: Some(name),
+                members: None,
+                key,
+                lifetime_s: Seconds(*lifetime),
+                text: Some(text),
+                base64: None,
+            };
             let order = client.json("POST", "/v1/post/orders", Some(&new)).await?;
             show(&target, &order)?;
             let Some(problem) = order.members.into_iter().find_map(|member| member.refused) else { return Ok(()) };
@@ -109,17 +114,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
             show(&target, &client.json("POST", &(path("orders", &key) + "/cancel"), NO_BODY).await?)
         }),
     }
-}
-
-fn at_post(target: &Target, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<ExitCode> {
-    target.run(async |client| {
-        command(client).await.map_err(|failure| match failure.downcast_ref::<embermesh_client::Error>() {
-            Some(error) if error.problem().cause == "no_such_call" => {
-                failure.context("groups need a `[post]` table in the node's settings")
-            }
-            _ => failure,
-        })
-    })
 }
 
 fn read_groups(file: &Path) -> Result<BTreeMap<String, BTreeSet<NodeId>>> {
@@ -148,8 +142,4 @@ fn show(target: &Target, order: &OrderView) -> Result<()> {
     let words = |state: serde_json::Value| state.as_str().unwrap_or_default().replace('_', " ");
     let counts: Vec<_> = order.counts.iter().map(|(state, count)| format!("{count} {}", words(json!(state)))).collect();
     target.print(order, || format!("{}: {}", words(json!(order.state)), counts.join(", ")))
-}
-
-fn path(kind: &str, name: &str) -> String {
-    format!("/v1/post/{kind}/{}", utf8_percent_encode(name, NON_ALPHANUMERIC))
 }

@@ -18,6 +18,7 @@ mod man;
 mod node;
 mod openapi;
 mod plan;
+mod post;
 mod publish;
 mod reader;
 mod recv;
@@ -81,6 +82,8 @@ enum Command {
     Cancel(cancel::Args),
     /// Name groups of devices at a post, and task them
     Group(group::Args),
+    /// See a post's alerts and files, and change its map
+    Post(post::Args),
     /// Tell a task's issuer how it went
     Finish(finish::Args),
     /// Tell carriers when they will be in reach of which post
@@ -120,6 +123,7 @@ fn main() -> ExitCode {
         Command::Reports(args) => reports::run(args),
         Command::Cancel(args) => cancel::run(args),
         Command::Group(args) => group::run(args),
+        Command::Post(args) => post::run(args),
         Command::Finish(args) => finish::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Trace(args) => trace::run(args),

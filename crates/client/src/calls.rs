@@ -120,6 +120,13 @@ impl Client {
         }
     }
 
+    /// Gets what such a route serves that is not JSON.
+    pub async fn bytes(&self, path: &str) -> Result<Vec<u8>, Error> {
+        let request =
+            self.0.request(hyper::Method::GET, path, &())?.body(Default::default()).map_err(Error::bad_request)?;
+        self.0.exchange(request, async |body| Ok(http_body_util::BodyExt::collect(body).await?.to_bytes().into())).await
+    }
+
     /// Makes a request as if to the node's state machine, for applications that also run in the simulator.
     ///
     /// An upload is one HTTP request, so its steps are not available here: use [`Client::upload`], or submit the

@@ -16,7 +16,7 @@ export class Refused extends Error {
   }
 }
 
-export async function call(method, path, body) {
+async function ask(method, path, body) {
   const reply = await fetch(path, {
     method,
     headers: { Authorization: `Bearer ${token.get()}` },
@@ -24,9 +24,21 @@ export async function call(method, path, body) {
     signal: AbortSignal.timeout(PATIENCE_MS),
     cache: "no-store",
   });
-  const json = await reply.json();
-  if (reply.ok) return json;
-  throw json.cause === "unavailable" ? new Error(json.message) : new Refused(json);
+  if (reply.ok) return reply;
+  const problem = await reply.json();
+  // With these two, part of the work may be done.
+  throw ["unavailable", "cannot_save"].includes(problem.cause) ? new Error(problem.message, { cause: problem.cause }) : new Refused(problem);
 }
 
+export const call = async (method, path, body) => (await ask(method, path, body)).json();
+
 export const get = (path, query = {}) => call("GET", `${path}?${new URLSearchParams(query)}`);
+
+export const fetchBlob = async (path) => (await ask("GET", path)).blob();
+
+/** An error as a sentence for an operator. A RangeError is the page's own word on what was typed or chosen. */
+export function inWords(error) {
+  if (error.cause === "request_too_large") return "It is too large: the post takes up to 4 MB.";
+  if (!error.cause && !(error instanceof RangeError)) return "No answer came from the post.";
+  return `${error.message[0].toUpperCase()}${error.message.slice(1)}.`;
+}

@@ -1,61 +1,93 @@
-// The forms: sending a task to a node or a group, and naming a group.
+// Sending a task. It goes to what the To field says and to nothing else, and the button says so too.
 
-import { Refused, call } from "./api.js";
-import { byId, element, fill, number } from "./text.js";
+import { Refused, call, inWords } from "./api.js";
+import { byId, count, number, who } from "./text.js";
 
 /** The last task that may not have gone through. Sending the same again reuses its key, so it cannot run twice. */
 let unconfirmed = null;
+let [nodes, groups] = [[], {}];
 
-export function showGroups({ groups }) {
-  const option = ([value, size]) => element("option", { value, label: `${number(size)} members` });
-  fill(byId("groups"), Object.entries(groups).map(option));
+export function knowRecipients(allNodes, allGroups) {
+  [nodes, groups] = [allNodes, allGroups];
+  labelButton();
 }
 
-export function say(className, textContent) {
+export const isTyping = () => byId("text").value.trim() !== "" && byId("to").value.trim() !== "";
+
+export function address(to) {
+  byId("to").value = to;
+  labelButton();
+}
+
+const fold = (text) => text.normalize("NFKC").toLowerCase().trim().replace(/\s+/g, " ");
+
+/** The nodes that some words mean: numbers, or one node's name. It throws a RangeError that says why there are none. */
+export function findNodes(typed) {
+  const words = fold(typed);
+  const named = nodes.filter((node) => node.name && [fold(node.name), fold(who(node))].includes(words));
+  const list = words.match(/^(?:(?:node|sensor|drone|truck|post)s? ?)?#?(\d[\d ,;]*)$/)?.[1];
+  if (list) {
+    // The console itself writes 1,040 for a count, and that must not task nodes 1 and 40.
+    if (/^\d{1,3},\d{3}$/.test(list)) throw new RangeError(`${list} could be one node or two; leave out the comma, or put a space after it`);
+    const byNumber = new Map(nodes.map((node) => [node.node, node]));
+    return [...new Set(list.match(/\d+/g).map(Number))].map((id) => {
+      if (!byNumber.has(id)) throw new RangeError(`this post knows no node ${id}`);
+      return byNumber.get(id);
+    });
+  }
+  if (named.length === 1) return named;
+  if (named.length) throw new RangeError(`${named.length} nodes have that name; use a number`);
+  throw new RangeError(`this post knows no node or group called ${typed.trim()}`);
+}
+
+function recipients() {
+  const typed = byId("to").value;
+  const alike = Object.keys(groups).filter((name) => fold(name) === fold(typed));
+  const group = alike.length === 1 ? alike[0] : alike.find((name) => name === typed.trim());
+  if (group) return { to: { group }, words: `${group}, ${count(groups[group], "member")}` };
+  const found = findNodes(typed);
+  if (found.length === 1) return { to: { to: found[0].node }, words: who(found[0]) };
+  return { to: { members: found.map((node) => node.node) }, words: count(found.length, "node") };
+}
+
+function labelButton() {
+  try {
+    byId("send").textContent = `Send to ${recipients().words}`;
+  } catch {
+    byId("send").textContent = "Send";
+  }
+}
+
+function say(className, textContent) {
   Object.assign(byId("sent"), { className, textContent });
 }
 
 export async function sendTask() {
-  const [to, text, lifetime_s] = [byId("to").value.trim(), byId("text").value, Number(byId("lifetime").value)];
-  const what = JSON.stringify([to, text, lifetime_s]);
-  if (unconfirmed?.what !== what) unconfirmed = { what, key: newKey() };
-  const task = { key: unconfirmed.key, text, lifetime_s };
   byId("send").disabled = true;
   try {
-    if (/^\d+$/.test(to)) {
-      // The node would accept a task for a mistyped number, and carry it until it expired.
-      await call("GET", `/v1/post/nodes/${to}`);
-      await call("POST", "/v1/messages", { ...task, to: Number(to), class: "task" });
-      say("good", `Accepted for node ${to}.`);
+    const { to, words } = recipients();
+    const task = { ...to, text: byId("text").value, lifetime_s: Number(byId("lifetime").value) };
+    if (unconfirmed?.what !== JSON.stringify(task)) unconfirmed = { what: JSON.stringify(task), key: newKey() };
+    if (task.to) {
+      await call("POST", "/v1/messages", { ...task, key: unconfirmed.key, class: "task" });
     } else {
-      const { members } = await call("POST", "/v1/post/orders", { ...task, group: to });
+      const { members } = await call("POST", "/v1/post/orders", { ...task, key: unconfirmed.key });
       const refused = members.filter((member) => member.refused);
       if (refused.length) {
-        return say("bad", `${refused.length} refused: ${refused[0].refused.message}. Send again to retry only those.`);
+        return say("bad", `${number(refused.length)} refused: ${refused[0].refused.message}. Send again to retry only those.`);
       }
-      say("good", `Accepted for ${number(members.length)} members.`);
     }
+    say("good", `Accepted for ${words}.`);
     [unconfirmed, byId("text").value] = [null, ""];
   } catch (error) {
-    const unsure = "No answer, so it may have been accepted. Sending the same again is safe.";
-    say("bad", error instanceof Refused ? `Refused: ${error.message}.` : unsure);
+    const isSure = error instanceof Refused || error instanceof RangeError;
+    say("bad", isSure ? `Not sent. ${inWords(error)}` : "No answer, so it may have been accepted. Sending the same again is safe.");
   } finally {
     byId("send").disabled = false;
   }
 }
 
-export async function saveGroup(members) {
-  const name = byId("group-name").value.trim();
-  const isTaken = [...byId("groups").options].some((option) => option.value === name);
-  if (isTaken && !confirm(`Replace the members of ${name}?`)) return;
-  try {
-    await call("PUT", `/v1/post/groups/${encodeURIComponent(name)}`, { members });
-    [byId("to").value, byId("group-name").value, byId("selection").hidden] = [name, "", true];
-    byId("text").focus();
-  } catch (error) {
-    byId("group-problem").textContent = error.message;
-  }
-}
+byId("to").oninput = labelButton;
 
 // `crypto.randomUUID` exists only on HTTPS and localhost.
 const newKey = () => `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(16)}`;

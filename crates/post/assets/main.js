@@ -1,71 +1,83 @@
 // Logging in, polling the post, and what the user has chosen.
 
-import { Refused, call, get, token } from "./api.js";
+import { showAlerts, showBanner, sound } from "./alerts.js";
+import { Refused, call, get, inWords, token } from "./api.js";
 import { drawCharts } from "./chart.js";
-import { saveGroup, say, sendTask, showGroups } from "./compose.js";
+import { address, findNodes, isTyping, knowRecipients, sendTask } from "./compose.js";
+import { showFiles, viewPicture } from "./files.js";
+import * as groups from "./groups.js";
+import * as layers from "./layers.js";
 import { FleetMap } from "./map.js";
 import { showNode, showSummary } from "./summary.js";
 import { TASKS_SHOWN, showOrders, showTasks } from "./tasks.js";
-import { ago, byId, number } from "./text.js";
+import { ago, byId, count } from "./text.js";
 
-const POLL_MS = 2000;
-const ALERT_SHOWS_FOR_S = 3600;
+const POLL_MS = 1500;
+/** A view that is older than this says so, even while a call is still waiting. */
+const STALE_MS = 4000;
+const [ALERTS_SHOWN, FILES_SHOWN] = [50, 12];
 
-const map = new FleetMap(select);
+const map = new FleetMap(pickOnMap);
 /** Narrows the table of tasks, by `state`, `to` and `order`. */
 const filter = {};
 let selected = [];
-let [timer, round, answeredAt] = [null, 0, Date.now()];
+let [everyAlert, mostAlerts, mostFiles] = [false, ALERTS_SHOWN, FILES_SHOWN];
+let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
 
 async function refresh() {
-  clearTimeout(timer);
   const thisRound = ++round;
+  dueAt = Infinity;
   if (!token.get()) return showLogin("");
   try {
-    const spanS = Number(byId("span").value);
-    const [overview, tasks, orders, groups, node] = await Promise.all([
+    const [spanS, only] = [Number(byId("span").value), selected.length === 1 ? { node: selected[0] } : {}];
+    const [overview, tasks, orders, { groups: sizes }, { files }, listed, node] = await Promise.all([
       get("/console/overview", { history_s: spanS }),
       get("/v1/post/tasks", { ...filter, max: TASKS_SHOWN }),
       get("/v1/post/orders"),
       get("/v1/post/groups"),
-      selected.length === 1 ? get(`/v1/post/nodes/${selected[0]}`) : null,
+      get("/v1/post/files", { ...only, max: mostFiles }),
+      only.node || everyAlert ? get("/v1/post/alerts", { ...only, max: mostAlerts }) : null,
+      only.node && get(`/v1/post/nodes/${only.node}`),
     ]);
     if (thisRound !== round) return;
-    [byId("login").hidden, byId("console").hidden, answeredAt] = [true, false, Date.now()];
-    showOverview(overview, tasks.counts, spanS);
+    [byId("login").hidden, byId("console").hidden, answeredAt, trouble] = [true, false, Date.now(), null];
+    showOverview(overview, tasks.counts, sizes, spanS);
+    showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
+    showFiles(files, { ...only, hasMore: files.length === mostFiles });
     showTasks(tasks, filter);
     showOrders(orders);
-    showGroups(groups);
     showNode(node);
-    showPulse(true, "live");
   } catch (error) {
     if (thisRound !== round) return;
     if (error.cause === "unauthorized") return showLogin("That is not this post's token.");
     if (error.cause === "unknown_order") delete filter.order;
-    if (error.cause === "unknown_node") {
-      say("bad", `Not found: ${error.message}.`);
-      return select([]);
-    }
-    const trouble = error instanceof Refused ? error.message : "no answer from the post";
-    byId("login-problem").textContent = trouble;
+    if (error.cause === "unknown_node") return select([]);
+    byId("login-problem").textContent = trouble = error instanceof Refused ? error.message : "no answer from the post";
     byId("login").hidden = !byId("console").hidden;
-    showPulse(false, `${trouble}; this view is from ${ago((Date.now() - answeredAt) / 1000)}`);
   }
-  timer = setTimeout(refresh, POLL_MS);
+  dueAt = performance.now() + POLL_MS;
+  showPulse();
 }
 
-function showOverview({ hide_controls, troubles, status, nodes: dots, alerts, history }, taskCounts, spanS) {
-  document.body.classList.toggle("without-controls", hide_controls);
-  const nodes = dots.map(([id, role, heardS, place]) => ({ id, role, heardS, place }));
-  if (status) showSummary({ status, troubles, nodes, alerts }, taskCounts);
-  const alerting = alerts.filter((alert) => alert.s_ago < ALERT_SHOWS_FOR_S).map((alert) => alert.node);
-  map.show(nodes, status?.node, new Set(alerting));
-  drawCharts(history, spanS);
+function showOverview(overview, taskCounts, groupSizes, spanS) {
+  const { status } = overview;
+  const nodes = overview.nodes.map(([node, role, heardS, place, name]) => ({ node, role, heardS, place, name }));
+  document.body.classList.toggle("without-controls", overview.hide_controls);
+  byId("name").textContent = status ? `${status.role} ${status.node}` : "";
+  showBanner(overview, byId("name").textContent);
+  if (status) showSummary({ ...overview, nodes }, taskCounts);
+  map.show(nodes, status?.node, overview.rings, layers.showLayers(overview.layers, refresh));
+  knowRecipients(nodes, groupSizes);
+  groups.showGroups(groupSizes);
+  drawCharts(overview.history, spanS);
 }
 
-function showPulse(isLive, textContent) {
-  Object.assign(byId("pulse"), { className: isLive ? "good" : "bad", textContent });
-  document.body.classList.toggle("out-of-touch", !isLive);
+function showPulse() {
+  const silentMs = Date.now() - answeredAt;
+  const fault = trouble ?? (silentMs > STALE_MS ? "no answer from the post" : null);
+  const textContent = fault ? `${fault}; this view is from ${ago(silentMs / 1000)}` : "live";
+  if (byId("pulse").textContent !== textContent) Object.assign(byId("pulse"), { className: fault ? "bad" : "good", textContent });
+  document.body.classList.toggle("out-of-touch", fault != null);
 }
 
 function showLogin(problem) {
@@ -74,15 +86,23 @@ function showLogin(problem) {
   byId("token").focus();
 }
 
-function select(ids) {
-  selected = ids;
+/** Looks at some nodes. It never changes whom a task is for. */
+function select(ids, group) {
+  [selected, mostAlerts, mostFiles] = [ids, ALERTS_SHOWN, FILES_SHOWN];
   map.select(ids);
   delete filter.to;
-  if (ids.length === 1) byId("to").value = filter.to = String(ids[0]);
-  byId("selection").hidden = ids.length < 2;
-  byId("selected").textContent = `${number(ids.length)} nodes selected`;
-  byId("group-problem").textContent = "";
+  if (ids.length === 1) filter.to = String(ids[0]);
+  byId("selection").hidden = ids.length < 2 && !group;
+  byId("selected").textContent = group ? `${group}: ${count(ids.length, "member")}` : `${count(ids.length, "node")} selected`;
+  byId("members").textContent = ids.join(", ");
+  byId("group-problem").textContent = byId("map-problem").textContent = "";
   refresh();
+}
+
+/** An area is drawn in order to task it. A click may be only a look, so it leaves a task that is being written alone. */
+function pickOnMap(ids, isArea) {
+  if (isArea || !isTyping()) address(ids.join(", "));
+  select(ids);
 }
 
 function toggle(name, value) {
@@ -97,23 +117,53 @@ async function cancel(path, { cells: [, to, task] }) {
     await call("POST", `${path}/cancel`);
   } catch (error) {
     const isSettled = error.cause === "unknown_message";
-    alert(isSettled ? "It already has its outcome." : `It may not have been cancelled: ${error.message}`);
+    alert(isSettled ? "It already has its outcome." : `It may not have been cancelled. ${inWords(error)}`);
   }
 }
 
+const acknowledge = (through, node) => call("POST", "/v1/post/alerts/acknowledge", { through, node });
+
 const ACTIONS = {
   select: (node) => select([Number(node)]),
+  locate(subject) {
+    const [node, ...place] = JSON.parse(subject);
+    select([node]);
+    if (place[0] != null) map.bringIntoView(place);
+    byId("map-card").scrollIntoView({ block: "nearest" });
+  },
+  address: (node) => (address(node), byId("text").focus()),
+  acknowledge: (subject) => acknowledge(...subject.split(" ").map(Number)),
+  acknowledgeAll: (through) => confirm("Acknowledge every alert, at every console of this post?") && acknowledge(Number(through)),
+  alertsMode() {
+    everyAlert = !everyAlert && selected.length !== 1;
+    if (selected.length === 1) select([]);
+  },
+  olderAlerts: () => (mostAlerts *= 4),
+  olderFiles: () => (mostFiles += FILES_SHOWN),
+  view: viewPicture,
+  async viewGroup(name) {
+    select((await get(groups.pathOf(name))).members, name);
+    if (!isTyping()) address(name);
+    byId("map-card").scrollIntoView({ block: "nearest" });
+  },
+  removeGroup: (name) => confirm(`Delete the group ${name}? Its orders go on.`) && call("DELETE", groups.pathOf(name)),
+  addLayer: () => byId("layer-file").click(),
+  removeLayer: (name) => confirm(`Remove the layer ${name}?`) && call("DELETE", layers.pathOf(name)),
   state: (state) => toggle("state", state),
   to: (node) => toggle("to", node),
   order: (key) => toggle("order", key),
-  cancelTask: (id, row) => cancel(`/v1/messages/${id}`, row),
-  cancelOrder: (key, row) => cancel(`/v1/post/orders/${encodeURIComponent(key)}`, row),
+  cancelTask: (id, opener) => cancel(`/v1/messages/${id}`, opener.closest("tr")),
+  cancelOrder: (key, opener) => cancel(`/v1/post/orders/${encodeURIComponent(key)}`, opener.closest("tr")),
 };
 
 document.onclick = async ({ target }) => {
-  const { action, subject } = target.closest("[data-action]")?.dataset ?? {};
-  if (!action) return;
-  await ACTIONS[action](subject, target.closest("tr"));
+  const opener = target.closest("[data-action]");
+  if (!opener) return;
+  try {
+    await ACTIONS[opener.dataset.action](opener.dataset.subject, opener);
+  } catch (error) {
+    alert(inWords(error));
+  }
   refresh();
 };
 
@@ -126,14 +176,37 @@ function onSubmit(id, act) {
 }
 
 onSubmit("compose", sendTask);
-onSubmit("selection", () => saveGroup(selected));
+onSubmit("selection", async () => {
+  const name = await groups.saveGroup(selected);
+  if (!name) return;
+  if (byId("to").value === selected.join(", ")) address(name);
+  select(selected, name);
+  byId("text").focus();
+});
 onSubmit("login", () => {
   token.set(byId("token").value.trim());
   byId("login").reset();
 });
 byId("logout").onclick = () => (token.forget(), location.reload());
 byId("span").onchange = refresh;
-byId("find").onchange = ({ target }) => select([Number(target.value)].filter((id) => id > 0 && id === id >>> 0));
+byId("layer-file").onchange = async ({ target }) => {
+  for (const file of [...target.files]) await layers.addLayer(file);
+  target.value = "";
+  refresh();
+};
+byId("find").onchange = ({ target }) => {
+  try {
+    pickOnMap(target.value.trim() ? findNodes(target.value).map((found) => found.node) : [], false);
+  } catch (error) {
+    byId("map-problem").textContent = inWords(error);
+  }
+};
+
+new Worker("/console/tick.js").onmessage = () => {
+  if (performance.now() >= dueAt) refresh();
+  showPulse();
+  sound();
+};
 
 // A link can carry the token after `#`, which a browser never sends. It is taken out of the address at once.
 function start() {

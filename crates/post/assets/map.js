@@ -1,42 +1,42 @@
 // The map: a flat projection, with no tiles, so it needs no internet.
 
-import { ago, byId, colour, number, prepare, roundUp } from "./text.js";
-
-/** The upper end of each colour's span, in seconds. The colour after the last is for nodes never heard. */
-export const BANDS = [[45, "under 45 s"], [600, "10 min"], [3600, "1 hour"], [Infinity, "longer"], [null, "never"]];
-export const bandOf = (heardS) => BANDS.findIndex(([limit]) => (heardS == null ? limit == null : heardS < limit));
+import { paintGrid, paintLabels, paintLayer, paintNodes, paintRings } from "./paint.js";
+import { ago, byId, colour, count, number, prepare, who } from "./text.js";
 
 const METRES_PER_DEGREE = 111_195;
 const [MARGIN, TRAY_STEP, TRAY_LABEL, MOST_TRAY_HEIGHT] = [36, 14, 110, 120];
-/** Each outline is in units of a sensor's radius. */
-const OUTLINES = {
-  drone: [[0, -2], [1.8, 1.3], [-1.8, 1.3]],
-  truck: [[-1.3, -1.3], [1.3, -1.3], [1.3, 1.3], [-1.3, 1.3]],
-  post: [[0, -2.5], [2.5, 0], [0, 2.5], [-2.5, 0]],
-};
+/** A place is a stray if it is further from the fleet's middle than this, and than ten times as far as most. */
+const STRAY_METRES = 100_000;
+/** Every node's name shows once there are this many pixels between nodes. */
+const NAME_SPACING = 45;
 
 export class FleetMap {
   #canvas = byId("map");
   #nodes = [];
+  #rings = [];
+  #layers = [];
   #me = null;
-  #alerting = new Set();
   #selected = new Set();
   /** Metres at the middle of the canvas, and pixels a metre. Until the user moves it, it fits the fleet. */
   #view = null;
   #isMoved = false;
   #drag = null;
+  /** Where each finger is. */
+  #pointers = new Map();
   #onSelect;
-  /** The first place seen. Others are measured from it, so a fleet across the 180th meridian stays in one piece. */
-  #origin = null;
+  /** A place amid the fleet. Others are measured from it, so a fleet across the 180th meridian stays in one piece. */
+  #origin = [0, 0];
+  #width = 0;
   #groundHeight = 0;
   #visible = [];
 
+  /** `onSelect` is given some nodes, and whether they were chosen by area. */
   constructor(onSelect) {
     this.#onSelect = onSelect;
     const canvas = this.#canvas;
     canvas.onpointerdown = (event) => this.#press(event);
     canvas.onpointermove = (event) => this.#move(event);
-    canvas.onpointerup = (event) => this.#release(event);
+    canvas.onpointerup = canvas.onpointercancel = (event) => this.#release(event);
     canvas.onpointerleave = () => (byId("tip").hidden = true);
     canvas.onwheel = (event) => {
       event.preventDefault();
@@ -49,20 +49,29 @@ export class FleetMap {
     new ResizeObserver(() => this.#draw()).observe(canvas);
   }
 
-  show(nodes, me, alerting) {
-    this.#origin ??= nodes.find((node) => node.place)?.place;
+  show(nodes, me, rings, layers) {
+    if (!this.#isMoved) {
+      const places = nodes.filter((node) => node.place).sort((a, b) => a.place[0] - b.place[0]);
+      const own = places.length < 3 && places.find((node) => node.node === me);
+      this.#origin = (own || places[places.length >> 1])?.place ?? layers[0]?.shapes[0]?.lines[0]?.[0] ?? [0, 0];
+    }
     this.#nodes = nodes.map((node) => ({ ...node, metres: node.place && this.#project(node.place) }));
-    [this.#me, this.#alerting] = [me, alerting];
+    this.#rings = rings.map(([node, place, acknowledged]) => ({ node, acknowledged, metres: place && this.#project(place) }));
+    [this.#me, this.#layers] = [me, layers];
     this.#draw();
   }
 
   select(ids) {
     this.#selected = new Set(ids);
-    const only = ids.length === 1 && this.#nodes.find((node) => node.id === ids[0]);
-    const { clientWidth: width, clientHeight: height } = this.#canvas;
-    if (only?.metres && (only.x < 0 || only.y < 0 || only.x > width || only.y > height)) {
-      [this.#view.east, this.#view.north] = only.metres;
-    }
+    const only = ids.length === 1 && this.#nodes.find((node) => node.node === ids[0]);
+    if (only?.place) this.bringIntoView(only.place);
+    this.#draw();
+  }
+
+  bringIntoView(place) {
+    const metres = this.#project(place);
+    if (!this.#view || this.#isInView(this.#locate(metres))) return;
+    [this.#view.east, this.#view.north, this.#isMoved] = [...metres, true];
     this.#draw();
   }
 
@@ -72,40 +81,51 @@ export class FleetMap {
     return [east * shrink * METRES_PER_DEGREE, (latitude - this.#origin[0]) * METRES_PER_DEGREE];
   }
 
-  #fit(placed, width, height) {
+  #locate(metres) {
+    const { east, north, scale } = this.#view;
+    return { x: this.#width / 2 + (metres[0] - east) * scale, y: this.#groundHeight / 2 - (metres[1] - north) * scale };
+  }
+
+  #isInView = ({ x, y }) => x > 0 && x < this.#width && y > 0 && y < this.#groundHeight;
+
+  /** A wrong position must not shrink the fleet to a dot, so strays are left outside. */
+  #fit(all) {
+    const distances = all.map((metres) => Math.hypot(...metres)).sort((a, b) => a - b);
+    const reach = Math.max(STRAY_METRES, 10 * distances[(distances.length - 1) >> 1]);
+    const near = all.filter((metres) => Math.hypot(...metres) <= reach);
     const [[west, east], [south, north]] = [0, 1].map((axis) => {
-      const values = placed.map((node) => node.metres[axis]).sort((a, b) => a - b);
+      const values = near.map((metres) => metres[axis]).sort((a, b) => a - b);
       return [values[0] ?? 0, values.at(-1) ?? 0];
     });
-    const scale = Math.min((width - 2 * MARGIN) / (east - west + 100), (height - 2 * MARGIN) / (north - south + 100));
+    const [width, height] = [this.#width - 2 * MARGIN, this.#groundHeight - 2 * MARGIN];
+    const scale = Math.min(width / (east - west + 100), height / (north - south + 100));
     return { east: (west + east) / 2, north: (south + north) / 2, scale: Math.max(scale, 1e-6) };
   }
 
   #draw() {
     const { pen, width, height } = prepare(this.#canvas);
     if (!width) return;
-    const placed = this.#nodes.filter((node) => node.metres);
+    const [placed, rings] = [this.#nodes, this.#rings].map((marks) => marks.filter((mark) => mark.metres));
     const unplaced = this.#nodes.filter((node) => !node.metres);
-    const tray = layOutTray(unplaced, width, height, placed.length > 0);
-    this.#groundHeight = tray.top;
-    if (!this.#isMoved) this.#view = this.#fit(placed, width, tray.top);
-    const { east, north, scale } = this.#view;
-    for (const node of placed) {
-      node.x = width / 2 + (node.metres[0] - east) * scale;
-      node.y = tray.top / 2 - (node.metres[1] - north) * scale;
+    const outlines = () => this.#layers.flatMap((layer) => layer.shapes.flatMap((shape) => shape.lines.flat()));
+    const hasMap = placed.length + this.#layers.length > 0;
+    const tray = layOutTray(unplaced, width, height, hasMap);
+    [this.#width, this.#groundHeight] = [width, tray.top];
+    if (!this.#isMoved) {
+      this.#view = this.#fit(placed.length ? [...placed, ...rings].map((mark) => mark.metres) : outlines().map((at) => this.#project(at)));
     }
-    const inView = placed.filter(({ x, y }) => x > 0 && x < width && y > 0 && y < tray.top);
+    for (const mark of [...placed, ...rings]) Object.assign(mark, this.#locate(mark.metres));
+    const inView = placed.filter(this.#isInView);
     this.#visible = [...inView, ...unplaced];
-    if (placed.length) drawGrid(pen, this.#view, width, tray.top);
+    this.#tellOfOutside(placed.length - inView.length, rings.filter((ring) => !this.#isInView(ring)).length);
+
+    if (hasMap) paintGrid(pen, this.#view, width, tray.top);
+    const labels = this.#layers.flatMap((layer) => paintLayer(pen, layer, (place) => this.#locate(this.#project(place))));
     const spacing = Math.sqrt((width * tray.top) / inView.length);
-    this.#drawNodes(pen, inView, Math.min(4.5, Math.max(1.5, spacing / 6)));
-    if (unplaced.length) {
-      pen.fillStyle = colour("page");
-      pen.fillRect(0, tray.top, width, height);
-      pen.fillStyle = colour("quiet");
-      pen.fillText(`No position: ${number(unplaced.length)}`, 14, tray.labelY);
-      this.#drawNodes(pen, unplaced, tray.step / 5);
-    }
+    paintNodes(pen, inView, Math.min(4.5, Math.max(1.5, spacing / 6)), this.#selected);
+    paintRings(pen, rings);
+    paintLabels(pen, this.#labels(inView, labels.filter(this.#isInView), spacing), width);
+    if (unplaced.length) this.#drawTray(pen, unplaced, tray, height);
     if (this.#drag?.isLasso) {
       const { from, to } = this.#drag;
       pen.strokeStyle = colour("blue");
@@ -113,41 +133,41 @@ export class FleetMap {
     }
   }
 
-  /** One path for each colour, which is what keeps thousands of nodes quick. */
-  #drawNodes(pen, nodes, radius) {
-    const [sensors, others] = [BANDS.map(() => new Path2D()), BANDS.map(() => new Path2D())];
-    const [rings, alarms] = [new Path2D(), new Path2D()];
-    for (const node of nodes) {
-      const outline = OUTLINES[node.role];
-      if (outline) polygon(others[bandOf(node.heardS)], node, outline, Math.max(radius, 2.4));
-      else circle(sensors[bandOf(node.heardS)], node, radius);
-      if (this.#selected.has(node.id)) circle(rings, node, this.#selected.size > 1 ? radius + 1.5 : 12);
-      if (this.#alerting.has(node.id)) circle(alarms, node, 11);
-    }
-    pen.lineWidth = 1;
-    pen.strokeStyle = colour("text");
-    for (const paths of [sensors, others]) {
-      for (const [band, path] of [...paths.entries()].reverse()) {
-        pen.fillStyle = colour(`heard-${band}`);
-        pen.fill(path);
-        if (paths === others && band !== bandOf(null)) pen.stroke(path);
-      }
-    }
-    pen.strokeStyle = colour("blue");
-    pen.stroke(rings);
-    Object.assign(pen, { strokeStyle: colour("bad"), fillStyle: "#ff5c6c40", lineWidth: 2 });
-    pen.fill(alarms);
-    pen.stroke(alarms);
-    const me = nodes.find((node) => node.id === this.#me && node.metres);
-    Object.assign(pen, { strokeStyle: colour("ground"), fillStyle: colour("text"), lineWidth: 4, lineJoin: "round" });
-    if (me) ["strokeText", "fillText"].forEach((write) => pen[write]("this post", me.x + 15, me.y + 4));
-    pen.lineWidth = 1;
+  #drawTray(pen, unplaced, tray, height) {
+    pen.fillStyle = colour("page");
+    pen.fillRect(0, tray.top, this.#width, height);
+    pen.fillStyle = colour("quiet");
+    pen.fillText(`No position: ${number(unplaced.length)}`, 14, tray.labelY);
+    paintNodes(pen, unplaced, tray.step / 5, this.#selected);
+    const byNumber = new Map(unplaced.map((node) => [node.node, node]));
+    const rings = this.#rings.filter((ring) => !ring.metres && byNumber.has(ring.node));
+    paintRings(pen, rings.map((ring) => ({ ...byNumber.get(ring.node), acknowledged: ring.acknowledged })));
   }
 
-  #zoom(factor, x = this.#canvas.clientWidth / 2, y = this.#groundHeight / 2) {
+  #labels(nodes, ofLayers, spacing) {
+    const [bright, quiet] = [colour("text"), colour("quiet")];
+    const alerting = new Set(this.#rings.map((ring) => ring.node));
+    const isChosen = ({ node }) => node === this.#me || (this.#selected.size === 1 && this.#selected.has(node));
+    const name = (node) => (node.node === this.#me ? "this post" : (node.name ?? who(node)));
+    const label = (tone, gap) => (node) => ({ x: node.x, y: node.y, text: name(node), tone, gap });
+    const isNamed = (node) => node.name && (spacing >= NAME_SPACING || node.role === "post");
+    return [
+      ...nodes.filter(isChosen).map(label(bright, 18)),
+      ...nodes.filter((node) => alerting.has(node.node) && !isChosen(node)).map(label(bright, 16)),
+      ...ofLayers,
+      ...nodes.filter((node) => isNamed(node) && !isChosen(node) && !alerting.has(node.node)).map(label(quiet, 11)),
+    ];
+  }
+
+  #tellOfOutside(nodes, alerts) {
+    const parts = [nodes && count(nodes, "node"), alerts && count(alerts, "alert")].filter(Boolean);
+    byId("outside").textContent = parts.length ? `${parts.join(" and ")} outside this view` : "";
+  }
+
+  #zoom(factor, x = this.#width / 2, y = this.#groundHeight / 2) {
     const view = this.#view;
     const scale = Math.min(20, Math.max(1e-5, view.scale * factor));
-    view.east += (x - this.#canvas.clientWidth / 2) * (1 / view.scale - 1 / scale);
+    view.east += (x - this.#width / 2) * (1 / view.scale - 1 / scale);
     view.north -= (y - this.#groundHeight / 2) * (1 / view.scale - 1 / scale);
     [view.scale, this.#isMoved] = [scale, true];
     this.#draw();
@@ -158,46 +178,62 @@ export class FleetMap {
     byId("lasso").ariaPressed = isOn;
   }
 
+  /** A node, or a ring, which may be far from the node that raised it. */
   #nearest(x, y) {
-    const distance = (node) => Math.hypot(node.x - x, node.y - y);
-    return this.#visible.filter((node) => distance(node) < 14).sort((a, b) => distance(a) - distance(b))[0];
+    const distance = (mark) => Math.hypot(mark.x - x, mark.y - y);
+    return [...this.#visible, ...this.#rings].filter((mark) => distance(mark) < 18).sort((a, b) => distance(a) - distance(b))[0];
   }
 
   #press({ offsetX, offsetY, shiftKey, pointerId }) {
     const [at, isLasso] = [[offsetX, offsetY], shiftKey || this.#canvas.classList.contains("selecting")];
-    this.#drag = { from: at, to: at, isLasso };
+    this.#pointers.set(pointerId, at);
+    this.#drag = this.#pointers.size === 1 ? { from: at, to: at, isLasso } : null;
     this.#canvas.setPointerCapture(pointerId);
   }
 
-  #move({ offsetX: x, offsetY: y }) {
-    const [drag, tip] = [this.#drag, byId("tip")];
-    const node = !drag && this.#nearest(x, y);
-    tip.hidden = !node;
-    if (node) {
-      const heard = node.heardS == null ? "never heard" : `heard ${ago(node.heardS)}`;
-      tip.textContent = `${node.role ?? "node"} ${node.id}\n${heard}`;
-      tip.style.left = `${Math.min(x + 14, this.#canvas.clientWidth - tip.offsetWidth)}px`;
-      tip.style.top = `${Math.max(0, y - 46)}px`;
-    }
-    if (!drag) return;
+  #move({ offsetX: x, offsetY: y, pointerId }) {
+    const drag = this.#drag;
+    this.#showTip(!this.#pointers.size && this.#nearest(x, y), x, y);
+    if (this.#pointers.size === 2) return this.#pinch(pointerId, [x, y]);
+    // A finger never stays quite still, and a tap must not stop the map from fitting the fleet.
+    if (!drag || !(drag.hasMoved ||= Math.hypot(x - drag.from[0], y - drag.from[1]) > 6)) return;
     if (!drag.isLasso) {
       this.#view.east -= (x - drag.to[0]) / this.#view.scale;
       this.#view.north += (y - drag.to[1]) / this.#view.scale;
       this.#isMoved = true;
     }
-    drag.to = [x, y];
+    this.#pointers.set(pointerId, (drag.to = [x, y]));
     this.#draw();
   }
 
-  #release({ offsetX: x, offsetY: y }) {
-    if (!this.#drag) return;
-    const { from, isLasso } = this.#drag;
+  #pinch(pointerId, at) {
+    const [before, [, other]] = [this.#pointers.get(pointerId), [...this.#pointers].find(([id]) => id !== pointerId)];
+    const spread = ([x, y]) => Math.max(1, Math.hypot(x - other[0], y - other[1]));
+    if (!before) return;
+    this.#pointers.set(pointerId, at);
+    this.#zoom(spread(at) / spread(before), ...other);
+  }
+
+  #showTip(mark, x, y) {
+    const tip = byId("tip");
+    tip.hidden = !mark;
+    if (!mark) return;
+    const heard = "acknowledged" in mark ? "raised an alert here" : mark.heardS == null ? "never heard" : `heard ${ago(mark.heardS)}`;
+    tip.textContent = `${who(mark)}\n${heard}`;
+    tip.style.left = `${Math.min(x + 14, this.#width - tip.offsetWidth)}px`;
+    tip.style.top = `${Math.max(0, y - 46)}px`;
+  }
+
+  #release({ offsetX: x, offsetY: y, pointerId, type }) {
+    const drag = this.#drag;
+    this.#pointers.delete(pointerId);
     this.#drag = null;
-    if (Math.hypot(x - from[0], y - from[1]) < 4) {
-      this.#onSelect([this.#nearest(x, y)?.id].filter(Boolean));
-    } else if (isLasso) {
-      const isInside = (node) => (node.x - x) * (node.x - from[0]) <= 0 && (node.y - y) * (node.y - from[1]) <= 0;
-      this.#onSelect(this.#visible.filter((node) => node.role !== "post" && isInside(node)).map((node) => node.id));
+    if (!drag || type === "pointercancel") return;
+    if (!drag.hasMoved) {
+      this.#onSelect([this.#nearest(x, y)?.node].filter(Boolean), false);
+    } else if (drag.isLasso) {
+      const isInside = (node) => (node.x - x) * (node.x - drag.from[0]) <= 0 && (node.y - y) * (node.y - drag.from[1]) <= 0;
+      this.#onSelect(this.#visible.filter((node) => node.role !== "post" && isInside(node)).map((node) => node.node), true);
       this.#setLasso(false);
     }
   }
@@ -205,35 +241,14 @@ export class FleetMap {
 
 /** Nodes with no position go in rows beneath the map, and get all of it if there is nothing else to draw. */
 function layOutTray(nodes, width, height, hasMap) {
-  const [across, most] = [Math.max(50, width - TRAY_LABEL - 14), hasMap ? MOST_TRAY_HEIGHT : height - 70];
+  const [across, most] = [Math.max(50, width - TRAY_LABEL - 14), hasMap ? MOST_TRAY_HEIGHT : height - 34];
   const step = Math.min(hasMap ? TRAY_STEP : 2 * TRAY_STEP, 0.95 * Math.sqrt((across * most) / nodes.length));
   const columns = Math.floor(across / step);
   const top = hasMap ? height - (nodes.length && Math.ceil(nodes.length / columns) * step + 12) : 0;
-  const firstY = (hasMap ? top + 6 : 52) + step / 2;
+  const firstY = (hasMap ? top + 6 : 16) + step / 2;
   nodes.forEach((node, index) => {
     node.x = TRAY_LABEL + ((index % columns) + 0.5) * step;
     node.y = firstY + Math.floor(index / columns) * step;
   });
   return { top, step, labelY: Math.max(firstY + 4, top + 16) };
-}
-
-function drawGrid(pen, { east, north, scale }, width, height) {
-  const metres = roundUp(60 / scale);
-  const step = metres * scale;
-  pen.fillStyle = "#ffffff0a";
-  for (let x = (width / 2 - east * scale) % step; x < width; x += step) pen.fillRect(Math.round(x), 0, 1, height);
-  for (let y = (height / 2 + north * scale) % step; y < height; y += step) pen.fillRect(0, Math.round(y), width, 1);
-  pen.fillStyle = colour("quiet");
-  pen.fillRect(14, height - 12, step, 2);
-  pen.fillText(metres < 1000 ? `${metres} m` : `${metres / 1000} km`, 14, height - 17);
-}
-
-function circle(path, { x, y }, radius) {
-  path.moveTo(x + radius, y);
-  path.arc(x, y, radius, 0, 2 * Math.PI);
-}
-
-function polygon(path, { x, y }, outline, size) {
-  outline.forEach(([dx, dy], index) => path[index ? "lineTo" : "moveTo"](x + dx * size, y + dy * size));
-  path.closePath();
 }

@@ -1,11 +1,11 @@
 // The figures, warnings and lists around the map.
 
-import { BANDS, bandOf } from "./map.js";
-import { ago, button, byId, duration, element, excerpt, fill, note, number } from "./text.js";
+import { BANDS, bandOf } from "./paint.js";
+import { ago, button, byId, duration, element, excerpt, fill, note, number, who } from "./text.js";
 
 const RECENT_S = 600;
 
-export function showSummary({ status, troubles, nodes, alerts }, taskCounts) {
+export function showSummary({ status, troubles, missed, nodes }, taskCounts) {
   const owed = status.owed.reduce((sum, backlog) => sum + backlog.messages, 0);
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
   const tasks = (...states) => number(states.reduce((sum, state) => sum + (taskCounts[state] ?? 0), 0));
@@ -19,20 +19,19 @@ export function showSummary({ status, troubles, nodes, alerts }, taskCounts) {
   ];
   const headline = ([value, label]) =>
     element("div", { className: "card" }, element("dt", {}, label), element("dd", {}, value));
-  document.title = byId("name").textContent = `${status.role} ${status.node}`;
   fill(byId("headlines"), headlines.map(headline));
-  fill(byId("warnings"), warnings(status, troubles).map((text) => element("li", {}, text)));
+  fill(byId("warnings"), warnings(status, troubles, missed).map((text) => element("li", {}, text)));
   fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
-  fill(byId("alerts"), alerts.length ? alerts.map(alertEntry) : [element("li", {}, note("None has come."))]);
 }
 
-function warnings(status, troubles) {
+function warnings(status, troubles, missed) {
   const suspects = status.neighbours.filter((neighbour) => neighbour.suspect).map((neighbour) => neighbour.node);
   const failing = ({ part, cause, for_s }) => `For ${duration(for_s)}, ${part} has been failing: ${cause}`;
   return [
     ...[...status.faults, ...troubles].map(failing),
     status.inbox_unread > 0 && status.counters.delivered === 0 && status.uptime_s > 10 &&
-      "No application is taking messages from the inbox. Nodes show as heard only once one does.",
+      "No application is taking messages from the inbox. They show here, but they fill the store and get no receipts.",
+    missed > 0 && `The store was short of room, so ${number(missed)} delivered messages or reports may not show here.`,
     status.over_capacity && "The links cannot carry this post's queue in time.",
     status.in_doubt > 0 && `${number(status.in_doubt)} messages are in doubt here. Settle them with: embermesh doubt`,
     status.damaged_records > 0 && `${number(status.damaged_records)} records were damaged. The disk may be failing.`,
@@ -46,11 +45,6 @@ function legendEntry(label, band, nodes) {
   const entry = element("li", {}, `${label} `, element("b", {}, number(count)));
   entry.style.setProperty("--tone", `var(--heard-${band})`);
   return entry;
-}
-
-function alertEntry(alert) {
-  const source = button("link", "select", alert.node, `node ${alert.node}`);
-  return element("li", {}, element("div", { className: "row" }, source, note(ago(alert.s_ago))), excerpt(alert.body));
 }
 
 /** `feature` is the node's GeoJSON, or null to show none. */
@@ -70,5 +64,6 @@ export function showNode(feature) {
     Reading: reading ?? ["none"],
   };
   const rows = Object.entries(facts).flatMap(([name, parts]) => [element("dt", {}, name), element("dd", {}, ...parts)]);
-  fill(byId("node"), [element("h2", {}, `${node.role ?? "node"} ${node.node}`), element("dl", {}, ...rows)]);
+  const heading = element("div", { className: "row" }, element("h2", {}, who(node)), button("control", "address", node.node, "Task this node"));
+  fill(byId("node"), [heading, element("dl", {}, ...rows)]);
 }

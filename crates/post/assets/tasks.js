@@ -1,6 +1,6 @@
 // The tables of tasks and orders.
 
-import { ago, body, button, byId, duration, element, excerpt, fill, note, number } from "./text.js";
+import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number } from "./text.js";
 
 export const TASKS_SHOWN = 50;
 
@@ -9,7 +9,7 @@ const MEANINGS = {
   handed_on: "Another node has confirmed that it took it on.",
   overdue: "It may have run. Wait for the outcome before sending it again.",
   in_doubt: "It may have run: the device lost its disk.",
-  unknown: "The node no longer holds it, and its report has not been read.",
+  unknown: "The node no longer holds it, and the post did not see its report.",
   delivered: "The device's application has it.",
   done: "The device reported success.",
   failed: "The device reported failure.",
@@ -62,20 +62,25 @@ export function showOrders({ orders }) {
   fill(byId("orders"), orders.map(orderRow));
 }
 
+function afterCancel({ overdue, delivered, done, failed }) {
+  if (delivered || done || failed) return "It came too late for those that have it.";
+  return overdue ? "Those that are overdue may have run it." : "";
+}
+
 function orderRow(order) {
   const counts = Object.entries(order.counts);
-  const share = ([state, count]) => {
+  const share = ([state, many]) => {
     const part = element("i", { className: state });
-    part.style.flexGrow = count;
+    part.style.flexGrow = many;
     return part;
   };
-  const legend = counts.map(([state, count]) => `${number(count)} ${words(state)}`).join(", ");
+  const legend = counts.map(([state, many]) => `${number(many)} ${words(state)}`).join(", ");
   return row(
     ago(order.sent_s_ago),
-    button("link", "order", order.key, order.group),
+    button("link", "order", order.key, order.group || count(counts.reduce((sum, [, many]) => sum + many, 0), "node")),
     excerpt(order.body),
-    pill(order.state),
-    element("div", {}, element("div", { className: "bar" }, ...counts.map(share)), note(legend)),
+    order.cancelled ? element("span", { className: "pill cancelled" }, "cancelled") : pill(order.state),
+    element("div", {}, element("div", { className: "bar" }, ...counts.map(share)), note(order.cancelled ? `${legend}. ${afterCancel(order.counts)}` : legend)),
     order.counts.accepted || order.counts.handed_on ? button("", "cancelOrder", order.key, "Cancel") : null,
   );
 }

@@ -28,6 +28,12 @@ export function button(className, action, subject, ...children) {
 
 export const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
 
+export const count = (many, noun) => `${number(many)} ${noun}${many === 1 ? "" : "s"}`;
+
+export const size = (bytes) => (bytes < 1e3 ? `${bytes} bytes` : bytes < 1e6 ? `${number(bytes / 1e3)} kB` : `${number(bytes / 1e6)} MB`);
+
+export const who = ({ node, name, role }) => (name ? `${name} (${node})` : `${role ?? "node"} ${node}`);
+
 export function duration(seconds) {
   if (seconds < 90) return `${Math.floor(seconds)} s`;
   if (seconds < 5400) return `${Math.round(seconds / 60)} min`;
@@ -39,6 +45,11 @@ export const ago = (seconds) => `${duration(seconds)} ago`;
 export const body = (text) => element("span", { className: "body" }, text);
 
 export const note = (text) => element("span", { className: "note" }, text);
+
+export function repeatMark({ possible_repeat }) {
+  const title = "This post lost a disk, and cannot tell whether it had this before.";
+  return possible_repeat ? element("span", { className: "pill in_doubt", title }, "possible repeat") : null;
+}
 
 export function excerpt({ bytes, text }) {
   if (text == null) return note(`${number(bytes)} bytes, not text`);

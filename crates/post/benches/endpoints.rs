@@ -1,6 +1,6 @@
 //! Times each of a post's calls, on a small fleet and on the whole one: `cargo bench -p embermesh-post`.
 //!
-//! The node, its store and its socket are real. The readings are made up, and shown to the post as an inbox page.
+//! The node, its store and its socket are real. The readings are made up, and shown to a picture directly.
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use embermesh_bundle::{NodeId, Role};
 use embermesh_client::Client;
+use embermesh_daemon::Daemon;
 use embermesh_daemon::fleet::{Fleet, Member, Position};
 use embermesh_daemon::settings::SettingsFile;
-use embermesh_daemon::{Daemon, Observer};
-use embermesh_node::api::{Delivery, Entry, Page, Reply, RequestId};
-use embermesh_post::{Post, Settings, Watcher};
+use embermesh_node::api::Delivery;
+use embermesh_post::clock::Moment;
+use embermesh_post::picture::Picture;
+use embermesh_post::{Post, Settings};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
@@ -37,28 +39,24 @@ async fn measure(nodes: u32) -> Result<()> {
     let settings = Settings::take_from(&mut file)?.expect("it was just written");
     let mut daemon = Daemon::open(file.settings()?)?;
     let client = Client::unix(&daemon.settings().api.socket);
-    let watcher = Watcher::new(Post::attach(&settings, &mut daemon)?);
+    Post::attach(&settings, &mut daemon)?;
     println!("\n{nodes} nodes{:>48}{:>10}", "median", "worst");
-    time_watching(watcher, nodes)?;
+    time_watching(nodes)?;
     tokio::select! { ended = daemon.run() => ended, timed = time_calls(&client, nodes) => timed }
 }
 
-fn time_watching(mut watcher: Watcher, nodes: u32) -> Result<()> {
-    let (next, mut times) = ("00c0ffee1234.0.0".parse()?, Vec::new());
+fn time_watching(nodes: u32) -> Result<()> {
+    let (mut picture, mut times) = (Picture::load(std::iter::empty(), &[], &[])?, Vec::new());
     let body = format!(r#"{{"note": "{:260}", "lat": 38.51234, "lon": -122.71}}"#, "");
     for seq in 0..REPEATS {
         let entry = |node| {
             let (id, age) =
                 (format!("{node}-1-reading-00c0ffee1234-{seq}").parse()?, Duration::from_secs((REPEATS - seq) as u64));
-            anyhow::Ok((Entry::Message(Delivery { id, len: 300, body: Some(body.clone().into()), hops: 3, age }), next))
+            anyhow::Ok(Delivery { id, len: 300, body: Some(body.clone().into()), hops: 3, age })
         };
-        let page = Reply::Inbox(Page {
-            items: (2..=nodes).map(entry).collect::<Result<_>>()?,
-            next,
-            continuity: Default::default(),
-        });
+        let page: Vec<_> = (2..=nodes).map(entry).collect::<Result<_>>()?;
         let started = Instant::now();
-        watcher.reply(RequestId(0), &page);
+        page.iter().for_each(|reading| picture.hear(reading, false, Moment(1 << 40)));
         times.push(started.elapsed() / (nodes - 1));
     }
     print("watching one reading with a position", times);

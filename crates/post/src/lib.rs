@@ -1,11 +1,13 @@
 //! What a command post adds to a node. A node with no `[post]` table in its settings runs none of it.
 //!
-//! The post keeps a picture of the fleet by watching what passes between the node and its application, so it never
-//! reads the inbox or the reports itself. The console, GeoJSON and Cursor-on-Target are views of that picture. The
-//! MQTT bridge is different: it is an application, and takes that place.
+//! The post keeps a picture of the fleet by watching the node's inbox and reports, and acknowledges neither. The
+//! console, GeoJSON and Cursor-on-Target are views of that picture. The MQTT bridge is different: it is an application,
+//! and takes that place.
 
 pub mod clock;
 mod cot;
+mod cupboard;
+mod follow;
 pub mod http;
 mod mqtt;
 pub mod orders;
@@ -21,6 +23,6 @@ pub use settings::Settings;
 pub use watch::{Calls, Watcher, trace};
 
 /// Windows editors begin a UTF-8 file with one, and JSON has no place for it.
-fn without_byte_order_mark(json: &[u8]) -> &[u8] {
+pub fn without_byte_order_mark(json: &[u8]) -> &[u8] {
     json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json)
 }

@@ -25,12 +25,20 @@ const MAX_NAME_CHARACTERS: usize = 64;
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewOrder {
-    pub group: String,
+    /// Give either this or `members`.
+    pub group: Option<String>,
+    #[schema(value_type = Option<Vec<u32>>)]
+    pub members: Option<BTreeSet<NodeId>>,
     /// Names the order. Repeating the call sends only the tasks that were not accepted before.
     pub key: String,
     pub lifetime_s: Seconds,
     pub text: Option<String>,
     pub base64: Option<Base64>,
+}
+
+pub enum Recipients {
+    Group(String),
+    Nodes(BTreeSet<NodeId>),
 }
 
 /// All that sending and cancelling need of a post, so that the fault search can run them in virtual time.
@@ -61,22 +69,30 @@ impl Post {
         groups.keys().try_for_each(|name| check_name(name))?;
         self.with(|picture, _| {
             for (name, members) in &groups {
-                let cause = if name.trim().bytes().all(|byte| byte.is_ascii_digit()) {
-                    "its name would be mistaken for a node".into()
-                } else if !(1..=MOST_MEMBERS).contains(&members.len()) {
-                    format!("a group must have from 1 to {MOST_MEMBERS} members")
-                } else if members.contains(&self.me) {
-                    format!("node {} is this node, which cannot task itself", self.me)
-                } else if let Some(stranger) = members.iter().find(|&&node| picture.nodes.get(node).is_none()) {
-                    format!("node {stranger} is not in this post's list of members, and has never been heard")
+                let is_number = name.trim().bytes().all(|byte| byte.is_ascii_digit());
+                let checked = if is_number {
+                    Err("its name would be mistaken for a node".into())
                 } else {
-                    continue;
+                    self.check_members(picture, members)
                 };
-                return Err(Failure::bad_request(format!("group {name:?}: {cause}; nothing was changed")));
+                checked
+                    .map_err(|cause| Failure::bad_request(format!("group {name:?}: {cause}; nothing was changed")))?;
             }
             picture.groups.set(groups).map_err(|cause| Failure::bad_request(format!("{cause}; nothing was changed")))
         })?;
         self.save().await
+    }
+
+    fn check_members(&self, picture: &Picture, members: &BTreeSet<NodeId>) -> Result<(), String> {
+        if !(1..=MOST_MEMBERS).contains(&members.len()) {
+            Err(format!("there must be from 1 to {MOST_MEMBERS} members"))
+        } else if members.contains(&self.me) {
+            Err(format!("node {} is this node, which cannot task itself", self.me))
+        } else if let Some(stranger) = members.iter().find(|&&node| picture.nodes.get(node).is_none()) {
+            Err(format!("node {stranger} is not in this post's list of members, and has never been heard"))
+        } else {
+            Ok(())
+        }
     }
 
     /// It goes on even if the caller leaves, so that a dropped connection does not task half a group.
@@ -86,8 +102,19 @@ impl Post {
         sent.unwrap_or(Err(Unavailable.into()))
     }
 
-    async fn send_in_turn(&self, NewOrder { group, key, lifetime_s, text, base64 }: NewOrder) -> Result<(), Failure> {
+    async fn send_in_turn(
+        &self,
+        NewOrder { group, members, key, lifetime_s, text, base64 }: NewOrder,
+    ) -> Result<(), Failure> {
         check_name(&key)?;
+        let to = match (group, members) {
+            (Some(group), None) => Recipients::Group(group),
+            (None, Some(members)) => {
+                self.with(|picture, _| self.check_members(picture, &members)).map_err(Failure::bad_request)?;
+                Recipients::Nodes(members)
+            }
+            _ => return Err(Failure::bad_request("an order needs either `group` or `members`")),
+        };
         let message = Message {
             to: self.me,
             class: Class::Task,
@@ -101,7 +128,7 @@ impl Post {
         };
         let pattern = Submission::try_from(message).map_err(Failure::bad_request)?;
         let _turn = self.sending.lock().await;
-        send(self, key, group, pattern).await
+        send(self, key, to, pattern).await
     }
 
     pub(crate) async fn cancel_order(&self, key: &String) -> Result<(), Failure> {
@@ -111,8 +138,8 @@ impl Post {
 }
 
 /// Sends `pattern` to each member of the group that has not been sent it under this key. One call runs at a time.
-pub async fn send(desk: &impl Desk, key: String, group: String, pattern: Submission) -> Result<(), Failure> {
-    let (is_new, unsent) = desk.with(|picture, now| begin(picture, now, &key, group, &pattern))?;
+pub async fn send(desk: &impl Desk, key: String, to: Recipients, pattern: Submission) -> Result<(), Failure> {
+    let (is_new, unsent) = desk.with(|picture, now| begin(picture, now, &key, to, &pattern))?;
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
     // The node may remember a key for longer than the post remembers its order.
@@ -172,20 +199,31 @@ fn begin(
     picture: &mut Picture,
     now: Moment,
     key: &String,
-    group: String,
+    to: Recipients,
     pattern: &Submission,
 ) -> Result<(bool, Vec<NodeId>), Failure> {
-    let (digest, group) = (digest(pattern), picture.groups.spelling_of(group));
+    let (group, listed) = match to {
+        Recipients::Group(group) => (picture.groups.spelling_of(group), None),
+        Recipients::Nodes(nodes) => (String::new(), Some(nodes)),
+    };
+    let digest = digest(pattern);
     if let Some(order) = picture.groups.orders.get(key) {
-        if (&order.group, &order.digest) != (&group, &digest) {
+        if (&order.group, &order.digest) != (&group, &digest)
+            || listed.is_some_and(|nodes| !nodes.iter().eq(order.members.keys()))
+        {
             let advice = format!("the key {key:?} already names a different order; choose another");
             return Err(Failure::new(StatusCode::CONFLICT, "key_in_use", advice));
         }
         let unsent = order.members.iter().filter(|(_, answer)| !order.cancelled && !matches!(answer, Some(Ok(_))));
         return Ok((false, unsent.map(|(&node, _)| node).collect()));
     }
-    let nodes: Vec<_> =
-        picture.groups.members.get(&group).ok_or_else(|| unknown("group", &group))?.iter().copied().collect();
+    let nodes: Vec<_> = listed
+        .as_ref()
+        .or(picture.groups.members.get(&group))
+        .ok_or_else(|| unknown("group", &group))?
+        .iter()
+        .copied()
+        .collect();
     let (body, members) = (Excerpt::of(&pattern.body), nodes.iter().map(|&node| (node, None)).collect());
     picture
         .groups
@@ -206,12 +244,10 @@ pub fn unknown(what: &str, name: &str) -> Failure {
 }
 
 /// Names appear in paths, where clients rewrite `.` and `..`.
-fn check_name(name: &str) -> Result<(), Failure> {
+pub fn check_name(name: &str) -> Result<(), Failure> {
     let fits = (1..=MAX_NAME_CHARACTERS).contains(&name.chars().count());
     if fits && !name.contains(char::is_control) && !matches!(name, "." | "..") {
         return Ok(());
     }
-    Err(Failure::bad_request(format!(
-        "a group's name or an order's key is one line of 1 to {MAX_NAME_CHARACTERS} characters"
-    )))
+    Err(Failure::bad_request(format!("a name or a key is one line of 1 to {MAX_NAME_CHARACTERS} characters")))
 }

@@ -15,14 +15,15 @@ use tokio::time::timeout;
 use tracing::{error, info};
 
 use crate::clock::{Clock, Moment};
+use crate::cupboard::Cupboard;
+use crate::follow::follow;
 use crate::picture::{Log, Picture};
 use crate::shelf::{Row, Shelf, Which};
 use crate::troubles::{Part, Troubles};
 use crate::{Settings, Watcher, cot, http, mqtt, settings, watch};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-/// Every reading changes a node's row, and a row that is a little old does no harm.
-const SAVE_NODES_EVERY: Duration = Duration::from_secs(60);
+const DEFAULT_PICTURE_BYTES: u64 = 256 << 20;
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 
 /// What the post's services share. It is cheap to clone.
@@ -34,6 +35,9 @@ pub struct Post {
     /// Held while an order is sent, so that all devices get two orders in the same sequence.
     pub(crate) sending: Arc<tokio::sync::Mutex<()>>,
     pub(crate) troubles: Troubles,
+    pub(crate) pictures: Cupboard,
+    pub(crate) picture_bytes: u64,
+    pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
     clock: Clock,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -51,28 +55,29 @@ impl Post {
         };
         let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         let (save_requests, requests) = mpsc::unbounded_channel();
-        let (picture, sending) = (Arc::new(Mutex::new(picture)), Arc::default());
-        let (node, hide_controls) = (daemon.handle(), settings.hide_controls);
         let post = Self {
             me,
-            node,
-            hide_controls,
-            sending,
+            node: daemon.handle(),
+            hide_controls: settings.hide_controls,
+            sending: Arc::default(),
             troubles: Troubles::default(),
+            pictures: Cupboard::new(folder.join("pictures")),
+            picture_bytes: settings.picture_bytes.unwrap_or(DEFAULT_PICTURE_BYTES),
+            layers: Arc::new(Cupboard::new(folder.join("layers")).into()),
             clock: Clock::start(),
-            picture,
+            picture: Arc::new(Mutex::new(picture)),
             save_requests,
         };
 
         daemon.observe(Box::new(Watcher::new(post.clone())));
         daemon.spawn(Keeper { post: post.clone(), folder, shelf: Some(shelf) }.run(requests));
         daemon.spawn(watch::poll_node(post.clone()));
+        Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));
         daemon.mount(http::routes(post.clone()));
         daemon.mount_without_token(http::console());
         match &settings.mqtt {
             Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt, daemon.credentials())?.run()),
-            // Another application reads now. Presented much later, an old position would pass for a lost disk.
-            None => post.with(|picture, _| Log::ALL.iter().for_each(|log| _ = picture.bookmarks.remove(log))),
+            None => daemon.spawn(mqtt::resign(post.clone())),
         }
         if let Some(cot) = &settings.cot {
             daemon.spawn(cot::feed(post.clone(), cot.clone()));
@@ -91,6 +96,10 @@ impl Post {
     pub(crate) fn with<T>(&self, work: impl FnOnce(&mut Picture, Moment) -> T) -> T {
         // The node's own loop comes through here, and must outlive a panic in a view.
         work(&mut self.picture.lock().unwrap_or_else(PoisonError::into_inner), self.clock.now())
+    }
+
+    pub(crate) fn save_soon(&self) {
+        let _ = self.save_requests.send(oneshot::channel().0);
     }
 
     /// Returns once every change so far is synced.
@@ -112,7 +121,7 @@ struct Keeper {
 
 impl Keeper {
     async fn run(mut self, mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>) -> Result<()> {
-        let (mut nodes_due, mut retry_at) = (Instant::now() + SAVE_NODES_EVERY, Instant::now());
+        let mut retry_at = Instant::now();
         loop {
             let mut waiting = Vec::new();
             let _ = timeout(SAVE_EVERY, requests.recv_many(&mut waiting, usize::MAX)).await;
@@ -120,11 +129,7 @@ impl Keeper {
             if now < retry_at {
                 continue;
             }
-            let with_nodes = now >= nodes_due;
-            if with_nodes {
-                nodes_due = now + SAVE_NODES_EVERY;
-            }
-            match self.write(with_nodes).await {
+            match self.write().await {
                 Ok(()) => {
                     self.post.troubles.end(Part::Folder);
                     waiting.into_iter().for_each(|done| _ = done.send(()));
@@ -138,8 +143,8 @@ impl Keeper {
         }
     }
 
-    async fn write(&mut self, with_nodes: bool) -> Result<()> {
-        let rows = self.rows(with_nodes);
+    async fn write(&mut self) -> Result<()> {
+        let rows = self.rows();
         if rows.is_empty() && self.shelf.is_some() {
             return Ok(());
         }
@@ -153,16 +158,16 @@ impl Keeper {
         Ok(())
     }
 
-    fn rows(&self, with_nodes: bool) -> Vec<Row> {
+    fn rows(&self) -> Vec<Row> {
         let which = if self.shelf.is_some() { Which::Changed } else { Which::All };
-        self.post.with(|picture, _| picture.take_rows(which, with_nodes || which == Which::All))
+        self.post.with(|picture, _| picture.take_rows(which))
     }
 }
 
 /// A daemon stops its services by dropping them.
 impl Drop for Keeper {
     fn drop(&mut self) {
-        let rows = self.rows(true);
+        let rows = self.rows();
         if let Some(Err(failure)) = self.shelf.take().map(|shelf| shelf.write(rows)) {
             error!("cannot save to {}: {failure:#}", self.folder.display());
         }

@@ -3,17 +3,15 @@
 use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use embermesh_client::tls::{self, Authorities, Identity};
 use embermesh_daemon::fleet::{Member, read_members};
 use embermesh_daemon::settings::{Settings as NodeSettings, SettingsError, SettingsFile};
 use rumqttc::v5::mqttbytes::v5::Login;
 use serde::{Deserialize, Deserializer, de};
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+use tokio_rustls::rustls::pki_types::ServerName;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +21,8 @@ pub struct Settings {
     /// Leaves the forms and the Cancel buttons out of the console. The token still opens every call.
     #[serde(default)]
     pub(crate) hide_controls: bool,
+    /// How much of the disk the copies of pictures may take.
+    pub(crate) picture_bytes: Option<u64>,
     pub(crate) mqtt: Option<Mqtt>,
     pub(crate) cot: Option<Cot>,
 }
@@ -49,7 +49,8 @@ pub struct Mqtt {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Tls {
-    authorities: PathBuf,
+    /// By default, the system's.
+    authorities: Option<PathBuf>,
     certificate: Option<PathBuf>,
     key: Option<PathBuf>,
 }
@@ -104,45 +105,24 @@ impl Settings {
 
 impl Mqtt {
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let tls = self
-            .tls
-            .iter_mut()
-            .flat_map(|tls| [Some(&mut tls.authorities), tls.certificate.as_mut(), tls.key.as_mut()]);
+        let tls =
+            self.tls.iter_mut().flat_map(|tls| [tls.authorities.as_mut(), tls.certificate.as_mut(), tls.key.as_mut()]);
         tls.flatten().chain(&mut self.password_file)
     }
 
     /// With the name that the broker's certificate must bear.
     pub fn tls(&self) -> Result<Option<(TlsConnector, ServerName<'static>)>> {
         let Some(Tls { authorities, certificate, key }) = &self.tls else { return Ok(None) };
-        let certificates = |path: &Path| {
-            let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            let all = all.with_context(|| path.display().to_string())?;
-            ensure!(!all.is_empty(), "{} holds no certificate in PEM form", path.display());
-            Ok(all)
-        };
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(certificates(authorities)?);
-        #[allow(
-            deprecated,
-            reason = "the links already use ring; a second provider would only add post-quantum exchange"
-        )]
-        let client = ClientConfig::builder_with_provider(Arc::new(crypto::ring::default_provider()));
-        let client = client.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-        let client = match (certificate, key) {
-            (None, None) => client.with_no_client_auth(),
-            (Some(certificate), Some(key)) => {
-                let secret = PrivateKeyDer::from_pem_slice(embermesh_trust::read_secret(key)?.as_bytes());
-                let unsuited = || format!("{} is not the unencrypted key of {}", key.display(), certificate.display());
-                client
-                    .with_client_auth_cert(certificates(certificate)?, secret.with_context(unsuited)?)
-                    .with_context(unsuited)?
-            }
+        let authorities = authorities.as_deref().map_or_else(|| Ok(Authorities::of_system()), Authorities::load)?;
+        let identity = match (certificate, key) {
+            (None, None) => None,
+            (Some(certificate), Some(key)) => Some(Identity::load(certificate, key)?),
             _ => bail!("`post.mqtt.tls` needs both `certificate` and `key`, or neither"),
         };
         let host = self.broker.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
         let name =
             ServerName::try_from(host.to_owned()).with_context(|| format!("no certificate can name {host:?}"))?;
-        Ok(Some((Arc::new(client).into(), name)))
+        Ok(Some((tls::connector(authorities, identity), name)))
     }
 
     pub fn login(&self) -> Result<Option<Login>> {

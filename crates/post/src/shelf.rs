@@ -56,6 +56,11 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned, V: Serialize + DeserializeOw
         self.rows.get_mut(key).inspect(|_| _ = self.changed.insert(key.clone()))
     }
 
+    /// The change is saved only with a later one.
+    pub fn edit_unsaved(&mut self, key: &K) -> Option<&mut V> {
+        self.rows.get_mut(key)
+    }
+
     pub fn edit_or_default(&mut self, key: K) -> &mut V
     where
         V: Default,

@@ -14,7 +14,9 @@ use crate::picture::Log;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
     Folder,
+    Pictures,
     Broker,
+    Reading(Log),
     Publishing(Log),
     Unheard(Class),
     Sending,
@@ -26,7 +28,10 @@ impl Display for Part {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
             Self::Folder => "the post's folder",
+            Self::Pictures => "keeping pictures",
             Self::Broker => "the MQTT broker",
+            Self::Reading(Log::Inbox) => "reading the inbox for MQTT",
+            Self::Reading(Log::Reports) => "reading the reports for MQTT",
             Self::Publishing(Log::Inbox) => "publishing messages to MQTT",
             Self::Publishing(Log::Reports) => "publishing reports to MQTT",
             Self::Unheard(class) => return write!(f, "the MQTT topic for {}", class.name()),

@@ -1,4 +1,4 @@
-//! How the picture learns: from the requests and replies that pass by, and from questions that change nothing.
+//! How the picture learns of tasks: from the requests and replies that pass by, and from questions that change nothing.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId};
 use embermesh_daemon::{Observer, Unavailable};
-use embermesh_node::api::{Entry, Envelope, Outcome, Reply, Request, RequestId};
+use embermesh_node::api::{Entry, Envelope, Reply, Request, RequestId};
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
@@ -50,6 +50,10 @@ impl Observer for Watcher {
 
     fn reply(&mut self, id: RequestId, reply: &Reply) {
         self.post.with(|picture, now| self.calls.end(id, reply, picture, now));
+        if matches!(reply, Reply::Submitted(_)) {
+            // Nothing in the node's logs would bring back a task's words after a crash.
+            self.post.save_soon();
+        }
     }
 }
 
@@ -85,24 +89,16 @@ fn learn(picture: &mut Picture, now: Moment, mut awaited: Option<Awaited>, reply
                 }
             }
         }
+        // A node that is short of room keeps nothing for watchers, and these two must not be missed even then.
         Reply::Inbox(page) => {
-            // Newest first, so that a backlog's older readings are passed over unread.
-            for (entry, _) in page.items.iter().rev() {
-                if let Entry::Message(message) = entry {
-                    picture.nodes.hear(message, now);
+            for (entry, _) in &page.items {
+                match entry {
+                    Entry::Message(alert) if alert.id.flow.class == Class::Alert => picture.hear(alert, false, now),
+                    _ => {}
                 }
             }
         }
-        Reply::Reports(page) => {
-            for (report, _) in page.items.iter().filter(|(report, _)| report.id.flow.class == Class::Task) {
-                picture.tasks.report(report);
-                let was_received = matches!(report.outcome, Outcome::Delivered | Outcome::Finished(_));
-                // A receipt carries no age. All that it proves is that the device was alive after the task was sent.
-                if let Some(sent) = picture.tasks.get(&report.id).and_then(|task| task.sent).filter(|_| was_received) {
-                    picture.nodes.note_alive(report.id.flow.destination, sent);
-                }
-            }
-        }
+        Reply::Reports(page) => page.items.iter().for_each(|(report, _)| picture.learn(report)),
         Reply::Trace(trace) => picture.tasks.trace(trace),
         Reply::Done => {
             if let Some(Awaited::Cancel(id)) = awaited {

@@ -48,7 +48,7 @@ fn text(entry: &Entry) -> &str {
 }
 
 #[tokio::test]
-async fn the_post_learns_from_its_applications_reads_and_takes_nothing_itself() {
+async fn the_post_learns_with_no_application_and_takes_nothing_itself() {
     let rig = Rig::new(&[Post, Sensor, Drone]);
     fs::write(rig.path(1, "members.csv"), "node,role,lat,lon\n2,sensor,38.5,-122.7\n3,drone,38,-122\n").unwrap();
     let (post, drone) = (start_post(&rig, "").await, start_device(&rig, 3).await);
@@ -59,9 +59,7 @@ async fn the_post_learns_from_its_applications_reads_and_takes_nothing_itself() 
     await_entries(&drone.client, 1).await;
     acknowledge(&drone.client).await;
     eventually(async || get(&post.client, "tasks").await["tasks"][0]["state"] == "delivered").await;
-    assert_eq!(get(&post.client, "nodes/3").await["properties"]["reading_text"], Value::Null);
-
-    assert_eq!(text(&await_entries(&post.client, 1).await[0]), body);
+    eventually(async || get(&post.client, "nodes/3").await["properties"]["reading_text"] == body).await;
     let map = get(&post.client, "nodes.geojson").await;
     let [me, unheard, heard] = [0, 1, 2].map(|index| &map["features"][index]);
     assert_eq!(
@@ -73,6 +71,7 @@ async fn the_post_learns_from_its_applications_reads_and_takes_nothing_itself() 
     assert_eq!(heard["geometry"]["coordinates"], json!([-122.5, 38.25]));
     assert_eq!(heard["properties"]["reading_text"], body);
 
+    assert_eq!(text(&await_entries(&post.client, 1).await[0]), body);
     eventually(async || post.client.reports(LOOK).await.unwrap().items.iter().any(|(report, _)| report.id == task))
         .await;
     let status = post.client.status().await.unwrap();
@@ -175,12 +174,12 @@ fn a_mistake_in_the_posts_settings_is_named() {
     }
 }
 
-/// A post that feeds `address`, and has read one alert from a drone.
+/// A post that feeds `address`, and has one alert from a drone.
 async fn alerted_post(rig: &Rig, address: SocketAddr, more: &str) -> Running {
     let post = start_post(rig, &format!("[post.cot]\naddress = '{address}'\n{more}")).await;
     let (drone, body) = (start_device(rig, 2).await, r#"{"lat": 38.25, "lon": -122.5, "saw": "<fire>"}"#.into());
     drone.client.submit(Submission { envelope: envelope(1, Class::Alert), body }).await.unwrap();
-    await_entries(&post.client, 1).await;
+    eventually(async || get(&post.client, "alerts").await["alerts"][0].is_object()).await;
     post
 }
 
@@ -276,4 +275,21 @@ fn the_interface_gives_geojson_its_own_media_type() {
         let content = document["paths"][path]["get"]["responses"]["200"]["content"].as_object().unwrap();
         assert_eq!(content.keys().collect::<Vec<_>>(), ["application/geo+json"]);
     }
+}
+
+#[tokio::test]
+async fn alerts_and_layers_are_at_the_command_line_too() {
+    let (rig, tak) = (Rig::new(&[Post, Drone]), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let (_post, here) = (alerted_post(&rig, tak.local_addr().unwrap(), "").await, rig.path(1, ""));
+    assert!(run(&here, "post alerts").contains("0  NEW   node 2"));
+    run(&here, "post acknowledge 0 --node 2");
+    assert_eq!(shell::json(&here, "post alerts")["acknowledged"], true);
+    assert_eq!(run(&here, "post alerts --node 1") + &run(&here, "post files"), "");
+
+    fs::write(here.join("camp.json"), "\u{feff}{\"type\": \"Point\", \"coordinates\": [-122.7, 38.5]}").unwrap();
+    run(&here, "post set-layer camp camp.json");
+    fails(&here, "post set-layer camp node.toml", "node.toml is not GeoJSON");
+    assert_eq!(run(&here, "post layers"), "camp");
+    run(&here, "post remove-layer camp");
+    fails(&here, "post remove-layer camp", "no layer");
 }

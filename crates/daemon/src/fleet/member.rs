@@ -7,7 +7,7 @@ use std::str::FromStr;
 use embermesh_bundle::{NodeId, Role};
 use embermesh_workload::{Error, Row, Table};
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Member {
     pub node: NodeId,
     pub role: Role,
@@ -16,12 +16,14 @@ pub struct Member {
     /// How many times its keys have been changed.
     pub generation: u16,
     pub position: Option<Position>,
+    /// What people call it.
+    pub name: Option<String>,
 }
 
 impl Member {
     /// Posts issue tasks, and other nodes do not, unless they are enrolled otherwise.
     pub fn new(node: NodeId, role: Role) -> Self {
-        Self { node, role, issuer: role == Role::Post, generation: 0, position: None }
+        Self { node, role, issuer: role == Role::Post, generation: 0, position: None, name: None }
     }
 }
 
@@ -70,6 +72,7 @@ fn read(path: &Path, generation: impl Fn(&Row) -> Result<u16, Error>) -> Result<
             return Err(row.error(format!("node {node} is listed twice")));
         }
         let mut member = Member { position: position(row)?, generation: generation(row)?, ..Member::new(node, role) };
+        member.name = row.optional("name").map(Into::into);
         if row.optional("issuer").is_some() {
             member.issuer = row.flag("issuer")?;
         }
@@ -90,8 +93,8 @@ fn position(row: &Row) -> Result<Option<Position>, Error> {
 
 pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::Result<Vec<u8>> {
     let mut table = csv::Writer::from_writer(Vec::new());
-    table.write_record(["node", "role", "issuer", "generation", "latitude", "longitude"])?;
-    for &Member { node, role, issuer, generation, position } in members {
+    table.write_record(["node", "role", "issuer", "generation", "latitude", "longitude", "name"])?;
+    for Member { node, role, issuer, generation, position, name } in members {
         table.serialize((
             node,
             role,
@@ -99,6 +102,7 @@ pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::R
             generation,
             position.map(|at| at.latitude),
             position.map(|at| at.longitude),
+            name,
         ))?;
     }
     Ok(table.into_inner()?)

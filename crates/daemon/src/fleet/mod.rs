@@ -75,7 +75,7 @@ impl Fleet {
     }
 
     pub fn member(&self, node: NodeId) -> Result<Member> {
-        self.members.get(&node).copied().with_context(|| format!("node {node} is not enrolled"))
+        self.members.get(&node).cloned().with_context(|| format!("node {node} is not enrolled"))
     }
 
     pub fn folder_of(&self, node: NodeId) -> PathBuf {
@@ -86,16 +86,17 @@ impl Fleet {
         self.settings_for_new_nodes = text;
     }
 
-    /// Enrols those that are new, and takes only a position from the rest. So a list can be run again as it grows.
+    /// Enrols those that are new, and takes only a position and a name from the rest. So a list can be run again as it grows.
     pub fn enrol(&mut self, wanted: &[Member]) -> Result<Changes> {
         let mut members = self.members.clone();
         for new in wanted {
-            let member = members.entry(new.node).or_insert(*new);
+            let member = members.entry(new.node).or_insert_with(|| new.clone());
             if (member.role, member.issuer) != (new.role, new.issuer) {
                 let tasks = if member.issuer { "issues tasks" } else { "issues no tasks" };
                 bail!("node {} is already enrolled as a {} that {tasks}; nothing was changed", new.node, member.role);
             }
             member.position = new.position.or(member.position);
+            member.name = new.name.clone().or(member.name.take());
         }
         self.save(members)
     }

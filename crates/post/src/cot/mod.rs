@@ -2,7 +2,8 @@
 
 mod udp;
 
-use std::collections::{HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout, timeout
 use self::udp::Outlet;
 use crate::Post;
 use crate::clock::{Moment, date, rfc3339};
-use crate::picture::Excerpt;
-use crate::picture::nodes::{Heard, Known, Nodes, Place};
+use crate::picture::nodes::{Heard, Known, Place};
+use crate::picture::{Excerpt, Picture};
 use crate::settings::{Cot, Transport};
 use crate::troubles::Part;
 
@@ -45,7 +46,7 @@ async fn connect_and_send(post: &Post, settings: &Cot) -> Result<Infallible> {
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut next_event = async || loop {
         pace.tick().await;
-        if let Some(event) = post.with(|picture, now| schedule.next(&picture.nodes, now)) {
+        if let Some(event) = post.with(|picture, now| schedule.next(picture, now)) {
             return event;
         }
     };
@@ -104,9 +105,9 @@ impl Schedule {
         Self { node_every, stale_after, sent, nodes_due, alerts_due, searched: Moment(0), last_was_alert }
     }
 
-    fn next(&mut self, nodes: &Nodes, now: Moment) -> Option<String> {
+    fn next(&mut self, picture: &Picture, now: Moment) -> Option<String> {
         if now.since(self.searched) >= SEARCH_EVERY {
-            self.search(nodes, now);
+            self.search(picture, now);
         }
         self.last_was_alert = !self.alerts_due.is_empty() && (!self.last_was_alert || self.nodes_due.is_empty());
         let subject = if self.last_was_alert {
@@ -115,16 +116,17 @@ impl Schedule {
             Subject::Node(self.nodes_due.pop_front()?)
         };
         // It may have gone stale while it waited for its turn.
-        let event = Event::about(subject, nodes).filter(|event| now.since(event.observed) < self.stale_after)?;
+        let event = Event::about(subject, picture).filter(|event| now.since(event.observed) < self.stale_after)?;
         self.sent.insert(subject, (now, event.observed));
         Some(event.to_xml(now, self.stale_after))
     }
 
-    fn search(&mut self, nodes: &Nodes, now: Moment) {
+    fn search(&mut self, picture: &Picture, now: Moment) {
         self.searched = now;
-        self.sent.retain(|subject, _| !matches!(subject, Subject::Alert(number) if !nodes.alerts.contains_key(number)));
+        self.sent
+            .retain(|subject, _| !matches!(subject, Subject::Alert(number) if picture.alerts.get(*number).is_none()));
         let is_due = |subject| {
-            Event::about(subject, nodes).is_some_and(|event| {
+            Event::about(subject, picture).is_some_and(|event| {
                 let is_wanted = self.sent.get(&subject).is_none_or(|&(at, observed)| {
                     now.since(at)
                         >= if event.observed > observed { self.node_every } else { REPEAT_EVERY.max(self.node_every) }
@@ -132,9 +134,16 @@ impl Schedule {
                 is_wanted && now.since(event.observed) < self.stale_after
             })
         };
-        self.alerts_due = nodes.alerts.keys().copied().filter(|&number| is_due(Subject::Alert(number))).collect();
+        // Every node's latest goes before any node's second latest, so a flood from one holds up no other fire.
+        let ranked = picture
+            .alerts
+            .by_node()
+            .flat_map(|alerts| alerts.enumerate().map(|(rank, (number, _))| (Reverse(rank), number)));
+        let due: BTreeSet<_> = ranked.filter(|&(_, number)| is_due(Subject::Alert(number))).collect();
+        self.alerts_due = due.into_iter().map(|(_, number)| number).collect();
         if self.nodes_due.is_empty() {
-            self.nodes_due = nodes.all().map(|known| known.node).filter(|&node| is_due(Subject::Node(node))).collect();
+            self.nodes_due =
+                picture.nodes.all().map(|known| known.node).filter(|&node| is_due(Subject::Node(node))).collect();
         }
     }
 }
@@ -148,23 +157,23 @@ struct Event<'a> {
 
 impl<'a> Event<'a> {
     /// Nothing is said of what has not been heard, or has no known place.
-    fn about(subject: Subject, nodes: &'a Nodes) -> Option<Self> {
+    fn about(subject: Subject, picture: &'a Picture) -> Option<Self> {
         let (node, alert) = match subject {
             Subject::Node(node) => (node, None),
-            Subject::Alert(number) => nodes.alerts.get(&number).map(|alert| (alert.id.flow.source, Some(alert)))?,
+            Subject::Alert(number) => {
+                picture.alerts.get(number).map(|it| (it.heard.id.flow.source, Some(&it.heard)))?
+            }
         };
-        let source = nodes.get(node)?;
-        let moves = source.role.is_some_and(Role::is_carrier);
-        // Where a carrier was enrolled says nothing of where it is, and its last fix is only as fresh as that fix.
-        let place =
-            alert.and_then(|alert| alert.place).or(source.place).filter(|at| !moves || at.reported.is_some())?;
-        let observed = alert.map(|alert| alert.at).or(if moves { place.reported } else { source.alive })?;
+        let source = picture.nodes.get(node)?;
+        let place = alert.map_or(source.sure_place(), |alert| alert.place)?;
+        // A carrier's event is only as fresh as its last fix.
+        let observed = alert.map(|alert| alert.at).or(if source.moves() { place.reported } else { source.alive })?;
         Some(Self { source, alert, place, observed })
     }
 
     fn to_xml(&self, now: Moment, stale_after: Duration) -> String {
-        let Known { node, role, reading, .. } = self.source;
-        let name = format!("{} {node}", role.map_or("node", Role::name));
+        let Known { node, name, role, reading, .. } = self.source;
+        let name = name.map_or_else(|| format!("{} {node}", role.map_or("node", Role::name)), xml_text);
         let (uid, callsign, kind) = match (self.alert, role) {
             (Some(alert), _) => (alert.id.to_string(), format!("ALERT {name}"), "b-m-p-s-m"),
             (None, Some(Role::Sensor) | None) => (node.to_string(), name, "a-f-G-E-S"),
@@ -187,12 +196,13 @@ impl<'a> Event<'a> {
 }
 
 fn remarks(body: &Excerpt) -> String {
+    body.text.as_deref().map_or_else(|| format!("{} bytes", body.bytes), xml_text)
+}
+
+fn xml_text(text: &str) -> String {
     // XML 1.0 cannot hold these at all, even escaped.
     let is_forbidden = |c: char| (c < ' ' && !matches!(c, '\t' | '\n' | '\r')) || matches!(c, '\u{fffe}' | '\u{ffff}');
-    match &body.text {
-        Some(text) => escape(text.replace(is_forbidden, "\u{fffd}")).into_owned(),
-        None => format!("{} bytes", body.bytes),
-    }
+    escape(text.replace(is_forbidden, "\u{fffd}")).into_owned()
 }
 
 #[cfg(test)]
@@ -203,33 +213,34 @@ mod tests {
     use super::*;
 
     /// Nodes 1 to 9 are sensors and node 10 is a drone. All were given a position at enrolment.
-    fn fleet() -> (Nodes, Schedule) {
+    fn fleet() -> (Picture, Schedule) {
         let member = |node| Member {
             position: Some(Position { latitude: 38.5, longitude: -122.7 }),
             ..Member::new(NodeId(node), if node == 10 { Role::Drone } else { Role::Sensor })
         };
-        let nodes = Nodes::load([].into_iter(), &(1..=10).map(member).collect::<Vec<_>>(), &[]).unwrap();
-        (nodes, Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap()))
+        let picture = Picture::load([].into_iter(), &(1..=10).map(member).collect::<Vec<_>>(), &[]).unwrap();
+        (picture, Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap()))
     }
 
     fn at(seconds: u64) -> Moment {
         Moment((100_000 + seconds) * 1000)
     }
 
-    fn hear(nodes: &mut Nodes, node: u32, class: &str, at_s: u64, age_s: u64, body: &str) {
+    fn hear(picture: &mut Picture, node: u32, class: &str, at_s: u64, age_s: u64, body: &str) {
         let id = format!("{node}-99-{class}-00c0ffee1234-{at_s}").parse().unwrap();
-        nodes.hear(
+        picture.hear(
             &Delivery { id, len: 0, body: Some(body.into()), hops: 1, age: Duration::from_secs(age_s) },
+            false,
             at(at_s),
         );
     }
 
     #[test]
     fn a_chatty_node_gets_one_event_a_period_with_its_latest_reading() {
-        let (mut nodes, mut schedule) = fleet();
+        let (mut picture, mut schedule) = fleet();
         let events = (0..61).filter_map(|t| {
-            hear(&mut nodes, 1, "reading", t, 0, &format!("n={t}"));
-            schedule.next(&nodes, at(t))
+            hear(&mut picture, 1, "reading", t, 0, &format!("n={t}"));
+            schedule.next(&picture, at(t))
         });
         let remarks: Vec<_> =
             events.map(|xml| xml.split(['<', '>']).find(|it| it.starts_with("n=")).unwrap().to_owned()).collect();
@@ -238,37 +249,37 @@ mod tests {
 
     #[test]
     fn an_alert_passes_the_nodes_that_wait() {
-        let (mut nodes, mut schedule) = fleet();
-        (1..=9).for_each(|node| hear(&mut nodes, node, "reading", 0, 0, ""));
-        schedule.next(&nodes, at(0)).unwrap();
-        hear(&mut nodes, 9, "alert", 1, 0, "fire");
-        assert!(schedule.next(&nodes, at(1)).unwrap().contains("ALERT sensor 9"));
-        assert_eq!((2..20).filter_map(|t| schedule.next(&nodes, at(t))).count(), 8);
+        let (mut picture, mut schedule) = fleet();
+        (1..=9).for_each(|node| hear(&mut picture, node, "reading", 0, 0, ""));
+        schedule.next(&picture, at(0)).unwrap();
+        hear(&mut picture, 9, "alert", 1, 0, "fire");
+        assert!(schedule.next(&picture, at(1)).unwrap().contains("ALERT sensor 9"));
+        assert_eq!((2..20).filter_map(|t| schedule.next(&picture, at(t))).count(), 8);
     }
 
     #[test]
     fn what_goes_stale_while_it_waits_for_its_turn_is_not_sent() {
-        let (mut nodes, mut schedule) = fleet();
-        (1..=9).for_each(|node| hear(&mut nodes, node, "reading", 0, 0, ""));
-        schedule.next(&nodes, at(0)).unwrap();
-        assert_eq!((4000..4020).filter_map(|t| schedule.next(&nodes, at(t))).count(), 0);
+        let (mut picture, mut schedule) = fleet();
+        (1..=9).for_each(|node| hear(&mut picture, node, "reading", 0, 0, ""));
+        schedule.next(&picture, at(0)).unwrap();
+        assert_eq!((4000..4020).filter_map(|t| schedule.next(&picture, at(t))).count(), 0);
     }
 
     #[test]
     fn nothing_is_said_of_the_unheard_the_stale_or_a_drone_that_has_not_said_where_it_is() {
-        let (mut nodes, mut schedule) = fleet();
-        hear(&mut nodes, 1, "reading", 0, 4000, "");
-        hear(&mut nodes, 10, "reading", 0, 0, "");
-        assert_eq!(schedule.next(&nodes, at(0)), None);
-        hear(&mut nodes, 10, "reading", 1, 0, r#"{"lat": 38.25, "lon": -122}"#);
-        assert!(schedule.next(&nodes, at(1)).unwrap().contains(r#"lat="38.25" lon="-122""#));
+        let (mut picture, mut schedule) = fleet();
+        hear(&mut picture, 1, "reading", 0, 4000, "");
+        hear(&mut picture, 10, "reading", 0, 0, "");
+        assert_eq!(schedule.next(&picture, at(0)), None);
+        hear(&mut picture, 10, "reading", 1, 0, r#"{"lat": 38.25, "lon": -122}"#);
+        assert!(schedule.next(&picture, at(1)).unwrap().contains(r#"lat="38.25" lon="-122""#));
     }
 
     #[test]
     fn an_event_is_dated_when_it_was_observed_and_its_text_stays_text() {
-        let (mut nodes, mut schedule) = fleet();
-        hear(&mut nodes, 1, "reading", 0, 600, "</remarks>&\0");
-        let xml = schedule.next(&nodes, at(0)).unwrap();
+        let (mut picture, mut schedule) = fleet();
+        hear(&mut picture, 1, "reading", 0, 600, "</remarks>&\0");
+        let xml = schedule.next(&picture, at(0)).unwrap();
         assert!(xml.contains("<remarks>&lt;/remarks&gt;&amp;\u{fffd}</remarks>"), "{xml}");
         let date = |name| humantime::parse_rfc3339(&xml.split(name).nth(1).unwrap()[2..26]).unwrap();
         assert!((600..660).contains(&date(" time").elapsed().unwrap().as_secs()));

@@ -49,6 +49,7 @@ pub struct OrderList {
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct OrderView {
     pub key: String,
+    /// Empty if it was sent to a list of members.
     pub group: String,
     pub state: OrderState,
     /// How many members' tasks are in each state.

@@ -1,20 +1,52 @@
 //! The post's part of the HTTP interface. The console is a client of it like any other.
 
+pub mod alerts;
+pub mod files;
 pub mod groups;
+pub mod layers;
 mod nodes;
+mod overview;
 mod page;
 pub(crate) mod tasks;
 
 use axum::Router;
 use axum::routing::{get, post};
+use embermesh_bundle::MessageId;
 use embermesh_daemon::http::Json;
 pub(crate) use page::console;
-use utoipa::OpenApi;
+use serde::Deserialize;
+use utoipa::{IntoParams, OpenApi};
 
 use crate::Post;
 
+const DEFAULT_PAGE: usize = 100;
+
+/// Narrows a list of messages.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Latest {
+    /// Only this node's.
+    node: Option<u32>,
+    /// At most this many: 100 by default.
+    max: Option<usize>,
+}
+
+impl Latest {
+    fn of<T>(&self, all: impl Iterator<Item = T>, id: fn(&T) -> MessageId) -> impl Iterator<Item = T> {
+        let wanted = all.filter(move |item| self.node.is_none_or(|node| node == id(item).flow.source.0));
+        wanted.take(self.max.unwrap_or(DEFAULT_PAGE))
+    }
+}
+
 pub(crate) fn routes(state: Post) -> Router {
     Router::new()
+        .route("/v1/post/alerts", get(alerts::list))
+        .route("/v1/post/alerts/acknowledge", post(alerts::acknowledge))
+        .route("/v1/post/files", get(files::list))
+        .route("/v1/post/files/{id}", get(files::picture))
+        .route("/v1/post/layers", get(layers::list))
+        .route("/v1/post/layers/{name}", get(layers::show).put(layers::set).delete(layers::remove))
         .route("/v1/post/groups", get(groups::list).post(groups::set_all))
         .route("/v1/post/groups/{name}", get(groups::show).put(groups::set).delete(groups::remove))
         .route("/v1/post/orders", get(groups::orders).post(groups::send))
@@ -24,12 +56,20 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/nodes.geojson", get(nodes::geojson))
         .route("/v1/post/nodes/{node}", get(nodes::show))
         .route("/v1/post/openapi.json", get(async || Json(openapi())))
-        .route("/console/overview", get(nodes::overview))
+        .route("/console/overview", get(overview::overview))
         .with_state(state)
 }
 
 #[derive(OpenApi)]
 #[openapi(paths(
+    alerts::list,
+    alerts::acknowledge,
+    files::list,
+    files::picture,
+    layers::list,
+    layers::show,
+    layers::set,
+    layers::remove,
     groups::list,
     groups::show,
     groups::set,

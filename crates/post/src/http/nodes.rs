@@ -1,24 +1,19 @@
-//! Views of the fleet: GeoJSON for other maps, and a compact overview for the console's own.
+//! The fleet as GeoJSON, for other maps.
 
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use embermesh_bundle::{MessageId, NodeId, Role};
-use embermesh_client::json::Seconds;
-use embermesh_daemon::http::{Failure, Json, Path, Query};
-use embermesh_node::status::{FaultStatus, Status};
-use serde::{Deserialize, Serialize};
+use embermesh_daemon::http::{Failure, Json, Path};
+use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::Post;
 use crate::clock::{Moment, date, rfc3339};
 use crate::orders::unknown;
-use crate::picture::Excerpt;
-use crate::picture::history::Sample;
 use crate::picture::nodes::Known;
 
 pub const GEOJSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/geo+json")];
-const ALERTS_SHOWN: usize = 50;
 
 #[derive(Serialize, ToSchema)]
 struct FeatureCollection<'a> {
@@ -46,6 +41,7 @@ struct Point {
 #[derive(Serialize, ToSchema)]
 struct Properties<'a> {
     node: u32,
+    name: Option<&'a str>,
     role: Option<&'static str>,
     /// Since it was last known to be running.
     heard_s_ago: Option<f64>,
@@ -62,9 +58,10 @@ struct Properties<'a> {
 }
 
 impl<'a> Feature<'a> {
-    fn of(Known { node, role, alive, reading, place }: Known<'a>, now: Moment) -> Self {
+    fn of(Known { node, name, role, alive, reading, place }: Known<'a>, now: Moment) -> Self {
         let properties = Properties {
             node: node.0,
+            name,
             role: role.map(Role::name),
             heard_s_ago: alive.map(|at| now.seconds_since(at)),
             heard_at: alive.map(|at| rfc3339(date(now.since(at)))),
@@ -95,57 +92,13 @@ pub async fn geojson(State(post): State<Post>) -> Response {
     get, path = "/v1/post/nodes/{node}", operation_id = "node", params(("node" = u32, Path)),
     responses((status = 200, body = Feature, content_type = "application/geo+json"), Failure),
 )]
-pub async fn show(State(post): State<Post>, Path(node): Path<u32>) -> Result<Response, Failure> {
+pub async fn show(State(post): State<Post>, Path(typed): Path<String>) -> Result<Response, Failure> {
     post.with(|picture, now| {
-        let known = picture.nodes.get(NodeId(node)).ok_or_else(|| unknown("node", &node.to_string()))?;
+        let known = typed
+            .parse()
+            .ok()
+            .and_then(|node| picture.nodes.get(NodeId(node)))
+            .ok_or_else(|| unknown("node", &typed))?;
         Ok((GEOJSON, Json(Feature::of(known, now))).into_response())
-    })
-}
-
-#[derive(Deserialize)]
-pub struct OverviewQuery {
-    history_s: Seconds,
-}
-
-#[derive(Serialize)]
-struct Overview<'a> {
-    hide_controls: bool,
-    troubles: Vec<FaultStatus>,
-    status: Option<&'a Status>,
-    nodes: Vec<Dot>,
-    alerts: Vec<Alert<'a>>,
-    history: Vec<(f64, Sample)>,
-}
-
-/// A node, its role, whole seconds since it was heard, and its latitude and longitude.
-#[derive(Serialize)]
-struct Dot(NodeId, Option<Role>, Option<u64>, Option<[f64; 2]>);
-
-#[derive(Serialize)]
-struct Alert<'a> {
-    node: NodeId,
-    s_ago: f64,
-    body: &'a Excerpt,
-}
-
-pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuery>) -> Response {
-    post.with(|picture, now| {
-        let dot = |Known { node, role, alive, place, .. }| {
-            Dot(node, role, alive.map(|at| now.since(at).as_secs()), place.map(|at| [at.latitude, at.longitude]))
-        };
-        let alerts = picture.nodes.alerts.values().rev().take(ALERTS_SHOWN).map(|alert| Alert {
-            node: alert.id.flow.source,
-            s_ago: now.seconds_since(alert.at),
-            body: &alert.body,
-        });
-        let overview = Overview {
-            hide_controls: post.hide_controls,
-            troubles: post.troubles.all(),
-            status: picture.history.latest.as_ref(),
-            nodes: picture.nodes.all().map(dot).collect(),
-            alerts: alerts.collect(),
-            history: picture.history.over(query.history_s.0, now),
-        };
-        Json(overview).into_response()
     })
 }

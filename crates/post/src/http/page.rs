@@ -6,7 +6,7 @@ use axum::response::Redirect;
 use axum::routing::get;
 
 /// No inline script runs and nothing is fetched from elsewhere, whatever a message says.
-const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; \
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data: blob:; \
                       form-action 'none'; base-uri 'none'; frame-ancestors 'none'";
 
 macro_rules! script {
@@ -22,7 +22,13 @@ pub fn console() -> Router {
         script!("main.js"),
         script!("api.js"),
         script!("text.js"),
+        script!("tick.js"),
+        script!("alerts.js"),
+        script!("files.js"),
+        script!("groups.js"),
+        script!("layers.js"),
         script!("map.js"),
+        script!("paint.js"),
         script!("chart.js"),
         script!("summary.js"),
         script!("tasks.js"),

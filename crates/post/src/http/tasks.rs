@@ -8,12 +8,12 @@ use embermesh_daemon::http::{Failure, Json, Query};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::DEFAULT_PAGE;
 use crate::orders::unknown;
 use crate::picture::tasks::TaskState;
 use crate::picture::{Excerpt, Picture};
 use crate::{Post, watch};
 
-const DEFAULT_PAGE: usize = 100;
 const MAX_PAGE: usize = 10_000;
 
 #[derive(Deserialize, IntoParams)]
@@ -62,7 +62,9 @@ struct TaskView {
 )]
 pub async fn list(State(post): State<Post>, Query(query): Query<TaskQuery>) -> Result<Json<TaskList>, Failure> {
     let chosen = post.with(|picture, _| choose(picture, &query))?;
-    let mut reasons = watch::trace(&post, &post.with(|picture, _| open_among(picture, chosen.iter().copied()))).await?;
+    let open = post.with(|picture, _| open_among(picture, chosen.iter().copied()));
+    // While the node's disk fails, the console still shows what the post knows.
+    let mut reasons = watch::trace(&post, &open).await.unwrap_or_default();
     Ok(Json(post.with(|picture, now| {
         let view = |id| {
             let task = picture.tasks.get(&id).filter(|task| query.state.is_none_or(|state| state == task.state))?;

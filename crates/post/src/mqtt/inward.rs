@@ -11,6 +11,7 @@ use embermesh_node::api::{Reply, Request, Submission};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
@@ -145,10 +146,11 @@ impl Inward {
         #[derive(Default, Deserialize)]
         struct Heading {
             key: Option<String>,
-            group: Option<String>,
+            group: Option<IgnoredAny>,
+            members: Option<IgnoredAny>,
         }
         let payload = crate::without_byte_order_mark(&publication.payload);
-        let Heading { key, group } = serde_json::from_slice(payload).unwrap_or_default();
+        let Heading { key, group, members } = serde_json::from_slice(payload).unwrap_or_default();
         let objection = if publication.topic != self.send_topic {
             let topic = String::from_utf8_lossy(&publication.topic);
             Some(format!("it was published on {topic}, and this post now listens on {}", self.send_topic))
@@ -162,7 +164,7 @@ impl Inward {
         loop {
             let outcome = match &objection {
                 Some(objection) => Err(Failure::bad_request(objection)),
-                None if group.is_some() => send_order(&self.post, payload).await,
+                None if group.or(members).is_some() => send_order(&self.post, payload).await,
                 None => send_message(&self.post, payload).await,
             };
             match outcome.map_err(Problem::from) {

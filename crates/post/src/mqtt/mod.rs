@@ -7,9 +7,11 @@ mod packets;
 mod session;
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_node::api::{Reply, Request};
 use embermesh_trust::Credentials;
 use serde::Serialize;
 use tokio::time::sleep;
@@ -22,6 +24,8 @@ use crate::picture::Log;
 use crate::troubles::Part;
 use crate::{Post, settings};
 
+/// The name under which the bridge owns the inbox and the reports.
+const READER: &str = "mqtt";
 const RECONNECT_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Bridge {
@@ -96,6 +100,16 @@ impl Bridge {
         };
         session.run(serve).await
     }
+}
+
+/// For a post that has no bridge now, so that another application can read.
+pub async fn resign(post: Post) -> Result<()> {
+    // Presented much later, an old position would pass for a lost disk.
+    post.with(|picture, _| Log::ALL.iter().for_each(|log| _ = picture.bookmarks.remove(log)));
+    while !matches!(post.node.call(Request::Resign(READER.into())).await, Ok(Reply::Done)) {
+        sleep(RECONNECT_AFTER).await;
+    }
+    pending().await
 }
 
 fn to_json(value: &impl Serialize) -> Vec<u8> {

@@ -6,14 +6,14 @@ use std::time::Duration;
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_client::json::{self, Base64};
-use embermesh_node::api::{Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request};
+use embermesh_node::api::{self, Claim, Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::packets::Verdict;
 use super::session::Broker;
-use super::to_json;
+use super::{READER, to_json};
 use crate::Post;
 use crate::clock::{Moment, date, rfc3339};
 use crate::picture::Log;
@@ -111,8 +111,20 @@ impl Reader {
     async fn read(&self, max_entries: usize) -> Option<Reply> {
         let from = self.post.with(|picture, _| picture.bookmarks.get(&self.log).copied());
         let read = Read { from, max_entries, wait: LONG_POLL };
-        let request = if self.log == Log::Inbox { Request::ReadInbox(read) } else { Request::ReadReports(read) };
-        self.post.node.call(request).await.ok()
+        // To turn the bridge on is to hand it the logs. After that it does not take them back from anybody.
+        let reader =
+            api::Reader { name: READER.into(), claim: if from.is_none() { Claim::TakeOver } else { Claim::Own } };
+        let request = if self.log == Log::Inbox {
+            Request::ReadInboxAs(reader, read)
+        } else {
+            Request::ReadReportsAs(reader, read)
+        };
+        let reply = self.post.node.call(request).await.ok()?;
+        match &reply {
+            Reply::Refused(refusal) => self.post.troubles.begin(Troubled::Reading(self.log), refusal),
+            _ => self.post.troubles.end(Troubled::Reading(self.log)),
+        }
+        Some(reply)
     }
 
     fn page_of(&self, reply: Reply) -> Option<Page> {

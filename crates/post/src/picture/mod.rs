@@ -1,26 +1,38 @@
 //! All that this post knows of the fleet. It does no I/O, and every table has a bound.
 
+pub mod alerts;
+pub mod files;
 pub mod groups;
 pub mod history;
 pub mod nodes;
 pub mod tasks;
 
 use anyhow::Result;
-use embermesh_bundle::{NodeId, Role};
+use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_daemon::fleet::Member;
-use embermesh_node::api::Position;
+use embermesh_node::api::{Delivery, Outcome, Position, Report, Vantage};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::nodes::Heard;
+use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
 const EXCERPT_BYTES: usize = 400;
 
 pub struct Picture {
     pub nodes: nodes::Nodes,
+    pub alerts: alerts::Alerts,
+    pub files: files::Files,
     pub tasks: tasks::Tasks,
     pub groups: groups::Groups,
     pub history: history::History,
+    /// Each layer's name, with the digest that names its file.
+    pub layers: Table<String, String>,
+    /// How far the post has watched.
+    pub vantages: Table<Log, Vantage>,
+    /// Messages and reports that the node gave up, since this start, before the post came to watch them.
+    pub missed: u64,
     /// How far the MQTT bridge has read.
     pub bookmarks: Table<Log, Position>,
 }
@@ -37,22 +49,60 @@ impl Log {
 
 impl Picture {
     pub fn load(roles: impl Iterator<Item = (NodeId, Role)>, members: &[Member], saved: &[Row]) -> Result<Self> {
+        let (nodes, mut alerts) = (nodes::Nodes::load(roles, members, saved)?, alerts::Alerts::load(saved)?);
+        // 0.2.0 saved an alert's place only if the alert gave one.
+        nodes
+            .all()
+            .filter_map(|known| Some((known.node, known.sure_place()?)))
+            .for_each(|(node, at)| alerts.learn_place(node, at));
         Ok(Self {
-            nodes: nodes::Nodes::load(roles, members, saved)?,
+            nodes,
+            alerts,
+            files: files::Files::load(saved)?,
             tasks: tasks::Tasks::load(saved)?,
             groups: groups::Groups::load(saved)?,
             history: history::History::default(),
+            layers: Table::load("layers", saved)?,
+            vantages: Table::load("vantages", saved)?,
+            missed: 0,
             bookmarks: Table::load("bookmarks", saved)?,
         })
     }
 
-    pub fn take_rows(&mut self, which: Which, with_nodes: bool) -> Vec<Row> {
+    pub fn take_rows(&mut self, which: Which) -> Vec<Row> {
         let mut rows = Vec::new();
+        self.nodes.take_rows(which, &mut rows);
+        self.alerts.take_rows(which, &mut rows);
+        self.files.take_rows(which, &mut rows);
         self.tasks.take_rows(which, &mut rows);
         self.groups.take_rows(which, &mut rows);
+        self.layers.take_rows(which, &mut rows);
+        self.vantages.take_rows(which, &mut rows);
         self.bookmarks.take_rows(which, &mut rows);
-        self.nodes.take_rows(which, with_nodes, &mut rows);
         rows
+    }
+
+    /// Messages come out of order, and more than once. Neither changes the outcome.
+    pub fn hear(&mut self, message: &Delivery, in_doubt: bool, now: Moment) {
+        let (source, mut heard) = (message.id.flow.source, Heard::of(message, now));
+        self.nodes.hear(&heard);
+        heard.place.inspect(|&fix| self.alerts.learn_place(source, fix));
+        if message.id.flow.class == Class::Alert {
+            heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
+            self.alerts.raise(heard, in_doubt);
+        }
+    }
+
+    pub fn learn(&mut self, report: &Report) {
+        if report.id.flow.class != Class::Task {
+            return;
+        }
+        self.tasks.report(report);
+        let was_received = matches!(report.outcome, Outcome::Delivered | Outcome::Finished(_));
+        // A receipt carries no age. All that it proves is that the device was alive after the task was sent.
+        if let Some(sent) = self.tasks.get(&report.id).and_then(|task| task.sent).filter(|_| was_received) {
+            self.nodes.note_alive(report.id.flow.destination, sent);
+        }
     }
 }
 

@@ -7,19 +7,28 @@ use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::Member;
 use embermesh_node::api::Delivery;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 use super::Excerpt;
 use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
-const MOST_ALERTS: usize = 1000;
+/// A carrier's trail is this long, so that an alert which comes late can still be placed.
+const MOST_FIXES: usize = 256;
+/// A neighbour is alive all the time, which is not worth a write each time.
+const SAVE_ALIVE_EVERY_MS: u64 = 60_000;
 
 pub struct Nodes {
-    enrolled: BTreeMap<NodeId, (Role, Option<Place>)>,
+    enrolled: BTreeMap<NodeId, Enrolled>,
     /// Only a certified node can be heard, so the fleet bounds this.
     sightings: Table<NodeId, Sighting>,
-    /// Numbered as they were first seen.
-    pub alerts: Table<u64, Heard>,
+    trails: BTreeMap<NodeId, BTreeMap<Moment, Place>>,
+}
+
+struct Enrolled {
+    role: Role,
+    place: Option<Place>,
+    name: Option<String>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -52,6 +61,7 @@ pub struct Place {
 #[derive(Clone, Copy)]
 pub struct Known<'a> {
     pub node: NodeId,
+    pub name: Option<&'a str>,
     pub role: Option<Role>,
     /// The latest moment at which it is known to have been running.
     pub alive: Option<Moment>,
@@ -59,33 +69,69 @@ pub struct Known<'a> {
     pub place: Option<Place>,
 }
 
+impl Heard {
+    pub fn of(message: &Delivery, now: Moment) -> Self {
+        let (id, at, body) = (message.id, now.minus(message.age), message.body.as_deref());
+        let gives_place = matches!(id.flow.class, Class::Reading | Class::Alert);
+        let place = body.filter(|_| gives_place).and_then(|body| place_in(body, at));
+        Self {
+            id,
+            at,
+            hops: message.hops,
+            body: body.map_or(Excerpt { bytes: message.len, text: None }, Excerpt::of),
+            place,
+        }
+    }
+}
+
+impl Known<'_> {
+    pub fn moves(&self) -> bool {
+        self.role.is_some_and(Role::is_carrier)
+    }
+
+    /// Where a carrier was enrolled says nothing of where it is.
+    pub fn sure_place(&self) -> Option<Place> {
+        self.place.filter(|place| !self.moves() || place.reported.is_some())
+    }
+}
+
 impl Nodes {
     pub fn load(roles: impl Iterator<Item = (NodeId, Role)>, members: &[Member], saved: &[Row]) -> Result<Self> {
         let listed = members.iter().map(|member| {
             let place =
                 member.position.map(|at| Place { latitude: at.latitude, longitude: at.longitude, reported: None });
-            (member.node, (member.role, place))
+            (member.node, Enrolled { role: member.role, place, name: member.name.clone() })
         });
-        let enrolled = roles.map(|(node, role)| (node, (role, None))).chain(listed).collect();
-        Ok(Self { enrolled, sightings: Table::load("nodes", saved)?, alerts: Table::load("alerts", saved)? })
+        let enrolled =
+            roles.map(|(node, role)| (node, Enrolled { role, place: None, name: None })).chain(listed).collect();
+        Ok(Self { enrolled, sightings: Table::load("nodes", saved)?, trails: BTreeMap::new() })
     }
 
-    pub fn take_rows(&mut self, which: Which, with_sightings: bool, out: &mut Vec<Row>) {
-        self.alerts.take_rows(which, out);
-        if with_sightings {
-            self.sightings.take_rows(which, out);
-        }
+    pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
+        self.sightings.take_rows(which, out);
     }
 
     pub fn get(&self, node: NodeId) -> Option<Known<'_>> {
         let (enrolled, seen) = (self.enrolled.get(&node), self.sightings.get(&node));
         (enrolled.is_some() || seen.is_some()).then(|| Known {
             node,
-            role: enrolled.map(|&(role, _)| role),
+            name: enrolled.and_then(|enrolled| enrolled.name.as_deref()),
+            role: enrolled.map(|enrolled| enrolled.role),
             alive: seen.and_then(|seen| seen.alive),
             reading: seen.and_then(|seen| seen.reading.as_ref()),
-            place: seen.and_then(|seen| seen.place).or(enrolled.and_then(|&(_, place)| place)),
+            place: seen.and_then(|seen| seen.place).or(enrolled.and_then(|enrolled| enrolled.place)),
         })
+    }
+
+    pub fn name(&self, node: NodeId) -> Option<&str> {
+        self.get(node)?.name
+    }
+
+    /// The last place that a node is known to have been by then.
+    pub fn place_at(&self, node: NodeId, at: Moment) -> Option<Place> {
+        let known = self.get(node)?;
+        let latest = known.sure_place().filter(|place| !known.moves() || place.reported <= Some(at));
+        latest.or_else(|| Some(*self.trails.get(&node)?.range(..=at).next_back()?.1))
     }
 
     pub fn all(&self) -> impl Iterator<Item = Known<'_>> {
@@ -94,52 +140,45 @@ impl Nodes {
     }
 
     pub fn note_alive(&mut self, node: NodeId, at: Moment) {
-        let sighting = self.sightings.edit_or_default(node);
+        let period = |at: Option<Moment>| at.map(|at| at.0 / SAVE_ALIVE_EVERY_MS);
+        let sighting = match self.sightings.edit_unsaved(&node) {
+            Some(sighting) if period(sighting.alive) >= period(Some(at)) => sighting,
+            _ => self.sightings.edit_or_default(node),
+        };
         sighting.alive = sighting.alive.max(Some(at));
     }
 
-    /// Messages come out of order, and again when the application repeats a read. Neither changes the outcome.
-    pub fn hear(&mut self, message: &Delivery, now: Moment) {
-        let (id, at) = (message.id, now.minus(message.age));
-        let sighting = self.sightings.edit_or_default(id.flow.source);
-        sighting.alive = sighting.alive.max(Some(at));
-        let is_newer_place = sighting.place.is_none_or(|known| known.reported < Some(at));
-        let wants_place = id.flow.class == Class::Alert || (id.flow.class == Class::Reading && is_newer_place);
-        let place = message.body.as_deref().filter(|_| wants_place).and_then(|body| place_in(body, at));
-        if is_newer_place && place.is_some() {
-            sighting.place = place;
+    pub fn hear(&mut self, heard: &Heard) {
+        let (source, at) = (heard.id.flow.source, heard.at);
+        if let Some(fix) = heard.place.filter(|_| self.get(source).is_some_and(|known| known.moves())) {
+            let trail = self.trails.entry(source).or_default();
+            trail.insert(at, fix);
+            (trail.len() > MOST_FIXES).then(|| trail.pop_first());
         }
-        let heard = || {
-            let body = message.body.as_deref().map_or(Excerpt { bytes: message.len, text: None }, Excerpt::of);
-            Heard { id, at, hops: message.hops, body, place }
-        };
+        let sighting = self.sightings.edit_or_default(source);
+        sighting.alive = sighting.alive.max(Some(at));
         // Within one flow the numbers are exact, where ages are only bounds.
-        let is_after = |old: &Heard| if old.id.flow == id.flow { old.id.seq < id.seq } else { old.at < at };
-        match id.flow.class {
-            Class::Reading if sighting.reading.as_ref().is_none_or(is_after) => sighting.reading = Some(heard()),
-            Class::Alert if self.alerts.values().all(|alert| alert.id != id) => {
-                let number = self.alerts.last_key_value().map_or(0, |(last, _)| last + 1);
-                self.alerts.insert(number, heard());
-                self.alerts.remove(&number.wrapping_sub(MOST_ALERTS as u64));
-            }
-            _ => {}
+        let is_after = |old: &Heard| if old.id.flow == heard.id.flow { old.id.seq < heard.id.seq } else { old.at < at };
+        if heard.id.flow.class == Class::Reading && sighting.reading.as_ref().is_none_or(is_after) {
+            sighting.reading = Some(heard.clone());
+        }
+        if heard.place.is_some() && sighting.place.is_none_or(|known| known.reported <= Some(at)) {
+            sighting.place = heard.place;
         }
     }
 }
 
-/// A node reports where it is by sending a JSON object with `lat` and `lon` among its fields.
+/// A node reports where it is by sending a JSON object with a latitude and a longitude among its fields.
 fn place_in(body: &[u8], at: Moment) -> Option<Place> {
-    #[derive(Deserialize)]
-    struct Fix {
-        #[serde(alias = "latitude")]
-        lat: f64,
-        #[serde(alias = "longitude")]
-        lon: f64,
-    }
-    // Serde would also take a bare array of two numbers, which could be anything.
-    let object = Some(body).filter(|body| body.trim_ascii_start().starts_with(b"{"))?;
-    let Fix { lat, lon } = serde_json::from_slice(object).ok()?;
-    (lat.abs() <= 90.0 && lon.abs() <= 180.0).then_some(Place { latitude: lat, longitude: lon, reported: Some(at) })
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(crate::without_byte_order_mark(body)).ok()?;
+    let degrees = |names: &[&str]| {
+        let mut named = fields.iter().filter(|(field, _)| names.iter().any(|name| field.eq_ignore_ascii_case(name)));
+        named.find_map(|(_, value)| value.get().trim_matches(['"', ' ']).parse::<f64>().ok())
+    };
+    let (latitude, longitude) = (degrees(&["lat", "latitude"])?, degrees(&["lon", "lng", "long", "longitude"])?);
+    // A GPS with no fix says zero for both.
+    let is_fix = latitude.abs() <= 90.0 && longitude.abs() <= 180.0 && (latitude, longitude) != (0.0, 0.0);
+    is_fix.then_some(Place { latitude, longitude, reported: Some(at) })
 }
 
 #[cfg(test)]
@@ -158,7 +197,7 @@ mod tests {
 
     fn after(messages: &[Delivery]) -> Nodes {
         let mut nodes = Nodes::load([(DRONE, Role::Drone)].into_iter(), &[], &[]).unwrap();
-        messages.iter().for_each(|message| nodes.hear(message, NOW));
+        messages.iter().for_each(|message| nodes.hear(&Heard::of(message, NOW)));
         nodes
     }
 
@@ -183,17 +222,28 @@ mod tests {
 
     #[test]
     fn only_an_object_with_a_true_latitude_and_longitude_is_a_position() {
-        for body in
-            ["[38.5, -122.7]", r#"{"lat": 95, "lon": 0}"#, r#"{"lat": 38.5}"#, r#"{"fire": {"lat": 1, "lon": 2}}"#]
-        {
+        for body in [
+            "[38.5, -122.7]",
+            r#"{"lat": 95, "lon": 0}"#,
+            r#"{"lat": 0, "lon": 0.0}"#,
+            r#"{"lat": "NaN", "lon": 1}"#,
+            r#"{"lat": 38.5}"#,
+            r#"{"fire": {"lat": 1, "lon": 2}}"#,
+        ] {
             assert_eq!(after(&[message("reading", 0, 0, body)]).get(DRONE).unwrap().place, None, "{body}");
         }
     }
 
     #[test]
-    fn an_alert_is_listed_once_and_the_list_is_bounded() {
-        assert_eq!(after(&[message("alert", 0, 0, "fire"), message("alert", 0, 5, "fire")]).alerts.len(), 1);
-        let many: Vec<_> = (0..1500).map(|seq| message("alert", seq, 0, "fire")).collect();
-        assert_eq!(after(&many).alerts.len(), MOST_ALERTS);
+    fn a_position_is_read_as_devices_write_it() {
+        for body in [
+            r#"{"Lat": 38.5, "LON": -122.7}"#,
+            r#"{"lat": "38.5", "lng": "-122.7"}"#,
+            r#"{"latitude": 3.85e1, "lat": null, "long": -122.70}"#,
+            "\u{feff} {\"lat\": 38.5, \"lon\": -122.7}\r\n",
+        ] {
+            let place = after(&[message("reading", 0, 0, body)]).get(DRONE).unwrap().place.expect(body);
+            assert_eq!((place.latitude, place.longitude), (38.5, -122.7));
+        }
     }
 }

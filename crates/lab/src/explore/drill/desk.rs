@@ -75,7 +75,7 @@ impl SimulatedDesk {
 
     pub fn save_to(&self, shelf: &mut Shelf) {
         let state = &mut *self.0.borrow_mut();
-        shelf.extend(state.picture.take_rows(Which::Changed, false).into_iter().map(|row| (row.name.clone(), row)));
+        shelf.extend(state.picture.take_rows(Which::Changed).into_iter().map(|row| (row.name.clone(), row)));
         (state.saves, state.wants_save) = (state.saves + 1, false);
     }
 }

@@ -147,6 +147,6 @@ async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order) -
     let lifetime = Duration::from_secs_f64(order.lifetime_s);
     let envelope = Envelope { to: NodeId(0), class: Class::Task, lifetime, key: None, booking: None, receipt: true };
     let pattern = Submission { envelope, body: vec![number as u8; order.bytes] };
-    orders::send(&desk, key.clone(), key.clone(), pattern).await.is_ok()
+    orders::send(&desk, key.clone(), orders::Recipients::Group(key.clone()), pattern).await.is_ok()
         && desk.with(|picture, _| picture.groups.orders[&key].ids().count() == order.members.len())
 }

@@ -1,0 +1,152 @@
+//! `embermesh post`: what the console shows and does, but for [groups](crate::group).
+
+use std::fs;
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use embermesh_bundle::MessageId;
+use embermesh_client::Client;
+use embermesh_client::json::Done;
+use embermesh_post::http::alerts::{Acknowledgement, AlertList};
+use embermesh_post::http::files::FileList;
+use embermesh_post::http::layers::LayerList;
+use embermesh_post::picture::Excerpt;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde_json::Value;
+
+use crate::target::Target;
+
+pub const NO_BODY: Option<&()> = None;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the alerts that have come, the latest first
+    Alerts(Latest),
+    /// Acknowledge the alerts up to one that you have seen
+    Acknowledge {
+        /// Its number in the list
+        through: u64,
+        /// Only this node's
+        #[arg(long)]
+        node: Option<u32>,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// List the files that have come, the latest first
+    Files(Latest),
+    /// Write the post's copy of a picture to standard output
+    Picture {
+        id: MessageId,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// List the map's layers
+    Layers(Target),
+    /// Add a GeoJSON file to the map, or replace the layer of that name
+    SetLayer {
+        name: String,
+        file: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Remove a layer from the map
+    RemoveLayer {
+        name: String,
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Args)]
+struct Latest {
+    /// Only this node's
+    #[arg(long)]
+    node: Option<u32>,
+    /// At most this many
+    #[arg(long, default_value_t = 100)]
+    max: usize,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Latest {
+    fn path(&self, kind: &str) -> String {
+        format!("/v1/post/{kind}?max={}{}", self.max, self.node.map(|node| format!("&node={node}")).unwrap_or_default())
+    }
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.action {
+        Action::Alerts(latest) => at_post(&latest.target, async |client| {
+            let AlertList { alerts } = client.json("GET", &latest.path("alerts"), NO_BODY).await?;
+            alerts.iter().try_for_each(|alert| {
+                let state = if alert.acknowledged { "seen" } else { "NEW " };
+                let about = describe(alert.node, alert.raised_s_ago, &alert.body, alert.possible_repeat);
+                latest.target.print(alert, || format!("{:6}  {state}  {about}", alert.number))
+            })
+        }),
+        Action::Acknowledge { through, node, target } => at_post(&target, async |client| {
+            let seen = Acknowledgement { through, node };
+            let done: Done = client.json("POST", "/v1/post/alerts/acknowledge", Some(&seen)).await?;
+            target.print(&done, || "acknowledged".into())
+        }),
+        Action::Files(latest) => at_post(&latest.target, async |client| {
+            let FileList { files } = client.json("GET", &latest.path("files"), NO_BODY).await?;
+            files.iter().try_for_each(|file| {
+                let kind = file.picture.as_ref().map(|it| format!(", a picture of {} by {}", it.width, it.height));
+                let about = describe(file.node, file.sent_s_ago, &file.body, file.possible_repeat);
+                latest.target.print(file, || format!("{}  {about}{}", file.id, kind.unwrap_or_default()))
+            })
+        }),
+        Action::Picture { id, target } => at_post(&target, async |client| {
+            Ok(stdout().write_all(&client.bytes(&format!("/v1/post/files/{id}")).await?)?)
+        }),
+        Action::Layers(target) => at_post(&target, async |client| {
+            let list: LayerList = client.json("GET", "/v1/post/layers", NO_BODY).await?;
+            target.print(&list, || list.layers.keys().cloned().collect::<Vec<_>>().join("\n"))
+        }),
+        Action::SetLayer { name, file, target } => {
+            let content = fs::read(&file).with_context(|| file.display().to_string())?;
+            let layer: Value = serde_json::from_slice(embermesh_post::without_byte_order_mark(&content))
+                .with_context(|| format!("{} is not GeoJSON", file.display()))?;
+            at_post(&target, async |client| {
+                let done: Done = client.json("PUT", &path("layers", &name), Some(&layer)).await?;
+                target.print(&done, || format!("set {name}"))
+            })
+        }
+        Action::RemoveLayer { name, target } => at_post(&target, async |client| {
+            let done: Done = client.json("DELETE", &path("layers", &name), NO_BODY).await?;
+            target.print(&done, || format!("removed {name}"))
+        }),
+    }
+}
+
+fn describe(node: u32, s_ago: f64, body: &Excerpt, possible_repeat: bool) -> String {
+    let age = humantime::format_duration(Duration::from_secs(s_ago as u64));
+    let words = body.text.as_ref().map_or_else(|| format!("{} bytes", body.bytes), |text| format!("{text:?}"));
+    format!("node {node}, {age} ago: {words}{}", if possible_repeat { " (possible repeat)" } else { "" })
+}
+
+pub fn at_post(target: &Target, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<ExitCode> {
+    target.run(async |client| {
+        command(client).await.map_err(|failure| match failure.downcast_ref::<embermesh_client::Error>() {
+            Some(error) if error.problem().cause == "no_such_call" => {
+                failure.context("this needs a `[post]` table in the node's settings")
+            }
+            _ => failure,
+        })
+    })
+}
+
+pub fn path(kind: &str, name: &str) -> String {
+    format!("/v1/post/{kind}/{}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+}

@@ -1,0 +1,77 @@
+// Alerts: the banner, the title and the sound until an operator acknowledges them, and the list of older ones.
+
+import { ago, button, byId, count, duration, element, excerpt, fill, note, number, repeatMark, who } from "./text.js";
+
+const BEEP_EVERY_MS = 2000;
+
+const audio = new AudioContext();
+let [isRinging, beepedAt] = [false, 0];
+const wantsSound = () => localStorage.getItem("sound") !== "off";
+
+export function showBanner({ alarms, unacknowledged }, postName) {
+  const waiting = alarms.filter((alarm) => alarm.unacknowledged);
+  isRinging = unacknowledged > 0;
+  byId("banner").hidden = !isRinging;
+  document.title = isRinging ? `ALERT (${number(unacknowledged)}) ${who(waiting[0].latest)} · ${postName}` : postName;
+  if (!isRinging) return;
+  const all = button("", "acknowledgeAll", waiting[0].latest.number, "Acknowledge all");
+  fill(byId("banner-head"), [element("h2", {}, count(unacknowledged, "new alert")), ...(waiting.length > 1 ? [all] : [])]);
+  // Oldest first would hide a new fire. Rows move as alerts come, so each button says exactly what it acknowledges.
+  fill(byId("banner-rows"), waiting.map(bannerRow));
+}
+
+function bannerRow({ latest, unacknowledged }) {
+  const earlier = unacknowledged > 1 ? `, and ${number(unacknowledged - 1)} earlier` : "";
+  return element(
+    "li",
+    {},
+    source(latest),
+    element("div", { className: "words" }, excerpt(latest.body), " ", repeatMark(latest), note(ago(latest.raised_s_ago) + earlier)),
+    button("", "acknowledge", `${latest.number} ${latest.node}`, "Acknowledge"),
+  );
+}
+
+function source(alert) {
+  return button("link", "locate", JSON.stringify([alert.node, alert.latitude, alert.longitude]), who(alert));
+}
+
+/** `listed` is every alert, or one node's. Without it, each node has one line. */
+export function showAlerts(alarms, listed, { node, hasMore }) {
+  const entries = listed ? listed.map((alert) => entry(alert)) : alarms.map((alarm) => entry(alarm.latest, alarm.count));
+  byId("alerts-title").textContent = node ? `Alerts from node ${node}` : listed ? "Every alert" : "Alerts, by node";
+  byId("alerts-mode").textContent = listed ? "By node" : "Show all";
+  const older = hasMore ? [element("li", {}, button("", "olderAlerts", "", "Older"))] : [];
+  fill(byId("alerts"), entries.length ? [...entries, ...older] : [element("li", {}, note("None has come."))]);
+}
+
+function entry(alert, ofNode = 1) {
+  const heading = element("div", { className: "row" }, source(alert), note(ago(alert.raised_s_ago)));
+  const others = ofNode > 1 ? button("link note", "select", alert.node, `${number(ofNode - 1)} earlier`) : null;
+  const footing = element("div", { className: "row" }, note(whereRaised(alert)), repeatMark(alert), others);
+  return element("li", { className: alert.acknowledged ? "" : "new" }, heading, excerpt(alert.body), footing);
+}
+
+function whereRaised({ latitude, longitude, position_s_before }) {
+  if (latitude == null) return "position not known";
+  const staleness = position_s_before >= 1 ? `, as of ${duration(position_s_before)} before` : "";
+  return `${latitude.toFixed(5)}, ${longitude.toFixed(5)}${staleness}`;
+}
+
+/** Call it often. */
+export function sound() {
+  const isBlocked = wantsSound() && audio.state !== "running";
+  const textContent = isBlocked ? "Tap to allow sound" : wantsSound() ? "Sound on" : "Sound off";
+  if (byId("sound").textContent !== textContent) Object.assign(byId("sound"), { textContent, className: isBlocked ? "wanting" : "" });
+  if (!isRinging || !wantsSound() || isBlocked || performance.now() - beepedAt < BEEP_EVERY_MS) return;
+  beepedAt = performance.now();
+  [880, 660].forEach((frequency, index) => {
+    const tone = new OscillatorNode(audio, { frequency, type: "triangle" });
+    tone.connect(audio.destination);
+    tone.start(audio.currentTime + 0.25 * index);
+    tone.stop(audio.currentTime + 0.25 * (index + 1));
+  });
+}
+
+// A browser lets a page make sound only once somebody has touched it.
+for (const touch of ["click", "keydown"]) addEventListener(touch, () => audio.resume());
+byId("sound").onclick = ({ target }) => target.className || localStorage.setItem("sound", wantsSound() ? "off" : "on");

@@ -1,0 +1,64 @@
+// The files that have come. A picture is only ever the source of an <img>, where nothing can run.
+
+import { fetchBlob } from "./api.js";
+import { ago, button, byId, element, excerpt, fill, note, repeatMark, size, who } from "./text.js";
+
+const THUMBNAIL_PIXELS = 360;
+
+/** By file. A small copy, since a tablet cannot hold a dozen whole photographs. Null until it is made. */
+const thumbnails = new Map();
+let [queue, redraw] = [Promise.resolve(), () => {}];
+
+export function showFiles(files, { node, hasMore }) {
+  for (const [id, url] of thumbnails) {
+    if (files.some((file) => file.id === id)) continue;
+    URL.revokeObjectURL(url);
+    thumbnails.delete(id);
+  }
+  for (const file of files.filter((file) => file.picture && !thumbnails.has(file.id))) {
+    thumbnails.set(file.id, null);
+    queue = queue.then(() => makeThumbnail(file)).then(() => redraw());
+  }
+  byId("files-card").hidden = !files.length;
+  byId("files-title").textContent = node ? `Files from node ${node}` : "Files";
+  byId("older-files").hidden = !hasMore;
+  redraw = () => fill(byId("files"), files.map(tile));
+  redraw();
+}
+
+async function makeThumbnail({ id, picture }) {
+  if (!thumbnails.has(id)) return;
+  const whole = await fetchBlob(`/v1/post/files/${id}`).catch(() => null);
+  // The next refresh tries again.
+  if (!whole) return thumbnails.delete(id);
+  try {
+    const small = await createImageBitmap(whole, { resizeWidth: Math.min(THUMBNAIL_PIXELS, picture.width), resizeQuality: "medium" });
+    const canvas = new OffscreenCanvas(small.width, small.height);
+    canvas.getContext("2d").drawImage(small, 0, 0);
+    thumbnails.set(id, URL.createObjectURL(await canvas.convertToBlob()));
+  } catch {
+    thumbnails.set(id, "");
+  }
+}
+
+function tile(file) {
+  const [src, caption] = [thumbnails.get(file.id), `${who(file)}, ${size(file.body.bytes)}`];
+  const words = file.picture ? note(src === "" ? "a damaged picture" : "loading") : file.body.text ? excerpt(file.body) : note("no picture to show");
+  const face = src && file.picture
+    ? button("face", "view", file.id, element("img", { src, alt: `Picture from ${caption}` }))
+    : element("div", { className: "face" }, words);
+  const facts = note(`${ago(file.sent_s_ago)} · ${size(file.body.bytes)}`);
+  return element("li", { title: file.id }, face, button("link", "select", file.node, who(file)), element("div", {}, facts, " ", repeatMark(file)));
+}
+
+export async function viewPicture(id, opener) {
+  const [whole, image] = [await fetchBlob(`/v1/post/files/${id}`), byId("viewed")];
+  URL.revokeObjectURL(image.src);
+  image.src = URL.createObjectURL(whole);
+  byId("viewer-caption").textContent = image.alt = opener.querySelector("img").alt;
+  Object.assign(byId("viewer-save"), { href: image.src, download: `${id}.${whole.type.split("/")[1]}` });
+  byId("viewer").hidden = false;
+}
+
+byId("viewer-close").onclick = () => (byId("viewer").hidden = true);
+addEventListener("keydown", ({ key }) => key === "Escape" && (byId("viewer").hidden = true));

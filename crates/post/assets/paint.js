@@ -1,0 +1,100 @@
+// Drawing what is on the map. Everything here has its `x` and `y` on the canvas already.
+
+import { colour, roundUp } from "./text.js";
+
+/** The upper end of each colour's span, in seconds. The colour after the last is for nodes never heard. */
+export const BANDS = [[45, "under 45 s"], [600, "10 min"], [3600, "1 hour"], [Infinity, "longer"], [null, "never"]];
+export const bandOf = (heardS) => BANDS.findIndex(([limit]) => (heardS == null ? limit == null : heardS < limit));
+
+/** Each outline is in units of a sensor's radius. */
+const OUTLINES = {
+  drone: [[0, -2], [1.8, 1.3], [-1.8, 1.3]],
+  truck: [[-1.3, -1.3], [1.3, -1.3], [1.3, 1.3], [-1.3, 1.3]],
+  post: [[0, -2.5], [2.5, 0], [0, 2.5], [-2.5, 0]],
+};
+const MOST_LABELS = 300;
+
+/** One path for each colour, which is what keeps thousands of nodes quick. */
+export function paintNodes(pen, nodes, radius, selected) {
+  const [sensors, others, chosen] = [BANDS.map(() => new Path2D()), BANDS.map(() => new Path2D()), new Path2D()];
+  for (const node of nodes) {
+    const outline = OUTLINES[node.role];
+    if (outline) polygon(others[bandOf(node.heardS)], node, outline, Math.max(radius, 2.4));
+    else circle(sensors[bandOf(node.heardS)], node, radius);
+    if (selected.has(node.node)) circle(chosen, node, selected.size > 1 ? radius + 2 : 15);
+  }
+  Object.assign(pen, { lineWidth: 1, strokeStyle: colour("text") });
+  for (const paths of [sensors, others]) {
+    for (const [band, path] of [...paths.entries()].reverse()) {
+      pen.fillStyle = colour(`heard-${band}`);
+      pen.fill(path);
+      if (paths === others && band !== bandOf(null)) pen.stroke(path);
+    }
+  }
+  pen.strokeStyle = colour("blue");
+  pen.stroke(chosen);
+}
+
+export function paintRings(pen, rings) {
+  const [fresh, seen] = [new Path2D(), new Path2D()];
+  for (const ring of rings) circle(ring.acknowledged ? seen : fresh, ring, 11);
+  Object.assign(pen, { strokeStyle: colour("bad"), fillStyle: "#ff5c6c70", lineWidth: 1.2 });
+  pen.stroke(seen);
+  pen.lineWidth = 3;
+  pen.fill(fresh);
+  pen.stroke(fresh);
+  pen.lineWidth = 1;
+}
+
+/** Returns the layer's labels. */
+export function paintLayer(pen, { tone, shapes }, locate) {
+  Object.assign(pen, { strokeStyle: tone, fillStyle: `${tone}14`, lineWidth: 1.3, lineJoin: "round" });
+  return shapes.flatMap(({ label, isArea, lines }) => {
+    const [path, located] = [new Path2D(), lines.map((line) => line.map(locate))];
+    for (const line of located) {
+      if (line.length === 1) circle(path, line[0], 4);
+      else line.forEach(({ x, y }, index) => path[index ? "lineTo" : "moveTo"](x, y));
+    }
+    if (isArea) pen.fill(path, "evenodd");
+    pen.stroke(path);
+    const top = located.flat().reduce((best, point) => (!best || point.x + point.y < best.x + best.y ? point : best), null);
+    return top && label != null ? [{ x: top.x - 4, y: top.y + (isArea ? 11 : 0), text: String(label), tone }] : [];
+  });
+}
+
+/** The first come first, and one that would cover another is left out. */
+export function paintLabels(pen, labels, width) {
+  const taken = [];
+  Object.assign(pen, { strokeStyle: colour("ground"), lineWidth: 3, lineJoin: "round" });
+  for (const { x, y, text, tone, gap = 10 } of labels.slice(0, MOST_LABELS)) {
+    const across = pen.measureText(text).width;
+    const left = x + gap + across < width ? x + gap : x - gap - across;
+    if (taken.some((box) => Math.abs(box.y - y) < 13 && left < box.right && box.left < left + across)) continue;
+    taken.push({ left: left - 4, right: left + across + 4, y });
+    pen.fillStyle = tone;
+    pen.strokeText(text, left, y + 4);
+    pen.fillText(text, left, y + 4);
+  }
+  pen.lineWidth = 1;
+}
+
+export function paintGrid(pen, { east, north, scale }, width, height) {
+  const metres = roundUp(60 / scale);
+  const step = metres * scale;
+  pen.fillStyle = "#ffffff0a";
+  for (let x = (width / 2 - east * scale) % step; x < width; x += step) pen.fillRect(Math.round(x), 0, 1, height);
+  for (let y = (height / 2 + north * scale) % step; y < height; y += step) pen.fillRect(0, Math.round(y), width, 1);
+  pen.fillStyle = colour("quiet");
+  pen.fillRect(14, height - 12, step, 2);
+  pen.fillText(metres < 1000 ? `${metres} m` : `${metres / 1000} km`, 14, height - 17);
+}
+
+function circle(path, { x, y }, radius) {
+  path.moveTo(x + radius, y);
+  path.arc(x, y, radius, 0, 2 * Math.PI);
+}
+
+function polygon(path, { x, y }, outline, size) {
+  outline.forEach(([dx, dy], index) => path[index ? "lineTo" : "moveTo"](x + dx * size, y + dy * size));
+  path.closePath();
+}

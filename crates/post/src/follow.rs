@@ -1,0 +1,96 @@
+//! Watches the inbox and the reports, whoever reads them and even if nobody does.
+//!
+//! A vantage is saved with all that was learnt before it. So after a crash the post sees again what it had not saved.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use embermesh_bundle::Class;
+use embermesh_node::api::{Delivery, Entry, Reply, Request, Watch};
+use tokio::time::sleep;
+
+use crate::Post;
+use crate::picture::Log;
+use crate::picture::files::{File, Image};
+use crate::picture::nodes::Heard;
+use crate::troubles::Part;
+
+const PAGE_ITEMS: usize = 1000;
+const LONG_POLL: Duration = Duration::from_secs(60);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A picture is held in memory while it is copied, and a browser must do the same.
+const MAX_PICTURE_BYTES: u64 = 32 << 20;
+const CHUNK_BYTES: usize = 256 << 10;
+
+pub async fn follow(post: Post, log: Log) -> Result<()> {
+    loop {
+        let from = post.with(|picture, _| picture.vantages.get(&log).copied());
+        // With no vantage, a watch passes over what is acknowledged. So the first is fetched and saved at once.
+        let watch = Watch { from, max_entries: PAGE_ITEMS, wait: from.map_or(Duration::ZERO, |_| LONG_POLL) };
+        let request = if log == Log::Inbox { Request::WatchInbox(watch) } else { Request::WatchReports(watch) };
+        let (next, missed) = match post.node.call(request).await {
+            Ok(Reply::InboxView(view)) => {
+                let messages = view.items.iter().filter_map(|(sighting, _)| match &sighting.entry {
+                    Entry::Message(message) => Some((message, sighting.in_doubt)),
+                    Entry::Skipped(_) => None,
+                });
+                let (messages, now): (Vec<_>, _) = (messages.collect(), post.now());
+                post.with(|picture, _| {
+                    messages.iter().for_each(|&(message, in_doubt)| picture.hear(message, in_doubt, now))
+                });
+                for (message, possible_repeat) in messages.into_iter().filter(|(message, _)| is_file(message)) {
+                    if post.with(|picture, _| picture.files.get(message.id).is_none()) {
+                        let (heard, image) = (Heard::of(message, now), keep_picture(&post, message).await);
+                        post.with(|picture, _| picture.files.add(File { heard, possible_repeat, image }));
+                    }
+                }
+                (view.next, view.missed)
+            }
+            Ok(Reply::ReportsView(view)) => {
+                post.with(|picture, _| view.items.iter().for_each(|(report, _)| picture.learn(report)));
+                (view.next, view.missed)
+            }
+            _ => {
+                sleep(RETRY_AFTER).await;
+                continue;
+            }
+        };
+        post.with(|picture, _| {
+            picture.missed += missed;
+            picture.vantages.insert(log, next);
+        });
+        if from.is_none() {
+            post.save_soon();
+        }
+    }
+}
+
+/// A small photograph may well be sent as a reading or an alert.
+fn is_file(message: &Delivery) -> bool {
+    message.id.flow.class == Class::Bulk || message.body.as_deref().is_none_or(|body| Image::of(body).is_some())
+}
+
+async fn keep_picture(post: &Post, message: &Delivery) -> Option<Image> {
+    let room = post.picture_bytes.checked_sub(message.len).filter(|_| message.len <= MAX_PICTURE_BYTES)?;
+    let mut body = message.body.clone().unwrap_or_default();
+    while (body.len() as u64) < message.len {
+        let request = Request::ReadBody { id: message.id, offset: body.len() as u64, max_bytes: CHUNK_BYTES };
+        match post.node.call(request).await {
+            Ok(Reply::Body(chunk)) if !chunk.is_empty() => body.extend(chunk),
+            Ok(_) => return None,
+            Err(_) => {
+                sleep(RETRY_AFTER).await;
+                continue;
+            }
+        }
+        Image::media_type_of(&body)?;
+    }
+    let image = Image::of(&body)?;
+    let others = post.with(|picture, _| picture.files.keep_within(room));
+    let kept = post.pictures.keep_only(others).await.and(post.pictures.put(message.id.to_string(), body).await);
+    match &kept {
+        Ok(()) => post.troubles.end(Part::Pictures),
+        Err(failure) => post.troubles.begin(Part::Pictures, failure),
+    }
+    kept.ok().map(|()| image)
+}

@@ -1,0 +1,95 @@
+//! Alerts, and an operator's acknowledgement of them.
+
+use axum::extract::State;
+use embermesh_bundle::{MessageId, NodeId};
+use embermesh_client::json::Done;
+use embermesh_daemon::http::{Failure, Json, Query};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Latest;
+use crate::Post;
+use crate::clock::Moment;
+use crate::picture::alerts::Alert;
+use crate::picture::{Excerpt, Picture};
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct AlertList {
+    /// The last to arrive comes first.
+    pub alerts: Vec<AlertView>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct AlertView {
+    /// It counts the alerts as they arrive at this post.
+    pub number: u64,
+    #[schema(value_type = String)]
+    pub id: MessageId,
+    pub node: u32,
+    pub name: Option<String>,
+    pub raised_s_ago: f64,
+    pub body: Excerpt,
+    /// Where it was raised. Null, like `longitude`, if that is not known.
+    pub latitude: Option<f64>,
+    pub longitude: Option<f64>,
+    /// How long before the alert its source gave that position. Null for one from enrolment.
+    pub position_s_before: Option<f64>,
+    pub acknowledged: bool,
+    /// It came while this post could not tell whether a disk that it lost had delivered it.
+    pub possible_repeat: bool,
+}
+
+impl AlertView {
+    pub(super) fn of((number, alert): (u64, &Alert), picture: &Picture, now: Moment) -> Self {
+        let (heard, node) = (&alert.heard, alert.heard.id.flow.source);
+        Self {
+            number,
+            id: heard.id,
+            node: node.0,
+            name: picture.nodes.name(node).map(Into::into),
+            raised_s_ago: now.seconds_since(heard.at),
+            body: heard.body.clone(),
+            latitude: heard.place.map(|at| at.latitude),
+            longitude: heard.place.map(|at| at.longitude),
+            position_s_before: heard.place.and_then(|at| at.reported).map(|at| heard.at.seconds_since(at)),
+            acknowledged: alert.acknowledged,
+            possible_repeat: alert.possible_repeat,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Acknowledgement {
+    /// The number of the latest alert that the operator has seen. Later ones stay unacknowledged.
+    pub through: u64,
+    /// Only this node's.
+    pub node: Option<u32>,
+}
+
+/// The alerts that have come to this post
+#[utoipa::path(
+    get, path = "/v1/post/alerts", operation_id = "alerts", params(Latest),
+    responses((status = 200, body = AlertList), Failure),
+)]
+pub(crate) async fn list(State(post): State<Post>, Query(latest): Query<Latest>) -> Json<AlertList> {
+    post.with(|picture, now| {
+        let chosen = latest.of(picture.alerts.newest_first(), |(_, alert)| alert.heard.id);
+        Json(AlertList { alerts: chosen.map(|alert| AlertView::of(alert, picture, now)).collect() })
+    })
+}
+
+/// Acknowledge alerts, for every console of this post
+///
+/// The application and the alerts' sources learn nothing of it.
+#[utoipa::path(
+    post, path = "/v1/post/alerts/acknowledge", operation_id = "acknowledge_alerts", request_body = Acknowledgement,
+    responses((status = 200, body = Done), Failure),
+)]
+pub(crate) async fn acknowledge(
+    State(post): State<Post>,
+    Json(seen): Json<Acknowledgement>,
+) -> Result<Json<Done>, Failure> {
+    post.with(|picture, _| picture.alerts.acknowledge(seen.through, seen.node.map(NodeId)));
+    post.save().await.map(|()| Json(Done {}))
+}

@@ -1,0 +1,166 @@
+//! The alerts that have come, where each was raised, and whether an operator has acknowledged it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use anyhow::Result;
+use embermesh_bundle::{MessageId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::nodes::{Heard, Place};
+use crate::shelf::{Row, Table, Which};
+
+/// More than a fleet has nodes, so each keeps its latest.
+const MOST_ALERTS: usize = 10_000;
+/// Ages are not exact, so a fix that was sent with an alert can seem this much later.
+const SAME_MOMENT: Duration = Duration::from_secs(2);
+
+pub struct Alerts {
+    /// Numbered as they were first seen.
+    table: Table<u64, Alert>,
+    numbers: HashMap<MessageId, u64>,
+    by_node: BTreeMap<NodeId, BTreeSet<u64>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Alert {
+    /// Its place is the one that it gave, or else where its source had last said that it was.
+    #[serde(flatten)]
+    pub heard: Heard,
+    #[serde(default)]
+    pub acknowledged: bool,
+    /// A disk that this post has lost may have delivered it.
+    #[serde(default)]
+    pub possible_repeat: bool,
+}
+
+impl Alerts {
+    pub fn load(saved: &[Row]) -> Result<Self> {
+        let table: Table<u64, Alert> = Table::load("alerts", saved)?;
+        let numbers: HashMap<_, _> = table.iter().map(|(&number, alert)| (alert.heard.id, number)).collect();
+        let mut by_node: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        numbers.iter().for_each(|(id, &number)| _ = by_node.entry(id.flow.source).or_default().insert(number));
+        Ok(Self { table, numbers, by_node })
+    }
+
+    pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
+        self.table.take_rows(which, out);
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Alert> {
+        self.table.get(&number)
+    }
+
+    pub fn newest_first(&self) -> impl Iterator<Item = (u64, &Alert)> {
+        self.table.iter().rev().map(|(&number, alert)| (number, alert))
+    }
+
+    /// Each node's alerts, newest first.
+    pub fn by_node(&self) -> impl Iterator<Item = impl ExactSizeIterator<Item = (u64, &Alert)> + Clone> {
+        self.by_node.values().map(|numbers| numbers.iter().rev().map(|number| (*number, &self.table[number])))
+    }
+
+    /// An alert that is here already keeps its number and its acknowledgement.
+    pub fn raise(&mut self, heard: Heard, possible_repeat: bool) {
+        if let Some(number) = self.numbers.get(&heard.id) {
+            if let Some(alert) = self.table.edit(number) {
+                alert.possible_repeat &= possible_repeat;
+            }
+            return;
+        }
+        let number = self.table.last_key_value().map_or(0, |(last, _)| last + 1);
+        if self.table.len() >= MOST_ALERTS {
+            self.forget_one();
+        }
+        self.numbers.insert(heard.id, number);
+        self.by_node.entry(heard.id.flow.source).or_default().insert(number);
+        self.table.insert(number, Alert { heard, acknowledged: false, possible_repeat });
+    }
+
+    /// An alert overtakes readings, so the fix from just before it can come afterwards.
+    pub fn learn_place(&mut self, node: NodeId, place: Place) {
+        for number in self.by_node.get(&node).into_iter().flatten() {
+            let Heard { at, place: known, .. } = self.table[number].heard;
+            let is_better = match known {
+                Some(known) => {
+                    known.reported.is_some() && known.reported < place.reported && place.reported <= Some(at)
+                }
+                None => place.reported.is_none_or(|reported| reported.since(at) <= SAME_MOMENT),
+            };
+            if let Some(alert) = is_better.then(|| self.table.edit(number)).flatten() {
+                alert.heard.place = Some(place);
+            }
+        }
+    }
+
+    /// Only up to a number that the operator has seen, so that one which came meanwhile is not silenced.
+    pub fn acknowledge(&mut self, through: u64, node: Option<NodeId>) {
+        let is_meant = |alert: &Alert| !alert.acknowledged && node.is_none_or(|it| it == alert.heard.id.flow.source);
+        let meant = self.table.range(..=through).filter(|(_, alert)| is_meant(alert));
+        for number in meant.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.table.edit(&number).expect("it was just found").acknowledged = true;
+        }
+    }
+
+    /// The node with the most loses its oldest, so one noisy sensor cannot push out another's fire.
+    fn forget_one(&mut self) {
+        let by_load =
+            |(_, numbers): &(_, &mut BTreeSet<u64>)| (numbers.len(), std::cmp::Reverse(numbers.first().copied()));
+        let Some((&node, numbers)) = self.by_node.iter_mut().max_by_key(by_load) else { return };
+        if let Some(alert) = numbers.pop_first().and_then(|number| self.table.remove(&number)) {
+            self.numbers.remove(&alert.heard.id);
+        }
+        if numbers.is_empty() {
+            self.by_node.remove(&node);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embermesh_bundle::Role;
+    use embermesh_node::api::Delivery;
+
+    use super::*;
+    use crate::clock::Moment;
+    use crate::picture::Picture;
+
+    fn message(node: u32, class: &str, seq: u64, age_s: u64, body: &str) -> Delivery {
+        let id = format!("{node}-1-{class}-00c0ffee1234-{seq}").parse().unwrap();
+        Delivery { id, len: body.len() as u64, body: Some(body.into()), hops: 2, age: Duration::from_secs(age_s) }
+    }
+
+    /// Node 7 is a drone.
+    fn after<'a>(messages: impl IntoIterator<Item = &'a Delivery>) -> Alerts {
+        let mut picture = Picture::load([(NodeId(7), Role::Drone)].into_iter(), &[], &[]).unwrap();
+        messages.into_iter().for_each(|message| picture.hear(message, false, Moment(1_000_000)));
+        picture.alerts
+    }
+
+    #[test]
+    fn an_alert_is_listed_once_and_a_flood_from_one_node_pushes_out_only_its_own() {
+        let fire = message(2, "alert", 0, 0, "fire");
+        assert_eq!(after([&fire, &message(2, "alert", 0, 5, "fire")]).table.len(), 1);
+        let flood: Vec<_> = (0..15_000).map(|seq| message(3, "alert", seq, 0, "smoke")).collect();
+        let alerts = after([&fire].into_iter().chain(&flood));
+        assert_eq!((alerts.table.len(), alerts.numbers.len()), (MOST_ALERTS, MOST_ALERTS));
+        assert_eq!(alerts.get(0).unwrap().heard.id, fire.id);
+    }
+
+    #[test]
+    fn an_alert_stays_where_its_drone_was_whatever_the_order_of_arrival() {
+        let fix = |seq, age_s| message(7, "reading", seq, age_s, &format!(r#"{{"lat": {seq}, "lon": 5}}"#));
+        let (early, near, alert, far) = (fix(1, 900), fix(2, 610), message(7, "alert", 0, 600, "fire"), fix(3, 0));
+        for order in [[&early, &near, &alert, &far], [&far, &near, &early, &alert], [&alert, &far, &early, &near]] {
+            assert_eq!(after(order).get(0).unwrap().heard.place.unwrap().latitude, 2.0);
+        }
+        assert_eq!(after([&alert, &far]).get(0).unwrap().heard.place, None);
+    }
+
+    #[test]
+    fn an_acknowledgement_covers_only_what_was_seen() {
+        let mut alerts = after(&[(2, 0), (3, 0), (2, 1)].map(|(node, seq)| message(node, "alert", seq, 0, "fire")));
+        alerts.acknowledge(1, Some(NodeId(2)));
+        assert_eq!(alerts.table.values().map(|alert| alert.acknowledged).collect::<Vec<_>>(), [true, false, false]);
+    }
+}
