@@ -1,9 +1,9 @@
-//! A device of a drill. It reports a result for each task, and may settle doubt from its own record.
+//! A device of a drill. It reports a result for each task, and may settle doubt by id or present its record.
 
 use std::collections::VecDeque;
 
 use embermesh_bundle::{MessageId, NodeId};
-use embermesh_node::api::{Entry, Reply, Request, RequestId, TaskResult};
+use embermesh_node::api::{Entry, Record, Reply, Request, RequestId, TaskResult};
 
 use crate::sim::Harness;
 
@@ -25,6 +25,7 @@ pub struct Device {
     call: Option<RequestId>,
     retry_s: f64,
     settle_s: f64,
+    presents_record: bool,
 }
 
 /// Differs between orders and between devices, so that a result in the wrong place shows.
@@ -33,9 +34,10 @@ pub fn result_of(order: usize, device: NodeId) -> TaskResult {
 }
 
 impl Device {
-    pub fn new(node: NodeId, settles: bool) -> Self {
+    pub fn new(node: NodeId, settles: bool, presents_record: bool) -> Self {
         let (runs, entries_seen, to_ask, call, retry_s) = Default::default();
-        Self { node, runs, entries_seen, to_ask, call, retry_s, settle_s: if settles { 0.0 } else { f64::INFINITY } }
+        let settle_s = if settles { 0.0 } else { f64::INFINITY };
+        Self { node, runs, entries_seen, to_ask, call, retry_s, settle_s, presents_record }
     }
 
     pub fn work(&mut self, harness: &mut Harness) {
@@ -50,7 +52,12 @@ impl Device {
         }
         if self.to_ask.is_empty() && now_s >= self.settle_s {
             self.settle_s = now_s + SETTLE_EVERY_S;
-            self.to_ask.push_back(Request::ListInDoubt { max_entries: 1000 });
+            let mut record = Record::default();
+            harness.inbox(self.node.0).iter().for_each(|entry| record.note(entry));
+            self.to_ask.push_back(match self.presents_record {
+                true => Request::PresentRecord(Box::new(record)),
+                false => Request::ListInDoubt { max_entries: 1000 },
+            });
         }
         let Some(request) = self.to_ask.front().filter(|_| now_s >= self.retry_s) else { return };
         let call = *self.call.get_or_insert_with(|| harness.mesh().request(self.node, request.clone()).unwrap());
@@ -64,7 +71,9 @@ impl Device {
             }
             Some(Reply::Done | Reply::InDoubt(_)) => _ = self.to_ask.pop_front(),
             // What it lacked a while ago, it may have had since.
-            _ if matches!(request, Request::SettleDoubt { .. }) => _ = self.to_ask.pop_front(),
+            _ if matches!(request, Request::SettleDoubt { .. } | Request::PresentRecord(_)) => {
+                _ = self.to_ask.pop_front()
+            }
             _ => self.retry_s = now_s + RETRY_AFTER_S,
         }
     }

@@ -55,7 +55,7 @@ pub(super) fn play(case: &Case, orders: &[Order]) -> (Mesh, Findings) {
     case.spoil_air(harness.mesh());
     let (nodes, seed) = (&case.workload.nodes, case.workload.seed);
     let post = Post::new(nodes[0].id, seed & 4 == 0);
-    let devices = nodes[1..].iter().map(|node| Device::new(node.id, seed & 8 == 0)).collect();
+    let devices = nodes[1..].iter().map(|node| Device::new(node.id, seed & 8 == 0, seed & 16 == 0)).collect();
     let (shown_expired, findings) = Default::default();
     let mut drill = Drill { case, orders, harness, post, devices, shown_expired, findings };
     for (at_s, turn) in agenda(case, orders) {
