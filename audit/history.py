@@ -11,6 +11,11 @@ from .faults import Fault, Faults
 # For a reply to reach a busy client.
 SLACK_S = 2
 
+# A destination cannot tell exactly when it lost its disk.
+DOUBT_MARGIN_S = 10
+# For an application to settle a task in doubt.
+DOUBT_S = 60
+
 
 @dataclass(eq=False)
 class Story:
@@ -133,6 +138,15 @@ class History:
                 if story.is_task and later.accepted > loss.end
             ),
             default=math.inf,
+        )
+
+    def given_up(self, story: Story) -> bool:
+        """A task that a lost disk may have run is skipped after a minute, or if its issuer lost it too."""
+        wait_s = 0 if self.source_forgot(story) else DOUBT_S - SLACK_S
+        since = story.tried - DOUBT_MARGIN_S
+        return story.is_task and any(
+            loss.end + wait_s <= story.skipped < math.inf
+            for loss in self.faults.losses(story.destination, since, story.skipped)
         )
 
     def source_forgot(self, story: Story) -> list[Fault]:

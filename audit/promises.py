@@ -5,7 +5,7 @@ from math import inf
 
 from .client import Json
 from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes, neighbours
-from .history import SLACK_S, History, Story
+from .history import DOUBT_MARGIN_S, SLACK_S, History, Story
 from .keys import excuse_for_new_id, excuse_for_two_fates, has_two_fates
 
 Findings = Iterator[tuple[str, Story | object]]
@@ -13,8 +13,6 @@ Findings = Iterator[tuple[str, Story | object]]
 SECOND_COPY_S = 30
 # A minute's silence, and then the time for another copy.
 REPAIR_S = 90
-# A destination cannot tell exactly when it lost its disk.
-DOUBT_MARGIN_S = 10
 PATH_S = 60
 DELIVERY_S = 30
 TEMPORARY_CAUSES = {"store_full", "disk_full", "too_many_unsettled", "rate_limited"}
@@ -42,8 +40,13 @@ def may_be_lost(history: History, story: Story) -> bool:
 
 
 def may_end_early(history: History, story: Story) -> bool:
-    """A task from after its issuer's lost disk has run, or an earlier try was skipped."""
+    """A task from after its issuer's lost disk has run, or it or an earlier try was skipped in doubt."""
     ended = min(story.skipped, story.reported("expired"))
+    if history.given_up(story) and story.skipped <= ended + SLACK_S:
+        # Only the application's word that it lacks the task can make `expired` true.
+        was_settled = history.settled(story) < inf
+        if was_settled or story.reported("expired") == inf:
+            return True
     earlier = story.earlier_try
     if earlier and earlier.skipped <= ended + SLACK_S:
         return True
@@ -227,11 +230,12 @@ def _retractions(history: History, story: Story) -> Findings:
 def _lapsed_in_doubt(history: History, story: Story) -> bool:
     """A device must write `skipped` before it passes a task that it forgot having run."""
     settled = history.settled(story)
-    was_reminded = settled + SLACK_S < story.earliest_end
+    end = story.skipped if history.given_up(story) else story.earliest_end
+    was_reminded = settled + SLACK_S < min(end, story.earliest_end)
     last_knew = max(story.delivered, settled) if was_reminded else story.delivered
     return (
         story.is_task
-        and story.earliest_end <= story.skipped
+        and end <= story.skipped
         and history.destination_forgot(story.destination, last_knew, story.skipped)
     )
 
@@ -243,8 +247,9 @@ def reports_come(history: History) -> Findings:
             continue
         final = story.reported("delivered", "expired")
         end = _earliest_end(story, story.reported("in_doubt"))
-        if end < min(history.ended, history.settled(story) + SLACK_S):
-            # A doubt that outlasts its message's lifetime is never settled.
+        outlasted = end < min(history.ended, history.settled(story) + SLACK_S)
+        if outlasted or history.given_up(story):
+            # A doubt that outlasts its message's lifetime, or a task's minute, is never settled.
             final = min(final, story.reported("in_doubt"))
         if story.delivered == inf:
             if min(story.earliest_end, story.skipped) < history.ended and final == inf:

@@ -191,6 +191,20 @@ class Checks(unittest.TestCase):
             findings(doubt, [FIRST, RECEIPT]),
         )
 
+    def test_a_task_in_doubt_may_be_skipped_after_a_minute_but_not_called_expired(
+        self,
+    ) -> None:
+        def skipped(t: float, *more: Json) -> set[str]:
+            doubt = [fault("wipe", SENSOR, 5, 6), report(9, "first", "in_doubt")]
+            skip = event(t, "skipped", SENSOR, id="first")
+            later = [delivered(t + 1, "second"), report(t + 2, "second", "delivered")]
+            gone = [FIRST, RECEIPT, SECOND, report(30, "second", "delivered")]
+            return findings([*doubt, skip, *later, *more], gone)
+
+        self.assertEqual(skipped(70), set())
+        self.assertIn("expired early", skipped(50))
+        self.assertIn("expired early", skipped(70, report(75, "first", "expired")))
+
     def test_an_issuers_lost_disk_closes_a_task_only_when_a_newer_one_runs(
         self,
     ) -> None:

@@ -29,13 +29,6 @@ Taking doubt back is safe only if a message newer than the loss cannot have been
 first try, so it is left out. And an application can present a position from a lost disk after this start has served it, so the loss is then
 dated at that moment. Only doubt about a message that is over is cleared: a live one is listed, and the application may be acting on it.
 
-## Starts in unclear order
-
-In 2147746 an issuer lost its disk, issued a task on a clock an hour ahead, and restarted on a right one. The time off was unknown for good, so the
-device could never tell which start came first. It refused the task, and was sent it for ever. An issuer that
-[vouches](tasks-in-doubt.md#the-issuer-vouches) says just what is needed, with no clock. The answer must be newer than the last task that ran, so
-the question names that task's start. The device now keeps a copy whose age is a guess, unless the guess exceeds its lifetime.
-
 ## What is left
 
 **941725.** The destination goes back to an old disk on a clock an hour ahead, the clock returns, and it is then off for 74 s with no neighbour.

@@ -32,14 +32,6 @@ Wrong guess: we merged spans by taking the latest deadline, thinking that this c
 30-day and 5-second lifetimes interleaved, the device waited 30 days. The fault search found it in its first
 10,000 seeds.
 
-## Which start came first
-
-After an issuer loses its disk, a device must tell an old task from a new one. The starting design asks the issuer,
-which is a round trip across a partition for every device. Starts do not overlap, so one came first if it began
-before any moment of the other, and each task says how long its issuer had been running. The margin is then a whole
-uptime, not a restart's few seconds. The device uses only bounds that no wall clock has touched, and waits if they
-do not decide.
-
 ## How long a node was off
 
 | option | fault |

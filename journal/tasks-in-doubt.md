@@ -1,98 +1,76 @@
-# Later tasks wait for one in doubt
+# A lost disk holds up tasks for a minute at most
 
 ## The problem
 
-After a device lost its disk, later tasks passed those in doubt, and a passed task was skipped within its lifetime. The
-brief allows a skip only after an expiry. Our checker excused every gap at such a device, and seed 83788 showed only because
-its doubt fell outside the excuse.
+At first, later tasks passed one in doubt at once, which broke the promise of order ("arm", then "fire"); letting them pass failed 28 of 3,000
+drills. So they were made to wait until the doubt was settled, the issuer cancelled, or the lifetime ended. On real nodes that was a wedge. Nobody
+stands beside a remote device, and an issuer that had lost its disk could not cancel what it had forgotten. It hit 9 of 22 runs under load, for up to a day.
+The fault search could not see it, because its checker excused any delay behind a lost disk.
 
-## The choice
-
-Passing keeps a replaced device working with no operator. Waiting keeps the promise. "Arm" followed by "fire" decides it:
-the device waits, as for a missing task, until the doubt is settled, the issuer cancels, or the lifetime ends. The price is
-that an unattended device runs nothing from that issuer until then. The checkers now demand the wait; letting a task pass
-fails 28 of 3,000 drills.
-
-## What followed from it
-
-- A task that the application lacks goes through the ordinary ordering code, which removed a second copy of that logic.
-  That it is lacked is kept only in memory: after a restart it is listed again, which is safe.
-- A task in doubt can list a predecessor whose receipt has since reached the issuer. Nobody would ever send that again, so
-  the issuer says so when it hears of the doubt.
-- I first passed a lapsed task in doubt without a `skipped` entry, since it may have run. The design wants the application
-  told before any task is passed (seed 30272). The issuer still hears only `in_doubt`.
-- A cancelled task was reported `expired`, came back in doubt after a rollback, and ran, because the application truthfully
-  said that it lacked it (drill 1000033908). Asking the issuer before each release would strand what a burnt source sent.
-  Every cancelled message now gets a `skipped` entry, and the application leaves those ids out.
-
-## The issuer vouches
-
-In drill 1000080310 an issuer lost its disk, a new task ran, the device lost its disk, and a copy of an old task arrived in
-doubt. The application truthfully lacked it, and it ran after the new one. A cancelled task could run in the same way if the
-device lost its disk before the `skipped` entry was read.
+## The minute
 
 | option | fault |
 | --- | --- |
-| Carry the issuer's last epoch in the application's position | Epochs are random, so it shows that two differ and not which came first. |
-| Let the application decide | Ids do not show order either. |
-| Skip at once whatever the issuer has lost | It may be skipped within its lifetime with nothing to pass it. |
-| Let an issuer that has sent nothing since its loss allow the task | It may have lost two disks, with a task between them. |
-| **Run a task from doubt only if its issuer still has it open** | It takes a round trip, and a task that both ends have lost never runs. |
+| Run the task | It may run twice. |
+| Wait for an operator | The wedge. |
+| Skip it at once | An application with a record of its own gets no say. |
+| **Skip it 60 s after the first read that could list it** | A task can be lost with nobody knowing whether it ran. Its issuer is told just that. |
 
-An issuer that still has the task listed it in every later one, so none can have passed it unknown to the application. The
-device asks as soon as the task is in doubt, so the answer is usually there before the application's. The answer names the
-start that asked, since one given to a lost disk proves nothing. Only tasks are asked about: readings from a burnt source
-must not be stranded, and have no order to keep.
+The minute is on disk (`Note::Grace`), since a solar sensor may never be up for 60 s at a time. No existing note would serve: a piece's stamp says
+when it came, and not when the application first looked. One list of read times serves all tasks. A listed task that is missing, and may have run,
+gets the same minute, counted from its successor's arrival.
 
-A task that the issuer has lost holds nothing up. My first draft let it wait like any other, which would have stalled its own
-retry, and every new task once a copy had returned to the issuer and was listed. I also took a newer task from the same start as
-proof enough, which saved the round trip but let a cancelled task run.
+The new check, that no loss costs a task more than 60 s, at once failed three old seeds. Tasks in doubt were admitted below the 68% level, with room kept for their
+missing predecessors, so a large one was never listed and its minute never began. They now have a task's ordinary room, and none is kept for what may never come.
 
-## An issuer on an old disk cannot vouch
+An issuer's loss needed no new rule at the device. A task that has come back from a mirror is listed in new tasks with a deadline of 15 s. Leaving it out
+altogether would have skipped it whenever the two raced.
 
-"An issuer that still has the task listed it in every later one" is false if it lost the task and got it back. In drill
-1001059126 (at ce5aaa1) the issuer went back to a disk from before task A, issued B, and went back again to a disk that had A.
-B ran, the device was rolled back, the issuer vouched for A, and A ran. An operator gets the same by starting a post on an
-empty disk and restoring its backup later.
+## Which start came first
+
+There were four ways: the list of open tasks, the last three starts by name, ages with uptime, and a question. Ages did most of the work, and rest on
+what relays and two wall clocks say.
 
 | option | fault |
 | --- | --- |
-| The device compares A with the date of the last task in its position | Clocks would decide order, and it covers one issuer and keyed tasks only. |
-| The issuer disowns a task only if some other start has served its application since | It saves the task after a single rollback, for a second stored list. Both ends must have lost disks for that to matter. |
-| **The issuer vouches for nothing on a disk that it has found to be old** | The task is skipped, like one that both ends have lost. |
+| Number the starts | An old disk uses a number again, and can issue tasks before it learns that it is old. |
+| Always ask | Three crossings of a partition for each device, after any restart of a post. |
+| A note for each device, of the start that last tasked it | Exact while the disk lasts, but no help after a loss, and 4,000 notes. |
+| **Names, and else one question** | A round trip when the names run out. |
 
-The issuer already noted such starts, to withhold `overdue`. Two more things were needed. The question can come before the
-application has shown its position, so the answer waits for that, unless nothing has ever read the reports. And a start that
-had no report to give left the application's position as it was for a whole long poll, so the first read after a restart
-is now answered at once. It still fails if the application keeps no position, or is restored with the disk.
+Starts do not overlap, so any start that a node hears of is earlier than its own. The application's position names the lost one, so even a replaced post
+seldom needs the question. Names cost 6 bytes each, and are left out once the device has sent a receipt to this start.
 
-## The wait for the issuer's question
+The question is "which of these may still run?". An issuer that has had a task ever since accepting it has listed it in every later one, so nothing can have
+passed it unseen. It cannot say so of a task that came back from a mirror or with an old disk: in drill 1001059126 it lost task A, issued B, got A back with a
+backup, and vouched for it. It sees an old disk only by its application's position, so the answer waits for that. The answer also says which tasks are still open,
+which replaced two more kinds of message (`HeldUp`, `Settled`).
 
-A task lists its predecessors with coarse ages, so a replaced device waited 120 s past the end of a missing one for the
-issuer's exact question, which can spare it from doubt. An issuer that has lost its disk never asks, and the audit saw tasks run
-88.5 s after the path was whole, against 90. The wait only ever helped on a path that appeared within it. It is now 20 s: on a
-standing path the question is sent after 2 s, and the promise is 30.
+Wrong guess: I tied every answer to the start that had last run a task. Twelve tasks from six starts then took six round trips, one after another. Only an
+answer that stands in for a missing name needs that.
 
-## A cancellation that nobody has read
-
-In drill 1002041293 a cancelled order was shown expired while the device's application was down. Both ends then went back to disks
-from before the cancellation, and the order ran. I had taken this for a limit: the device's disk and its application's position
-are exactly as if nothing had happened. That is true, and it means that the report came too soon. The issuer's rollback is not
-even needed, if the device's old disk holds the task.
+## The application's record
 
 | option | fault |
 | --- | --- |
-| An issuer on an old disk drops its tasks | It drops live ones too, and a mirror or the device's own disk has a copy. |
-| Neighbours remember the device's notices | There may be none, and the device would wait for them after every restart. |
-| The device asks the issuer after every restart | No task would run out of contact. |
-| Leave unread cancellations out of notices too | Relays would offer the message for as long as the application is down. |
-| The question waits at the device until the entry is read | It holds up every other expiry report in the flow. |
-| **Within its lifetime, `expired` is told only once `skipped` is acknowledged** | The confirmation waits while the application is down, as a receipt does. |
+| The client lists the doubts and answers each | It must poll, doubt fills the store first, and each task still needs its issuer's word. The verdict is written in every client. |
+| Copy the node's ledger into a new record | Exact, but once one old flow is dropped the record is never whole again. |
+| **The client presents ranges, the last task of each issuer, and how far back it reaches** | Up to 3 MB in one call. |
 
-The position is then past the entry, so every disk from before it shows as old, and the rules for doubt take over. Notices still say
-`expired` at once, which clears the copies. The source believes that only after the lifetime, and before it asks. That also covers a
-source that has forgotten its own cancellation. An answer can now leave messages open, so the source asks again at once only if
-what it awaits has changed.
+How far back is measured in the node's uptime, which each page gives, so no wall clock can stretch it. It begins again whenever the record may have missed an entry.
+The file is appended to: a post's is about 200 kB (computed), and can change a hundred times a second.
 
-That alone broke seed 8527239: a task that was issued while the clock was a guess passed its predecessor in doubt just before the question
-came. The question now [clears such a doubt](needless-doubt.md), so the outcome no longer depends on which comes first.
+A record cannot see what happened after it was last in touch. An operator who runs plain `recv` once, and again weeks later on a replaced disk, holds a
+record that looks whole. So a reader that gives way unasked claims to lack nothing, unless it was running through the loss.
+
+Rechecks, overtaking and stranded parts stay. An application may keep no record, and its readings are then in doubt for their whole lifetime.
+
+## Cancellations
+
+A cancellation was a note on the issuer's disk, and a question that had no mirror and lived an hour. Mirroring the question is not enough: the mirror then holds both,
+and sends the task first, as the more urgent. So a cancellation is signed, and whoever holds one drops what it cancels. That is kept in memory, and read again from the pieces at a start.
+
+`expired` follows the acknowledgement of the `skipped` entry. In drill 1002041293 it did not, both ends went back to disks from before the cancellation, and a task that
+was shown expired ran. For the same reason an issuer takes `expired` for an awaited task only from an answer, never from a notice, which may be a lost disk's.
+
+A forgotten task is cancelled by its first piece. No `expired` is reported for it, since the id may be older than the device's ledger.

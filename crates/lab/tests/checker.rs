@@ -148,6 +148,20 @@ fn the_floor_carries_messages_across_contacts_that_never_overlap() {
 }
 
 #[test]
+fn a_task_in_doubt_is_skipped_after_a_minute_and_no_loss_holds_up_the_next_for_longer() {
+    let skipped = |at_s: f64| {
+        let run = faultless().without(Delivered, TASK).without(ReportDelivered, TASK).add(at_s, Skipped, TASK);
+        let run = run.moved(at_s + 1.0, Delivered, NEXT_TASK).moved(at_s + 2.0, ReportDelivered, NEXT_TASK);
+        run.add(104.0, ReportInDoubt, TASK).fault(90.0, SENSOR, FaultKind::Wipe, 1.0)
+    };
+    assert_eq!(skipped(165.0).broken(), NOTHING);
+    assert!(skipped(120.0).broken().contains(&"expired early"));
+    assert_eq!(skipped(165.0).add(170.0, ReportExpired, TASK).broken(), ["expired early"]);
+    assert!(skipped(165.0).add(180.0, Delivered, TASK).broken().contains(&"both skipped and delivered"));
+    assert_eq!(skipped(260.0).broken(), ["task held up by a lost disk"]);
+}
+
+#[test]
 fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
     let doubted = |at_s| faultless().add(at_s, ReportInDoubt, TASK);
     assert_eq!(doubted(103.0).fault(50.0, SENSOR, FaultKind::Wipe, 1.0).broken(), NOTHING);
