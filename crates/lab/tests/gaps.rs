@@ -252,3 +252,25 @@ fn a_reading_that_has_used_all_its_copies_still_leaves_its_island() {
     meet(&mut mesh, drones.end - 1, POST, 4.0);
     assert_eq!(mesh.delivered(POST), [id]);
 }
+
+/// A claim takes 7 s to come back, which is longer than the giver first waits for one.
+#[test]
+fn a_late_claim_is_not_taken_for_the_answer_to_a_later_manifest() {
+    let mut workload =
+        Harness::workload(&[[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; 4]].concat());
+    workload.radios[0].delay_ms = 700.0;
+    let mut mesh = Harness::of(workload, Options::default());
+    (4..7).for_each(|sensor| mesh.connect(sensor, sensor + 1));
+    mesh.run_for(1000.0);
+    meet(&mut mesh, POST, COURIER, 30.0);
+    mesh.connect(STRAY, 4);
+    mesh.connect(7, COURIER);
+    let mut readings = Vec::new();
+    for _ in 0..40 {
+        readings.push(reading(&mut mesh, STRAY));
+        mesh.run_for(1.0);
+    }
+    mesh.run_for(60.0);
+    assert_eq!(readings.iter().filter(|&&id| !holds(&mesh, COURIER, id)).map(|id| id.seq).collect::<Vec<_>>(), [0; 0]);
+    assert!(!holds(&mesh, 6, readings[39]), "they did not go by manifest, so this tests nothing");
+}

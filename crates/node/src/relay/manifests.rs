@@ -70,15 +70,18 @@ impl Wire for Listing {
 /// One that lists nothing only asks whether the parcels before it have arrived.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Manifest {
+    /// Repeated in its claim, so that a late one is not taken for the answer to a later manifest.
+    pub serial: u8,
     pub cargo: Cargo,
     pub pieces: Listing,
     /// Their mean size, so that the partner claims no more than it has room for.
     pub bytes_each: u16,
 }
-wire_struct!(Manifest { cargo, pieces, bytes_each });
+wire_struct!(Manifest { serial, cargo, pieces, bytes_each });
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Claim {
+    pub serial: u8,
     pub cargo: Cargo,
     pub pieces: Listing,
     /// For a [depot](super::depots): the places in the manifest of flows whose listed pieces are all settled.
@@ -86,7 +89,7 @@ pub(super) struct Claim {
     /// It would have claimed more if it had the room.
     pub is_full: bool,
 }
-wire_struct!(Claim { cargo, pieces, settled, is_full });
+wire_struct!(Claim { serial, cargo, pieces, settled, is_full });
 
 /// What this node has claimed from each partner, and until when it waits for that.
 #[derive(Default)]
@@ -104,7 +107,7 @@ impl Core {
         self.relay.claims.forget_old(now);
         let still_coming = self.relay.claims.0.remove(&(giver, cargo)).filter(|_| manifest.pieces.0.is_empty());
         let mut expected = still_coming.map(|(expected, _)| expected).unwrap_or_default();
-        let (mut claim, mut bytes) = (Claim { cargo, ..Claim::default() }, 0);
+        let (mut claim, mut bytes) = (Claim { serial: manifest.serial, cargo, ..Claim::default() }, 0);
         if cargo == Cargo::Urgent && self.relay.partners.get(&giver).is_some_and(|one| one.role == Role::Sensor) {
             claim.settled = self.settled_lots(&manifest.pieces);
         }

@@ -101,6 +101,7 @@ impl Core {
             cargo,
             pieces: Listing(page.into_iter().map(|(_, id, pieces)| (id, pieces)).collect()),
             bytes_each,
+            ..Manifest::default()
         })
     }
 

@@ -19,7 +19,9 @@ pub(super) const PASS_ON_WITHIN: Duration = Duration::from_secs(1);
 const GATHER_FOR: Duration = Duration::from_secs(5);
 /// The airtime of the parcels that may be on their way to one partner.
 const WINDOW: Duration = Duration::from_millis(500);
+/// How long a claim is first waited for. That doubles whenever one comes too late, as the way may be slow.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const MOST_DOUBLINGS: u32 = 3;
 const FULL_FOR: Duration = Duration::from_secs(60);
 /// How long after a place was last in reach it is remembered what it has.
 const REMEMBER_FOR: Duration = Duration::from_secs(600);
@@ -36,14 +38,20 @@ struct Swap {
     listed: Vec<Lot>,
     claimed: VecDeque<Lot>,
     sent: Vec<Lot>,
-    /// Who owes a claim.
+    /// Who owes a claim, and for which manifest.
     awaited: Option<NodeId>,
+    serial: u8,
+    late_claims: u32,
     /// When to give up on that claim, or to try again after a refusal.
     idle_at: Instant,
     in_reach_at: Instant,
 }
 
 impl Swap {
+    fn patience(&self) -> Duration {
+        ANSWER_WITHIN * (1 << self.late_claims)
+    }
+
     /// Makes all that is not known to have arrived due again.
     fn abandon(&mut self) {
         self.awaited = None;
@@ -187,6 +195,11 @@ impl Core {
         let window = self.neighbours.get(partner.way.get(1)?)?.bytes_in(WINDOW);
         let swap =
             self.relay.swaps[cargo as usize].by_place.get_mut(&place).filter(|swap| swap.awaited == Some(peer))?;
+        if claim.serial != swap.serial {
+            swap.late_claims = MOST_DOUBLINGS.min(swap.late_claims + 1);
+            swap.idle_at = swap.idle_at.max(now + swap.patience());
+            return None;
+        }
         let settled: Vec<Lot> =
             claim.settled.iter().filter_map(|&at| swap.listed.get(usize::from(at)).cloned()).collect();
         swap.take_claim(claim, now);
@@ -210,7 +223,8 @@ impl Core {
         manifest.pieces.0.iter().for_each(|(id, pieces)| swaps.note_offered(place, *id, pieces, now));
         let swap = swaps.open(place, now);
         swap.listed.clone_from(&manifest.pieces.0);
-        (swap.awaited, swap.idle_at) = (Some(peer), now + ANSWER_WITHIN);
+        (swap.awaited, swap.serial, swap.idle_at) = (Some(peer), swap.serial.wrapping_add(1), now + swap.patience());
+        let manifest = Manifest { serial: swap.serial, ..manifest };
         self.review_swaps_within(manifest.cargo, ANSWER_WITHIN);
         self.send_parcel(peer, Contents::Manifest(manifest))
     }
