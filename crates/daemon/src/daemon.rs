@@ -74,9 +74,8 @@ impl Daemon {
             opened => disk.note(opened),
         };
         let me = credentials.certificate();
-        let radios = settings.radios.iter().map(|(name, radio)| Radio::open(name, radio, me.node));
         let (handle, calls) = Handle::new();
-        let (alarm, radios) = (Alarm::new()?, radios.collect::<Result<_>>()?);
+        let (alarm, radios) = (Alarm::new()?, Radio::open_all(&settings, me.node)?);
         let (disk_space, observers) = (Fault::new("disk space"), Vec::new());
         let world = Surroundings { clock, alarm, radios, calls, observers, requests_made: 0, disk, disk_space };
         let server = Server::bind(&settings.api, handle.clone())?;

@@ -37,7 +37,8 @@ pub struct Surroundings {
 
 impl Surroundings {
     pub fn faults(&self) -> Vec<FaultStatus> {
-        [&self.disk, &self.disk_space].into_iter().filter_map(Fault::status).collect()
+        let of_disks = [&self.disk, &self.disk_space].into_iter().filter_map(Fault::status);
+        of_disks.chain(self.radios.iter().filter_map(Radio::fault)).collect()
     }
 
     fn watch_disk_space(&mut self, node: &Node) {
@@ -125,8 +126,8 @@ impl<'a> Driver<'a> {
             self.end_commit(done)?;
             fed = true;
         }
-        for (index, radio) in self.world.radios.iter().enumerate() {
-            fed |= radio.receive(cx, &mut self.incoming, |from, datagram| {
+        for (index, radio) in self.world.radios.iter_mut().enumerate() {
+            fed |= radio.receive(cx, self.world.clock.now().mono, &mut self.incoming, |from, datagram| {
                 self.node.handle_datagram(self.world.clock.now(), index, from, datagram);
             })?;
         }
@@ -186,8 +187,9 @@ impl<'a> Driver<'a> {
     fn transmit(&mut self) {
         loop {
             self.outgoing.clear();
-            let Some(transmit) = self.node.poll_transmit(self.world.clock.now(), &mut self.outgoing) else { return };
-            self.world.radios[transmit.radio].send(transmit.to, &self.outgoing);
+            let now = self.world.clock.now();
+            let Some(transmit) = self.node.poll_transmit(now, &mut self.outgoing) else { return };
+            self.world.radios[transmit.radio].send(now.mono, transmit.to, &self.outgoing);
         }
     }
 

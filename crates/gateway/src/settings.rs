@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
+use embermesh_daemon::settings::Address;
 use embermesh_node::api::{MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_store::MIN_CAP_BYTES;
 use embermesh_trust::read_secret;
@@ -29,6 +30,7 @@ pub struct Settings {
     pub spool_bytes: u64,
     #[serde(default = "number::<{ 16 << 20 }>")]
     pub max_bundle_bytes: u64,
+    #[serde(default, deserialize_with = "Address::plain")]
     pub listen: Option<SocketAddr>,
     #[serde(default)]
     pub status_reports: bool,
@@ -127,6 +129,7 @@ impl Settings {
             );
         }
         for peer in &mut settings.peers {
+            peer.accept_from.iter_mut().for_each(|address| *address = address.to_canonical());
             if let Some(file) = &peer.integrity_key {
                 peer.keys.integrity = load_key(&beside(file), |key| Keys { integrity: key, ..Keys::default() })?;
             }
@@ -188,8 +191,12 @@ impl Settings {
 
     fn check_peer(&self, peer: &Peer) -> Result<(), String> {
         require(peer.connect.is_some() || !peer.accept_from.is_empty(), "set connect, accept_from or both")?;
-        let has_port = |address: &String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        require(peer.connect.as_ref().is_none_or(has_port), "connect must be HOST:PORT")?;
+        let is_name = |host: &str| !host.is_empty() && !host.contains(['/', ':', ' ']);
+        let has_port = |address: &String| {
+            let named = address.rsplit_once(':').filter(|(host, port)| is_name(host) && port.parse::<u16>().is_ok());
+            named.is_some() || address.parse::<SocketAddr>().is_ok()
+        };
+        require(peer.connect.as_ref().is_none_or(has_port), "connect must be HOST:PORT, with IPv6 in brackets")?;
         require(peer.accept_from.is_empty() || self.listen.is_some(), "accept_from needs a listen address")?;
         require(peer.tls_name.is_some() != peer.plaintext, "set either tls_name or plaintext = true")?;
         require(peer.plaintext || self.tls_files.is_some(), "tls_name needs a [tls] table")?;

@@ -9,6 +9,7 @@ mod namespace;
 mod plain_udp;
 mod plans;
 mod post;
+mod radios;
 mod readers;
 mod record;
 mod rig;

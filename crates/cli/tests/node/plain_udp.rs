@@ -9,7 +9,7 @@ use crate::shell::{fails, json, run};
 
 const RATE_BPS: u64 = 20_000_000;
 
-fn exchange_a_task_and_a_reading(rig: &Rig) {
+pub fn exchange_a_task_and_a_reading(rig: &Rig) {
     let (post, sensor) = (rig.path(1, ""), rig.path(2, ""));
     let reading = run(&sensor, "send --to 1 smoke=41");
     let task = run(&post, "send --to 2 --class task photograph-sector-7");

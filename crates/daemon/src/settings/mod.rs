@@ -1,5 +1,6 @@
 //! A node's settings. docs/settings.md describes each.
 
+mod address;
 mod file;
 mod radio;
 
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+pub use address::Address;
 use embermesh_node::Tuning;
 use embermesh_store::MIN_CAP_BYTES;
 pub use file::{SettingsError, SettingsFile};
@@ -60,6 +62,7 @@ impl Default for Api {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tcp {
+    #[serde(deserialize_with = "Address::plain")]
     pub listen: SocketAddr,
     pub token_file: PathBuf,
     pub tls: Option<Tls>,
@@ -90,7 +93,8 @@ impl Settings {
 
     /// What is allowed, but probably not meant.
     pub fn warnings(&self) -> Vec<String> {
-        let mute = self.radios.iter().filter(|(_, it)| it.emulator.is_none() && it.beacon_addresses().next().is_none());
+        let mute =
+            self.radios.iter().filter(|(_, it)| it.emulator.is_none() && it.group().is_none() && it.peers.is_empty());
         let mut warnings: Vec<_> =
             mute.map(|(name, _)| format!("radio `{name}` has no `broadcast` or `peers`, so it only answers")).collect();
         if self.radios.is_empty() {

@@ -1,29 +1,35 @@
 //! The settings of one radio.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 
 use embermesh_link::{MIN_MTU, RadioSpec};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::Address;
+
 /// The most is what an Ethernet frame holds after the IPv4 and UDP headers.
 const MTUS: RangeInclusive<usize> = MIN_MTU..=1472;
 const RATES_BPS: RangeInclusive<u64> = 1_000..=100_000_000_000;
+const USUAL_PORT: u16 = 4556;
+const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 
-/// Either `bind`, with `broadcast` or `peers` or both, or `emulator`.
+/// Either `interface` or `bind` or both, or `emulator`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Radio {
     pub rate_bps: u64,
     pub mtu: usize,
+    /// The network interface, whatever addresses it has.
+    interface: Option<String>,
     /// The address that this radio sends from and listens on.
-    pub bind: Option<SocketAddr>,
-    /// Where beacons go on a network that has broadcast.
-    pub broadcast: Option<SocketAddrV4>,
+    bind: Option<Address>,
+    /// Where beacons go on a network that has broadcast or multicast.
+    broadcast: Option<Address>,
     /// Where beacons go on one that has not.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub peers: Vec<SocketAddr>,
+    pub peers: Vec<Address>,
     pub emulator: Option<Emulator>,
 }
 
@@ -37,15 +43,57 @@ pub struct Emulator {
 impl Radio {
     pub fn emulated(spec: RadioSpec, emulator: Emulator) -> Self {
         let RadioSpec { rate_bps, mtu } = spec;
-        Self { rate_bps, mtu, bind: None, broadcast: None, peers: Vec::new(), emulator: Some(emulator) }
+        Self {
+            rate_bps,
+            mtu,
+            interface: None,
+            bind: None,
+            broadcast: None,
+            peers: Vec::new(),
+            emulator: Some(emulator),
+        }
     }
 
     pub fn spec(&self) -> RadioSpec {
         RadioSpec { rate_bps: self.rate_bps, mtu: self.mtu }
     }
 
-    pub(crate) fn beacon_addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.broadcast.map(SocketAddr::V4).into_iter().chain(self.peers.iter().copied())
+    pub(crate) fn named_interface(&self) -> Option<&str> {
+        self.interface_names().next()
+    }
+
+    /// What it binds. With no `bind`, that is any address, of the kind and on the port of its beacons.
+    pub(crate) fn local_address(&self) -> SocketAddr {
+        let any_like = |other: SocketAddr, port| match other {
+            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, port).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        };
+        match (&self.bind, self.emulator, self.beacon_addresses().next()) {
+            (Some(bind), ..) => bind.socket,
+            (_, Some(emulator), _) if emulator.address.ip().is_loopback() => (emulator.address.ip(), 0).into(),
+            (_, Some(emulator), _) => any_like(emulator.address, 0),
+            (.., Some(to)) => any_like(to.socket, to.socket.port()),
+            _ => (Ipv4Addr::UNSPECIFIED, USUAL_PORT).into(),
+        }
+    }
+
+    /// Where one datagram reaches everybody. An interface with no other word on beacons is taken to have such a place.
+    pub(crate) fn group(&self) -> Option<SocketAddr> {
+        let everybody = match self.local_address() {
+            SocketAddr::V4(own) => (Ipv4Addr::BROADCAST, own.port()).into(),
+            SocketAddr::V6(own) => (ALL_NODES, own.port()).into(),
+        };
+        let implied = (self.interface.is_some() && self.peers.is_empty()).then_some(everybody);
+        self.broadcast.as_ref().map(|group| group.socket).or(implied)
+    }
+
+    fn beacon_addresses(&self) -> impl Iterator<Item = &Address> {
+        self.broadcast.iter().chain(&self.peers)
+    }
+
+    fn interface_names(&self) -> impl Iterator<Item = &str> {
+        let zones = self.bind.iter().chain(self.beacon_addresses()).filter_map(|address| address.zone.as_deref());
+        self.interface.as_deref().into_iter().chain(zones)
     }
 
     fn check(&self) -> Result<(), String> {
@@ -55,15 +103,23 @@ impl Radio {
         if !MTUS.contains(&self.mtu) {
             return Err(format!("`mtu` must be from {} to {}", MTUS.start(), MTUS.end()));
         }
-        let mut beacons = self.beacon_addresses();
-        match (self.bind, self.emulator) {
-            (None, None) => Err("a radio needs `bind`, such as \"192.168.7.2:4556\"".into()),
-            (None, Some(_)) if beacons.next().is_none() => Ok(()),
-            (_, Some(_)) => Err("a radio with `emulator` takes no `bind`, `broadcast` or `peers`".into()),
-            (Some(bind), None) => match beacons.find(|to| to.is_ipv4() != bind.is_ipv4() || to.port() == 0) {
-                Some(to) => Err(format!("nothing can be sent from {bind} to {to}")),
-                None => Ok(()),
-            },
+        let is_placed = self.bind.is_some() || self.named_interface().is_some();
+        if self.emulator.is_some() && (is_placed || self.beacon_addresses().next().is_some()) {
+            return Err("a radio with `emulator` takes no `interface`, `bind`, `broadcast` or `peers`".into());
+        }
+        if self.emulator.is_none() && !is_placed {
+            return Err("a radio needs `bind`, such as \"192.168.7.2:4556\", or `interface`, such as \"wlan0\"".into());
+        }
+        if self.interface_names().any(|name| Some(name) != self.named_interface()) {
+            return Err("a radio has one interface, and these settings name two".into());
+        }
+        if self.broadcast.as_ref().is_some_and(|group| group.socket.is_ipv6() && !group.socket.ip().is_multicast()) {
+            return Err("on IPv6, `broadcast` is a multicast address, such as \"[ff02::1]:4556\"".into());
+        }
+        let own = self.local_address();
+        match self.beacon_addresses().find(|to| to.socket.is_ipv4() != own.is_ipv4() || to.socket.port() == 0) {
+            Some(to) => Err(format!("nothing can be sent from {own} to {to}")),
+            None => Ok(()),
         }
     }
 }

@@ -1,0 +1,92 @@
+//! Where on this machine a radio is now. Interfaces come and go, and their addresses change.
+
+use std::net::{IpAddr, SocketAddr};
+
+use anyhow::{Result, bail};
+use if_addrs::{IfAddr, Interface};
+
+use crate::settings;
+
+/// What a radio's sockets are bound to. They are opened again whenever it changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Attachment {
+    pub address: SocketAddr,
+    /// The index of its interface, or 0 for any.
+    pub index: u32,
+}
+
+pub struct Locator {
+    bind: SocketAddr,
+    interface: Option<String>,
+    /// Those that the settings give to any radio, which this one must not move to.
+    spoken_for: Vec<IpAddr>,
+    /// The interface that last had the `bind` address, and the other addresses that it had then.
+    home: Option<(String, Vec<IpAddr>)>,
+}
+
+impl Locator {
+    pub fn new(radio: &settings::Radio, spoken_for: Vec<IpAddr>) -> Self {
+        Self { bind: radio.local_address(), interface: radio.named_interface().map(Into::into), spoken_for, home: None }
+    }
+
+    /// Whether there is any point in looking more than once.
+    pub fn can_move(&self) -> bool {
+        self.interface.is_some() || !(self.bind.ip().is_loopback() || self.bind.ip().is_unspecified())
+    }
+
+    pub fn locate(&mut self) -> Result<Attachment> {
+        let as_set = Attachment { address: self.bind, index: 0 };
+        if !self.can_move() {
+            return Ok(as_set);
+        }
+        let all = if_addrs::get_if_addrs().ok();
+        // A sandbox may hide the interfaces, and then the settings are all that there is to go by.
+        let Some(mut all) = all.or(self.interface.as_ref().map(|_| Vec::new())) else { return Ok(as_set) };
+        all.retain(|it| it.ip().is_ipv4() == self.bind.is_ipv4());
+        all.retain(|it| self.interface.as_ref().is_none_or(|name| *name == it.name));
+        let found = if self.bind.ip().is_unspecified() || self.bind.ip().is_loopback() {
+            all.first().map(|first| (first, self.bind.ip()))
+        } else {
+            self.choose(&all).map(|chosen| (chosen, chosen.ip()))
+        };
+        let Some((interface, ip)) = found else {
+            let Some(name) = &self.interface else { return Ok(as_set) };
+            bail!("there is no interface {name}, or it has no address for this radio");
+        };
+        let index = interface.index.unwrap_or(0);
+        Ok(Attachment { address: on_link((ip, self.bind.port()).into(), index), index })
+    }
+
+    /// The `bind` address if it is there. If not, another on its network, or one that took its place on its interface.
+    fn choose<'a>(&mut self, all: &'a [Interface]) -> Option<&'a Interface> {
+        if let Some(own) = all.iter().find(|it| it.ip() == self.bind.ip()) {
+            let beside = all.iter().filter(|it| it.name == own.name).map(Interface::ip);
+            self.home = Some((own.name.clone(), beside.collect()));
+            return Some(own);
+        }
+        let is_free = |it: &&Interface| !it.is_loopback() && !it.is_link_local() && !self.spoken_for.contains(&it.ip());
+        let is_new =
+            |it: &&Interface| self.home.as_ref().is_some_and(|(name, had)| *name == it.name && !had.contains(&it.ip()));
+        let free = || all.iter().filter(is_free);
+        free().find(is_new).or_else(|| free().find(|it| network_holds(it, self.bind.ip())))
+    }
+}
+
+/// Gives an IPv6 address its interface, without which a link-local one means nothing.
+pub fn on_link(mut address: SocketAddr, index: u32) -> SocketAddr {
+    if let SocketAddr::V6(v6) = &mut address
+        && v6.scope_id() == 0
+        && (v6.ip().is_unicast_link_local() || v6.ip().is_multicast())
+    {
+        v6.set_scope_id(index);
+    }
+    address
+}
+
+fn network_holds(interface: &Interface, ip: IpAddr) -> bool {
+    match (&interface.addr, ip) {
+        (IfAddr::V4(own), IpAddr::V4(ip)) => own.ip & own.netmask == ip & own.netmask,
+        (IfAddr::V6(own), IpAddr::V6(ip)) => own.ip & own.netmask == ip & own.netmask,
+        _ => false,
+    }
+}
