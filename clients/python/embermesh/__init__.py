@@ -4,6 +4,7 @@ from .bookmark import Bookmark, FileBookmark
 from .errors import Error, Refused, Unreachable
 from .model import Class, Message, Order, Outgoing, Page, Report, Result, Skipped, View
 from .node import Node
+from .record import Recorder
 
 __all__ = [
     "Bookmark",
@@ -15,6 +16,7 @@ __all__ = [
     "Order",
     "Outgoing",
     "Page",
+    "Recorder",
     "Refused",
     "Report",
     "Result",

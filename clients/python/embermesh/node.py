@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import BinaryIO, Literal, TypeVar
 from urllib.parse import quote
 
-from .bookmark import Bookmark
+from .bookmark import Bookmark, FileBookmark
 from .errors import Refused
 from .model import (
     DAY_S,
@@ -24,6 +24,7 @@ from .model import (
     entry_from,
     new_key,
 )
+from .record import Recorder
 from .transport import Transport
 
 USUAL_SOCKET = "/run/embermesh/api.sock"
@@ -91,21 +92,39 @@ class Node:
             reply = self._transport.call("POST", "/v1/files", {**query, "key": new_key() if key is None else key}, file)
         return str(json.loads(reply)["id"])
 
-    def read_inbox(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Message | Skipped]:
-        """Acknowledges everything before `position`, and returns what follows. With `most=0` it only acknowledges."""
+    def read_inbox(
+        self, position: str | None, *, most: int = 1000, wait_s: float = 0, recorder: Recorder | None = None
+    ) -> Page[Message | Skipped]:
+        """Acknowledges everything before `position`, and returns what follows. With `most=0` it only acknowledges.
+
+        With a `recorder`, a node that has lost its disk settles its doubts. Save it just before you store a position.
+        """
+        if recorder and position:
+            recorder.save(position)
         page = self._read("/v1/inbox", position, most, wait_s, self._reader)
+        if recorder and (record := recorder.handle_page(position, page)):
+            self.call("POST", "/v1/record", record)
         return Page([entry_from(entry) for entry in page["entries"]], page["next"])
 
     def read_reports(self, position: str | None, *, most: int = 1000, wait_s: float = 0) -> Page[Report]:
         page = self._read("/v1/reports", position, most, wait_s, self._reader)
         return Page([Report.from_json(report) for report in page["reports"]], page["next"])
 
-    def follow_inbox(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Message | Skipped]:
+    def follow_inbox(
+        self, bookmark: Bookmark, *, most: int = 1000, recorder: Recorder | None = None
+    ) -> Iterator[Message | Skipped]:
         """Yields entries for ever. One counts as handled when the next is asked for.
 
         The position is saved after each page and when the loop ends. A crash repeats up to `most` entries.
+        A `FileBookmark` gets a record beside it, unless a `recorder` is given.
         """
-        return _follow(bookmark, lambda position: self.read_inbox(position, most=most, wait_s=LONG_POLL_S))
+        if recorder is None and isinstance(bookmark, FileBookmark):
+            recorder = Recorder(f"{bookmark.path}.record")
+        return _follow(
+            bookmark,
+            lambda position: self.read_inbox(position, most=most, wait_s=LONG_POLL_S, recorder=recorder),
+            recorder,
+        )
 
     def follow_reports(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Report]:
         """Like `follow_inbox`. It needs a bookmark of its own."""
@@ -204,7 +223,9 @@ def _path_of(message_id: str) -> str:
     return f"/v1/messages/{quote(message_id, safe='')}"
 
 
-def _follow(bookmark: Bookmark, read: Callable[[str | None], Page[Item]]) -> Iterator[Item]:
+def _follow(
+    bookmark: Bookmark, read: Callable[[str | None], Page[Item]], recorder: Recorder | None = None
+) -> Iterator[Item]:
     saved = bookmark.load()
     while True:
         page, handled = read(saved), saved
@@ -216,5 +237,7 @@ def _follow(bookmark: Bookmark, read: Callable[[str | None], Page[Item]]) -> Ite
         finally:
             # Saved before it is presented, because presenting it is the acknowledgement.
             if handled is not None and handled != saved:
+                if recorder:
+                    recorder.save(handled)
                 bookmark.save(handled)
                 saved = handled

@@ -10,7 +10,7 @@ import sqlite3
 import subprocess
 from collections.abc import Sequence
 
-from embermesh import Message, Node, Result
+from embermesh import Message, Node, Recorder, Result
 
 MAX_RESULT_BYTES = 512
 SCHEMA = """
@@ -35,11 +35,12 @@ def tell_results(node: Node, record: sqlite3.Connection) -> None:
             record.execute("DELETE FROM untold WHERE task = ?", (task,))
 
 
-def take_one(node: Node, record: sqlite3.Connection, command: Sequence[str]) -> None:
+def take_one(node: Node, record: sqlite3.Connection, recorder: Recorder, command: Sequence[str]) -> None:
     # One at a time, so that a task which expires or is cancelled while an earlier one runs is skipped.
     (position,) = record.execute("SELECT position FROM bookmark").fetchone()
-    page = node.read_inbox(position, most=1, wait_s=30)
+    page = node.read_inbox(position, most=1, wait_s=30, recorder=recorder)
     task = next((entry for entry in page.items if isinstance(entry, Message) and entry.class_ == "task"), None)
+    recorder.save(page.next)
     with record:
         record.execute("UPDATE bookmark SET position = ?", (page.next,))
         if task:
@@ -60,9 +61,10 @@ def main() -> None:
 
     node, record = Node(args.socket, patience_s=math.inf), sqlite3.connect(args.record)
     record.executescript(SCHEMA)
+    recorder = Recorder(f"{args.record}.ids")
     while True:
         tell_results(node, record)
-        take_one(node, record, args.command)
+        take_one(node, record, recorder, args.command)
 
 
 if __name__ == "__main__":

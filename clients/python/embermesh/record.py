@@ -1,0 +1,154 @@
+"""The application's record of what it has been served, from which a node that has lost its disk settles its doubts.
+
+The file is a line of JSON for each save. The Rust client and `embermesh recv` keep the same file.
+"""
+
+import json
+import os
+from collections import deque
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .bookmark import write_durably
+from .model import Json
+
+PIECE_BYTES = 2048
+MOST_RUNS = 16_384  # When the newer half of the record has more runs of ids than this, the older half is forgotten.
+REWRITE_AFTER_BYTES = 256 << 10
+
+
+class Runs:
+    """Ids, as runs of consecutive numbers in each flow."""
+
+    def __init__(self) -> None:
+        self._by_flow: dict[str, list[tuple[int, int]]] = {}
+
+    def add(self, runs: dict[str, int]) -> None:
+        for first_id, count in runs.items():
+            flow, number = first_id.rsplit("-", 1)
+            self._by_flow.setdefault(flow, []).append((int(number), int(number) + count))
+
+    def to_json(self) -> dict[str, int]:
+        for flow, runs in self._by_flow.items():
+            joined: list[tuple[int, int]] = []
+            for start, end in sorted(runs):
+                if joined and start <= joined[-1][1]:
+                    joined[-1] = (joined[-1][0], max(joined[-1][1], end))
+                else:
+                    joined.append((start, end))
+            self._by_flow[flow] = joined
+        return {f"{flow}-{start}": end - start for flow, runs in self._by_flow.items() for start, end in runs}
+
+
+@dataclass
+class Half:
+    """`covers_s` is how long it was being filled with no entry missed, or None if that was since the first entry."""
+
+    covers_s: float | None = 0.0
+    had: Runs = field(default_factory=Runs)
+    skipped: Runs = field(default_factory=Runs)
+    last_tasks: dict[str, str] = field(default_factory=dict)
+
+    def note(self, entry: Json) -> None:
+        if entry["kind"] == "skipped":
+            self.skipped.add({entry["id"]: 1})
+            return
+        self.had.add({entry["id"]: max(1, -(-entry["bytes"] // PIECE_BYTES))})
+        if entry["class"] == "task":
+            self.last_tasks[str(entry["source"])] = entry["id"]
+
+    def merge(self, later: Json) -> None:
+        self.covers_s = later["covers_s"]
+        self.had.add(later["had"])
+        self.skipped.add(later["skipped"])
+        self.last_tasks |= {task.split("-")[0]: task for task in later["last_tasks"]}
+
+    def to_json(self) -> Json:
+        runs = {"had": self.had.to_json(), "skipped": self.skipped.to_json()}
+        return {"covers_s": self.covers_s, **runs, "last_tasks": list(self.last_tasks.values())}
+
+
+class Recorder:
+    """Keeps the record in a file, which must not be lost with the node's data folder.
+
+    A file that is missing or damaged gives a record that begins now, which is safe.
+    """
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self._path = Path(path)
+        self._halves = [Half(), Half()]
+        # The application has `from` or `next`, since a crash can come between this save and its own.
+        self._place: Json = {"from": None, "next": None, "start": "", "uptime_s": 0.0}
+        self._served: deque[Json] = deque()
+        self._last_of_page: str | None = None
+        self._file_bytes_left = self._load()
+
+    def handle_page(self, position: str | None, page: Json) -> Json | None:
+        """Takes in the page that followed `position`. Returns the record if the node wants it presented."""
+        start, newer = page["next"].split(".")[0], self._halves[1]
+        last_uptime_s = self._place["uptime_s"] if start == self._place["start"] else 0.0
+        follows_on = page["follows_on"] or (not page["entries"] and position == page["next"])
+        if not (follows_on and position is not None and position in (self._place["from"], self._place["next"])):
+            # What the record has is still true, but it may have missed entries, unless there have never been any.
+            for half in self._halves:
+                half.covers_s, half.last_tasks = 0.0, {}
+            newer.covers_s = None if follows_on and position is None else 0.0
+            self._file_bytes_left = 0
+        elif newer.covers_s is not None:
+            newer.covers_s += max(0.0, page["uptime_s"] - last_uptime_s)
+        uptime_s = max(last_uptime_s, page["uptime_s"])
+        self._place = {"from": position, "next": position, "start": start, "uptime_s": uptime_s}
+        self._served, self._last_of_page = deque(page["entries"]), page["next"]
+        return self._whole().to_json() if page["wants_record"] else None
+
+    def save(self, position: str) -> None:
+        """Adds the entries of the last page up to `position`, and returns once that would survive a crash."""
+        positions = [entry["next"] for entry in self._served]
+        is_saved = position == self._place["next"] and self._file_bytes_left > 0
+        if is_saved or position not in (*positions, self._last_of_page):
+            return
+        news = Half(self._halves[1].covers_s)
+        for _ in range(positions.index(position) + 1 if position in positions else len(positions)):
+            news.note(self._served.popleft())
+        self._place |= {"from": self._place["next"], "next": position}
+        self._halves[1].merge(news.to_json())
+        line = self._line(1, news)
+        # After a failure the file may end in part of a line.
+        bytes_left, self._file_bytes_left = self._file_bytes_left - len(line), 0
+        if bytes_left > 0 and self._path.exists():
+            with self._path.open("a", encoding="utf-8") as file:
+                file.write(line)
+                file.flush()
+                os.fsync(file.fileno())
+        else:
+            self._rewrite()
+        self._file_bytes_left = bytes_left if bytes_left > 0 else REWRITE_AFTER_BYTES
+
+    def _load(self) -> int:
+        """Returns how much may be appended to the file."""
+        try:
+            lines = self._path.read_bytes().splitlines(keepends=True)
+            for line in map(json.loads, lines):
+                self._halves[line["half"]].merge(line["record"])
+                self._place = line["place"]
+        except (FileNotFoundError, ValueError, LookupError, TypeError):
+            return 0
+        return REWRITE_AFTER_BYTES - sum(map(len, lines[2:])) if lines and lines[-1].endswith(b"\n") else 0
+
+    def _whole(self) -> Half:
+        whole, (older_s, newer_s) = Half(), (half.covers_s for half in self._halves)
+        for half in self._halves:
+            whole.merge(half.to_json())
+        whole.covers_s = None if older_s is None or newer_s is None else older_s + newer_s
+        return whole
+
+    def _rewrite(self) -> None:
+        newer = self._halves[1]
+        if len(newer.had.to_json()) + len(newer.skipped.to_json()) > MOST_RUNS:
+            newer.last_tasks = self._whole().last_tasks
+            self._halves = [newer, Half()]
+        write_durably(self._path, "".join(self._line(index, half) for index, half in enumerate(self._halves)))
+
+    def _line(self, index: int, half: Half) -> str:
+        line = {"half": index, "place": self._place, "record": half.to_json()}
+        return json.dumps(line, separators=(",", ":")) + "\n"

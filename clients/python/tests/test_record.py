@@ -1,0 +1,87 @@
+import json
+
+from rig import eventually
+
+from embermesh import FileBookmark, Outgoing, Recorder
+
+
+def test_a_device_on_an_empty_disk_gets_what_it_lacks_and_nothing_twice(rig):
+    post, device = rig.enrol().start(1), rig.start(2)
+    bookmark = FileBookmark(rig.folder / "position")
+    had = post.send(Outgoing(2, b"climb" * 1000, class_="task"))
+    entries = device.follow_inbox(bookmark)
+    assert next(entries).id == had
+    rig.kill(1)
+    post = rig.restart(1)
+    lacks = post.send(Outgoing(2, b"drop", class_="task"))
+    # Asking for the second saves the first. The post is off by then, so it never hears that.
+    eventually(lambda: device.status()["inbox_unread"] == 2)
+    rig.kill(1)
+    assert next(entries).id == lacks
+    entries.close()
+    rig.kill(2)
+    for file in (rig.home(2) / "data").iterdir():
+        file.unlink()
+
+    post, device = rig.restart(1), rig.restart(2)
+    assert next(device.follow_inbox(bookmark)).id == lacks
+    eventually(lambda: post.trace(had)["state"] == "delivered")
+    assert device.doubts() == []
+
+
+def test_recv_and_the_client_keep_the_same_record(rig):
+    post, device = rig.enrol().start(1), rig.start(2)
+    bookmark = FileBookmark(rig.folder / "position")
+    recv = ["recv", "-s", rig.home(2) / "api.sock", "--position", bookmark.path, "--reader", "", "-n1", "-w2m"]
+    sent = [post.send(Outgoing(2, b"climb", class_="task")) for _ in range(4)]
+    rig.run(*recv)
+    entries = device.follow_inbox(bookmark)
+    assert [next(entries).id, next(entries).id] == sent[1:3]
+    entries.close()
+    assert sent[2].encode() in rig.run(*recv)
+    assert presented(f"{bookmark.path}.record", bookmark.load()) == {
+        "covers_s": None,
+        "had": {sent[0]: 3},
+        "skipped": {},
+        "last_tasks": [sent[2]],
+    }
+
+
+def page(uptime_s, numbers, end, start="a", **more):
+    task = {"kind": "message", "source": 1, "class": "task", "bytes": 1}
+    entries = [task | {"id": f"1-2-task-0a-{number}", "next": f"{start}.0.{number + 1}"} for number in numbers]
+    facts = {"follows_on": True, "uptime_s": uptime_s, "wants_record": False}
+    return {"entries": entries, "next": f"{start}.0.{end}"} | facts | more
+
+
+def presented(path, position):
+    return Recorder(path).handle_page(position, page(0, [], 0, "new", wants_record=True))
+
+
+def test_a_record_covers_only_the_time_in_which_it_missed_nothing(tmp_path):
+    def take(position, served):
+        recorder = Recorder(path)
+        recorder.handle_page(position, served)
+        recorder.save(served["next"])
+        return served["next"]
+
+    path = tmp_path / "record"
+    position = take(take(take("a.0.7", page(1000, [7], 8)), page(1030, [8], 9)), page(12, [], 9, "b"))
+    sound = path.read_bytes()
+    assert [presented(path, one)["covers_s"] for one in (position, "a.0.9", "b.0.20")] == [42, 42, 0]
+    assert presented(path, take(position, page(20, [15], 16, "b", follows_on=False)))["covers_s"] == 0
+    for damaged in (sound[:-9], b"\xff" + sound, b"[]\n", b""):
+        path.write_bytes(damaged)
+        assert presented(path, position)["covers_s"] == 0
+
+
+def test_a_record_stays_small_and_covers_only_what_it_still_has(tmp_path):
+    path, position = tmp_path / "record", None
+    recorder = Recorder(path)
+    for second in range(100):
+        served = page(second, range(2000 * second, 2000 * (second + 1), 2), 2000 * (second + 1))
+        recorder.handle_page(position, served)
+        recorder.save(position := served["next"])
+    record = presented(path, position)
+    assert record["covers_s"] >= 16 and len(json.dumps(record)) < 2 << 20 and len(record["had"]) < 60_000
+    assert all(f"1-2-task-0a-{n}" in record["had"] for n in range(2000 * (100 - int(record["covers_s"])), 200_000, 2))
