@@ -70,6 +70,8 @@ macro_rules! wire_struct {
 macro_rules! wire_enum {
     ($name:ty { $($tag:literal => $variant:ident $(($inner:ident))? $({ $($field:ident),* })?),* $(,)? }) => {
         impl $crate::Variant for $name {
+            const TAGS: &'static [u8] = &[$($tag),*];
+
             fn variant(&self) -> &'static str {
                 match self {
                     $(Self::$variant { .. } => stringify!($variant),)*
@@ -104,7 +106,14 @@ macro_rules! wire_enum {
 
 /// Every [`wire_enum!`] can name its variants, for counts of what is on air.
 pub trait Variant {
+    const TAGS: &'static [u8];
+
     fn variant(&self) -> &'static str;
+
+    /// The tag that `bytes` begin with, if this release has no such variant.
+    fn unknown_tag(bytes: &[u8]) -> Option<u8> {
+        bytes.first().copied().filter(|tag| !Self::TAGS.contains(tag))
+    }
 }
 
 impl Wire for u8 {

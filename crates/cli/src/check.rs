@@ -11,6 +11,7 @@ use crate::words::list;
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let AllSettings { settings, post } = AllSettings::read(&args.settings)?;
     let credentials = Daemon::check(&settings)?;
+    Daemon::check_store(&settings, &credentials)?;
     post.iter().try_for_each(|post| post.check(&settings))?;
     let me = credentials.certificate();
     let tasks = if me.issuer { "may" } else { "may not" };

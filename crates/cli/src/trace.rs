@@ -24,8 +24,8 @@ pub fn run(Args { id, target }: Args) -> anyhow::Result<ExitCode> {
 
 fn describe(trace: &Trace) -> String {
     let state = match trace.state {
-        State::Accepted => "accepted: on this node's disk, and no other has taken custody",
-        State::HandedOn => "handed on: another node has custody",
+        State::Accepted => "accepted: on this node's disk, and in its custody",
+        State::HandedOn => "handed on: another node has custody, or keeps a second copy",
         State::Arrived => "arrived: at its destination, where the application has not acknowledged it",
         State::Delivered => "delivered",
         State::Overdue => "overdue: its lifetime is over, and no receipt has come",

@@ -57,6 +57,11 @@ impl Daemon {
         Ok(credentials)
     }
 
+    /// Checks that this release can read the store, which takes as long as a start. It is safe beside a running node.
+    pub fn check_store(settings: &Settings, credentials: &Credentials) -> Result<()> {
+        DataFolder::new(settings, credentials)?.check_format()
+    }
+
     /// Recovers the store and binds every socket. Call it within the [runtime](Self::runtime).
     pub fn open(settings: Settings) -> Result<Self> {
         let stop_signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];

@@ -3,11 +3,13 @@
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::Now;
 use embermesh_node::{Config, Node, OpenError};
-use embermesh_store::{Finding, FolderDisk, LOST_NAME, LogStore, Site, Unmounted};
+use embermesh_store::{Finding, FolderDisk, LOST_NAME, LogStore, PeekDisk, Site, Unmounted};
 use embermesh_trust::Credentials;
 use tracing::warn;
 
 use crate::settings::Settings;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// A node on a bare mount point would lose all that it accepted, once the disk was back.
 #[derive(Debug, thiserror::Error)]
@@ -51,7 +53,21 @@ impl DataFolder {
             disk = disk.with_undo_journal(journal)?;
         }
         let store = LogStore::open(disk, self.settings.storage_bytes)?;
-        Ok(Node::open(self.config.clone(), Box::new(store), now, rand::random())?)
+        let mut node = Node::open(self.config.clone(), Box::new(store), now, rand::random())?;
+        // A kill that stands for a loss of power must not leave the machine's clock running.
+        if let (Ok(boot), None) = (std::fs::read(BOOT_ID), &self.settings.faults.undo_journal) {
+            node.name_boot(&boot);
+        }
+        Ok(node)
+    }
+
+    /// Reads every record, takes no lock and changes nothing.
+    pub fn check_format(&self) -> Result<()> {
+        let check = || {
+            let mut store = LogStore::open(PeekDisk::open(&self.settings.data)?, self.settings.storage_bytes)?;
+            anyhow::Ok(embermesh_node::check_format(&mut store)?)
+        };
+        check().with_context(|| format!("cannot use the data folder {}", self.settings.data.display()))
     }
 }
 

@@ -35,3 +35,4 @@ pub use link::Link;
 pub use link::fuzzing;
 pub use session::Dialect;
 pub use strangers::{Oddity, Stranger};
+pub use wire::VERSION;

@@ -1,30 +1,34 @@
 //! Ages that survive wrong clocks.
 //!
-//! Ages are measured on *steady time*, which is the monotonic clock continued across restarts. The time spent
-//! switched off is a *gap*, which only the wall clock can measure. A gap counts toward the upper bound of an age
-//! at once, and toward the lower bound only when a neighbour has confirmed it.
+//! Ages are measured on *steady time*, which is the monotonic clock continued across restarts. Time spent switched off
+//! counts toward the lower bound of an age, which deletes, only if a [monotonic clock](stopwatches) ran through it.
+//! Wall clocks move only the upper bound, which withholds, and that can be taken back.
 
+mod starts;
+mod stopwatches;
 #[cfg(test)]
 mod tests;
-mod witness;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Malformed, Now, Reader, Wire, wire_struct};
+use embermesh_bundle::{Instant, NodeId, Now, Role, Wire, wire_struct};
 
-pub use self::witness::Testimony;
-use self::witness::{Jumps, Witness};
+use self::starts::UNBOUNDED;
+pub use self::starts::{Basis, Start, Starts};
+pub use self::stopwatches::RunName;
+use self::stopwatches::{Reading, Stopwatches};
 
 /// Clocks that are this close agree.
 const TOLERANCE_MS: u64 = 2500;
-/// Running time that is not on disk may be taken for time off. Saves that slow down like this cost about 100 in the first day.
+/// The calendar follows the wall clock's drift in steps of this.
+const DRIFT_STEP_MS: u64 = 20;
+/// Running time that is not on disk is taken for time off. Saves that slow down like this cost about 100 in the first day.
 const UPTIME_PER_SAVE: u128 = 16;
-const MOST_GAPS: usize = 32;
-/// If nobody ever agreed with the calendar, a longer gap is as likely to be a clock that was set while off.
-const LONGEST_UNATTESTED_GAP_MS: u64 = 900_000;
-/// How long `overdue` may wait, past the upper bound of an age, for the likelier reading of the clocks.
-const WARNING_DEFERRED_MS: u64 = 40_000;
+/// Where clocks differ, a longer time off is less likely than a clock that is wrong.
+const CREDIBLE_GAP_MS: u64 = 900_000;
+/// A wall clock that jumps after a start may have been spoilt or put right. If it stays for this long, it was put right.
+const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(900);
 
 /// Bounds on how long ago something happened, in milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +43,11 @@ impl Age {
     /// The age of something that happened `ms` earlier still.
     pub fn plus(self, ms: u64) -> Self {
         Self { least: self.least.saturating_add(ms), most: self.most.saturating_add(ms), ..self }
+    }
+
+    fn widened(self, least_ms: u64, most_ms: u64, guessed: bool) -> Self {
+        let (least, most) = (self.least.saturating_add(least_ms), self.most.saturating_add(most_ms));
+        Self { least, most, guessed: self.guessed || guessed }
     }
 
     pub fn is_surely_older_than(self, other: Self) -> bool {
@@ -64,46 +73,49 @@ pub struct Stamp {
 }
 wire_struct!(Stamp { at, least, slack });
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Gap {
-    at: u64,
-    length: Age,
-    /// Some or all of its length is counted in the next gap's, since only their sum is known.
-    pooled: bool,
-}
-
-impl Wire for Gap {
-    fn encode(&self, out: &mut Vec<u8>) {
-        ((self.at, self.length.least), (self.length.most, self.length.guessed)).encode(out);
-        self.pooled.encode(out);
-    }
-
-    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let ((at, least), (most, guessed)): (_, (u64, _)) = input.get()?;
-        Ok(Self { at, length: Age { least, most: most.max(least), guessed }, pooled: input.get()? })
+impl Stamp {
+    /// Leaves out time off. Steady times are rounded down, so one millisecond between two may not have passed.
+    fn age_at(self, at: u64) -> Age {
+        let ran_ms = at.saturating_sub(self.at);
+        Age::with_slack(self.least.into(), self.slack).widened(ran_ms.saturating_sub(1), ran_ms, false)
     }
 }
 
 /// The part of the clock that is kept on disk.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Calendar {
-    /// Unix time less steady time, leaving out jumps and unconfirmed gaps.
-    offset_ms: i64,
-    /// Another node's clock has agreed with `offset_ms`.
-    attested: bool,
-    /// How far the wall clock has jumped from it. Until it is attested, either of the two may be the right one.
-    jumps: Jumps,
-    /// How far ahead it was before two clocks last moved it by months. They may both have been wrong, and come back.
-    former_ms: i64,
-    gaps: Vec<Gap>,
-    /// How many of the last gaps still wait for a neighbour.
-    unconfirmed: usize,
-    /// The wall clock has contradicted itself since the first of those, so only their sum can be confirmed.
-    muddled: bool,
-    /// The steady time at which this was written. The node ran at least that long, so it is no part of a gap.
-    saved_at: u64,
+    /// Unix time, less steady time and the total time off. It does not follow the wall clock's jumps.
+    pub offset_ms: i64,
+    /// Another node's clock has agreed with it.
+    pub is_attested: bool,
+    /// How far the wall clock was ahead of it when this was written.
+    pub wall_lead_ms: i64,
+    pub starts: Starts,
+    pub stopwatches: Stopwatches,
+    /// The steady time at which this was written.
+    pub saved_at: u64,
 }
-wire_struct!(Calendar { offset_ms, attested, jumps, former_ms, gaps, unconfirmed, muddled, saved_at });
+wire_struct!(Calendar { offset_ms, is_attested, wall_lead_ms, starts, stopwatches, saved_at });
+
+/// The time as one node tells it to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Testimony {
+    /// By its calendar, or by its own best guess if that waits for a second clock.
+    unix_ms: i64,
+    is_confirmed: bool,
+    wall_lead_ms: i64,
+    /// Names the monotonic clock that its hello reads.
+    run: RunName,
+}
+wire_struct!(Testimony { unix_ms, is_confirmed, wall_lead_ms, run });
+
+/// The last neighbour's time. It is kept, because this node's own clock may be set right later.
+#[derive(Clone, Copy, Debug)]
+struct Witness {
+    /// With `unix_ms` less this node's steady time.
+    said: Testimony,
+    tolerance_ms: u64,
+}
 
 /// What has changed since [`Clock::take_news`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -112,21 +124,20 @@ pub struct News {
     pub testimony: bool,
 }
 
+/// A *total* here is the time off since the node's first start, as some clock would have it.
 #[derive(Debug)]
 pub struct Clock {
     now: Now,
     started: Instant,
     steady_at_start: u64,
+    run: RunName,
     calendar: Calendar,
-    saved_offset_ms: i64,
     needs_saving: bool,
     witness: Option<Witness>,
-    /// The wall clock less steady time, as it was after its last jump.
-    wall_offset_ms: i64,
-    /// When an agreement that rests on a jump will have lasted long enough to be believed.
-    believed_from: Option<Instant>,
-    /// The part of the guess at the last gap that only the less likely clock supports.
-    caution_ms: u64,
+    /// The wall clock less steady time: at the start, and since its last jump.
+    first_wall_ms: i64,
+    last_wall_ms: i64,
+    jumped_at: Option<Instant>,
     /// The witness's clock and this node's each give a credible time off, and the guess allows for both.
     is_guess_seconded: bool,
     news: News,
@@ -136,55 +147,89 @@ impl Clock {
     /// `latest_stamp` is the latest steady time in anything that was recovered.
     pub fn start(saved: Option<Calendar>, latest_stamp: u64, now: Now) -> Self {
         let steady_at_start = latest_stamp.max(saved.as_ref().map_or(0, |calendar| calendar.saved_at)) + 1;
-        let restarted = saved.is_some();
-        let offset_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
-        let calendar = saved.unwrap_or(Calendar { offset_ms, ..Calendar::default() });
+        let wall_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
+        let calendar = match saved {
+            Some(mut calendar) => {
+                calendar.starts.begin(steady_at_start);
+                calendar
+            }
+            None => Calendar::new(wall_ms, Starts::new(Vec::new())),
+        };
+        let moment = ((now.mono.as_millis(), now.wall_ms), steady_at_start).to_bytes();
+        let run = std::array::from_fn(|index| blake3::hash(&moment).as_bytes()[index]);
         let mut clock = Self {
             now,
             started: now.mono,
             steady_at_start,
-            saved_offset_ms: calendar.offset_ms,
+            run,
             calendar,
             needs_saving: true,
             witness: None,
-            wall_offset_ms: offset_ms,
-            believed_from: None,
-            caution_ms: 0,
+            first_wall_ms: wall_ms,
+            last_wall_ms: wall_ms,
+            jumped_at: None,
             is_guess_seconded: false,
             news: News::default(),
         };
-        if restarted {
-            clock.open_gap();
-        }
+        clock.weigh();
+        clock.news = News::default();
         clock
     }
 
     pub fn tick(&mut self, now: Now) {
-        let has_lasted = self.believed_from.is_some_and(|at| self.now.mono < at && at <= now.mono);
         self.now = now;
         let unsaved_ms = self.steady_ms().saturating_sub(self.calendar.saved_at);
         self.needs_saving |= u128::from(unsaved_ms) > self.uptime().as_millis() / UPTIME_PER_SAVE;
-        // Following small differences corrects the drift of the monotonic clock. Large ones are jumps.
-        let drift = self.wall_lead_ms();
-        if !self.is_guessing() && (20..1000).contains(&drift.unsigned_abs()) {
-            self.calendar.offset_ms += drift;
-            self.needs_saving |= self.calendar.offset_ms.abs_diff(self.saved_offset_ms) > 500;
+        let wall_ms = now.wall_ms.saturating_sub_unsigned(self.steady_ms());
+        let step_ms = wall_ms.saturating_sub(self.last_wall_ms);
+        if step_ms.unsigned_abs() > TOLERANCE_MS {
+            (self.last_wall_ms, self.jumped_at) = (wall_ms, Some(now.mono));
+            self.tell_and_save();
+            self.weigh();
+        } else if step_ms.unsigned_abs() >= DRIFT_STEP_MS {
+            // Small steps correct the drift of the monotonic clock.
+            self.last_wall_ms = wall_ms;
+            self.first_wall_ms = self.first_wall_ms.saturating_add(step_ms);
+            self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(step_ms);
         }
-        let wall_offset_ms = now.wall_ms.saturating_sub_unsigned(self.steady_ms());
-        let step_ms = wall_offset_ms.saturating_sub(self.wall_offset_ms);
-        let has_jumped = step_ms.unsigned_abs() > TOLERANCE_MS;
-        if has_jumped {
-            (self.wall_offset_ms, self.believed_from) = (wall_offset_ms, None);
-            (self.news.testimony, self.needs_saving) = (true, true);
-            if self.is_guessing() {
-                self.calendar.jumps.since_ms = self.calendar.jumps.since_ms.saturating_add(step_ms);
-            } else {
-                self.calendar.jumps.before_ms = drift;
-            }
-        }
-        if has_jumped || has_lasted {
+        if self.jumped_at.take_if(|at| now.mono - *at >= JUMP_BELIEVED_AFTER).is_some() && self.is_guessing() {
+            self.first_wall_ms = self.last_wall_ms;
+            self.tell_and_save();
             self.weigh();
         }
+    }
+
+    pub fn testify(&self) -> Testimony {
+        let total_ms = if self.is_guessing() { self.own_guess() } else { Some(self.total_ms()) };
+        let date_ms = total_ms.map_or(self.last_wall_ms, |ms| self.calendar.offset_ms.saturating_add_unsigned(ms));
+        let wall_lead_ms =
+            Some(self.last_wall_ms.saturating_sub(date_ms)).filter(|ms| ms.unsigned_abs() >= 1000).unwrap_or(0);
+        let is_confirmed = self.calendar.is_attested && !self.is_guessing();
+        Testimony {
+            unix_ms: date_ms.saturating_add_unsigned(self.steady_ms()),
+            is_confirmed,
+            wall_lead_ms,
+            run: self.run,
+        }
+    }
+
+    /// Weighs a neighbour's time and the reading of its monotonic clock, both heard up to `delay` late.
+    ///
+    /// Returns whether the calendar has news that a restart would need.
+    pub fn hear(&mut self, from: (NodeId, Role), said: Testimony, monotonic_ms: u64, delay: Duration) -> bool {
+        let (at, late_ms) = (self.steady_ms(), delay.as_millis() as u64);
+        let is_news =
+            self.read_stopwatch(Reading { owner: Some(from), run: said.run, shown_ms: monotonic_ms, at, late_ms });
+        let said = Testimony { unix_ms: said.unix_ms.saturating_sub_unsigned(at), ..said };
+        self.witness = Some(Witness { said, tolerance_ms: TOLERANCE_MS + late_ms });
+        self.weigh();
+        is_news
+    }
+
+    /// Says that the monotonic clock has run since the machine's boot of this name.
+    pub fn name_boot(&mut self, run: RunName) {
+        let (shown_ms, at) = (self.now.mono.as_millis(), self.steady_ms());
+        self.read_stopwatch(Reading { owner: None, run, shown_ms, at, late_ms: 0 });
     }
 
     pub fn take_news(&mut self) -> News {
@@ -204,7 +249,7 @@ impl Clock {
     }
 
     pub fn is_guessing(&self) -> bool {
-        self.calendar.unconfirmed > 0
+        self.calendar.starts.present().basis == Basis::Guessed
     }
 
     pub fn stamp(&self, age: Age) -> Stamp {
@@ -231,7 +276,8 @@ impl Clock {
     }
 
     pub fn age(&self, stamp: Stamp) -> Age {
-        self.age_at(stamp, self.steady_ms())
+        let off = self.calendar.starts.time_off(stamp.at, self.steady_ms());
+        stamp.age_at(self.steady_ms()).widened(off.proven_ms, off.most_ms, off.is_guessed)
     }
 
     pub fn least_age(&self, stamp: Stamp) -> Duration {
@@ -245,129 +291,211 @@ impl Clock {
 
     /// The earliest and the latest that the Unix time can be, by this node's calendar and its wall clock.
     pub fn date_ms(&self) -> RangeInclusive<i64> {
-        self.unix_ms().min(self.now.wall_ms)..=self.unix_ms().max(self.now.wall_ms)
+        let total_ms = self.calendar.starts.confirmed_floor_ms().saturating_add(self.steady_ms());
+        let unix_ms = self.calendar.offset_ms.saturating_add_unsigned(total_ms);
+        unix_ms.min(self.now.wall_ms)..=unix_ms.max(self.now.wall_ms)
     }
 
-    /// How long until it is time to say that a lifetime is over. Clocks that have jumped can be read in two ways.
+    /// How long until every clock that this node has heard says that a lifetime is over.
     pub fn until_overdue_ms(&self, stamp: Stamp, lifetime_ms: u32) -> u64 {
-        let age = self.age(stamp);
-        let guesses = self.gaps_since(stamp).filter(|gap| gap.length.guessed);
-        let likely = guesses.fold(age.least, |sum, gap| sum.saturating_add(gap.length.most - gap.length.least));
-        let caution_ms = if self.is_unsure_of(stamp) { self.caution_ms } else { 0 };
-        let reckoned = likely.max(age.most.saturating_sub(WARNING_DEFERRED_MS)).saturating_sub(caution_ms);
-        u64::from(lifetime_ms).saturating_sub(reckoned.max(age.least))
+        let off = self.calendar.starts.time_off(stamp.at, self.steady_ms());
+        let off_ms = off.likely_ms.saturating_sub(2 * DRIFT_STEP_MS).max(off.proven_ms);
+        u64::from(lifetime_ms).saturating_sub(stamp.age_at(self.steady_ms()).least.saturating_add(off_ms))
     }
 
     /// Both ages as they were at the later stamp, which leaves out the uncertainty that they share.
+    ///
+    /// They are for telling which came first, never for deleting, so time off counts once two clocks agree on it.
     pub fn ages_together(&self, one: Stamp, other: Stamp) -> (Age, Age) {
         let at = one.at.max(other.at);
-        (self.age_at(one, at), self.age_at(other, at))
+        let age = |stamp: Stamp| {
+            let off = self.calendar.starts.time_off(stamp.at, at);
+            stamp.age_at(at).widened(off.agreed_ms, off.most_ms, off.is_guessed)
+        };
+        (age(one), age(other))
     }
 
     /// The calendar, if it has changed since [`Clock::mark_saved`].
     pub fn unsaved(&self) -> Option<Calendar> {
-        self.needs_saving.then(|| Calendar { saved_at: self.steady_ms(), ..self.calendar.clone() })
+        let mut calendar = self.needs_saving.then(|| self.calendar.clone())?;
+        let earliest_ms = calendar.starts.present().earliest_ms;
+        if self.is_guessing() && self.own_guess().is_none() {
+            calendar.starts.guess(earliest_ms, UNBOUNDED);
+        }
+        let wall_lead_ms = self.total_by(self.last_wall_ms).saturating_sub_unsigned(earliest_ms);
+        Some(Calendar { wall_lead_ms, saved_at: self.steady_ms(), ..calendar })
     }
 
     pub fn mark_saved(&mut self) {
-        (self.needs_saving, self.saved_offset_ms) = (false, self.calendar.offset_ms);
-        self.calendar.saved_at = self.steady_ms();
+        (self.needs_saving, self.calendar.saved_at) = (false, self.steady_ms());
     }
 
-    fn unix_ms(&self) -> i64 {
-        self.calendar.offset_ms.saturating_add_unsigned(self.steady_ms())
-    }
-
-    fn wall_lead_ms(&self) -> i64 {
-        self.now.wall_ms.saturating_sub(self.unix_ms())
-    }
-
-    fn gaps_since(&self, stamp: Stamp) -> impl Iterator<Item = &Gap> {
-        self.calendar.gaps.iter().rev().take_while(move |gap| gap.at > stamp.at)
-    }
-
-    fn age_at(&self, stamp: Stamp, at: u64) -> Age {
-        let mut age = Age::with_slack(stamp.least.into(), stamp.slack).plus(at.saturating_sub(stamp.at));
-        for gap in self.gaps_since(stamp).filter(|gap| gap.at <= at) {
-            age.least = age.least.saturating_add(gap.length.least);
-            age.most = age.most.saturating_add(gap.length.most);
-            age.guessed |= gap.length.guessed;
+    fn read_stopwatch(&mut self, reading: Reading) -> bool {
+        let was_full = self.calendar.stopwatches.is_full();
+        let earlier = self.calendar.stopwatches.note(reading);
+        let is_new = earlier.is_none() && (!was_full || reading.owner.is_none());
+        self.needs_saving |= is_new;
+        let Some(earlier) = earlier.filter(|earlier| earlier.at < self.steady_at_start) else { return is_new };
+        let (least_ms, most_ms) = reading.time_off_since(&earlier).into_inner();
+        let then = *self.calendar.starts.holding(earlier.at);
+        // A neighbour may lie, so it proves no more than this node's own clock allows.
+        let own_ms = self.own_readings().max().unwrap_or(0).saturating_sub_unsigned(then.earliest_ms).max(0);
+        let proven_ms = if reading.owner.is_some() { least_ms.min(own_ms.unsigned_abs()) } else { least_ms };
+        self.calendar.starts.prove(earlier.at, proven_ms);
+        (self.needs_saving, self.news.ages) = (true, true);
+        let [least_ms, most_ms] = [least_ms, most_ms].map(|ms| ms.saturating_add(then.earliest_ms));
+        let is_near =
+            |ms: &u64| (least_ms.saturating_sub(TOLERANCE_MS)..=most_ms.saturating_add(TOLERANCE_MS)).contains(ms);
+        let is_news = self.is_guessing() || !is_near(&self.total_ms());
+        if then.basis != Basis::Guessed && then.earliest_ms == then.latest_ms && is_news {
+            let own_ms = self.own_totals().find(is_near).map(|ms| ms.clamp(least_ms, most_ms));
+            let disputed_ms = if reading.owner.is_some() && own_ms.is_none() { self.beyond_own(most_ms) } else { 0 };
+            self.calendar.starts.settle(own_ms.unwrap_or(most_ms), disputed_ms, Basis::Confirmed);
+            self.news.testimony = true;
         }
-        let (before, after) = self.calendar.gaps.split_at(self.calendar.gaps.partition_point(|gap| gap.at <= at));
-        if before.last().is_some_and(|gap| gap.pooled && gap.at > stamp.at) {
-            let pool = after.iter().find(|gap| !gap.pooled);
-            age.most = age.most.saturating_add(pool.map_or(0, |gap| gap.length.most));
-        }
-        age
+        self.weigh();
+        true
     }
 
-    fn unconfirmed_gaps(&mut self) -> &mut [Gap] {
-        let from = self.calendar.gaps.len().saturating_sub(self.calendar.unconfirmed);
-        &mut self.calendar.gaps[from..]
-    }
-
-    fn guessed_ms(&self) -> u64 {
-        self.calendar.gaps.iter().rev().take(self.calendar.unconfirmed).map(|gap| gap.length.most).sum()
-    }
-
-    fn open_gap(&mut self) {
-        let gaps = &mut self.calendar.gaps;
-        gaps.push(Gap { at: self.steady_at_start, length: Age { guessed: true, ..Age::default() }, pooled: false });
-        if gaps.len() > MOST_GAPS {
-            // Moving the oldest gap later overstates some ages, which only the upper bound may do.
-            let oldest = gaps.remove(0).length;
-            gaps[0].length.most = gaps[0].length.most.saturating_add(oldest.most);
-            gaps[0].length.guessed |= oldest.guessed;
-        }
-        self.calendar.unconfirmed = (self.calendar.unconfirmed + 1).min(gaps.len());
-        let lead_ms = self.less_a_return(self.wall_lead_ms());
-        let ran_backward = lead_ms.saturating_add_unsigned(TOLERANCE_MS) < 0;
-        self.calendar.muddled |= self.calendar.jumps.since_ms.unsigned_abs() > TOLERANCE_MS || ran_backward;
-        // A clock that had jumped back has still kept time since then.
-        let [.., unjumped_ms] = self.calendar.jumps.readings(lead_ms);
-        let guess_ms = if ran_backward { unjumped_ms.min(LONGEST_UNATTESTED_GAP_MS as i64) } else { lead_ms };
-        let guess_ms = guess_ms.max(0).unsigned_abs();
-        self.guess(guess_ms, guess_ms);
-    }
-
-    /// The last gap takes what earlier guesses leave of `total_ms`, or all of it if they cannot have been right.
-    fn guess_gaps(&mut self, total_ms: u64) {
-        let Some((last, earlier)) = self.unconfirmed_gaps().split_last_mut() else { return };
-        let counted_ms: u64 = earlier.iter().map(|gap| gap.length.most).sum();
-        last.length.most = total_ms.saturating_sub(counted_ms);
-        if counted_ms > total_ms + TOLERANCE_MS {
-            earlier.iter_mut().for_each(|gap| gap.length.most = 0);
-            last.length.most = total_ms;
-            self.calendar.muddled = true;
-        }
-    }
-
-    /// Shares a confirmed total among the gaps that waited for it.
-    fn close_gaps(&mut self, total: Age) {
-        let muddled = std::mem::take(&mut self.calendar.muddled);
-        let (guessed_total, gaps) = (self.guessed_ms(), self.unconfirmed_gaps());
-        let is_within = total.least <= guessed_total + TOLERANCE_MS && guessed_total <= total.most + TOLERANCE_MS;
-        if !muddled && is_within {
-            // The guesses stand, but any one of them may be out by as much as their sum.
-            let [less_ms, more_ms] = [total.least, total.most]
-                .map(|bound| Some(bound.abs_diff(guessed_total)).filter(|&ms| ms > TOLERANCE_MS).unwrap_or(0));
-            for gap in gaps.iter_mut() {
-                let most = gap.length.most;
-                gap.length = Age { least: most.saturating_sub(less_ms), most, guessed: total.guessed };
-                gap.pooled = more_ms > 0;
+    /// Compares the calendar, the wall clock and the witness.
+    fn weigh(&mut self) {
+        let Some(Witness { said, tolerance_ms }) = self.witness else { return self.guess(None) };
+        let (theirs, wall) = (self.total_by(said.unix_ms), self.total_by(self.last_wall_ms));
+        let agree = |one: i64, other: i64| one.abs_diff(other) <= tolerance_ms;
+        let their_wall = theirs.saturating_add(said.wall_lead_ms);
+        let walls_agree = agree(wall, their_wall);
+        let is_believed = said.is_confirmed || !self.calendar.is_attested;
+        if !self.is_guessing() {
+            let shorter = self.possible(wall).filter(|&ms| walls_agree && ms + tolerance_ms < self.total_ms());
+            if let Some(total_ms) = shorter {
+                // The clocks that agreed on the time off were both ahead, and have come back.
+                self.confirm(wall, Some(total_ms));
+            } else if agree(theirs, self.total_ms().cast_signed()) {
+                self.date_at(self.total_ms().cast_signed());
+            } else if (agree(theirs, wall) && is_believed) || (walls_agree && !self.calendar.is_attested) {
+                self.date_at(wall);
             }
-            if let Some(last) = gaps.last_mut() {
-                (last.length.most, last.pooled) = (last.length.most + more_ms, false);
-            }
+            return;
+        }
+        // A calendar that nobody has confirmed may have been set from a clock that has since been put right.
+        let is_outdated = !said.is_confirmed && self.settled(theirs).is_none() && self.settled(their_wall).is_some();
+        let theirs = if is_outdated { their_wall } else { theirs };
+        let own = self.own_guess();
+        let has_jumped = !agree(self.first_wall_ms, self.last_wall_ms);
+        // Jamming makes clocks jump alike, so a pair that has jumped cannot tell which of its two dates is right.
+        let is_settling = said.is_confirmed || !(has_jumped && walls_agree && !agree(theirs, wall));
+        if let Some(total_ms) = own.filter(|&ms| is_settling && agree(theirs, ms.cast_signed())) {
+            self.confirm(total_ms.cast_signed(), own);
+        } else if agree(theirs, wall) && (is_believed || own.is_none() || self.is_credible(wall)) {
+            let readings = [wall, wall.saturating_sub(self.calendar.wall_lead_ms)];
+            let is_plain = self.is_credible(wall) || self.calendar.wall_lead_ms.unsigned_abs() <= CREDIBLE_GAP_MS;
+            let as_it_reads = self.settled(wall).filter(|_| self.calendar.is_attested && is_plain);
+            self.confirm(wall, as_it_reads.or(self.choose(readings.into_iter().filter_map(|ms| self.settled(ms)))));
+        } else if said.is_confirmed && (self.settled(theirs).is_some() || !self.calendar.is_attested) {
+            let rivals = self.own_totals().filter(|_| !self.calendar.is_attested);
+            self.confirm(theirs, self.settled(theirs).and_then(|ms| self.choose(rivals.chain([ms]))));
         } else {
-            // It is not known which gap was long, so each stamp gets the widest bounds that could apply to it.
-            let nothing = Age { guessed: total.guessed, ..Age::default() };
-            gaps.iter_mut().for_each(|gap| (gap.length, gap.pooled) = (nothing, true));
-            let alone = gaps.len() == 1;
-            if let Some(last) = gaps.last_mut() {
-                (last.length, last.pooled) = (Age { least: if alone { total.least } else { 0 }, ..total }, false);
-            }
+            self.guess(self.possible(theirs));
         }
-        (self.calendar.unconfirmed, self.needs_saving, self.news.testimony) = (0, true, true);
+    }
+
+    /// Allows for every credible reading, since the one that is behind would make stale messages look fresh.
+    fn guess(&mut self, theirs: Option<u64>) {
+        if self.is_guessing() {
+            let (before, floor_ms) = (*self.calendar.starts.present(), self.calendar.starts.floor_ms());
+            let readings = || self.own_totals().chain(theirs);
+            // With no second clock, a jump since the start may be GPS putting right a clock that stood still while off.
+            let as_it_reads = self.choose(self.own_readings().skip(2).filter_map(|ms| self.possible(ms)));
+            let longest = self.choose(readings()).max(as_it_reads.filter(|_| theirs.is_none()));
+            let [earliest_ms, latest_ms] = [readings().min(), longest].map(|ms| ms.unwrap_or(floor_ms));
+            let is_credible = |ms: Option<u64>| ms.is_some_and(|ms| self.is_credible(ms.cast_signed()));
+            let is_seconded = is_credible(self.own_guess()) && is_credible(theirs);
+            self.calendar.starts.guess(earliest_ms, latest_ms);
+            self.news.ages |= before != *self.calendar.starts.present() || is_seconded != self.is_guess_seconded;
+            self.is_guess_seconded = is_seconded;
+        }
+    }
+
+    /// Takes the date that gives `dated_ms` as a total. If the true total differs, the calendar was wrong before.
+    fn confirm(&mut self, dated_ms: i64, total_ms: Option<u64>) {
+        let basis = if total_ms.is_some() { Basis::Confirmed } else { Basis::Unknown };
+        let total_ms = total_ms.unwrap_or(self.total_ms());
+        self.calendar.starts.settle(total_ms, self.beyond_own(total_ms), basis);
+        self.date_at(dated_ms);
+        self.tell_and_save();
+        self.news.ages = true;
+    }
+
+    /// Moves the date, and leaves all ages as they are.
+    fn date_at(&mut self, dated_ms: i64) {
+        let shift_ms = dated_ms.saturating_sub_unsigned(self.total_ms());
+        self.calendar.offset_ms = self.calendar.offset_ms.saturating_add(shift_ms);
+        if !std::mem::replace(&mut self.calendar.is_attested, true) || shift_ms != 0 {
+            self.tell_and_save();
+        }
+    }
+
+    fn tell_and_save(&mut self) {
+        (self.needs_saving, self.news.testimony) = (true, true);
+    }
+
+    fn total_ms(&self) -> u64 {
+        self.calendar.starts.present().latest_ms
+    }
+
+    /// The total by a clock that reads this much more than steady time.
+    fn total_by(&self, clock_ms: i64) -> i64 {
+        clock_ms.saturating_sub(self.calendar.offset_ms)
+    }
+
+    /// By the wall clock at the start and now, each with and without the jump that it had made before the restart.
+    fn own_readings(&self) -> impl Iterator<Item = i64> + use<> {
+        let (walls, lead_ms) = ([self.first_wall_ms, self.last_wall_ms], self.calendar.wall_lead_ms);
+        walls.map(|ms| self.total_by(ms)).into_iter().flat_map(move |ms| [ms, ms.saturating_sub(lead_ms)])
+    }
+
+    fn own_totals(&self) -> impl Iterator<Item = u64> {
+        self.own_readings().filter_map(|ms| self.possible(ms))
+    }
+
+    fn own_guess(&self) -> Option<u64> {
+        self.choose(self.own_totals())
+    }
+
+    fn beyond_own(&self, total_ms: u64) -> u64 {
+        self.own_totals().min().map(|ms| total_ms.saturating_sub(ms)).filter(|&ms| ms > TOLERANCE_MS).unwrap_or(0)
+    }
+
+    /// The longest total that is credible, or else the shortest.
+    fn choose(&self, totals: impl Iterator<Item = u64>) -> Option<u64> {
+        totals.min_by_key(|&ms| if self.is_credible(ms.cast_signed()) { -ms.cast_signed() } else { ms.cast_signed() })
+    }
+
+    fn is_credible(&self, total_ms: i64) -> bool {
+        total_ms.saturating_sub_unsigned(self.calendar.starts.floor_ms()) <= CREDIBLE_GAP_MS.cast_signed()
+    }
+
+    /// Time cannot run backward, so a clock that says so is known to be wrong.
+    fn possible(&self, total_ms: i64) -> Option<u64> {
+        self.not_below(self.calendar.starts.floor_ms(), total_ms)
+    }
+
+    /// The same for a reading that two clocks share, which may overturn earlier guesses.
+    fn settled(&self, total_ms: i64) -> Option<u64> {
+        self.not_below(self.calendar.starts.confirmed_floor_ms(), total_ms)
+    }
+
+    fn not_below(&self, floor_ms: u64, total_ms: i64) -> Option<u64> {
+        // If nobody ever agreed with the calendar, a long gap is as likely to be a clock that was set while off.
+        let is_believed = self.calendar.is_attested || self.is_credible(total_ms);
+        let total_ms = u64::try_from(total_ms.saturating_add_unsigned(TOLERANCE_MS)).ok().filter(|_| is_believed)?;
+        (total_ms >= floor_ms).then(|| total_ms.saturating_sub(TOLERANCE_MS).max(floor_ms))
+    }
+}
+
+impl Calendar {
+    pub fn new(offset_ms: i64, starts: Starts) -> Self {
+        let stopwatches = Stopwatches::default();
+        Self { offset_ms, is_attested: false, wall_lead_ms: 0, starts, stopwatches, saved_at: 0 }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Wire, wire_enum};
+use embermesh_bundle::{Class, FlowId, Malformed, MessageId, NodeId, Reader, Variant, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
@@ -51,6 +51,21 @@ wire_enum!(Control {
 });
 
 impl Control {
+    /// A later release may have added optional fields at the end.
+    pub fn read(body: &[u8]) -> Result<Self, Malformed> {
+        Reader::new(body).get()
+    }
+
+    /// With these, 0.2.0 settled the order of tasks. A device asks afresh in each start.
+    pub fn is_retired(body: &[u8]) -> bool {
+        matches!(body, [4..=7, ..])
+    }
+
+    /// Such an order is neither obeyed nor signed for. Its sender keeps it, and it waits here for an upgrade.
+    pub fn is_of_a_later_release(body: &[u8]) -> bool {
+        Self::unknown_tag(body).is_some() && !Self::is_retired(body)
+    }
+
     /// The most that is left of the lifetimes that it ends.
     fn cancels_for(&self) -> Duration {
         let Self::Close { spans, .. } = self else { return Duration::ZERO };
@@ -102,7 +117,7 @@ impl Core {
     pub fn obey_control(&mut self, message: MessageId, body: &[u8], sent: Stamp) -> bool {
         let sender = message.flow.source;
         let between = |flow: &FlowId, source, destination| (flow.source, flow.destination) == (source, destination);
-        match Control::from_bytes(body) {
+        match Control::read(body) {
             Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
                 if between(&flow, sender, self.me) =>
             {
@@ -113,8 +128,7 @@ impl Core {
                 self.hear_voucher(query, voucher);
                 true
             }
-            // With these, 0.2.0 settled the order of tasks. A device asks afresh in each start.
-            Err(_) if matches!(body, [4..=7, ..]) => true,
+            Err(_) if Control::is_retired(body) => true,
             // The notice goes on to the mirrors, so it must fit in a record.
             Ok(Control::Outcomes(notice))
                 if between(&notice.0.flow, self.me, sender) && notice.0.tally.most_ranges() <= MOST_RANGES =>

@@ -8,6 +8,7 @@ mod dealing;
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
@@ -325,7 +326,8 @@ impl Flow {
     }
 
     pub fn sweep_by(&mut self, at: Instant) {
-        at.bring_forward(&mut self.sweep_at);
+        // The lower bound on an age leaves out a millisecond.
+        (at + Duration::from_millis(1)).bring_forward(&mut self.sweep_at);
     }
 
     /// The whole messages within `set`, each as its first piece.

@@ -241,6 +241,7 @@ impl Mesh {
         });
         let (lifetime_ms, floor) = (dice.number() as u32 ^ 0xffff, dice.number().min(seq));
         let head = Head {
+            extensions: Vec::new(),
             lifetime_ms,
             floor,
             len,

@@ -129,9 +129,13 @@ impl Core {
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to node {destination}, or a carrier"),
         };
-        // After a restart the node no longer knows which pieces left, and does not claim that any did.
-        let has_gone_on = flow.dealings.iter().any(|dealing| dealing.has.contains(seq))
-            || (id.flow.source == self.me && id.flow.epoch == self.epoch && !flow.unshared.contains(seq));
+        // Only a neighbour's word counts: a piece that was sent may have gone into a dead link.
+        let has_gone_on = !flow.custody.contains(seq) && !flow.embargoed.contains(seq)
+            || flow
+                .dealings
+                .iter()
+                .any(|one| [&one.succeeds, &one.shadows, &one.mirrors].iter().any(|set| set.contains(seq)))
+            || flow.absences.iter().any(|absence| absence.pieces.contains(seq));
         let state = if flow.overdue.contains(seq) {
             State::Overdue
         } else if has_gone_on {

@@ -12,7 +12,7 @@ use crate::tally::Tally;
 use crate::wire::Notice;
 
 const PIECE_DOMAIN: u8 = 1;
-const NOTICE_DOMAIN: u8 = 2;
+pub const NOTICE_DOMAIN: u8 = 2;
 const ARRIVAL_DOMAIN: u8 = 3;
 const BULLETIN_DOMAIN: u8 = 4;
 
@@ -201,12 +201,12 @@ impl Keyring {
     }
 
     fn sign_tally(&self, domain: u8, flow: FlowId, tally: Tally) -> Notice {
-        let signature = self.credentials.sign(&tally_digest(domain, &flow, &tally));
-        Notice { flow, tally, certificate: self.introduction(), signature }
+        let signature = self.credentials.sign(&tally_digest(domain, &flow, &tally, &[]));
+        Notice { flow, tally, certificate: self.introduction(), extra: Vec::new(), signature }
     }
 
     fn is_signed_as(&self, domain: u8, notice: &Notice) -> bool {
-        let digest = tally_digest(domain, &notice.flow, &notice.tally);
+        let digest = tally_digest(domain, &notice.flow, &notice.tally, &notice.extra);
         self.signer(notice.flow.destination, notice.certificate.as_deref(), &digest, &notice.signature).is_some()
     }
 
@@ -273,8 +273,9 @@ fn bulletin_digest(marks: &Watermarks) -> [u8; 32] {
     blake3::Hasher::new().update(&[BULLETIN_DOMAIN]).update(&marks.to_bytes()).finalize().into()
 }
 
-fn tally_digest(domain: u8, flow: &FlowId, tally: &Tally) -> [u8; 32] {
+pub fn tally_digest(domain: u8, flow: &FlowId, tally: &Tally, extra: &[u8]) -> [u8; 32] {
     let mut bytes = (domain, *flow).to_bytes();
     tally.encode(&mut bytes);
+    bytes.extend_from_slice(extra);
     blake3::hash(&bytes).into()
 }

@@ -48,5 +48,6 @@ pub use config::{Config, Custody, Tuning};
 pub use embermesh_link::{RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 pub use node::Node;
+pub use notes::version::check_format;
 pub use recover::{OpenError, holdings_on};
 pub use wire::RecordKind;

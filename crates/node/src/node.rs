@@ -40,6 +40,14 @@ impl Node {
         Ok(node)
     }
 
+    /// Call it at once after opening, if `now.mono` is the time since the machine's boot of this name. A restart within
+    /// one boot is then timed without a wall clock.
+    pub fn name_boot(&mut self, name: &[u8]) {
+        self.core.clock.name_boot(std::array::from_fn(|index| blake3::hash(name).as_bytes()[index]));
+        self.core.save_calendar();
+        self.settle();
+    }
+
     pub fn handle_datagram(&mut self, now: Now, radio: usize, from: SocketAddr, datagram: &mut [u8]) {
         self.core.clock.tick(now);
         self.link.handle_datagram(now.mono, radio, from, datagram);

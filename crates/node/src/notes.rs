@@ -1,6 +1,7 @@
 //! What the node keeps on disk: pieces, and notes of everything else.
 
 pub mod v1;
+pub mod version;
 
 use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum};
 use embermesh_trust::Decree;
@@ -86,7 +87,6 @@ pub enum Note {
 wire_enum!(Note {
     1 => Mark { version, lost_at },
     2 => Owner(node),
-    3 => Calendar(calendar),
     4 => Keeping(flow),
     7 => Ledger { flow, tally, touched },
     9 => InboxMarks(marks),
@@ -109,6 +109,7 @@ wire_enum!(Note {
     41 => Keys(batch),
     50 => Issuer(issuer),
     51 => Grace(reads),
+    60 => Calendar(calendar),
 });
 
 impl Note {

@@ -14,6 +14,8 @@ pub const SIGNATURE_BYTES: usize = 64;
 pub const MAX_SEQ: Seq = 1 << 60;
 /// The depth of a piece that is not one of the routing copies, and so can never be split.
 pub const NO_SHARE: u8 = u8::MAX;
+const EXTENDED_BIT: u8 = 7;
+const MOST_EXTENSION_BYTES: usize = 512;
 
 /// The same for a message and for any retry of it.
 pub type Mark = [u8; 8];
@@ -41,6 +43,7 @@ pub struct Head {
     pub mark: Option<Mark>,
     pub retry: Option<Retry>,
     pub seal: SealKind,
+    pub extensions: Vec<Extension>,
 }
 
 /// Says that a message was accepted under an id that an earlier start had booked, and may have sent.
@@ -73,6 +76,15 @@ impl Retried {
     }
 }
 
+/// A sealed field of a later release. Relays keep it and pass it on, whatever its kind.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extension {
+    /// A destination may ignore an even kind that it does not know, and must not take a message with an odd one.
+    pub kind: u16,
+    pub value: Vec<u8>,
+}
+wire_struct!(Extension { kind, value });
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SealKind {
     /// A MAC under the key that the source shares with a post.
@@ -95,13 +107,17 @@ impl Wire for Head {
             self.mark.is_some(),
             self.retry.is_some(),
         ];
-        out.push(flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag)));
+        let flags = flags.into_iter().rev().fold(0, |bits, flag| bits << 1 | u8::from(flag));
+        out.push(if self.extensions.is_empty() { flags } else { flags | 1 << EXTENDED_BIT });
         (self.lifetime_ms, (self.floor, self.len)).encode(out);
         self.first.iter().for_each(|first| first.encode(out));
         self.order.iter().for_each(|order| order.encode(out));
         certificate.iter().for_each(|certificate| certificate.encode(out));
         self.mark.iter().for_each(|mark| mark.encode(out));
         self.retry.iter().for_each(|retry| retry.encode(out));
+        if !self.extensions.is_empty() {
+            self.extensions.encode(out);
+        }
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
@@ -113,15 +129,24 @@ impl Wire for Head {
         let certificate = flag(3).then(|| input.get()).transpose()?;
         let mark = flag(4).then(|| input.get()).transpose()?;
         let retry = flag(5).then(|| input.get()).transpose()?;
+        let extensions: Vec<Extension> = flag(EXTENDED_BIT).then(|| input.get()).transpose()?.unwrap_or_default();
+        if extensions.iter().map(|one| 2 + one.value.len()).sum::<usize>() > MOST_EXTENSION_BYTES {
+            return Err(Malformed("a head's extensions are too long"));
+        }
         let seal = if flag(2) { SealKind::Signature(certificate) } else { SealKind::Tag };
         if len > MAX_MESSAGE_BYTES || first.is_some() != (pieces_in(len) > 1) {
             return Err(Malformed("a message's length is out of range"));
         }
-        Ok(Self { lifetime_ms, floor, len, first, order, mark, retry, seal })
+        Ok(Self { lifetime_ms, floor, len, first, order, mark, retry, seal, extensions })
     }
 }
 
 impl Head {
+    /// Whether this release may deliver the message. It knows no extension.
+    pub fn is_understood(&self) -> bool {
+        self.extensions.iter().all(|one| one.kind % 2 == 0)
+    }
+
     /// The pieces of the message that `seq` belongs to.
     pub fn message(&self, seq: Seq) -> Range<Seq> {
         let first = self.first.unwrap_or(seq);

@@ -14,6 +14,7 @@ use crate::flow::{Flow, Held};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
 use crate::log::Kind;
+use crate::notes::version::Survey;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
 use crate::outbox::Outbox;
 use crate::piece::NO_SHARE;
@@ -30,7 +31,11 @@ pub enum OpenError {
     #[error("the data folder is in use already; enrol a node only on an empty one")]
     NotEmpty,
     #[error("a stored record cannot be understood: {0}")]
-    Unreadable(#[from] Malformed),
+    Unreadable(Malformed),
+    #[error(
+        "the data folder has the format of release 0.1.0, and this one reads only those of 0.2.0 and later; let 0.1.0 deliver what it holds, and enrol the node again"
+    )]
+    TooOld,
     #[error("there is no room in the data folder even to start")]
     NoRoom,
     #[error(transparent)]
@@ -65,7 +70,7 @@ struct Contents {
     notes: BTreeMap<Vec<u8>, Twins>,
     /// Third and later copies.
     surplus: Vec<RecordId>,
-    unreadable: Option<Malformed>,
+    survey: Survey,
 }
 
 impl Contents {
@@ -75,11 +80,8 @@ impl Contents {
             if !StoredPiece::is_one(bytes) {
                 return contents.surplus.extend(contents.notes.entry(bytes.to_vec()).or_default().adopt(record));
             }
-            match StoredPiece::decode(bytes) {
-                Ok(stored) => {
-                    contents.pieces.entry(stored.flow).or_default().push(Held::new(&stored, record, bytes.len()))
-                }
-                Err(error) => contents.unreadable = Some(error),
+            if let Some(stored) = contents.survey.note(bytes, StoredPiece::decode(bytes)) {
+                contents.pieces.entry(stored.flow).or_default().push(Held::new(&stored, record, bytes.len()));
             }
         });
         contents.pieces.values_mut().for_each(|pieces| pieces.sort_unstable_by_key(|held| held.seq));
@@ -87,25 +89,16 @@ impl Contents {
     }
 }
 
-fn decode_note((bytes, mut twins): (Vec<u8>, Twins)) -> (Result<Note, Malformed>, Twins) {
-    let note = v1::read(&bytes);
-    twins.fingerprint = note.as_ref().map_or(0, |note| note.fingerprint(&bytes));
-    (note, twins)
-}
-
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let Contents { pieces, notes, surplus, unreadable } = Contents::read(&mut *store);
-        let notes: Vec<_> = notes.into_iter().map(decode_note).collect();
-        let version_of =
-            |(note, _): &(_, _)| if let Ok(Note::Mark { version, .. }) = note { Some(*version) } else { None };
-        let version = notes.iter().filter_map(version_of).max().unwrap_or(FORMAT_VERSION);
-        if version > FORMAT_VERSION {
-            return Err(OpenError::Version { found: version });
-        }
-        unreadable.map_or(Ok(()), Err)?;
-        let notes: Vec<_> =
-            notes.into_iter().map(|(note, twins)| Ok((note?, twins))).collect::<Result<_, Malformed>>()?;
+        let Contents { pieces, notes, surplus, mut survey } = Contents::read(&mut *store);
+        let decode = |(bytes, mut twins): (Vec<u8>, Twins)| {
+            let note = survey.note(&bytes, v1::read(&bytes))?;
+            twins.fingerprint = note.fingerprint(&bytes);
+            Some((note, twins))
+        };
+        let notes: Vec<_> = notes.into_iter().filter_map(decode).collect();
+        let version = survey.verdict()?;
         let stamps = pieces.values().flatten().map(|held| held.stamp.at);
         let latest_stamp = stamps.chain(notes.iter().filter_map(|(note, _)| note.steady_ms())).max().unwrap_or(0);
         let calendar: Option<Calendar> = notes.iter().find_map(|(note, _)| match note {

@@ -171,8 +171,9 @@ pub struct Trace {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
-    /// On this node's disk, and no other node has taken custody.
+    /// On this node's disk, and in its custody.
     Accepted,
+    /// Another node has confirmed that it has custody, or keeps a second copy.
     HandedOn,
     /// At its destination, and not yet acknowledged by the application.
     Arrived,

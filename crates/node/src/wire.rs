@@ -7,7 +7,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Variant, Wire, wire_enum, wire_struct};
 use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Signature};
 
@@ -20,6 +20,8 @@ pub use run::{RunReader, RunWriter};
 
 /// The most ranges in one set on air, which keeps every record within the link's limit.
 pub const MOST_RANGES: usize = 128;
+const GOSSIP_TAG: u8 = 2;
+const FIRST_OPTIONAL_TAG: u8 = 128;
 /// A record can grow by a few bytes as it is passed on.
 const LONGEST_RECORD_BYTES: usize = embermesh_link::MAX_RECORD_BYTES - 1024;
 
@@ -96,6 +98,16 @@ wire_enum!(Record {
 });
 
 impl Record {
+    /// Whether it is a record, or gossip, of a kind that this release does not know and need not. Other unknown kinds
+    /// are refused, so a later release sends them only where the handshake has shown that they are understood.
+    pub fn may_be_skipped(bytes: &[u8]) -> bool {
+        let unknown = match bytes {
+            [GOSSIP_TAG, gossip @ ..] => Gossip::unknown_tag(gossip),
+            _ => Self::unknown_tag(bytes),
+        };
+        unknown.is_some_and(|tag| tag >= FIRST_OPTIONAL_TAG)
+    }
+
     /// Refuses what no honest node sends, and what would be costly to keep or too long to pass on.
     pub fn check_size(&self, encoded_bytes: usize) -> Result<(), Malformed> {
         let ranges = match self {
@@ -216,9 +228,33 @@ pub struct Notice {
     pub tally: Tally,
     /// Left out by posts, whose certificates every node has.
     pub certificate: Option<Box<Certificate>>,
+    /// Signed fields of a later release, which relays pass on. This one writes none, and ignores them.
+    pub extra: Vec<u8>,
     pub signature: Signature,
 }
-wire_struct!(Notice { flow, tally, certificate, signature });
+
+impl Wire for Notice {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.flow.encode(out);
+        self.tally.encode(out);
+        out.push(u8::from(self.certificate.is_some()) | u8::from(!self.extra.is_empty()) << 1);
+        self.certificate.iter().for_each(|certificate| certificate.encode(out));
+        if !self.extra.is_empty() {
+            self.extra.encode(out);
+        }
+        self.signature.encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((flow, tally), flags): (_, u8) = input.get()?;
+        let certificate = (flags & 1 != 0).then(|| input.get()).transpose()?;
+        let extra: Vec<u8> = (flags & 2 != 0).then(|| input.get()).transpose()?.unwrap_or_default();
+        if flags > 3 || extra.len() > usize::from(u8::MAX) {
+            return Err(Malformed("a notice has fields that no release writes"));
+        }
+        Ok(Self { flow, tally, certificate, extra, signature: input.get()? })
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SharedNotice(pub Arc<Notice>);

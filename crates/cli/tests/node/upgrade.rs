@@ -1,14 +1,16 @@
 //! Everything that release 0.2.0 stored opens whole. fixtures/README.md says what is in it.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
+use embermesh_store::{FolderDisk, LogStore, Store};
 use serde_json::Value;
 
 use crate::rig::{Rig, Running, eventually};
-use crate::shell::{json, run};
+use crate::shell::{fails, json, run};
 
 const NODES: [u32; 5] = [1, 2, 3, 4, 5];
 
@@ -106,4 +108,33 @@ async fn all_that_was_accepted_before_the_upgrade_is_delivered_after_it_once_and
     assert_eq!(north["members"], serde_json::json!([3, 5]));
     let tasks: Value = post.json("GET", "/v1/post/tasks?state=delivered", None::<&()>).await.unwrap();
     assert!(tasks["tasks"].as_array().unwrap().iter().any(|task| task["id"] == fleet.id("task-2")));
+}
+
+#[test]
+fn check_and_node_name_a_format_that_they_cannot_read_and_change_nothing() {
+    let refused = |rig: &Rig, why: &str| {
+        let files = || {
+            let paths = fs::read_dir(rig.path(3, "data")).unwrap().map(|file| file.unwrap().path());
+            paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect::<BTreeMap<_, _>>()
+        };
+        fs::write(rig.path(3, "node.toml"), "").unwrap();
+        let before = files();
+        fails(&rig.path(3, ""), "check --settings node.toml", why);
+        assert!(files() == before);
+        fails(&rig.path(3, ""), "node --settings node.toml", why);
+    };
+    refused(&unpack("0.1.0"), "the format of release 0.1.0");
+
+    let rig = unpack("0.2.0");
+    fs::write(rig.path(3, "node.toml"), "").unwrap();
+    run(&rig.path(3, ""), "check --settings node.toml");
+    let mut store = LogStore::open(FolderDisk::open(rig.path(3, "data")).unwrap(), 1 << 30).unwrap();
+    // The enrolment mark of version 99, which need have nothing else in common with today's.
+    store.put(&[1, 99, 255, 255]).unwrap();
+    let commit = store.begin_commit().run();
+    store.end_commit(commit).unwrap();
+    drop(store);
+    refused(&rig, "has format 99");
+    fs::write(rig.path(3, "data/v7-0000000001.log"), "").unwrap();
+    refused(&rig, "store format 7");
 }

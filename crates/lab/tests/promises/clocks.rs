@@ -134,3 +134,61 @@ fn an_issuer_holds_back_its_tasks_until_a_second_clock_has_timed_its_restart() {
     mesh.run_for(120.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(stale).pop()), (vec![fresh], Some(Expired)));
 }
+
+#[test]
+fn two_holders_that_restart_days_ahead_keep_a_reading_and_deliver_it_once_their_clocks_are_right() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    mesh.connect(2, 3);
+    let id = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(60.0);
+    [2, 3].into_iter().for_each(|node| mesh.act(node, [Kill]));
+    [2, 3].into_iter().for_each(|node| mesh.act(node, [SetClock { offset_s: 2.0 * DAY_S }, Start]));
+    mesh.run_for(HOUR_S);
+    [2, 3].into_iter().for_each(|node| mesh.act(node, [SetClock { offset_s: 0.0 }]));
+    mesh.run_for(60.0);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!((mesh.delivered(1), mesh.outcomes(id).pop()), (vec![id], Some(Delivered)));
+}
+
+#[test]
+fn an_issuer_that_restarts_with_its_clock_ahead_neither_warns_nor_withholds_beside_a_node_that_stayed_up() {
+    for offset_s in [30.0, 600.0, HOUR_S, 200.0 * DAY_S] {
+        let mut mesh = pair();
+        mesh.meet(1, 2, 20.0);
+        let id = mesh.task(1, 2, 60.0);
+        mesh.act(1, [Kill, SetClock { offset_s }, Start]);
+        mesh.run_for(10.0);
+        mesh.meet(1, 2, 90.0);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![id], vec![Delivered]), "{offset_s}");
+    }
+}
+
+#[test]
+fn an_issuer_whose_clock_is_contradicted_by_another_guess_does_not_warn_early() {
+    let mut mesh = pair();
+    mesh.meet(1, 2, 20.0);
+    let id = mesh.task(1, 2, 240.0);
+    mesh.act(2, POWER_CUT);
+    mesh.act(1, [Kill, SetClock { offset_s: 600.0 }, Start]);
+    mesh.meet(1, 2, 200.0);
+    assert_eq!(mesh.outcomes(id), []);
+}
+
+#[test]
+fn time_off_ends_a_lifetime_at_once_if_a_neighbour_ran_through_it_and_otherwise_only_withholds() {
+    for is_witnessed in [true, false] {
+        let mut mesh = pair();
+        mesh.meet(1, 2, 20.0);
+        let (stale, fresh) = (mesh.task(1, 2, 600.0), mesh.task(1, 2, DAY_S));
+        mesh.act(1, [Kill]);
+        mesh.run_for(HOUR_S);
+        mesh.act(2, [Kill, Start].into_iter().filter(|_| !is_witnessed));
+        mesh.act(1, [Start]);
+        mesh.meet(1, 2, 30.0);
+        if !is_witnessed {
+            assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![], vec![Overdue]));
+            mesh.meet(1, 2, 600.0);
+        }
+        assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![fresh], vec![Overdue, Expired]));
+    }
+}

@@ -23,6 +23,7 @@ mod served;
 mod slow_recovery;
 mod stranded;
 mod tasks;
+mod traces;
 
 use std::time::Duration;
 

@@ -51,9 +51,8 @@ fn a_doubt_that_came_of_a_guessed_age_ends_in_expired_once_the_clock_is_right() 
     for lifetime_s in [20.0, 200.0] {
         let mut mesh = after_a_loss();
         let id = mesh.reading(1, 2, lifetime_s);
-        mesh.act(1, POWER_CUT);
+        mesh.act(1, [Kill, SetClock { offset_s: -HOUR_S }, Start]);
         mesh.run_for(30.0);
-        mesh.act(1, [SetClock { offset_s: -HOUR_S }]);
         mesh.meet(1, 2, 60.0);
         assert_eq!(mesh.outcomes(id).last(), Some(&InDoubt));
         mesh.act(1, [SetClock { offset_s: 0.0 }]);

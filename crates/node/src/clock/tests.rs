@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 
-use super::witness::JUMPS_BELIEVED_AFTER;
+use super::starts::MOST_STARTS;
 use super::*;
 
 const DAY_MS: i64 = 86_400_000;
@@ -35,21 +35,30 @@ impl Bench {
     fn restart(&mut self, off_ms: u64, wrong_by_ms: i64) {
         (self.true_ms, self.wrong_by_ms) = (self.true_ms + off_ms, wrong_by_ms);
         let saved_at = if self.saves_late { self.clock.steady_ms() } else { self.clock.steady_at_start };
-        let saved = Calendar { saved_at, ..self.clock.calendar.clone() };
+        self.clock.needs_saving = true;
+        let saved = Calendar { saved_at, ..self.clock.unsaved().unwrap() };
         let saved = Calendar::from_bytes(&saved.to_bytes()).unwrap();
         self.clock = Clock::start(Some(saved), self.latest_stamp, self.now());
     }
 
-    fn meet(&mut self, wrong_by_ms: i64, attested: bool) {
-        let (unix_ms, jumps) = (EPOCH_MS + self.true_ms as i64 + wrong_by_ms, (!attested).then(Jumps::default));
-        self.clock.hear(Testimony { unix_ms, jumps }, Duration::ZERO);
+    /// Meets a neighbour for the first time.
+    fn meet(&mut self, wrong_by_ms: i64, is_confirmed: bool) {
+        let (unix_ms, run) = (EPOCH_MS + self.true_ms as i64 + wrong_by_ms, (self.true_ms as u32).to_le_bytes());
+        let said = Testimony { unix_ms, is_confirmed, wall_lead_ms: 0, run };
+        self.clock.hear((NodeId(2), Role::Sensor), said, self.true_ms, Duration::ZERO);
+    }
+
+    /// Meets the one neighbour that is never off.
+    fn meet_post(&mut self, says_ms: u64) {
+        let said = Testimony { unix_ms: EPOCH_MS + says_ms as i64, is_confirmed: true, wall_lead_ms: 0, run: [1; 4] };
+        self.clock.hear((NodeId(1), Role::Post), said, says_ms, Duration::ZERO);
     }
 
     fn exchange_hellos(&mut self, other: &mut Self) {
         for _ in 0..3 {
             let (mine, theirs) = (self.clock.testify(), other.clock.testify());
-            self.clock.hear(theirs, Duration::ZERO);
-            other.clock.hear(mine, Duration::ZERO);
+            self.clock.hear((NodeId(3), Role::Sensor), theirs, other.true_ms, Duration::ZERO);
+            other.clock.hear((NodeId(3), Role::Sensor), mine, self.true_ms, Duration::ZERO);
         }
     }
 
@@ -60,24 +69,65 @@ impl Bench {
 }
 
 #[test]
-fn time_off_counts_toward_deletion_only_once_a_neighbour_confirms_it() {
+fn time_off_counts_toward_deletion_only_if_a_monotonic_clock_ran_through_it() {
     let mut bench = Bench::new(0);
+    bench.meet_post(0);
     let stamp = bench.stamp();
     bench.restart(60_000, 0);
     let age = bench.clock.age(stamp);
-    assert!(age.least < 10 && age.most == 60_000 && age.guessed && bench.clock.is_unsure_of(stamp));
-    bench.meet(0, false);
-    assert_eq!(bench.clock.age(stamp), Age { least: 60_000, most: 60_000, guessed: false });
+    assert!(age.least == 0 && age.most == 60_000 && age.guessed && bench.clock.is_unsure_of(stamp));
+    bench.meet(0, true);
+    assert_eq!(bench.clock.age(stamp), Age { least: 0, most: 60_000, guessed: false });
+    bench.meet_post(60_000);
+    assert!((59_990..=60_000).contains(&bench.clock.age(stamp).least));
 }
 
 #[test]
-fn one_neighbour_that_is_days_ahead_cannot_age_anything_for_deletion() {
+fn a_neighbour_that_lies_about_its_monotonic_clock_cannot_age_anything_for_deletion() {
     let mut bench = Bench::new(0);
-    bench.meet(0, true);
+    bench.meet_post(0);
     let stamp = bench.stamp();
     bench.restart(60_000, 0);
-    bench.meet(40 * DAY_MS, true);
-    assert_eq!(bench.clock.age(stamp).least, 60_000);
+    bench.meet_post(40 * DAY_MS as u64);
+    assert!(bench.clock.age(stamp).least <= 60_000 && bench.clock.until_overdue_ms(stamp, 100_000) >= 40_000);
+}
+
+#[test]
+fn a_lifetime_never_ends_a_fraction_of_a_millisecond_early() {
+    let at = |micros: u64| Now { mono: Instant::from_micros(micros), wall_ms: EPOCH_MS + micros as i64 / 1000 };
+    let mut clock = Clock::start(None, 0, at(0));
+    clock.tick(at(999));
+    let stamp = clock.stamp(Age::default());
+    clock.tick(at(1_000_998));
+    assert!(clock.age(stamp).least < 1000 && clock.until_overdue_ms(stamp, 1000) > 0);
+}
+
+#[test]
+fn a_restart_within_one_boot_needs_no_wall_clock() {
+    for wrong_by_ms in [0, 600_000, -600_000, 40 * DAY_MS] {
+        let mut bench = Bench::new(0);
+        bench.clock.name_boot([7; 4]);
+        let stamp = bench.stamp();
+        bench.restart(3_600_000, wrong_by_ms);
+        bench.clock.name_boot([7; 4]);
+        let age = bench.clock.age(stamp);
+        assert!(!age.guessed && (3_599_990..=3_600_000).contains(&age.least) && age.most < 3_600_010, "{age:?}");
+    }
+}
+
+#[test]
+fn a_sensor_that_boots_for_each_reading_keeps_its_ages_close() {
+    let mut bench = Bench::new(0);
+    bench.meet(0, true);
+    let mut stamps = Vec::new();
+    for _ in 0..3000 {
+        bench.restart(30_000, 0);
+        stamps.push((bench.stamp(), bench.true_ms));
+    }
+    for (stamp, at_ms) in stamps {
+        let (most, true_ms) = (bench.clock.age(stamp).most, bench.true_ms - at_ms);
+        assert!((true_ms..=true_ms * 3 / 2 + 1).contains(&most), "{most} for {true_ms}");
+    }
 }
 
 #[test]
@@ -86,7 +136,7 @@ fn a_newcomer_with_the_same_wrong_clock_cannot_move_an_attested_calendar() {
     bench.meet(0, true);
     bench.run(1000, -40 * DAY_MS);
     bench.meet(-40 * DAY_MS, false);
-    assert_eq!(bench.clock.testify(), Testimony { unix_ms: EPOCH_MS + 1000, jumps: None });
+    assert!(bench.clock.testify().is_confirmed && bench.clock.testify().unix_ms == EPOCH_MS + 1000);
 }
 
 #[test]
@@ -104,12 +154,12 @@ fn a_jump_back_before_a_restart_is_not_taken_off_the_guess() {
 fn more_restarts_than_there_is_room_for_keep_the_bounds_true() {
     let mut bench = Bench::new(0);
     let stamp = bench.stamp();
-    for _ in 0..3 * MOST_GAPS {
+    for _ in 0..3 * MOST_STARTS {
         bench.restart(10_000, 0);
         bench.meet(0, true);
     }
     let age = bench.clock.age(stamp);
-    assert!(age.least <= bench.true_ms && bench.true_ms <= age.most && bench.clock.calendar.gaps.len() == MOST_GAPS);
+    assert!(age.least <= bench.true_ms && bench.true_ms <= age.most && bench.clock.calendar.to_bytes().len() < 1000);
 }
 
 #[test]
@@ -160,17 +210,19 @@ fn clocks_that_are_set_alike_after_a_power_cut_are_believed_in_the_end_but_delet
     }
     let [one, other] = &mut benches;
     one.exchange_hellos(other);
-    let wait_ms = JUMPS_BELIEVED_AFTER.as_millis() as u64;
+    let wait_ms = JUMP_BELIEVED_AFTER.as_millis() as u64;
     one.run(wait_ms - 1, 0);
     assert!(one.clock.is_guessing());
     one.run(1, 0);
+    other.run(wait_ms, 0);
+    one.exchange_hellos(other);
     let age = one.clock.age(stamp);
     assert!(!age.guessed && age.least <= wait_ms + 1001 && age.most >= one.true_ms, "{age:?}");
-    assert_eq!(one.clock.testify(), Testimony { unix_ms: EPOCH_MS + one.true_ms as i64, jumps: None });
+    assert!(one.clock.testify().is_confirmed && one.clock.testify().unix_ms == EPOCH_MS + one.true_ms as i64);
 }
 
 #[test]
-fn two_clocks_that_jump_alike_vouch_for_no_date() {
+fn two_clocks_that_jump_alike_vouch_for_no_wrong_date() {
     for (has_met_before, restarts) in [(false, false), (false, true), (true, true)] {
         let mut benches = [Bench::new(0), Bench::new(0)];
         for bench in &mut benches {
@@ -180,7 +232,11 @@ fn two_clocks_that_jump_alike_vouch_for_no_date() {
         }
         let [one, other] = &mut benches;
         one.exchange_hellos(other);
-        assert!(one.clock.testify().jumps.is_some(), "{has_met_before} {restarts}");
+        let said = one.clock.testify();
+        assert!(
+            !said.is_confirmed || said.unix_ms.abs_diff(EPOCH_MS + one.true_ms as i64) < 10,
+            "{has_met_before} {restarts}"
+        );
     }
 }
 
@@ -201,24 +257,24 @@ fn a_neighbours_small_jump_does_not_move_an_earlier_gap_into_the_last() {
 proptest! {
     /// Whatever its neighbours say, even with the same error.
     #[test]
-    fn a_jump_that_was_seen_is_never_time_off_for_deletion(
-        (wrong_before_ms, off_ms, wrong_after_ms) in (wrong_clock(), 0..100_000_000u64, wrong_clock()),
+    fn no_wall_clock_is_ever_time_off_for_deletion(
+        (wrong_before_ms, wrong_at_start_ms, wrong_after_ms) in (wrong_clock(), wrong_clock(), wrong_clock()),
+        off_ms in 0..100_000_000u64,
         hellos in prop::collection::vec((prop::option::of(wrong_clock()), any::<bool>(), 0..2_000_000u64), 1..4),
         has_met_before: bool,
     ) {
         let mut bench = Bench::new(0);
-        has_met_before.then(|| bench.meet(0, true));
+        has_met_before.then(|| bench.meet_post(0));
         let stamp = bench.stamp();
         bench.run(1000, wrong_before_ms);
-        // With no calendar that another has agreed with, a long time off is not counted at all.
-        let off_ms = if has_met_before { off_ms } else { off_ms % 800_000 };
-        bench.restart(off_ms, wrong_before_ms);
+        bench.restart(off_ms, wrong_at_start_ms);
         bench.run(1000, wrong_after_ms);
         for (wrong_ms, attested, later_ms) in hellos {
             bench.meet(wrong_ms.unwrap_or(wrong_after_ms), attested);
+            attested.then(|| bench.meet_post(bench.true_ms));
             bench.run(later_ms, wrong_after_ms);
             let age = bench.clock.age(stamp);
-            prop_assert!(age.least <= bench.true_ms + TOLERANCE_MS, "{age:?} for {}", bench.true_ms);
+            prop_assert!(age.least <= bench.true_ms, "{age:?} for {}", bench.true_ms);
         }
     }
 

@@ -6,6 +6,7 @@ use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 
 use super::{Run, largest_of};
 use crate::clock::Age;
+use crate::control::Control;
 use crate::core::{Core, STALL};
 use crate::flow::Held;
 use crate::piece::Piece;
@@ -18,6 +19,11 @@ impl Core {
         if piece.head.len > largest_of(id.class) || !self.keyring.is_genuine(&id, piece) {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
+        }
+        if !piece.head.is_understood() {
+            // As with a full store, whoever holds it keeps it and offers it again, until this node is upgraded.
+            self.counters.rejected += 1;
+            return Err(Reason::StoreFull);
         }
         if id.class != Class::Control && age.guessed && age.most >= piece.head.lifetime_ms.into() {
             // It could never have its turn. This has the chain filled afresh from its head, whose clock may have been confirmed by then.
@@ -131,6 +137,9 @@ impl Core {
                 continue;
             }
             let Some((body, _)) = self.read_pieces(id, first.onward()) else { continue };
+            if Control::is_of_a_later_release(&body) {
+                continue;
+            }
             // The room is checked on both sides, since obeying can use some.
             if self.can_amend(id, 32) && self.obey_control(message, &body, first.stamp) && self.can_amend(id, 1) {
                 self.amend(id, |tally| tally.delivered.insert(first.onward()));

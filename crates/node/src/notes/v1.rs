@@ -3,10 +3,10 @@
 //! A released tag keeps its layout for ever. To change a note, give it a new tag in [`Note`], and add the old tag to
 //! [`read`], with a copy here of any type that changes. An old note stays on disk until its owner next writes it.
 
-use embermesh_bundle::{Malformed, Reader, Wire};
+use embermesh_bundle::{Malformed, Reader, Wire, wire_struct};
 
 use super::Note;
-use crate::clock::Stamp;
+use crate::clock::{Basis, Calendar, Stamp, Start, Starts};
 use crate::inbox::Issuer;
 use crate::keys::{KeyBatch, decode_keys};
 use crate::outbox::Awaited;
@@ -26,6 +26,7 @@ pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {
             let keys = keys.into_iter().map(|((start_of_digest, _), keyed)| (start_of_digest, keyed)).collect();
             Note::Keys(KeyBatch { steady_ms, keys })
         }
+        [3, rest @ ..] => Note::Calendar(OldCalendar::from_bytes(rest)?.into()),
         [6, rest @ ..] => {
             let ((id, pieces), ((stamp, lifetime_ms), (_mark, told))): (_, (_, (Option<[u8; 8]>, _))) =
                 Wire::from_bytes(rest)?;
@@ -39,4 +40,52 @@ pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {
         [16] | [17, ..] => Note::Placeholder,
         _ => Note::from_bytes(bytes)?,
     })
+}
+
+struct OldCalendar {
+    /// Unix time less steady time, with the confirmed gaps counted in.
+    offset_ms: i64,
+    is_attested: bool,
+    jumps_ms: (i64, i64),
+    former_ms: i64,
+    gaps: Vec<OldGap>,
+    /// How many of the last gaps waited for a neighbour.
+    unconfirmed: usize,
+    is_muddled: bool,
+    saved_at: u64,
+}
+wire_struct!(OldCalendar { offset_ms, is_attested, jumps_ms, former_ms, gaps, unconfirmed, is_muddled, saved_at });
+
+struct OldGap {
+    at: u64,
+    least_ms: u64,
+    most_ms: u64,
+    is_guessed: bool,
+    /// Some of its length is counted in the next gap's.
+    is_pooled: bool,
+}
+wire_struct!(OldGap { at, least_ms, most_ms, is_guessed, is_pooled });
+
+/// Wall clocks timed all of the gaps, so none counts toward deletion any more.
+impl From<OldCalendar> for Calendar {
+    fn from(old: OldCalendar) -> Self {
+        let confirmed = old.gaps.len().saturating_sub(old.unconfirmed);
+        let (mut starts, mut total_ms, mut offset_ms) = (Vec::new(), 0u64, old.offset_ms);
+        for (index, gap) in old.gaps.iter().enumerate() {
+            total_ms = total_ms.saturating_add(gap.most_ms);
+            let (basis, disputed_ms) = if index < confirmed {
+                offset_ms = offset_ms.saturating_sub_unsigned(gap.most_ms);
+                (
+                    if gap.is_guessed { Basis::Unknown } else { Basis::Confirmed },
+                    gap.most_ms.saturating_sub(gap.least_ms),
+                )
+            } else {
+                (Basis::Guessed, 0)
+            };
+            let latest_ms = if gap.is_pooled { u64::MAX } else { total_ms };
+            starts.push(Start { at: gap.at, proven_ms: 0, earliest_ms: total_ms, latest_ms, disputed_ms, basis });
+        }
+        let (is_attested, wall_lead_ms) = (old.is_attested, old.jumps_ms.0.saturating_add(old.jumps_ms.1));
+        Self { is_attested, wall_lead_ms, saved_at: old.saved_at, ..Self::new(offset_ms, Starts::new(starts)) }
+    }
 }

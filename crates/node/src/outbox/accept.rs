@@ -217,6 +217,7 @@ impl Core {
             id: MessageId { flow, seq },
             mirrors: mirrors_for(class),
             head: Head {
+                extensions: Vec::new(),
                 lifetime_ms,
                 floor,
                 len,

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Class, FlowId, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use crate::control::Control;
 use crate::core::{Core, every_epoch_of};
@@ -78,7 +78,7 @@ impl Core {
     /// The messages that this piece ends before their time, if it is a question that their source has signed.
     fn read_cancellation(&mut self, id: FlowId, held: &Held) -> Option<(FlowId, Vec<Span>)> {
         let piece = self.vault.get_piece(held.record)?.piece;
-        let Ok(Control::Close { flow, mut spans }) = Control::from_bytes(piece.body()) else { return None };
+        let Ok(Control::Close { flow, mut spans }) = Control::read(piece.body()) else { return None };
         spans.retain(|span| span.ends_in_s > 0);
         let is_sound = !spans.is_empty()
             && (flow.source, flow.destination) == (id.source, id.destination)

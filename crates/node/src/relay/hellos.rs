@@ -55,8 +55,10 @@ impl Core {
         }
         let may_want_copies = neighbour.encounter().is_some_and(|other| self.scheme.is_candidate(other));
         neighbour.may_want_copies = may_want_copies;
-        self.clock.hear(hello.time, lateness + neighbour.round_trip);
         let role = neighbour.role;
+        if self.clock.hear((from, role), hello.time, hello.monotonic_ms, lateness + neighbour.round_trip) {
+            self.save_calendar();
+        }
         self.hear_card(vec![self.me, from], role, hello.card);
         if is_first && hello.decrees != self.keyring.decrees_digest() {
             for decree in self.keyring.decrees().cloned().collect::<Vec<_>>() {

@@ -89,6 +89,7 @@ fn a_piece_too_long_to_pass_on_and_a_notice_too_large_to_keep_are_refused() {
     let span = Span { epoch: None, first: 0, messages: 1, pieces_each: 1, ends_in_s: 1, oldest_s: 1 };
     let order = Some(Box::new(Order { uptime_s: 1, after: vec![span; 2720], ..Order::default() }));
     let head = Head {
+        extensions: Vec::new(),
         lifetime_ms: 1 << 30,
         floor: 0,
         len: 0,

@@ -117,6 +117,7 @@ fn a_posts_revoked_key_cannot_forge_readings_for_its_successor() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     let flow = mesh.send(2, 1, Reading, b"").flow;
     let head = Head {
+        extensions: Vec::new(),
         lifetime_ms: 9,
         floor: 0,
         len: 0,

@@ -68,7 +68,11 @@ impl Outbound for Voice {
 
 impl Voice {
     pub fn say(&mut self, to: NodeId, record: &Record) {
-        self.queues.entry(to).or_default().push_back(record.to_bytes());
+        self.say_bytes(to, record.to_bytes());
+    }
+
+    pub fn say_bytes(&mut self, to: NodeId, record: Vec<u8>) {
+        self.queues.entry(to).or_default().push_back(record);
     }
 
     /// Advertises `node` as it would itself, at no cost.
@@ -103,7 +107,17 @@ impl Voice {
         let (len, seal) = (body.len() as u64, self.keyring.seal_kind(&id.flow));
         // A floor in another's name tries to make the destination forget. Its own flows it leaves full of holes.
         let floor = if id.flow.source == self.keyring.me().node { 0 } else { id.seq };
-        let head = Head { lifetime_ms: 1 << 30, floor, len, first: None, order, mark: None, retry: None, seal };
+        let head = Head {
+            extensions: Vec::new(),
+            lifetime_ms: 1 << 30,
+            floor,
+            len,
+            first: None,
+            order,
+            mark: None,
+            retry: None,
+            seal,
+        };
         let mut sealed = Vec::new();
         self.keyring.seal(&id.flow, id.seq, &head, body, &mut sealed);
         let piece = Piece { seq: id.seq, head, travel: Travel::default(), sealed: &sealed };

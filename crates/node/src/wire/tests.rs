@@ -15,7 +15,7 @@ proptest! {
         let (mut seq, mut pieces) = (0, Vec::new());
         for (gap, len, hops, least, slack) in drawn {
             seq += 1 + gap;
-            let head = Head { lifetime_ms: 1, floor: 0, len: len as u64, first: None, order: None, mark: None, retry: None, seal: SealKind::Tag };
+            let head = Head { extensions: Vec::new(), lifetime_ms: 1, floor: 0, len: len as u64, first: None, order: None, mark: None, retry: None, seal: SealKind::Tag };
             let piece = Piece { seq, head, travel: Travel { hops, ..Travel::default() }, sealed: &bytes[..len + TAG_BYTES] };
             pieces.push((piece, Age::with_slack(least >> 1, slack)));
         }

@@ -241,7 +241,7 @@ impl unsynced::Files for &FolderDisk {
 }
 
 /// The format version is in the name, where no flipped bit in the file can change it.
-fn segment_name(version: u32, file: u64) -> String {
+pub(super) fn segment_name(version: u32, file: u64) -> String {
     format!("v{version}-{file:010x}.log")
 }
 
@@ -251,7 +251,7 @@ fn parse_segment_name(name: &str) -> Option<(u32, u64)> {
     (segment_name(version, file) == name).then_some((version, file))
 }
 
-fn segments_in(path: &Path) -> io::Result<Vec<(u32, u64)>> {
+pub(super) fn segments_in(path: &Path) -> io::Result<Vec<(u32, u64)>> {
     let mut segments = Vec::new();
     for entry in fs::read_dir(path)? {
         segments.extend(entry?.file_name().to_str().and_then(parse_segment_name));

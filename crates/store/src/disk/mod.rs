@@ -3,6 +3,7 @@
 mod folder;
 mod journal;
 mod memory;
+mod peek;
 mod sim;
 mod site;
 mod spares;
@@ -12,6 +13,7 @@ use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use folder::FolderDisk;
+pub use peek::PeekDisk;
 pub use sim::{DiskStats, SimDisk};
 pub use site::{Finding, LOST_NAME, Site, Unmounted};
 pub use unsynced::Loss;

@@ -1,0 +1,36 @@
+//! `trace` says that another node has a message only on that node's word.
+
+use embermesh_node::api::{Reply, Request};
+use embermesh_node::status::State;
+
+use crate::*;
+
+fn state(mesh: &mut Harness, node: u32, id: MessageId) -> State {
+    let Reply::Trace(trace) = mesh.call(node, Request::Trace(id)) else { panic!() };
+    trace.state
+}
+
+#[test]
+fn what_was_sent_into_a_dead_link_is_not_handed_on() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    mesh.run_for(20.0);
+    mesh.cut(1, 2);
+    let id = mesh.reading(2, 1, HOUR_S);
+    for _ in 0..100 {
+        mesh.run_for(1.0);
+        assert_eq!(state(&mut mesh, 2, id), State::Accepted);
+    }
+}
+
+#[test]
+fn both_holders_of_a_mirrored_message_know_of_the_other() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    mesh.connect(2, 3);
+    let id = mesh.reading(2, 1, HOUR_S);
+    mesh.run_for(40.0);
+    assert_eq!([2, 3].map(|node| state(&mut mesh, node, id)), [State::HandedOn; 2]);
+    mesh.cut(2, 3);
+    mesh.run_for(40.0);
+    assert_eq!([2, 3].map(|node| state(&mut mesh, node, id)), [State::HandedOn; 2]);
+}

@@ -1,0 +1,183 @@
+//! A node's starts, and what is known of the time that it spent switched off before each.
+//!
+//! Times off are kept as running totals since the first start. A wrong clock in one start then cancels out of every
+//! span that only passes through that start.
+
+use embermesh_bundle::{wire_enum, wire_struct};
+
+use super::TOLERANCE_MS;
+
+pub(super) const MOST_STARTS: usize = 40;
+/// The `latest_ms` of a start in which no clock gave a possible time. Later starts bound it.
+pub(super) const UNBOUNDED: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Basis {
+    /// A second clock has agreed.
+    #[default]
+    Confirmed,
+    /// It waits for a second clock.
+    Guessed,
+    /// The date was settled, and says nothing of the time off.
+    Unknown,
+}
+wire_enum!(Basis { 0 => Confirmed, 1 => Guessed, 2 => Unknown });
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Start {
+    /// The steady time at which it began.
+    pub at: u64,
+    /// Time off, just before this start or later, through which some monotonic clock ran.
+    pub proven_ms: u64,
+    /// Bounds on the total time off up to this start, by wall clocks.
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
+    /// The part of the time off before this start that one clock counts and another does not.
+    pub disputed_ms: u64,
+    pub basis: Basis,
+}
+wire_struct!(Start { at, proven_ms, earliest_ms, latest_ms, disputed_ms, basis });
+
+/// The time off between two moments, from the surest figure to the most cautious.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct TimeOff {
+    /// It rests on no wall clock, so it alone may delete.
+    pub proven_ms: u64,
+    /// Two clocks have agreed on at least this.
+    pub agreed_ms: u64,
+    /// No clock that has been heard says less.
+    pub likely_ms: u64,
+    pub most_ms: u64,
+    pub is_guessed: bool,
+}
+
+/// In order. The last is the present one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Starts {
+    first: Start,
+    later: Vec<Start>,
+}
+wire_struct!(Starts { first, later });
+
+impl Starts {
+    pub fn new(later: Vec<Start>) -> Self {
+        Self { first: Start::default(), later }
+    }
+
+    pub(super) fn present(&self) -> &Start {
+        self.get(self.later.len())
+    }
+
+    /// The start in which steady time `at` fell.
+    pub(super) fn holding(&self, at: u64) -> &Start {
+        self.get(self.index_of(at))
+    }
+
+    /// The least that the present total can be, if the start before had it right.
+    pub(super) fn floor_ms(&self) -> u64 {
+        self.get(self.later.len().saturating_sub(1)).earliest_ms.saturating_add(self.present().proven_ms)
+    }
+
+    /// The same, if only confirmed starts are believed.
+    pub(super) fn confirmed_floor_ms(&self) -> u64 {
+        let settled = self.settled_up_to(self.later.len());
+        self.get(settled).earliest_ms.saturating_add(proven_ms(&self.later[settled..]))
+    }
+
+    pub(super) fn begin(&mut self, at: u64) {
+        if self.later.len() >= MOST_STARTS {
+            self.merge_two(at);
+        }
+        let earliest_ms = self.present().earliest_ms;
+        self.later.push(Start { at, earliest_ms, latest_ms: earliest_ms, basis: Basis::Guessed, ..Start::default() });
+    }
+
+    /// Takes the present total to lie between two readings, until a second clock settles it.
+    pub(super) fn guess(&mut self, earliest_ms: u64, latest_ms: u64) {
+        if let Some(present) = self.later.last_mut() {
+            (present.earliest_ms, present.latest_ms) = (earliest_ms, latest_ms);
+        }
+    }
+
+    /// Settles the present total. Earlier guesses stand, unless they are above it.
+    pub(super) fn settle(&mut self, total_ms: u64, disputed_ms: u64, basis: Basis) {
+        self.guess(total_ms, total_ms);
+        self.later.last_mut().into_iter().for_each(|present| present.disputed_ms = disputed_ms);
+        let mut before_ms = self.first.earliest_ms;
+        for start in &mut self.later {
+            if start.earliest_ms > total_ms.saturating_add(TOLERANCE_MS) {
+                start.earliest_ms = before_ms;
+            }
+            start.latest_ms = start.latest_ms.min(total_ms);
+            start.basis = if start.basis == Basis::Guessed { basis } else { start.basis };
+            before_ms = start.earliest_ms;
+        }
+    }
+
+    /// Records that the node has been off for `total_ms` since steady time `since`. If it has started several times,
+    /// only what is older than all of those starts is sure to have aged by that much.
+    pub(super) fn prove(&mut self, since: u64, total_ms: u64) {
+        let index = self.index_of(since);
+        if let [next, rest @ ..] = &mut self.later[index..] {
+            next.proven_ms = next.proven_ms.max(total_ms.saturating_sub(proven_ms(rest)));
+        }
+    }
+
+    pub(super) fn time_off(&self, from: u64, to: u64) -> TimeOff {
+        if from >= to.min(self.present().at) {
+            return TimeOff::default();
+        }
+        let (first, last) = (self.index_of(from), self.index_of(to));
+        let latest_ms = |index| self.get(index).latest_ms.min(self.present().latest_ms);
+        let undisputed_ms = |last: usize| {
+            let total_ms = self.get(last).earliest_ms.saturating_sub(latest_ms(first));
+            self.later[first..last].iter().fold(total_ms, |ms, start| ms.saturating_sub(start.disputed_ms))
+        };
+        // A proof may cover starts after its own, so it holds only for a span that ends in the present one.
+        let proven_ms = if last == self.later.len() { proven_ms(&self.later[first..]) } else { 0 };
+        TimeOff {
+            proven_ms,
+            agreed_ms: undisputed_ms(self.settled_up_to(last).max(first)).max(proven_ms),
+            likely_ms: undisputed_ms(last).max(proven_ms),
+            most_ms: latest_ms(last).saturating_sub(self.get(first).earliest_ms).max(proven_ms),
+            is_guessed: self.later[first..last].iter().any(|start| start.basis != Basis::Confirmed),
+        }
+    }
+
+    fn get(&self, index: usize) -> &Start {
+        index.checked_sub(1).map_or(&self.first, |index| &self.later[index])
+    }
+
+    fn index_of(&self, at: u64) -> usize {
+        self.later.partition_point(|start| start.at <= at)
+    }
+
+    fn settled_up_to(&self, index: usize) -> usize {
+        self.later[..index].iter().rposition(|start| start.basis != Basis::Guessed).map_or(0, |found| found + 1)
+    }
+
+    /// Makes one start of two, whose bounds cover both. It picks those whose messages it ages least, in proportion.
+    fn merge_two(&mut self, now: u64) {
+        let present_ms = self.present().earliest_ms;
+        let blur = |&index: &usize| {
+            let (kept, merged) = (self.get(index), &self.later[index]);
+            let age_ms = (now.saturating_sub(merged.at)).saturating_add(present_ms.saturating_sub(merged.earliest_ms));
+            let width_ms = merged.latest_ms.min(present_ms).saturating_sub(kept.earliest_ms);
+            (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1)
+        };
+        let Some(index) = (0..self.later.len() - 1).min_by_key(blur) else { return };
+        let merged = self.later.remove(index);
+        let next = &mut self.later[index];
+        next.disputed_ms = next.disputed_ms.saturating_add(merged.disputed_ms);
+        if (merged.basis, next.basis) == (Basis::Unknown, Basis::Confirmed) {
+            next.basis = Basis::Unknown;
+        }
+        let kept = index.checked_sub(1).map_or(&mut self.first, |index| &mut self.later[index]);
+        kept.latest_ms = kept.latest_ms.max(merged.latest_ms);
+        kept.proven_ms = kept.proven_ms.saturating_add(merged.proven_ms);
+    }
+}
+
+fn proven_ms(starts: &[Start]) -> u64 {
+    starts.iter().fold(0, |ms, start| ms.saturating_add(start.proven_ms))
+}

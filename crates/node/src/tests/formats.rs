@@ -1,0 +1,115 @@
+//! No layout changes unless its version does. fixtures/README.md says what to do when one of these fails.
+
+use std::fmt::Debug;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use embermesh_bundle::{Reader, Variant, Wire};
+use embermesh_routing::Gossip;
+
+use crate::control::Control;
+use crate::notes::{FORMAT_VERSION, Note, StoredPiece, v1};
+use crate::piece::Head;
+use crate::relay::Contents;
+use crate::wire::Record;
+
+const SAMPLES: usize = 4;
+const TRIES: u32 = 3000;
+
+fn folder(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures/formats").join(name)
+}
+
+/// Lines of bytes that begin with `prefix` and decode, each with the numbers that it decodes to.
+///
+/// They are found by feeding the decoder fixed noise, so a new kind or field needs no example written for it.
+fn samples(prefix: &[u8], decode: impl Fn(&[u8]) -> Option<(Vec<u8>, String)>) -> String {
+    let found = (0..TRIES).filter_map(|seed| {
+        let mut noise = [0; 400];
+        blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut noise);
+        // Small bytes are the valid tags, flags and counts.
+        let noise = noise.map(|byte| if byte < 224 { byte % (2 + seed as u8 % 4) } else { byte % 32 * 4 + 1 });
+        decode(&[prefix, &noise].concat())
+    });
+    let mut found: Vec<_> = found.take(40).collect();
+    found.sort_by(|one, other| (one.0.len(), &one.0).cmp(&(other.0.len(), &other.0)));
+    found.dedup();
+    let line = |(bytes, shown): &(Vec<u8>, String)| {
+        let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+        // Names may change freely.
+        let values = shown.split(|letter: char| !letter.is_ascii_digit()).filter(|digits| !digits.is_empty());
+        format!("{hex} {}\n", &blake3::hash(values.collect::<Vec<_>>().join(" ").as_bytes()).to_hex()[..8])
+    };
+    found.iter().rev().step_by(found.len().div_ceil(SAMPLES).max(1)).map(line).collect()
+}
+
+fn samples_of<T: Wire + Debug>(prefix: &[u8]) -> String {
+    samples(prefix, |bytes| Reader::new(bytes).get::<T>().ok().map(|value| (value.to_bytes(), format!("{value:?}"))))
+}
+
+fn kinds_of<T: Wire + Debug + Variant>(name: &str) -> impl Iterator<Item = (String, String)> {
+    T::TAGS.iter().map(move |&tag| (format!("{name}-{tag}"), samples_of::<T>(&[tag])))
+}
+
+/// Compares the kinds with their files, or writes those if asked to and the version is not released.
+fn assert_unchanged(version: &str, kinds: Vec<(String, String)>) {
+    let folder = folder(version);
+    let is_released = folder.join("released").exists();
+    if std::env::var_os("UPDATE_FORMATS").is_some() && !is_released {
+        _ = fs::remove_dir_all(&folder);
+        fs::create_dir_all(&folder).unwrap();
+        kinds.iter().for_each(|(kind, text)| fs::write(folder.join(kind), text).unwrap());
+    }
+    let advice = if is_released { "it is released, so raise the version" } else { "run again with UPDATE_FORMATS=1" };
+    for (kind, text) in &kinds {
+        assert!(!text.is_empty(), "no sample of {kind} was found");
+        assert!(
+            fs::read_to_string(folder.join(kind)).ok().as_ref() == Some(text),
+            "{version}/{kind} changed: {advice}"
+        );
+    }
+    let files = fs::read_dir(&folder).unwrap().count() - usize::from(is_released);
+    assert_eq!(files, kinds.len(), "{version} has lost a kind: {advice}");
+}
+
+fn stored_piece(bytes: &[u8]) -> Option<(Vec<u8>, String)> {
+    let (stored, mut out) = (StoredPiece::decode(bytes).ok()?, Vec::new());
+    stored.encode(&mut out);
+    Some((out, format!("{stored:?}")))
+}
+
+#[test]
+fn the_layouts_on_disk_are_those_of_their_version() {
+    let pieces = [("piece".into(), samples(&[0], stored_piece)), ("head".into(), samples_of::<Head>(&[]))];
+    let kinds = kinds_of::<Note>("note").chain(kinds_of::<Control>("control")).chain(pieces);
+    assert_unchanged(&format!("store-{FORMAT_VERSION}"), kinds.collect());
+}
+
+#[test]
+fn the_layouts_on_air_are_those_of_their_version() {
+    let kinds = kinds_of::<Record>("record").chain(kinds_of::<Gossip>("gossip")).chain(kinds_of::<Contents>("parcel"));
+    assert_unchanged(&format!("wire-{}", embermesh_link::VERSION), kinds.collect());
+}
+
+#[test]
+fn all_that_earlier_versions_stored_is_still_read_and_no_tag_has_changed_its_layout() {
+    for version in 1..FORMAT_VERSION {
+        for file in fs::read_dir(folder(&format!("store-{version}"))).unwrap().map(Result::unwrap) {
+            let kind = file.file_name().into_string().unwrap();
+            for (hex, _) in fs::read_to_string(file.path()).unwrap().lines().filter_map(|line| line.split_once(' ')) {
+                let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap();
+                let bytes: Vec<u8> = (0..hex.len()).step_by(2).map(byte).collect();
+                let again = match kind.split('-').next().unwrap() {
+                    "note" => v1::read(&bytes).ok().map(|note| note.to_bytes()),
+                    "piece" => stored_piece(&bytes).map(|(bytes, _)| bytes),
+                    "head" => Head::from_bytes(&bytes).ok().map(|head| head.to_bytes()),
+                    _ if Control::is_retired(&bytes) => continue,
+                    _ => Control::from_bytes(&bytes).ok().map(|control| control.to_bytes()),
+                };
+                let again = again.unwrap_or_else(|| panic!("{kind} of version {version} is not read"));
+                let has_new_tag = kind.starts_with("note") && !Note::TAGS.contains(&bytes[0]);
+                assert!(again == bytes || has_new_tag, "{kind} of version {version} is read differently");
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! A power cut while a store of release 0.2.0 is first opened loses nothing. fixtures/README.md says what is in them.
+
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, iter};
+
+use embermesh_bundle::{Instant, Now};
+use embermesh_store::{Disk, LogStore, PeekDisk, SimDisk};
+use embermesh_trust::Credentials;
+
+use super::mesh::RADIO;
+use crate::api::{Delivery, Entry, Read, Reply, Request, RequestId};
+use crate::{Config, Node, Tuning};
+
+const CAP_BYTES: u64 = 4_000_000;
+
+fn copy_of(folder: &Path) -> SimDisk {
+    let (real, disk) = (PeekDisk::open(folder).unwrap(), SimDisk::new());
+    for file in real.list().unwrap() {
+        let mut bytes = vec![0; real.length(file).unwrap() as usize];
+        real.read(file, 0, &mut bytes).unwrap();
+        disk.create(file).and(disk.write(file, 0, &bytes)).and(disk.sync(file)).unwrap();
+    }
+    disk.sync_folder().unwrap();
+    disk
+}
+
+/// Returns `None` if the power goes first.
+fn commit(node: &mut Node, now: Now) -> Option<()> {
+    while let Some(commit) = node.poll_commit(now) {
+        node.handle_committed(now, commit.run()).ok()?;
+    }
+    Some(())
+}
+
+fn open(disk: &SimDisk, credentials: &Credentials, now: Now) -> Option<Node> {
+    let config = Config { credentials: credentials.clone(), radios: vec![RADIO], tuning: Tuning::default() };
+    let store = LogStore::open(disk.clone(), CAP_BYTES).ok()?;
+    let mut node = Node::open(config, Box::new(store), now, [1; 32]).ok()?;
+    commit(&mut node, now).map(|()| node)
+}
+
+fn without_age(entry: &Entry) -> Entry {
+    match entry {
+        Entry::Message(delivery) => Entry::Message(Delivery { age: Duration::ZERO, ..delivery.clone() }),
+        other => other.clone(),
+    }
+}
+
+/// What the node holds, would serve and has in doubt.
+fn contents(mut node: Node, now: Now) -> String {
+    let holdings = node.holdings();
+    let read = Read { from: None, max_entries: 100, wait: Duration::ZERO };
+    let requests = [Request::ListInDoubt { max_entries: 100 }, Request::ReadInbox(read), Request::ReadReports(read)];
+    iter::zip(0.., requests).for_each(|(id, request)| node.handle_request(now, RequestId(id), request));
+    commit(&mut node, now).unwrap();
+    let shown = iter::from_fn(|| node.poll_reply()).map(|(_, reply)| match reply {
+        Reply::Inbox(page) => {
+            format!("{:?}", page.items.iter().map(|(entry, _)| without_age(entry)).collect::<Vec<_>>())
+        }
+        Reply::Reports(page) => format!("{:?}", page.items.iter().map(|(report, _)| report).collect::<Vec<_>>()),
+        other => format!("{other:?}"),
+    });
+    let shown: Vec<String> = shown.collect();
+    format!("{holdings:?} {shown:?} lost at {:?}", node.core.inbox.lost_at)
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_the_first_start_loses_nothing() {
+    let fleet = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.2.0.tar.gz");
+    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&fleet).status().unwrap().success());
+    let written_at: i64 = fs::read_to_string(fleet.path().join("written-at")).unwrap().trim().parse().unwrap();
+    let now = Now { mono: Instant::ZERO, wall_ms: (written_at + 60) * 1000 };
+    for node in 1..=4 {
+        let folder = fleet.path().join(format!("nodes/{node}"));
+        let (old, credentials) =
+            (copy_of(&folder.join("data")), Credentials::load(&folder.join("credentials")).unwrap());
+        let uncut = open(&old.snapshot(), &credentials, now).unwrap();
+        assert!(!uncut.holdings().is_empty() && uncut.core.inbox.lost_at.is_some() == (node == 4));
+        let expected = contents(uncut, now);
+        let is_cut_short = |&steps: &u64| {
+            let outcomes = (0..16).map(|seed| {
+                let disk = old.snapshot();
+                disk.cut_power_after(steps);
+                let is_cut_short = open(&disk, &credentials, now).is_none();
+                disk.power_loss(seed);
+                let found = contents(open(&disk, &credentials, now).unwrap(), now);
+                assert_eq!(found, expected, "node {node}, cut after {steps} steps, seed {seed}");
+                is_cut_short
+            });
+            outcomes.fold(false, |any, this| any | this)
+        };
+        assert!((0..).take_while(is_cut_short).count() >= 3);
+    }
+}

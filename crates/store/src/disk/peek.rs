@@ -1,0 +1,94 @@
+//! A look at a store that changes nothing and takes no lock, so that it is safe beside a running node.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use super::Disk;
+use super::folder::{segment_name, segments_in};
+use crate::{FORMAT_VERSION, OpenError};
+
+/// The files that a folder had when it was opened. Whatever recovery would write is left unwritten.
+pub struct PeekDisk {
+    files: BTreeMap<u64, File>,
+}
+
+impl PeekDisk {
+    pub fn open(path: &Path) -> Result<Self, OpenError> {
+        let unusable = |cause| OpenError::Folder { path: path.into(), cause };
+        let mut files = BTreeMap::new();
+        for (found, file) in segments_in(path).map_err(unusable)? {
+            if found != FORMAT_VERSION {
+                return Err(OpenError::Version { path: path.into(), found });
+            }
+            match File::open(path.join(segment_name(found, file))) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                opened => _ = files.insert(file, opened.map_err(unusable)?),
+            }
+        }
+        Ok(Self { files })
+    }
+}
+
+impl Disk for PeekDisk {
+    fn list(&self) -> io::Result<Vec<u64>> {
+        Ok(self.files.keys().copied().collect())
+    }
+
+    fn length(&self, file: u64) -> io::Result<u64> {
+        self.files.get(&file).map_or(Ok(0), |file| Ok(file.metadata()?.len()))
+    }
+
+    fn read(&self, file: u64, offset: u64, out: &mut [u8]) -> io::Result<()> {
+        let present = self.length(file)?.saturating_sub(offset).min(out.len() as u64) as usize;
+        out[present..].fill(0);
+        self.files.get(&file).map_or(Ok(()), |file| file.read_exact_at(&mut out[..present], offset))
+    }
+
+    fn create(&self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn write(&self, _: u64, _: u64, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn resize(&self, _: u64, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync(&self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn remove(&self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn available_bytes(&self) -> u64 {
+        0
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        0
+    }
+
+    fn set_reserve(&self, _: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn segment_floor_bytes(&self) -> u64 {
+        // Any size will do for a store that makes no file.
+        1 << 20
+    }
+
+    fn salt(&self) -> u64 {
+        0
+    }
+}

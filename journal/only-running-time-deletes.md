@@ -1,0 +1,38 @@
+# Only running time deletes
+
+## The problem
+
+Two sensors that restarted with clocks two days ahead agreed with each other, took that for time off, and both deleted a live
+reading. [Recording jumps](clocks-that-jump.md) cannot help: a jump made while a node is off looks exactly like time off.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Count a node's own running time, and nothing else. | After an hour off, every final report and every skip comes an hour late, with all clocks right. The reference judge allows 90 s on a connected path. A sensor that boots for each reading would hardly age anything. |
+| Believe agreeing wall clocks, up to the neighbour's uptime. | A neighbour that booted wrong two days ago passes. It still deletes on two wrong clocks. |
+| One timeline for the fleet, carried from running node to running node. | Sound, but islands need their timelines merged, and drift adds up along the way. |
+| Remember a few monotonic clocks, and read them again. | Chosen. |
+
+These were weighed on paper; only the last was built.
+
+A hello already had the sender's monotonic clock. With four more bytes to name its run, a neighbour that was heard before
+and after a restart has timed it. So has the machine's own boot clock, if only the process stopped. No existing record
+outlived a restart with such a reading, so the calendar keeps six. A neighbour can lie, so it proves no more than the node's own wall
+clock allows: deletion needs both.
+
+Wall clocks keep three jobs, none final: the upper bound that withholds, `overdue`, and telling whether a message predates a lost
+disk. The last still counts time off on which two clocks agree, or a site-wide power cut would put new tasks in doubt.
+
+Times off are now running totals, not gaps. A wrong clock in one start then cancels out, which removed the pooling of gaps. It
+also showed an old fault: past 32 starts, the oldest gaps were added up for ever, so a message that was 33 starts old
+looked as old as the node. Starts are now merged in proportion to their age. The code is no shorter than before, as was hoped: the
+upper bound still has to weigh clocks that disagree.
+
+## What cannot be decided
+
+Both machines reboot. One clock says that ten minutes have passed, and the other 20 s. Either the first is ahead, or the second has
+no battery and went on from where it stopped. A task with four minutes to live must run in one case and must not in the other. It is withheld until a third
+clock decides, and `overdue` goes by the shorter time.
+
+A node that is alone has the same choice for `overdue`, and must warn within a minute if its clock is right. So it warns.
