@@ -55,7 +55,8 @@ class Half:
             return
         self.had.add({entry["id"]: max(1, -(-entry["bytes"] // PIECE_BYTES))})
         if entry["class"] == "task":
-            self.last_tasks[str(entry["source"])] = entry["id"]
+            *ends, start, number = entry["id"].split("-")
+            self.last_tasks[str(entry["source"])] = "-".join([*ends, entry.get("later_start", start), number])
 
     def merge(self, later: Json) -> None:
         self.covers_s = later["covers_s"]

@@ -106,7 +106,8 @@ impl Class {
 }
 
 /// Names one start of one node. It is random, because an old disk looks just like a restart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
 pub struct Epoch(u64);
 
 impl Epoch {
@@ -146,6 +147,20 @@ impl FromStr for Epoch {
     fn from_str(text: &str) -> Result<Self, BadName> {
         let bits = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 2 * Self::BYTES);
         bits.map(Self).ok_or_else(|| BadName { found: text.to_owned(), expected: "12 hexadecimal digits" })
+    }
+}
+
+impl From<Epoch> for String {
+    fn from(epoch: Epoch) -> Self {
+        epoch.to_string()
+    }
+}
+
+impl TryFrom<String> for Epoch {
+    type Error = BadName;
+
+    fn try_from(text: String) -> Result<Self, BadName> {
+        text.parse()
     }
 }
 

@@ -127,8 +127,8 @@ impl Recorder {
         }
         self.place = Place { from, next: from, start, uptime_s: json::Seconds(uptime.max(last_uptime)) };
         let without_body = |entry: &Entry| match entry {
-            &Entry::Message(Delivery { id, len, hops, age, .. }) => {
-                Entry::Message(Delivery { id, len, hops, age, body: None })
+            &Entry::Message(Delivery { id, len, hops, age, later_start, .. }) => {
+                Entry::Message(Delivery { id, len, hops, age, later_start, body: None })
             }
             skipped => skipped.clone(),
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, wire_enum, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, wire_enum, wire_struct};
 pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
@@ -317,6 +317,8 @@ pub struct Delivery {
     pub hops: u8,
     /// At least this long has passed since its source accepted it.
     pub age: Duration,
+    /// The issuer's start that this task, or one after it, came from, if its id names an earlier one. A retry's does.
+    pub later_start: Option<Epoch>,
 }
 
 /// What an application has been handed. It outlives the node's disk, and so can stand in for the node's own ledger.
@@ -327,7 +329,7 @@ pub struct Record {
     /// These hold the number of each message. They may hold those of its other pieces, to make the ranges fewer.
     pub had: BTreeMap<FlowId, Ranges>,
     pub skipped: BTreeMap<FlowId, Ranges>,
-    /// The last task that it had from each issuer.
+    /// The last task that it had from each issuer, under its `later_start` if it had one.
     pub last_tasks: BTreeMap<NodeId, MessageId>,
 }
 

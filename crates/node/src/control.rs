@@ -123,7 +123,7 @@ impl Core {
             {
                 self.close(flow, &spans, sent)
             }
-            Ok(Control::Vouch(query)) if between(&query.flow, self.me, sender) => self.vouch(query),
+            Ok(Control::Vouch(query)) if between(&query.flow, self.me, sender) => self.vouch(query, sent),
             Ok(Control::Vouched { query, voucher }) if between(&query.flow, sender, self.me) => {
                 self.hear_voucher(query, voucher);
                 true

@@ -1,6 +1,6 @@
 //! The inbox, the reports, and messages in doubt.
 
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::{Class, Epoch, MessageId, NodeId};
 use embermesh_node::api::{self, Claim, Continuity, Delivery, Page, Position, Read, Reader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -89,6 +89,11 @@ pub struct Item {
     /// The body. Above 64 KiB it is absent: fetch it before acknowledging the entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base64: Option<Base64>,
+    /// The issuer's start that this task, or one after it, came from, if its id names an earlier one. A record puts it
+    /// in the id that it keeps in `last_tasks`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub later_start: Option<Epoch>,
 }
 
 /// A `skipped` message is not to be started, and will not be handed over from now on.
@@ -103,11 +108,12 @@ impl From<api::Entry> for Item {
     fn from(entry: api::Entry) -> Self {
         let bare = |kind, id: MessageId| {
             let (source, class) = (id.flow.source, id.flow.class);
-            Self { kind, id, source, class, bytes: None, hops: None, age_s: None, base64: None }
+            Self { kind, id, source, class, bytes: None, hops: None, age_s: None, base64: None, later_start: None }
         };
         match entry {
             api::Entry::Skipped(id) => bare(EntryKind::Skipped, id),
-            api::Entry::Message(Delivery { id, len, body, hops, age }) => Self {
+            api::Entry::Message(Delivery { id, len, body, hops, age, later_start }) => Self {
+                later_start,
                 bytes: Some(len),
                 hops: Some(hops),
                 age_s: Some(Seconds(age)),
@@ -128,6 +134,7 @@ impl From<Item> for api::Entry {
                 body: json.base64.map(|body| body.0),
                 hops: json.hops.unwrap_or_default(),
                 age: json.age_s.unwrap_or_default().0,
+                later_start: json.later_start,
             }),
         }
     }

@@ -81,6 +81,7 @@ pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
         len: len as u64,
         body: None,
         hops: 3,
+        later_start: None,
         age: Duration::from_secs(5),
     }
 }

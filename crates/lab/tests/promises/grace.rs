@@ -3,6 +3,7 @@
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
 use embermesh_node::api::Outcome::{InDoubt, Overdue};
+use embermesh_node::api::Read;
 
 use crate::*;
 
@@ -126,4 +127,22 @@ fn a_task_that_came_back_to_its_issuer_runs_before_a_new_one() {
         mesh.meet(1, 2, 30.0);
         assert_eq!(mesh.delivered(2), [returned, new]);
     }
+}
+
+#[test]
+fn a_new_task_does_not_wait_for_an_issuers_application_that_reads_no_reports() {
+    let mut mesh = pair();
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 10.0);
+    mesh.act(1, [StopApplication]);
+    mesh.act(1, WIPE);
+    // Nothing has told this start of the last, so the device must ask about its task.
+    let unnamed = mesh.task(1, 2, DAY_S);
+    mesh.call(1, Request::ReadReports(Read { from: None, max_entries: 0, wait: Duration::ZERO }));
+    mesh.act(1, POWER_CUT);
+    mesh.meet(1, 2, 300.0);
+    assert_eq!(mesh.inbox(2).len(), 1);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 60.0);
+    assert!(mesh.delivered(2) == [first, new] && mesh.was_skipped(unnamed), "{:?}", mesh.inbox(2));
 }

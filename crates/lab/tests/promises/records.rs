@@ -4,6 +4,7 @@ use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_node::api::Outcome::{Delivered, Expired};
 use embermesh_node::api::Record;
 
+use crate::bookings::{booked, try_once};
 use crate::*;
 
 /// Presents all that the node's application has been served, as a record that reaches back `covers_s`.
@@ -92,4 +93,24 @@ fn a_record_lets_a_replaced_node_say_truly_how_lifetimes_ended() {
     present(&mut mesh, 1, None);
     mesh.meet(1, 2, 60.0);
     assert_eq!((mesh.outcomes(had).pop(), mesh.outcomes(never_came).pop()), (Some(Delivered), Some(Expired)));
+}
+
+#[test]
+fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_run_a_task() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    try_once(&mut mesh, &message);
+    let old = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, WIPE);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    let retried = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, WIPE);
+    mesh.run_for(1.0);
+    present(&mut mesh, 2, None);
+    mesh.meet(2, 3, 90.0);
+    mesh.meet(1, 2, 30.0);
+    assert!(mesh.delivered(2) == [new, retried] && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::{Epoch, FlowId, NodeId, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, NodeId, wire_struct};
 
 use crate::notes::Note;
 use crate::outbox::STARTS_NAMED;
@@ -57,6 +57,11 @@ impl Issuers {
 
     pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {
         self.0.get(&issuer).map(|(last, _)| last.epoch)
+    }
+
+    /// For a flow that has a task in the inbox: the start that has overtaken it, if any.
+    pub fn later_than(&self, id: FlowId) -> Option<Epoch> {
+        self.last_start(id.source).filter(|&last| id.class == Class::Task && last != id.epoch)
     }
 
     /// `ran_before_loss` counts only if no task of this issuer's has run since the loss.

@@ -11,9 +11,10 @@ impl Record {
     pub fn note(&mut self, entry: &Entry) {
         match entry {
             Entry::Skipped(id) => self.skipped.entry(id.flow).or_default().insert_one(id.seq),
-            Entry::Message(Delivery { id, len, .. }) => {
+            Entry::Message(Delivery { id, len, later_start, .. }) => {
                 self.had.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(*len));
-                self.last_tasks.extend((id.flow.class == Class::Task).then_some((id.flow.source, *id)));
+                let flow = FlowId { epoch: later_start.unwrap_or(id.flow.epoch), ..id.flow };
+                self.last_tasks.extend((flow.class == Class::Task).then_some((flow.source, MessageId { flow, ..*id })));
             }
         }
     }

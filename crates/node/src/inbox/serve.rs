@@ -175,7 +175,15 @@ impl Core {
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
         let (body, (len, hops)) = self.read_pieces(id.flow, pieces)?;
-        Some(Delivery { id, len, body: is_inline.then_some(body), hops, age: self.clock.least_age(first.stamp) })
+        let later_start = self.inbox.issuers.later_than(id.flow);
+        Some(Delivery {
+            id,
+            len,
+            body: is_inline.then_some(body),
+            hops,
+            age: self.clock.least_age(first.stamp),
+            later_start,
+        })
     }
 
     fn standing(&mut self, index: u64, id: FlowId, pieces: Range<Seq>) -> Standing {

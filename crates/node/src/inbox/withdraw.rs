@@ -34,7 +34,7 @@ impl Core {
     pub(super) fn withdraw(&mut self, id: FlowId, mut pieces: Ranges) -> bool {
         if let Some(first) = pieces.first().filter(|_| id.class == Class::Task) {
             // Once a later start of its issuer has a task in the inbox, a task that lost its place would be skipped.
-            if self.inbox.issuers.last_start(id.source).is_some_and(|last| last != id.epoch) {
+            if self.inbox.issuers.later_than(id).is_some() {
                 return false;
             }
             pieces.insert(first..Seq::MAX);

@@ -21,6 +21,8 @@ const MOST_SPANS: usize = 256;
 const MOST_UNSETTLED: usize = 10_000;
 /// A task that came back after a lost disk may wait for one that nobody has any more. New tasks pass it after this.
 const LOST_TASK_AWAITED_S: u32 = 15;
+/// With the way there and back, this is within the minute for which a lost disk may hold up a task.
+const READER_AWAITED_MS: u64 = 50_000;
 
 impl Core {
     /// Lists every task to the same device whose outcome is open, in any epoch.
@@ -66,17 +68,21 @@ impl Core {
     }
 
     /// Answers a device's [question](crate::inbox::Query). Returns false if it has to wait.
-    pub fn vouch(&mut self, query: Query) -> bool {
+    pub fn vouch(&mut self, query: Query, asked: Stamp) -> bool {
         let id = query.flow;
+        // Only the reader's position can show that this disk is old. New tasks do not wait for ever for that.
+        let may_be_old = id.epoch != self.epoch && self.outbox.reports.awaits_its_reader();
+        let has_new_task = self.flows.get(&FlowId { epoch: self.epoch, ..id }).is_some_and(|new| !new.held.is_empty());
+        let is_pressed = has_new_task && self.clock.held_for_ms(asked) >= READER_AWAITED_MS;
         if query.tasks.iter().len() > MOST_RANGES || id.class != Class::Task {
             return true;
-        } else if id.epoch != self.epoch && self.outbox.reports.awaits_its_reader() {
-            // Only the reader's position can show that this disk is old.
+        } else if may_be_old && !is_pressed {
             return false;
         }
         query.last_run.into_iter().for_each(|start| self.outbox.lineage.learn(start));
         let is_outdated = |held: &Held| {
-            self.outbox.outdated.0.contains(&id.epoch) && !self.is_new_here(MessageId { flow: id, seq: held.seq })
+            (may_be_old || self.outbox.outdated.0.contains(&id.epoch))
+                && !self.is_new_here(MessageId { flow: id, seq: held.seq })
         };
         let tasks = self.flows.get(&id).into_iter().flat_map(|flow| flow.all());
         let never_lost = tasks.filter(|held| !self.had_lost(id, held) && !is_outdated(held));

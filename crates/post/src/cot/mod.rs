@@ -229,7 +229,14 @@ mod tests {
     fn hear(picture: &mut Picture, node: u32, class: &str, at_s: u64, age_s: u64, body: &str) {
         let id = format!("{node}-99-{class}-00c0ffee1234-{at_s}").parse().unwrap();
         picture.hear(
-            &Delivery { id, len: 0, body: Some(body.into()), hops: 1, age: Duration::from_secs(age_s) },
+            &Delivery {
+                id,
+                len: 0,
+                body: Some(body.into()),
+                hops: 1,
+                later_start: None,
+                age: Duration::from_secs(age_s),
+            },
             false,
             at(at_s),
         );

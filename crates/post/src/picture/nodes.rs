@@ -192,7 +192,14 @@ mod tests {
 
     fn message(class: &str, seq: u64, age_s: u64, body: &str) -> Delivery {
         let id = format!("7-1-{class}-00c0ffee1234-{seq}").parse().unwrap();
-        Delivery { id, len: body.len() as u64, body: Some(body.into()), hops: 2, age: Duration::from_secs(age_s) }
+        Delivery {
+            id,
+            len: body.len() as u64,
+            body: Some(body.into()),
+            hops: 2,
+            later_start: None,
+            age: Duration::from_secs(age_s),
+        }
     }
 
     fn after(messages: &[Delivery]) -> Nodes {
