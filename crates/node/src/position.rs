@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[serde(into = "String", try_from = "String")]
 pub struct Position {
     pub(crate) place: Place,
-    /// Its page showed as skipped what an earlier page had served, because the lifetime was over by then.
+    /// Its page passed over what an earlier page had served, because it was too late to serve that again.
     pub(crate) is_late: bool,
 }
 

@@ -47,15 +47,7 @@ impl Core {
         let read = &self.note_read(reader, read);
         let index = self.inbox.log.present(read, &mut self.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
-        for (id, pieces) in
-            read.from.iter().flat_map(|&from| self.inbox.served.withdrawn_before(from)).collect::<Vec<_>>()
-        {
-            let open = Ranges::from(pieces).without(&self.ledger_mut(id).tally.closed());
-            if !self.mark_delivered(id, &open) {
-                return Err(self.vault.store().limit().into());
-            }
-        }
-        self.inbox.served.forget_withdrawn(index);
+        self.inbox.served.is_disowned = is_late;
         self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
         if !was_open {
             for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
@@ -106,6 +98,12 @@ impl Core {
                 }
                 Standing::Skipped => skipped,
                 Standing::Passed => continue,
+                // This read may be a mere look, and the page that served the entry may yet be acknowledged.
+                Standing::Stale | Standing::Damaged if items.is_empty() && self.inbox.served.may_be_in_hand(index) => {
+                    let mut page = self.inbox.log.empty_page();
+                    page.next.is_late = true;
+                    return self.hand_over(page, 0);
+                }
                 Standing::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
                 Standing::Stale if items.is_empty() && self.withdraw_stale(id) => return None,
                 Standing::Ready(_) | Standing::Late | Standing::Stale | Standing::Damaged => break,
@@ -115,7 +113,11 @@ impl Core {
                 break;
             }
         }
-        let page = Page { continuity: self.continuity(), ..self.inbox.log.page(items, self.now())? };
+        self.hand_over(self.inbox.log.page(items, self.now())?, served_end)
+    }
+
+    fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
+        let page = Page { continuity: self.continuity(), ..page };
         self.inbox.served.handle_page(served_end, &mut self.vault);
         self.replies.push_back((self.inbox.log.waiter.take()?.request, Reply::Inbox(page)));
         Some(())

@@ -3,12 +3,6 @@
 //! The disk must know before the application does. So the mark on disk is raised ahead of a page, in the commit that
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
-use std::ops::Range;
-
-use embermesh_bundle::{FlowId, Seq};
-
-use super::Run;
-use crate::api::Position;
 use crate::notes::Note;
 use crate::vault::{Twins, Vault};
 
@@ -22,9 +16,8 @@ pub struct Served {
     /// The mark on disk, which is never below `end`.
     allowed: u64,
     twins: Twins,
-    /// Entries that were served and then withdrawn, each with the position before it at that time. A page from
-    /// before then can still be acknowledged.
-    withdrawn: Vec<(Position, Run)>,
+    /// The owner's last position was from a page that passed over what had been served, so it has none of that in hand.
+    pub is_disowned: bool,
 }
 
 impl Served {
@@ -70,20 +63,8 @@ impl Served {
         self.settle(vault);
     }
 
-    pub fn note_withdrawn(&mut self, at: Position, run: Run) {
-        self.withdrawn.push((at, run));
-    }
-
-    /// The pieces of the withdrawn entries that the application has had, if it presents `from`.
-    pub fn withdrawn_before(&self, from: Position) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
-        let on_its_page = move |(at, _): &&(Position, Run)| from.place.revision <= at.place.revision && !from.is_late;
-        self.withdrawn.iter().filter(on_its_page).map(move |(at, run)| {
-            (run.flow, run.pieces(0..from.place.index.saturating_sub(at.place.index).min(run.messages.into())))
-        })
-    }
-
-    pub fn forget_withdrawn(&mut self, acknowledged: u64) {
-        self.withdrawn.retain(|(at, run)| at.place.index + u64::from(run.messages) > acknowledged);
+    pub fn may_be_in_hand(&self, index: u64) -> bool {
+        index < self.end && !self.is_disowned
     }
 
     fn save(&mut self, allowed: u64, vault: &mut Vault) {

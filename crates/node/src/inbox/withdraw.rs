@@ -53,13 +53,7 @@ impl Core {
         if !self.can_amend(id, 32) {
             return None;
         }
-        if indexes.start < self.inbox.served.end() {
-            let pieces_each = ((pieces.end - pieces.start) / (indexes.end - indexes.start)) as u32;
-            let messages = indexes.end.min(self.inbox.served.end()) - indexes.start;
-            let run = Run { flow: id, first: pieces.start, messages: messages as u32, pieces_each };
-            self.note_may_have_run(id, &run.pieces(0..messages).into());
-            self.inbox.served.note_withdrawn(self.inbox.log.position(indexes.start), run);
-        }
+        self.note_may_have_run(id, &self.served_in(id).intersection(&pieces.clone().into()));
         self.inbox.log.void(indexes, &mut self.vault, Run::slice);
         let (now, ledger) = (self.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());
