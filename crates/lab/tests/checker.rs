@@ -175,6 +175,15 @@ fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
 }
 
 #[test]
+fn a_skipped_task_is_in_doubt_with_no_disk_lost_only_after_a_crash_that_could_take_its_page() {
+    let doubted = || faultless().edit(ReportExpired, Some(SHORT_TASK), |event| event.kind = ReportInDoubt);
+    assert_eq!(doubted().fault(20.0, SENSOR, FaultKind::Kill, 1.0).broken(), NOTHING);
+    for (at_s, node) in [(5.0, SENSOR), (200.0, SENSOR), (20.0, RELAY)] {
+        assert_eq!(doubted().fault(at_s, node, FaultKind::Kill, 1.0).broken(), ["in doubt with no disk lost"]);
+    }
+}
+
+#[test]
 fn wrong_deliveries_are_caught() {
     assert_eq!(faultless().add(110.0, Delivered, READING).broken(), ["delivered twice"]);
     let astray = faultless().edit(Delivered, Some(READING), |event| event.node = RELAY);

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId, Role};
-use embermesh_lab::explore::search;
+use embermesh_lab::explore::{FIRST_IMPOLITE, search};
 use embermesh_lab::faults::Action::{Kill, LoseUnsynced, Start};
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Record, Script, Summary};
@@ -127,6 +127,12 @@ fn an_accepted_reading_survives_a_power_loss_only_because_it_was_synced() {
 fn the_first_seeds_of_the_fault_search_find_nothing() {
     let found = search(0..300, Tuning::default(), |_| {});
     assert_eq!((found.tried, found.failed), (300, 0), "{:#?}", found.failures);
+}
+
+#[test]
+fn the_first_seeds_with_impolite_applications_find_nothing() {
+    let found = search(FIRST_IMPOLITE..FIRST_IMPOLITE + 100, Tuning::default(), |_| {});
+    assert_eq!(found.failed, 0, "{found:#?}");
 }
 
 #[test]

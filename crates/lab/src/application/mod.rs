@@ -3,6 +3,7 @@
 //! It is as simple as a real one may be. It outlives its node's faults, retries a submit under the same booking,
 //! remembers only its two positions, and never filters duplicates.
 
+mod meddling;
 mod planner;
 mod reader;
 mod sender;
@@ -62,6 +63,11 @@ impl Application {
     pub fn start_clock(&mut self, zero: Instant) {
         self.sender.start_clock(zero);
         self.planner.start_clock(zero);
+    }
+
+    /// From now on it works slowly, peeks, watches, and acknowledges each page of its inbox in parts.
+    pub fn meddle(&mut self) {
+        self.inbox.meddling.get_or_insert_default();
     }
 
     /// While down it hangs up on its reads, and makes no other requests.

@@ -8,6 +8,7 @@ use embermesh_bundle::{Instant, NodeId};
 use embermesh_node::api::{Delivery, Entry, Outcome, Position, Read, Reply, Request, RequestId};
 
 use super::CHUNK_BYTES;
+use super::meddling::Meddling;
 use crate::payload::{LABEL_BYTES, Payload};
 use crate::{EventKind, Log, Msg, Script};
 
@@ -93,6 +94,9 @@ pub struct Inbox {
     entries: VecDeque<(Entry, Position)>,
     after_page: Option<Position>,
     download: Download,
+    pub meddling: Option<Meddling>,
+    /// Those of the page, if the application meddles.
+    positions: Vec<Position>,
 }
 
 #[derive(Default)]
@@ -105,7 +109,7 @@ struct Download {
 impl Inbox {
     pub fn new(script: Arc<Script>, node: NodeId) -> Self {
         let (cursor, entries, download) = Default::default();
-        Self { script, node, cursor, entries, after_page: None, download }
+        Self { script, node, cursor, entries, after_page: None, download, meddling: None, positions: Vec::new() }
     }
 
     pub fn poll(&mut self, now: Instant, id: RequestId) -> Option<Request> {
@@ -114,7 +118,7 @@ impl Inbox {
             Some((Entry::Message(delivery), _)) => {
                 Request::ReadBody { id: delivery.id, offset: self.download.offset, max_bytes: CHUNK_BYTES as usize }
             }
-            _ => Request::ReadInbox(read),
+            _ => self.meddling.as_ref().and_then(Meddling::call).unwrap_or(Request::ReadInbox(read)),
         })
     }
 
@@ -124,8 +128,20 @@ impl Inbox {
 
     pub fn handle_reply(&mut self, now: Instant, reply: Reply, log: &mut Log) {
         self.cursor.call = None;
+        if let Some(meddling) = self.meddling.as_mut().filter(|_| self.entries.is_empty()) {
+            if let Reply::InboxView(view) = &reply {
+                meddling.seen = Some(view.next);
+            }
+            if meddling.handle_reply() {
+                self.cursor.retry_at = meddling.work().map(|work| now + work);
+                return;
+            }
+        }
         match (reply, self.entries.front()) {
-            (Reply::Inbox(page), None) => (self.entries, self.after_page) = (page.items.into(), Some(page.next)),
+            (Reply::Inbox(page), None) => {
+                self.positions = page.items.iter().map(|&(_, next)| next).filter(|_| self.meddling.is_some()).collect();
+                (self.entries, self.after_page) = (page.items.into(), Some(page.next));
+            }
             (Reply::Body(bytes), Some((Entry::Message(delivery), _))) if !bytes.is_empty() => {
                 self.download.extend(&self.script, delivery, &bytes);
             }
@@ -177,6 +193,10 @@ impl Inbox {
             self.entries.pop_front();
         }
         self.cursor.position = self.after_page;
+        if let Some(meddling) = &mut self.meddling {
+            meddling.handle_page(&self.positions);
+            self.cursor.retry_at = meddling.work().map(|work| now + work);
+        }
     }
 }
 

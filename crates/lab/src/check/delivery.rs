@@ -31,7 +31,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
     }
 }
 
-/// `in_doubt` needs a disk that the destination has lost by then, and no warning takes back a final report.
+/// A crash took a page before the application had it, or just may have, and it was served again too late to start.
+fn lost_its_page(case: &Case, story: &Story) -> bool {
+    let (offered_s, skipped_s) = (story.life.offered_s, story.life.skipped_s);
+    let mut faults = case.troubles.interruptions(story.sent.to);
+    skipped_s.is_finite() && faults.any(|fault| (offered_s..=skipped_s).contains(&fault.start))
+}
+
+/// `in_doubt` needs a disk or a page that the destination has lost by then, and no warning takes back a final report.
 fn check_warnings(case: &Case, findings: &mut Findings) {
     let mut final_s = vec![f64::INFINITY; case.lives.len()];
     for (event, msg) in case.record.events.iter().filter_map(|event| Some((event, event.msg?))) {
@@ -45,7 +52,9 @@ fn check_warnings(case: &Case, findings: &mut Findings) {
                 continue;
             }
             EventKind::ReportOverdue if final_s.is_finite() => "overdue after a final report",
-            EventKind::ReportInDoubt if !has_lost(case.story(msg).sent.to, f64::NEG_INFINITY) => {
+            EventKind::ReportInDoubt
+                if !(has_lost(case.story(msg).sent.to, f64::NEG_INFINITY) || lost_its_page(case, &case.story(msg))) =>
+            {
                 "in doubt with no disk lost"
             }
             EventKind::ReportInDoubt if final_s.is_finite() && !has_lost(event.node, *final_s) => {

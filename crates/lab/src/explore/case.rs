@@ -62,6 +62,8 @@ pub(super) enum Twist {
     Cancel {
         row: usize,
     },
+    /// Its application becomes impolite.
+    Meddle(NodeId),
     FailWrite(NodeId),
     FailSync(NodeId),
     FillDisk {
@@ -182,6 +184,7 @@ impl Case {
                     mesh.cancel(self.workload.traffic[..row].iter().map(|row| row.count as Msg).sum())?;
                 }
                 Twist::Cancel { .. } => {}
+                Twist::Meddle(node) => mesh.meddle(node)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
@@ -265,6 +268,11 @@ impl Case {
             let is_late = when(msg, EventKind::Delivered).is_none_or(|delivered_s| delivered_s > due_s);
             if self.demand == Demand::Recovery && is_late && accepted_s + sent.lifetime_s > due_s {
                 findings.add(Promise::Settles, "no recovery from an overload", example);
+            }
+            // The checker holds this outcome to a crash that took the page on which it was served.
+            let lost_its_page = happened(msg, EventKind::Skipped) && happened(msg, EventKind::ReportInDoubt);
+            if lost_its_page && !happened(msg, EventKind::Delivered) {
+                continue;
             }
             if !happened(msg, EventKind::Delivered) && !happened(msg, EventKind::ReportExpired) {
                 findings.add(Promise::Settles, "neither delivered nor reported expired", example);

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::case::{Case, Demand, QUIET_S, Twist};
 use super::drill::Order;
-use super::{FIRST_DRILL, FIRST_OVERLOAD, overload};
+use super::{FIRST_DRILL, FIRST_IMPOLITE, FIRST_OVERLOAD, overload};
 use crate::sim::Options;
 
 const HOUR_S: f64 = 3600.0;
@@ -56,7 +56,7 @@ impl Case {
             twists.retain(|(_, twist)| matches!(twist, Twist::FailWrite(_) | Twist::FailSync(_)));
             draw.workload.traffic.iter_mut().for_each(|row| row.count = 0);
         }
-        Self {
+        let case = Self {
             workload: draw.workload,
             options,
             heal_s,
@@ -66,7 +66,15 @@ impl Case {
             twists,
             demand: if timely { Demand::Promptly } else { Demand::Eventually },
             orders,
-        }
+        };
+        if (FIRST_IMPOLITE..FIRST_DRILL).contains(&seed) { case.made_impolite() } else { case }
+    }
+
+    /// An application that reads with no position could not show its node an old disk, so those nodes keep theirs.
+    fn made_impolite(mut self) -> Self {
+        let nodes = self.workload.nodes.iter().map(|node| node.id).filter(|&node| self.kept_its_disk(node));
+        self.twists.splice(0..0, nodes.map(|node| (0.0, Twist::Meddle(node))).collect::<Vec<_>>());
+        Self { demand: Demand::Eventually, ..self }
     }
 }
 

@@ -83,3 +83,23 @@ fn a_cancellation_comes_too_late_for_a_task_that_was_served() {
         assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
     }
 }
+
+#[test]
+fn a_peek_does_not_take_a_reading_that_has_aged_on_its_way_from_under_the_application() {
+    let mut mesh = pair();
+    let id = mesh.reading(1, 2, 100.0);
+    mesh.run_for(70.0);
+    mesh.act(2, [Action::StopApplication]);
+    mesh.connect(1, 2);
+    mesh.run_for(20.0);
+    let page = read(&mut mesh, None, 10);
+    assert_eq!(page.items.len(), 1);
+    for _ in 0..3 {
+        mesh.run_for(20.0);
+        read(&mut mesh, None, 10);
+    }
+    mesh.act(2, POWER_CUT);
+    read(&mut mesh, Some(page.next), 0);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Delivered]);
+}

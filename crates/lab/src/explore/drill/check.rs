@@ -127,13 +127,20 @@ impl Drill<'_> {
         let desk = self.post.desk.clone().expect("a post that kept its disk is up after the heal");
         let case = self.case;
         for member in self.orders[number].members.clone().into_iter().filter(|&member| case.kept_its_disk(member)) {
+            let has_crashed =
+                case.workload.faults.iter().any(|fault| fault.node == member && fault.kind != FaultKind::Clock)
+                    || self.harness.mesh().reopenings().iter().any(|reopening| reopening.node == member);
             let is_settled = desk.with(|picture, _| {
                 let Some(Ok(id)) = picture.groups.orders.get(&number.to_string())?.members.get(&member)? else {
                     return None;
                 };
                 let is_final =
                     matches!(picture.tasks.get(id)?.state, TaskState::Done | TaskState::Failed | TaskState::Expired);
-                Some(is_final || self.post.forgotten.contains(id))
+                // A crash took the page on which it was served, or just may have.
+                let lost_its_page = has_crashed
+                    && picture.tasks.get(id)?.state == TaskState::InDoubt
+                    && self.harness.inbox(member.0).contains(&Entry::Skipped(*id));
+                Some(is_final || lost_its_page || self.post.forgotten.contains(id))
             });
             self.demand(is_settled == Some(true), Promise::Settles, "an order never comes to an end", number, member);
         }
