@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use bytesize::ByteSize;
+use embermesh_node::api::reader_called;
 use embermesh_node::status::{NeighbourStatus, Status};
 
 use crate::target::Target;
@@ -31,6 +32,9 @@ fn describe(status: &Status) -> String {
     let owed = list(owed.map(|it| format!("{} {} ({})", it.messages, it.class, ByteSize(it.bytes))));
     row("owed", owed + &status.oldest_owed_s.map_or(String::new(), |age| format!("; the oldest is {} old", span(age))));
     row("unread", format!("{} in the inbox, {} in the reports", status.inbox_unread, status.reports_unread));
+    for (log, owner) in [("inbox", &status.inbox_owner), ("reports", &status.reports_owner)] {
+        owner.iter().for_each(|name| row("owner", format!("of the {log}: {}", reader_called(name))));
+    }
     row(
         "totals",
         format!("{} accepted, {} delivered, {} expired", counters.accepted, counters.delivered, counters.expired),
