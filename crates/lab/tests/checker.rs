@@ -179,7 +179,8 @@ fn a_skipped_task_is_in_doubt_with_no_disk_lost_only_after_a_crash_that_could_ta
     let doubted = || faultless().edit(ReportExpired, Some(SHORT_TASK), |event| event.kind = ReportInDoubt);
     assert_eq!(doubted().fault(20.0, SENSOR, FaultKind::Kill, 1.0).broken(), NOTHING);
     for (at_s, node) in [(5.0, SENSOR), (200.0, SENSOR), (20.0, RELAY)] {
-        assert_eq!(doubted().fault(at_s, node, FaultKind::Kill, 1.0).broken(), ["in doubt with no disk lost"]);
+        let broken = doubted().fault(at_s, node, FaultKind::Kill, 1.0).broken();
+        assert_eq!(broken, ["in doubt with no disk lost", "no final expiry report on a connected path"]);
     }
 }
 

@@ -32,7 +32,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 }
 
 /// A crash took a page before the application had it, or just may have, and it was served again too late to start.
-fn lost_its_page(case: &Case, story: &Story) -> bool {
+pub(super) fn lost_its_page(case: &Case, story: &Story) -> bool {
     let (offered_s, skipped_s) = (story.life.offered_s, story.life.skipped_s);
     let mut faults = case.troubles.interruptions(story.sent.to);
     skipped_s.is_finite() && faults.any(|fault| (offered_s..=skipped_s).contains(&fault.start))

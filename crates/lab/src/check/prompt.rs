@@ -7,6 +7,7 @@ use embermesh_bundle::{Class, NodeId};
 use embermesh_node::status::PIECE_BYTES;
 use rustc_hash::FxHashMap;
 
+use super::delivery::lost_its_page;
 use super::history::Story;
 use super::limits::{fits_an_empty_store, out_of_room_s};
 use super::topology::{HOPELESS_LOSS, for_each_era, links};
@@ -132,7 +133,7 @@ fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Du
         }
         return;
     }
-    if !story.delivered() && life.expired_s.is_infinite() {
+    if !story.delivered() && life.expired_s.is_infinite() && !(life.in_doubt && lost_its_page(case, story)) {
         let over_s = story.latest_end_s() + WITHIN_S + case.troubles.unmeasured_s;
         owe("no final expiry report on a connected path", over_s, f64::INFINITY, true);
     } else if story.delivered() && story.sent.kind == Class::Task && life.receipt_s.is_infinite() {
