@@ -146,13 +146,6 @@ impl Row<'_> {
         Ok(number / scale)
     }
 
-    /// A finite number that is known to be under a thousand, so that a comma can only be its decimal mark.
-    pub fn small_number(&self, column: &str) -> Result<f64, Error> {
-        let text = self.text(column)?;
-        let number = Readings::of(&text.replacen(',', ".", 1)).by_point;
-        number.ok_or_else(|| self.error(format!("`{column}`: {text:?} is not a number")))
-    }
-
     /// A whole number from 0, which a spreadsheet may have written as `300.0`, `4E+09` or `4,000`.
     pub fn whole(&self, column: &str) -> Result<u64, Error> {
         let text = self.text(column)?;

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use embermesh_bundle::{NodeId, Role};
+use embermesh_workload::number::{self, Axis};
 use embermesh_workload::{Error, Row, Table};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -34,23 +35,11 @@ pub struct Position {
     pub longitude: f64,
 }
 
-impl Position {
-    fn new(latitude: f64, longitude: f64) -> Result<Self, String> {
-        if latitude.abs() <= 90.0 && longitude.abs() <= 180.0 {
-            Ok(Self { latitude, longitude })
-        } else {
-            Err(format!("{latitude}, {longitude} is not a latitude from -90 to 90 and a longitude from -180 to 180"))
-        }
-    }
-}
-
 impl FromStr for Position {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let numbers = text.split_once(',').and_then(|(a, b)| a.trim().parse().ok().zip(b.trim().parse().ok()));
-        let (latitude, longitude) = numbers.ok_or("a position is a latitude and a longitude, such as 38.5,-122.7")?;
-        Self::new(latitude, longitude)
+        number::position(text).map(|[latitude, longitude]| Self { latitude, longitude })
     }
 }
 
@@ -81,12 +70,14 @@ fn read(path: &Path, generation: impl Fn(&Row) -> Result<u16, Error>) -> Result<
 }
 
 fn position(row: &Row) -> Result<Option<Position>, Error> {
-    let degrees = |names: &[&str]| {
-        names.iter().find(|name| row.optional(name).is_some()).map(|name| row.small_number(name)).transpose()
+    let degrees = |axis: Axis, names: &[&str]| {
+        let text = names.iter().find_map(|name| row.optional(name));
+        text.map(|text| axis.degrees(text).map_err(|cause| row.error(cause))).transpose()
     };
-    match (degrees(&["latitude", "lat"])?, degrees(&["longitude", "lon", "long", "lng"])?) {
+    let latitude = degrees(Axis::Latitude, &["latitude", "lat"])?;
+    match (latitude, degrees(Axis::Longitude, &["longitude", "lon", "long", "lng"])?) {
         (None, None) => Ok(None),
-        (Some(latitude), Some(longitude)) => Position::new(latitude, longitude).map(Some).map_err(|bad| row.error(bad)),
+        (Some(latitude), Some(longitude)) => Ok(Some(Position { latitude, longitude })),
         _ => Err(row.error("a position needs both `latitude` and `longitude`")),
     }
 }
