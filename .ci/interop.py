@@ -15,6 +15,7 @@ import http.client
 import itertools
 import json
 import os
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -446,6 +447,22 @@ def keep_custody_through_crashes(bench: Bench) -> None:
     require("each arrived exactly once", sorted(arrived) == sent, len(arrived))
 
 
+def outlive_the_nodes_disk(bench: Bench) -> None:
+    """Gateway 1's node loses its disk while messages wait for it, and nobody settles its doubts."""
+    bench.on_relay("send", "--to", 1, "before the loss")
+    wait_until("one is exported", lambda: b"before the loss" in bench.dtn7_inbox(100))
+    bench.stop("node-1", crash=True)
+    shutil.rmtree(bench.home(1) / "data")
+    (bench.home(1) / "data").mkdir()
+    bench.relay_submits(1, [f"meanwhile {number}" for number in range(5)])
+    bench.start_node(1)
+    wait_until(
+        "the gateway's record settles its node's doubts",
+        lambda: sum(b"meanwhile" in body for body in bench.dtn7_inbox(100)) == 5,
+    )
+    require("none is repeated", bench.dtn7_inbox(100).count(b"before the loss") == 1)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -482,6 +499,7 @@ def main() -> None:
             check_the_wire(bench)
             wait_in_dtn7s_store(bench)
             keep_custody_through_crashes(bench)
+            outlive_the_nodes_disk(bench)
         except SystemExit:
             for log in sorted(folder.glob("*.log")):
                 print(f"-- {log.name}", *log.read_text().splitlines()[-15:], sep="\n")

@@ -25,6 +25,7 @@ use hardy_bpv7::dtn_time::DtnTime;
 pub use self::arrivals::Sender;
 use self::custodian::Custodian;
 use self::labels::{describe, identity, slot};
+pub use self::to_mesh::Batch;
 pub use self::to_peers::{Outgoing, Transferred};
 use crate::Settings;
 use crate::bp::custody::Signal;
@@ -32,7 +33,7 @@ use crate::bp::status::{Event, Subject};
 use crate::bp::{Bundle, CreationTimestamp, Eid, Id, ReasonCode, Unacceptable, millis};
 use crate::routes::{Hop, Routes, node_endpoint};
 pub use crate::spool::Ticket;
-use crate::spool::{Digest, Lane, Origin, Parcel, Queues, Seen, Spool};
+use crate::spool::{Digest, Lane, Moment, Origin, Parcel, Queues, Seen, Spool};
 
 /// The lifetime of the gateway's own reports and signals, and how long it waits for the mesh to tell an outcome.
 const REPORT_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -69,6 +70,8 @@ pub struct Agent {
     /// The bundles that their peer cannot be given as they are. The log names each once.
     unsuited: HashSet<Ticket>,
     last_mesh_lane: Option<Lane>,
+    /// When the batch that is with the node was made up.
+    batch_made: Moment,
     next_sequence_number: u64,
     /// The message that is being exported in fragments, and the creation time that they must all have.
     exporting: Option<(MessageId, Option<DtnTime>)>,
@@ -95,6 +98,7 @@ impl Agent {
             unsent_signals: BTreeMap::new(),
             unsuited: HashSet::new(),
             last_mesh_lane: None,
+            batch_made: Moment::default(),
             next_sequence_number: seed >> 2,
             exporting: None,
             uncommitted: Vec::new(),
@@ -233,8 +237,12 @@ impl Agent {
     }
 
     /// At least this old: the time that the gateway was off does not count.
-    fn age(&self, parcel: &Parcel) -> Duration {
-        Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(self.clock_ms.saturating_sub(parcel.arrived_ms)))
+    fn age(parcel: &Parcel, at: Moment) -> Duration {
+        Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(at.clock_ms.saturating_sub(parcel.arrived_ms)))
+    }
+
+    fn now(&self) -> Moment {
+        Moment { clock_ms: self.clock_ms, wall_ms: self.wall_ms }
     }
 
     /// The next node has the bundle; if that is in the mesh, as `message`.

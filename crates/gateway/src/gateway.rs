@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use embermesh_bundle::NodeId;
-use embermesh_client::Client;
+use embermesh_client::{Client, Recorder};
 use embermesh_daemon::{Clock, Fault};
 use embermesh_store::{Failed, FolderDisk, LogStore, Site, Store};
 use tokio::net::TcpListener;
@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::agent::Agent;
 use crate::{Settings, connections, node};
 
+const RECORD_NAME: &str = "inbox.record";
 const TICK: Duration = Duration::from_millis(250);
 const REOPEN_EVERY: Duration = Duration::from_secs(2);
 /// How long sessions get to say goodbye.
@@ -74,6 +75,7 @@ async fn serve(
     if let Err(error) = site.remember() {
         tracing::warn!("cannot record where the spool is: {error}");
     }
+    let recorder = Recorder::open(settings.spool.join(RECORD_NAME)).map_err(|error| Error::Disk(error.to_string()))?;
     let listener = match settings.listen {
         Some(address) => Some(TcpListener::bind(address).await.map_err(|source| Error::Listen { address, source })?),
         None => None,
@@ -92,7 +94,7 @@ async fn serve(
         gateway.committed(proof).await;
         disk.clear();
         tracing::info!("the gateway of node {node} is open");
-        node::serve(&gateway, &client).await
+        node::serve(&gateway, &client, recorder).await
     };
     tokio::select! {
         outcome = gateway.serve_peers(listener, stop) => outcome,

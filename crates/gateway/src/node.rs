@@ -3,14 +3,14 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use embermesh_client::{Client, Error, json};
+use embermesh_client::{Client, Error, Recorder, json};
 use embermesh_daemon::Fault;
-use embermesh_node::api::{Delivery, Entry, Read, Reply, Request};
+use embermesh_node::api::{Claim, Delivery, Entry, Read, Reader, Reply, Request};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::Gateway;
-use crate::agent::{Agent, Log, Rejection, Sender};
+use crate::agent::{Agent, Batch, Log, Rejection, Sender};
 use crate::bp::MAX_HEADER_BYTES;
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -22,10 +22,13 @@ struct Application<'a> {
     client: &'a Client,
     /// Held while a batch is with the node, so that a report never comes before its message is known.
     submitting: Mutex<()>,
+    /// What has been spooled, from which a node that loses its disk settles its doubts.
+    recorder: Mutex<Recorder>,
 }
 
-pub async fn serve(gateway: &Gateway, client: &Client) -> Infallible {
-    let application = Application { gateway, client, submitting: Mutex::default() };
+pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> Infallible {
+    let client = &client.reading_as(Reader { name: "gateway".into(), claim: Claim::Own });
+    let application = Application { gateway, client, submitting: Mutex::default(), recorder: recorder.into() };
     tokio::select! {
         never = repeat("submitting to the node", || application.submit()) => never,
         never = repeat("reading the node's inbox", || application.read_inbox()) => never,
@@ -53,7 +56,11 @@ async fn repeat<F: Future<Output = Result<(), Error>>>(what: &str, step: impl Fn
 impl Application<'_> {
     async fn submit(&self) -> Result<(), Error> {
         let next = |agent: &mut Agent| Some(agent.next_for_mesh()).filter(|batch| !batch.is_empty());
-        let (tickets, batch): (Vec<_>, Vec<_>) = self.gateway.when(next).await.into_iter().unzip();
+        let batch = self.book(self.gateway.when(next).await).await?;
+        let (tickets, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        if tickets.is_empty() {
+            return Ok(());
+        }
         let _submitting = self.submitting.lock().await;
         let results = match self.client.call(Request::Submit(batch)).await {
             Ok(Reply::Submitted(results)) if results.len() == tickets.len() => {
@@ -69,8 +76,26 @@ impl Application<'_> {
         Ok(())
     }
 
+    /// A booking is on disk before it is used, so a retry is the same message whichever disk has failed since.
+    async fn book(&self, batch: Batch) -> Result<Batch, Error> {
+        let unbooked = batch.iter().filter(|(_, submission)| submission.envelope.booking.is_none());
+        let intents: Vec<_> = unbooked.map(|(_, submission)| submission.intent()).collect();
+        let count = intents.len();
+        let answers = match self.client.book(intents).await {
+            Ok(answers) if answers.len() == count => answers,
+            other => {
+                self.gateway.with(|agent| agent.unanswered(batch.iter().map(|&(ticket, _)| ticket)));
+                return Err(other.err().unwrap_or(Error::BadReply("it does not answer the batch".into())));
+            }
+        };
+        let (batch, commits) = self.gateway.with(|agent| (agent.booked(batch, answers), agent.commits_needed()));
+        self.gateway.committed(commits).await;
+        Ok(batch)
+    }
+
     async fn read_inbox(&self) -> Result<(), Error> {
-        let page = self.client.inbox(self.next_read(Log::Inbox).await).await?;
+        let read = self.next_read(Log::Inbox).await;
+        let page = self.recorder.lock().await.read(self.client, read).await?;
         for (entry, next) in page.items {
             if let Entry::Message(message) = entry
                 && !self.take(message).await?

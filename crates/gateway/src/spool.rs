@@ -11,7 +11,7 @@ use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RecordI
 
 pub use self::queues::{Lane, Queues, Slot};
 use self::records::Record;
-pub use self::records::{Digest, Origin, Parcel, Seen, State, Ticket};
+pub use self::records::{Booked, Digest, Moment, Origin, Parcel, Seen, State, Ticket};
 use self::seen::SeenIndex;
 
 /// Added to what each record counts against a share, so that tiny bundles cannot fill memory with their index.
@@ -22,6 +22,7 @@ struct Held {
     parcel: Parcel,
     records: Vec<RecordId>,
     charge_bytes: u64,
+    booked: Option<(RecordId, Booked)>,
 }
 
 pub struct Spool {
@@ -58,13 +59,18 @@ impl Spool {
             state_record: None,
             dirty: false,
         };
-        records.sort_by_key(|(_, record, _)| if let Record::Continued { index, .. } = record { *index } else { 0 });
+        records.sort_by_key(|(_, record, _)| match record {
+            Record::Continued { index, .. } => *index,
+            Record::Booked(_) => u32::MAX,
+            _ => 0,
+        });
         for (id, record, len) in records {
             match record {
                 Record::State(state) => (spool.state, spool.state_record) = (state, Some(id)),
                 Record::Parcel(parcel) => spool.index(parcel, id, len),
                 Record::Continued { ticket, .. } => spool.extend(ticket, id, len),
                 Record::Seen(seen) => spool.seen.insert(id, seen),
+                Record::Booked(booked) => spool.index_booking(id, booked),
             }
         }
         spool
@@ -115,8 +121,27 @@ impl Spool {
         Some((held.parcel, bundle))
     }
 
+    pub fn booked(&self, ticket: Ticket) -> Option<&Booked> {
+        self.held.get(&ticket)?.booked.as_ref().map(|(_, booked)| booked)
+    }
+
+    pub fn book(&mut self, booked: Booked) -> Result<(), Full> {
+        let record = self.store.put(&Record::Booked(booked.clone()).to_bytes())?;
+        self.index_booking(record, booked);
+        self.dirty = true;
+        Ok(())
+    }
+
+    pub fn unbook(&mut self, ticket: Ticket) {
+        if let Some((record, _)) = self.held.get_mut(&ticket).and_then(|held| held.booked.take()) {
+            self.store.remove(record);
+            self.dirty = true;
+        }
+    }
+
     pub fn remove(&mut self, ticket: Ticket) {
-        let Some(Held { parcel, records, charge_bytes }) = self.held.remove(&ticket) else { return };
+        self.unbook(ticket);
+        let Some(Held { parcel, records, charge_bytes, .. }) = self.held.remove(&ticket) else { return };
         records.into_iter().for_each(|record| self.store.remove(record));
         self.held_digests.remove(&parcel.digest);
         self.used_bytes.entry(parcel.origin).and_modify(|used| *used -= charge_bytes);
@@ -174,10 +199,18 @@ impl Spool {
     }
 
     fn index(&mut self, parcel: Parcel, record: RecordId, len: usize) {
-        self.held.insert(parcel.ticket, Held { parcel, records: Vec::with_capacity(1), charge_bytes: 0 });
+        self.held.insert(parcel.ticket, Held { parcel, records: Vec::with_capacity(1), charge_bytes: 0, booked: None });
         self.held_digests.insert(parcel.digest);
         self.next_ticket = self.next_ticket.max(Ticket(parcel.ticket.0 + 1));
         self.extend(parcel.ticket, record, len);
+    }
+
+    fn index_booking(&mut self, record: RecordId, booked: Booked) {
+        self.unbook(booked.ticket);
+        match self.held.get_mut(&booked.ticket) {
+            Some(held) => held.booked = Some((record, booked)),
+            None => self.store.remove(record),
+        }
     }
 
     fn extend(&mut self, ticket: Ticket, record: RecordId, len: usize) {

@@ -4,47 +4,98 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, MessageId, NodeId};
-use embermesh_node::api::{Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission};
+use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission};
 
 use super::{Agent, expired};
 use crate::bp::status::{Event, Subject};
 use crate::bp::{Bundle, ReasonCode, Unacceptable};
-use crate::spool::{Lane, Parcel, Ticket};
+use crate::spool::{Booked, Lane, Parcel, Ticket};
 
 const MOST_IN_A_BATCH: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 
+pub type Batch = Vec<(Ticket, Submission)>;
+
 impl Agent {
-    /// Messages for the node, in order, taking the lanes in turn. A file goes alone. Tell [`Self::submitted`] how
-    /// they went.
-    pub fn next_for_mesh(&mut self) -> Vec<(Ticket, Submission)> {
+    /// Messages for the node, in order, taking the lanes in turn. A file goes alone.
+    ///
+    /// Book those that have no booking and tell [`Self::booked`]; then submit, and tell [`Self::submitted`].
+    pub fn next_for_mesh(&mut self) -> Batch {
+        self.batch_made = self.now();
         let batch = self.fill_batch();
         if batch.is_empty() { self.fill_batch() } else { batch }
+    }
+
+    /// Takes the node's answer to each message of the batch that had no booking. Returns the messages that may be
+    /// submitted once their bookings are on disk.
+    pub fn booked(&mut self, mut batch: Batch, answers: impl IntoIterator<Item = Result<Booking, Refusal>>) -> Batch {
+        let (mut answers, mut stopped) = (answers.into_iter(), HashSet::new());
+        batch.retain_mut(|(ticket, Submission { envelope, .. })| {
+            let (ticket, at) = (*ticket, self.batch_made);
+            // The key is only to find what 0.2.0 submitted. With a booking, it would just take the node's room.
+            envelope.key = None;
+            if envelope.booking.is_none() {
+                let kept = answers.next().expect("each has an answer").and_then(|booking| {
+                    self.spool
+                        .book(Booked { ticket, booking: booking.to_string(), at })
+                        .map(|()| booking)
+                        .map_err(Refusal::from)
+                });
+                match kept {
+                    Ok(booking) => envelope.booking = Some(booking),
+                    Err(refusal) => {
+                        self.refused(ticket, refusal, &mut stopped);
+                        return false;
+                    }
+                }
+            }
+            let is_held_up = self.queues.slot(ticket).is_none_or(|slot| stopped.contains(&slot.lane));
+            if is_held_up {
+                self.queues.release(ticket);
+            }
+            !is_held_up
+        });
+        batch
     }
 
     /// The node's answer to each message of a batch, in order.
     pub fn submitted(&mut self, results: impl IntoIterator<Item = (Ticket, Result<MessageId, Refusal>)>) {
         let mut stopped = HashSet::new();
         for (ticket, result) in results {
-            let Some(lane) = self.queues.slot(ticket).map(|slot| slot.lane) else { continue };
             match result {
                 Ok(message) => self.complete(ticket, Some(message)),
-                // To keep their order, the node refuses all that follow a refusal, whatever their own merits.
-                Err(_) if !stopped.insert(lane) => self.queues.release(ticket),
-                Err(refusal) if refusal.is_temporary() => {
-                    self.queues.release(ticket);
-                    self.queues.pause(lane, self.clock_ms + NODE_REST_MS);
-                }
-                Err(refusal) => self.delete(ticket, &Unacceptable::new(ReasonCode::TrafficPared, refusal)),
+                Err(refusal) => self.refused(ticket, refusal, &mut stopped),
             }
         }
     }
 
-    /// The node gave no answer. The keys make it safe to ask again.
+    /// The node gave no answer. The bookings make it safe to ask again.
     pub fn unanswered(&mut self, tickets: impl IntoIterator<Item = Ticket>) {
         tickets.into_iter().for_each(|ticket| self.queues.release(ticket));
+    }
+
+    /// `stopped` has the lanes that were refused earlier in the batch.
+    fn refused(&mut self, ticket: Ticket, refusal: Refusal, stopped: &mut HashSet<Lane>) {
+        let Some(lane) = self.queues.slot(ticket).map(|slot| slot.lane) else { return };
+        let is_first = stopped.insert(lane);
+        match refusal {
+            // The key names this bundle, which was submitted when its age block read otherwise.
+            Refusal::KeyInUse { id } => self.complete(ticket, Some(id)),
+            // A lapsed booking was never used. A wrong one was made under settings that gave another route.
+            Refusal::BookingLapsed | Refusal::WrongBooking => {
+                self.spool.unbook(ticket);
+                self.queues.release(ticket);
+            }
+            // To keep their order, the node refuses all that follow a refusal, whatever their own merits.
+            _ if !is_first => self.queues.release(ticket),
+            _ if refusal.is_temporary() => {
+                self.queues.release(ticket);
+                self.queues.pause(lane, self.clock_ms + NODE_REST_MS);
+            }
+            _ => self.delete(ticket, &Unacceptable::new(ReasonCode::TrafficPared, refusal)),
+        }
     }
 
     pub fn handle_report(&mut self, report: &Report) {
@@ -60,7 +111,7 @@ impl Agent {
     }
 
     /// Goes on from the last lane served to the end of the lanes, or until the batch is full.
-    fn fill_batch(&mut self) -> Vec<(Ticket, Submission)> {
+    fn fill_batch(&mut self) -> Batch {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         loop {
             self.last_mesh_lane = self.queues.mesh_lane_after(self.last_mesh_lane);
@@ -95,7 +146,7 @@ impl Agent {
         to: NodeId,
         class: Class,
     ) -> Result<Submission, Unacceptable> {
-        let mut age = self.age(parcel);
+        let mut age = Self::age(parcel, self.now());
         if class == Class::Task {
             // A stale task must not run, so for tasks the time that the gateway was off counts too.
             let by_date_ms = u64::try_from(self.wall_ms - parcel.arrived_wall_ms).unwrap_or(0);
@@ -103,18 +154,19 @@ impl Agent {
         }
         let left =
             bundle.primary.lifetime.checked_sub(age).filter(|&left| left >= SHORTEST_LIFETIME).ok_or_else(expired)?;
+        let booked = self.spool.booked(parcel.ticket);
         let envelope = Envelope {
             to,
             class,
             lifetime: left.min(MAX_LIFETIME),
             key: Some(format!("bundle-{:032x}", parcel.digest.bits())),
-            booking: None,
+            booking: booked.and_then(|booked| booked.booking.parse().ok()),
             receipt: self.settings.status_reports && Subject::of(&bundle).wants_outcome(),
         };
         if !self.is_gateway(to) {
             return Ok(Submission { envelope, body: bundle.payload.data });
         }
-        self.stamp(parcel, &mut bundle)?;
+        self.stamp(parcel, &mut bundle, booked.map_or(self.batch_made, |booked| booked.at))?;
         Ok(Submission { envelope, body: bundle.encode() })
     }
 }

@@ -4,7 +4,7 @@ use super::{Agent, dating, describe, expired};
 use crate::bp::custody::CUSTODY_BLOCK;
 use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
 use crate::routes::{Hop, PeerIndex};
-use crate::spool::{Lane, Parcel, Ticket};
+use crate::spool::{Lane, Moment, Parcel, Ticket};
 
 /// How long a peer is left alone after it refuses for lack of room, and how long the refused bundle waits.
 const PEER_REST_MS: u64 = 1_000;
@@ -34,7 +34,7 @@ impl Agent {
         loop {
             let (parcel, mut bundle) = self.take(Lane::Peer(peer))?;
             let (ticket, name) = (parcel.ticket, describe(&bundle));
-            if let Err(cause) = self.stamp(&parcel, &mut bundle) {
+            if let Err(cause) = self.stamp(&parcel, &mut bundle, self.now()) {
                 self.delete(ticket, &cause);
                 continue;
             }
@@ -74,8 +74,8 @@ impl Agent {
     }
 
     /// Brings up to date the blocks that change with every hop.
-    pub(super) fn stamp(&self, parcel: &Parcel, bundle: &mut Bundle) -> Result<(), Unacceptable> {
-        let age = self.age(parcel);
+    pub(super) fn stamp(&self, parcel: &Parcel, bundle: &mut Bundle, at: Moment) -> Result<(), Unacceptable> {
+        let age = Self::age(parcel, at);
         if age >= bundle.primary.lifetime {
             return Err(expired());
         }
@@ -86,7 +86,7 @@ impl Agent {
             bundle.set(Type::HopCount, &HopInfo { limit, count: count + 1 });
         }
         if dating::is_undated(parcel, bundle) {
-            bundle.primary.set_creation_time(dating::created_for(parcel, bundle.primary.lifetime, age, self.wall_ms));
+            bundle.primary.set_creation_time(dating::created_for(parcel, bundle.primary.lifetime, age, at.wall_ms));
         }
         bundle.set_age(age);
         if self.routes.hop(&bundle.primary.id.source) == Some(Hop::Own) {

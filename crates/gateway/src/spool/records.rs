@@ -69,6 +69,24 @@ pub struct State {
 }
 wire_struct!(State { clock_ms, inbox_position, reports_position });
 
+/// The id that the node has set aside for a bundle's message. Every try under it is one message.
+#[derive(Clone, Debug)]
+pub struct Booked {
+    pub ticket: Ticket,
+    pub booking: String,
+    /// A booking fits one body, so a bundle that goes whole is stamped as of this moment at every try.
+    pub at: Moment,
+}
+wire_struct!(Booked { ticket, booking, at });
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Moment {
+    /// By [`State::clock_ms`].
+    pub clock_ms: u64,
+    pub wall_ms: i64,
+}
+wire_struct!(Moment { clock_ms, wall_ms });
+
 pub enum Record {
     State(State),
     Parcel(Parcel),
@@ -78,8 +96,9 @@ pub enum Record {
         index: u32,
     },
     Seen(Seen),
+    Booked(Booked),
 }
-wire_enum!(Record { 0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen) });
+wire_enum!(Record { 0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked) });
 
 impl Record {
     /// The record, and the bytes of a bundle that follow it.

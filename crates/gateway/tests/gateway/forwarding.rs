@@ -357,3 +357,28 @@ fn a_report_is_dated_and_names_no_previous_node_and_a_foreign_bundle_keeps_its_t
     let report = Bundle::decode(&rig.sent_to_mesh()[0].1.body).unwrap();
     assert_eq!((created_unix_ms(&report), report.block(Type::PreviousNode)), (Some(rig.now.wall_ms), None));
 }
+
+#[test]
+fn a_retry_after_a_crash_has_the_same_booking_and_the_same_bytes() {
+    let booking = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d".parse().unwrap();
+    let mut rig = Rig::new("", "", "");
+    for number in 1..=3 {
+        rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", number, b"across")).unwrap();
+    }
+    rig.wait(SECOND);
+    let batch = rig.agent.next_for_mesh();
+    rig.wait(SECOND);
+    let [(_, first)] = &rig.agent.booked(batch, [Ok(booking), Err(Refusal::StoreFull), Ok(booking)])[..] else {
+        panic!("a refusal holds up those behind it")
+    };
+    rig.wait(60 * SECOND);
+    rig.lose_power();
+
+    let mut batch = rig.agent.next_for_mesh();
+    assert_eq!((batch[0].1.envelope.booking, &batch[0].1.body), (Some(booking), &first.body));
+    assert!(batch[0].1.envelope.lifetime < first.envelope.lifetime);
+    let refusals = [Refusal::BookingLapsed, Refusal::KeyInUse { id: booking.id() }, Refusal::StoreFull];
+    rig.agent.submitted(batch.drain(..).zip(refusals).map(|((ticket, _), refusal)| (ticket, Err(refusal))));
+    let left: Vec<_> = rig.agent.next_for_mesh().into_iter().map(|(_, it)| it.envelope.booking).collect();
+    assert_eq!(left, [None, Some(booking)]);
+}
