@@ -5,8 +5,8 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
-from itertools import count
+from dataclasses import dataclass, replace
+from itertools import count, takewhile
 
 from .client import Client, Json, Message, NoAnswer, Refused
 from .fleet import Fleet
@@ -37,6 +37,7 @@ class Application:
         self._recorder = recorder
         self._had: set[str] = set()
         self._skipped: set[str] = set()
+        self._ended: set[str] = set()
         self._unreported_tasks: list[str] = []
         self._positions: dict[str, str] = {}
 
@@ -51,14 +52,16 @@ class Application:
                 _compose(stream, next(keys), chance) for _ in range(stream.batch)
             ]
             ids, was_cut_off = self._submit(client, messages)
-            # A key must outlive the restart that has just been noticed.
+            # A booking must outlive the restart or the loss that has just been noticed.
             if last and (was_cut_off or chance.random() < 0.02):
-                self._submit(client, last)
+                self._misuse_booking(client, last[0])
+                if (last[0].booking or "").split(".")[0] not in self._ended:
+                    self._submit(client, last)
             elif stream.kind == "task" and ids and chance.random() < 0.05:
                 self._note("cancel", id=ids[0])
                 with suppress(NoAnswer, Refused):
                     client.cancel(ids[0])
-            last = messages[-1:]
+            last = messages[-1:] if ids else []
 
     def follow_inbox(self) -> None:
         self._keep_calling(self._read_inbox)
@@ -87,10 +90,8 @@ class Application:
             self.awake.wait()
             tried = unanswered_since or now()
             try:
-                results = client.submit(messages)
+                results = self._book_and_submit(client, messages)
             except NoAnswer:
-                if unanswered_since is None:
-                    self._note("unanswered", keys=[each.key for each in messages])
                 unanswered_since = tried
                 time.sleep(RETRY_S)
                 continue
@@ -103,6 +104,10 @@ class Application:
                     ids.append(result["id"])
                     continue
                 problem = result["refused"]
+                if problem["cause"] == "booking_lapsed" and not message.may_be_accepted:
+                    message.booking = None
+                    again.append(message)
+                    continue
                 if problem["cause"] not in causes:
                     causes.add(problem["cause"])
                     self._note("refused", key=message.key, **problem)
@@ -111,6 +116,27 @@ class Application:
             messages = again
             time.sleep(RETRY_S if messages else 0)
         return ids, unanswered_since is not None
+
+    def _book_and_submit(self, client: Client, messages: list[Message]) -> list[Json]:
+        unbooked = [each for each in messages if not each.booking]
+        refusal: Json = {}
+        for message, result in zip(unbooked, client.book(unbooked), strict=True):
+            message.booking = result.get("booking")
+            refusal = result if "refused" in result else refusal
+        booked = list(takewhile(lambda each: each.booking, messages))
+        results: list[Json] = [{}] * len(booked)
+        try:
+            results = client.submit(booked) if booked else []
+        finally:
+            for message, result in zip(booked, results, strict=True):
+                message.may_be_accepted |= "refused" not in result
+        return results + [refusal] * (len(messages) - len(booked))
+
+    def _misuse_booking(self, client: Client, message: Message) -> None:
+        other = replace(message, body=message.body[:-1] + bytes([message.body[-1] ^ 1]))
+        with suppress(NoAnswer):
+            if "id" in client.submit([other])[0]:
+                self._note("mistaken", key=message.key)
 
     def _keep_calling(self, call: Callable[[Client], None]) -> None:
         client = self._fleet.client(self.node)
@@ -162,6 +188,8 @@ class Application:
         for report in page["reports"]:
             text = (report.get("result") or {}).get("text")
             self._note("report", id=report["id"], outcome=report["outcome"], text=text)
+            if report["outcome"] in ("delivered", "expired", "finished"):
+                self._ended.add(report["id"])
         self._positions["reports"] = page["next"]
 
     def _finish_task(self, client: Client) -> None:

@@ -1,6 +1,7 @@
 """The HTTP interface of docs/api.md."""
 
 import base64
+import hashlib
 import http.client
 import json
 from dataclasses import dataclass
@@ -25,7 +26,7 @@ class Refused(Exception):
         self.problem = problem
 
 
-@dataclass(frozen=True)
+@dataclass
 class Message:
     to: int
     kind: str
@@ -33,6 +34,8 @@ class Message:
     key: str
     body: bytes
     receipt: bool = False
+    booking: str | None = None
+    may_be_accepted: bool = False
 
     def envelope(self) -> Json:
         return {
@@ -42,9 +45,22 @@ class Message:
             "key": self.key,
         }
 
+    def address(self) -> Json:
+        """Readings go without their keys, of which a small store could not keep an hour's."""
+        key = {} if self.kind == "reading" else {"key": self.key}
+        return {"to": self.to, "class": self.kind, "lifetime_s": self.lifetime_s} | key
+
+    def intent(self) -> Json:
+        digest = hashlib.sha256(self.body).hexdigest()
+        return self.address() | {"bytes": len(self.body), "sha256": digest}
+
     def as_json(self) -> Json:
-        body = base64.b64encode(self.body).decode()
-        return self.envelope() | {"receipt": self.receipt, "base64": body}
+        return self.address() | {
+            "booking": self.booking,
+            "first_try": not self.may_be_accepted,
+            "receipt": self.receipt,
+            "base64": base64.b64encode(self.body).decode(),
+        }
 
 
 class Client:
@@ -54,6 +70,11 @@ class Client:
         self._connection = http.client.HTTPConnection(host, port, timeout=TIMEOUT_S)
         self._headers = {"Authorization": f"Bearer {token}"}
 
+    def book(self, messages: list[Message]) -> list[Json]:
+        """Gives `{"booking": ...}` or `{"refused": ...}` for each message."""
+        intents = {"messages": [message.intent() for message in messages]}
+        return self._post("/v1/bookings", intents)["results"] if messages else []
+
     def submit(self, messages: list[Message]) -> list[Json]:
         """Gives `{"id": ...}` or `{"refused": ...}` for each message."""
         first = messages[0]
@@ -62,7 +83,9 @@ class Client:
                 batch = {"messages": [message.as_json() for message in messages]}
                 return self._post("/v1/batches", batch)["results"]
             if first.kind == "bulk":
-                path = f"/v1/files?{urlencode(first.envelope())}"
+                first_try = json.dumps(not first.may_be_accepted)
+                booked = {"booking": first.booking, "first_try": first_try}
+                path = f"/v1/files?{urlencode(first.address() | booked)}"
                 return [json.loads(self._call("POST", path, first.body))]
             return [self._post("/v1/messages", first.as_json())]
         except Refused as refusal:

@@ -26,9 +26,8 @@ class Story:
     tried: float
     accepted: float
     events: list[Json]
-    arrivals: list[Json]
-    """Each delivery of its body, under any id: a retry after a lost disk has a new one."""
-    earlier_try: "Story | None"
+    last_accepted: float
+    """A retry after a restart may count its lifetime afresh."""
 
     @property
     def source(self) -> int:
@@ -48,20 +47,15 @@ class Story:
 
     @property
     def latest_end(self) -> float:
-        return self.accepted + self.offer["lifetime_s"]
+        return self.last_accepted + self.offer["lifetime_s"]
 
     @property
     def delivered(self) -> float:
-        """When it was handed over under this id, or failing that under another."""
-        own = self.when("delivered")
-        return self.arrivals[0]["t"] if own == math.inf and self.arrivals else own
+        return self.when("delivered")
 
     @property
     def skipped(self) -> float:
-        """A retry that has no entry of its own shares the earlier try's."""
-        own = self.when("skipped")
-        has_entry = min(own, self.when("delivered")) < math.inf
-        return own if has_entry or not self.earlier_try else self.earlier_try.skipped
+        return self.when("skipped")
 
     def when(self, event: str) -> float:
         times = (each["t"] for each in self.events if each["event"] == event)
@@ -92,24 +86,13 @@ class History:
             [Fault.of(event) for event in self.of("fault")], (self.began, self.ended)
         )
         self.offers = {event["key"]: event for event in self.of("offered")}
-        self.arrivals: dict[str, list[Json]] = defaultdict(list)
-        for event in self.of("delivered"):
-            self.arrivals[event["digest"]].append(event)
         self.by_id: dict[str, Story] = {}
-        latest_try: dict[str, Story] = {}
         for event in self.of("accepted"):
-            key, name = event["key"], event["id"]
-            if name not in self.by_id:
-                offer = self.offers[key]
-                self.by_id[name] = latest_try[key] = Story(
-                    name,
-                    offer,
-                    event["tried"],
-                    event["t"],
-                    by_id[name],
-                    self.arrivals[offer["digest"]],
-                    latest_try.get(key),
-                )
+            name, at = event["id"], event["t"]
+            story = Story(
+                name, self.offers[event["key"]], event["tried"], at, by_id[name], at
+            )
+            self.by_id.setdefault(name, story).last_accepted = at
         self.stories = list(self.by_id.values())
         self.task_chains: dict[tuple[int, int], list[Story]] = defaultdict(list)
         for story in self.stories:

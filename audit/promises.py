@@ -6,7 +6,6 @@ from math import inf
 from .client import Json
 from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes, neighbours
 from .history import DOUBT_MARGIN_S, SLACK_S, History, Story
-from .keys import excuse_for_new_id, excuse_for_two_fates, has_two_fates
 
 Findings = Iterator[tuple[str, Story | object]]
 
@@ -40,16 +39,13 @@ def may_be_lost(history: History, story: Story) -> bool:
 
 
 def may_end_early(history: History, story: Story) -> bool:
-    """A task from after its issuer's lost disk has run, or it or an earlier try was skipped in doubt."""
+    """A task from after its issuer's lost disk has run, or it was skipped in doubt."""
     ended = min(story.skipped, story.reported("expired"))
     if history.given_up(story) and story.skipped <= ended + SLACK_S:
         # Only the application's word that it lacks the task can make `expired` true.
         was_settled = history.settled(story) < inf
         if was_settled or story.reported("expired") == inf:
             return True
-    earlier = story.earlier_try
-    if earlier and earlier.skipped <= ended + SLACK_S:
-        return True
     return history.superseded(story) <= ended + SLACK_S
 
 
@@ -64,34 +60,20 @@ def accepted_is_kept(history: History) -> Findings:
 
 
 def keys_and_ids(history: History) -> Findings:
-    """A key yields one id for as long as its disk lasts, and no id is used again."""
+    """Every try of a message has one id, whatever becomes of the disks, and no other message has it."""
+    ids: dict[str, str] = {}
     for event in history.of("accepted"):
-        if history.by_id[event["id"]].offer["key"] != event["key"]:
-            yield "one id for two keys", history.by_id[event["id"]]
-    for story in history.stories:
-        if story.earlier_try and not excuse_for_new_id(history, story):
+        story = history.by_id[event["id"]]
+        if story.offer["key"] != event["key"]:
+            yield "one id for two keys", story
+        if ids.setdefault(event["key"], event["id"]) != event["id"]:
             yield "two ids for one key", story
-
-
-def retries(history: History) -> Findings:
-    """A retry under a new id shares the fate of the first try."""
-    for story in history.stories:
-        if has_two_fates(story) and not excuse_for_two_fates(history, story):
-            yield "one key, two fates", story
+    for event in history.of("mistaken"):
+        yield "another body taken for a retry", event
 
 
 def at_most_once(history: History) -> Findings:
     """A message reaches its destination at most once, and unchanged."""
-    # A submission that got no answer, from a disk that then went, has no known id.
-    cut_off = [
-        event
-        for event in history.of("unanswered")
-        if history.faults.losses(event["node"], event["t"] - SLACK_S)
-    ]
-    forgetful = {str(event["node"]) for event in cut_off}
-    unanswered = {
-        history.offers[key]["digest"] for event in cut_off for key in event["keys"]
-    }
     seen = set()
     for event in history.of("delivered"):
         story = history.by_id.get(event["id"])
@@ -99,8 +81,7 @@ def at_most_once(history: History) -> Findings:
             yield "delivered twice", story or event
         seen.add(event["id"])
         if story is None:
-            if event["digest"] not in unanswered:
-                yield "delivered but never accepted", event
+            yield "delivered but never accepted", event
         elif (event["node"], event["source"]) != (story.destination, story.source):
             yield "wrong destination or source", story
         elif event["digest"] != story.offer["digest"]:
@@ -108,8 +89,7 @@ def at_most_once(history: History) -> Findings:
     for event in history.of("skipped") + history.of("report"):
         story = history.by_id.get(event["id"])
         if story is None:
-            if event["id"].split("-")[0] not in forgetful:
-                yield "word of a message that was never accepted", event
+            yield "word of a message that was never accepted", event
         elif event["node"] != (
             story.source if "outcome" in event else story.destination
         ):
@@ -146,12 +126,11 @@ def batch_order(history: History) -> Findings:
     places = {key: place for place, key in enumerate(history.offers)}
     latest: dict[tuple[int, int, str], int] = {}
     for story in history.stories:
-        if not story.earlier_try:
-            stream = story.source, story.destination, story.offer["class"]
-            place = places[story.offer["key"]]
-            if place < latest.get(stream, 0):
-                yield "accepted out of turn", story
-            latest[stream] = place
+        stream = story.source, story.destination, story.offer["class"]
+        place = places[story.offer["key"]]
+        if place < latest.get(stream, 0):
+            yield "accepted out of turn", story
+        latest[stream] = place
 
 
 def only_issuers(history: History) -> Findings:
@@ -177,7 +156,7 @@ def reports_are_true(history: History) -> Findings:
         if _is_cancelled_unseen(history, story):
             yield "cancellation confirmed before it was read", story
         overdue = story.reported("overdue")
-        if overdue < _earliest_end(story, overdue) - SLACK_S:
+        if overdue < story.earliest_end - SLACK_S:
             yield "overdue early", story
         # The read that got it began after its lifetime, so no delay explains it.
         if any(each.get("asked", 0) > story.latest_end for each in story.events):
@@ -189,9 +168,10 @@ def reports_are_true(history: History) -> Findings:
             yield "in doubt, with no disk lost", story
         yield from _retractions(history, story)
         for event in story.events:
-            if event.get("outcome") == "finished" and event["text"] not in {
-                f"did {each['id']}" for each in story.arrivals
-            }:
+            if (
+                event.get("outcome") == "finished"
+                and event["text"] != f"did {story.id}"
+            ):
                 yield "wrong result", story
 
 
@@ -202,14 +182,6 @@ def _is_cancelled_unseen(history: History, story: Story) -> bool:
     return story.when("cancel") < expired < min(
         story.skipped, full_end - SLACK_S
     ) and not may_end_early(history, story)
-
-
-def _earliest_end(story: Story, seen_from: float) -> float:
-    """A retry of a try that was skipped ends when that one was cancelled or ran out."""
-    first = story.earlier_try
-    if first and first.skipped < seen_from:
-        return min(story.earliest_end, first.earliest_end)
-    return story.earliest_end
 
 
 def _retractions(history: History, story: Story) -> Findings:
@@ -246,8 +218,9 @@ def reports_come(history: History) -> Findings:
         if history.source_forgot(story):
             continue
         final = story.reported("delivered", "expired")
-        end = _earliest_end(story, story.reported("in_doubt"))
-        outlasted = end < min(history.ended, history.settled(story) + SLACK_S)
+        outlasted = story.earliest_end < min(
+            history.ended, history.settled(story) + SLACK_S
+        )
         if outlasted or history.given_up(story):
             # A doubt that outlasts its message's lifetime, or a task's minute, is never settled.
             final = min(final, story.reported("in_doubt"))
@@ -307,7 +280,7 @@ def prompt_delivery(history: History) -> Findings:
     for story in history.stories:
         ends = story.source, story.destination
         taken_by = deadline(history, *ends, story.offer["t"])
-        if not story.earlier_try and story.accepted > taken_by:
+        if story.accepted > taken_by:
             yield "refused on a connected path", story
         if history.source_forgot(story) and may_be_lost(history, story):
             continue
@@ -359,7 +332,7 @@ def _leftovers(history: History, status: Json) -> Json:
 def _may_linger(history: History, story: Story) -> bool:
     if story.latest_end < history.ended:
         return False
-    # Nobody can know that the rest of a file burnt with its source, even if a retry came.
+    # Nobody can know that the rest of a file burnt with its source.
     is_missing_file = story.offer["class"] == "bulk" and story.when("delivered") == inf
     return is_missing_file and may_be_lost(history, story)
 
@@ -367,7 +340,6 @@ def _may_linger(history: History, story: Story) -> bool:
 CHECKS: list[Callable[[History], Findings]] = [
     accepted_is_kept,
     keys_and_ids,
-    retries,
     at_most_once,
     refusals,
     batch_order,

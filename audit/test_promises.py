@@ -157,27 +157,18 @@ class Checks(unittest.TestCase):
         detour = findings([late, fault("kill", 8, 40, 41)], [READING])
         self.assertEqual(detour, {"late on a connected path"})
 
-    def test_a_retry_after_a_lost_disk_shares_the_fate_of_the_first_try(self) -> None:
-        retry = [
-            fault("wipe", POST, 40, 41),
-            event(42, "accepted", POST, key="second", id="retry", tried=42),
-        ]
-        receipt = report(43, "retry", "delivered")
-        self.assertEqual(findings([*retry, receipt], []), set())
-        self.assertEqual(findings(retry, []), {"no receipt"})
-        false_report = report(43, "retry", "expired")
-        self.assertIn("one key, two fates", findings([*retry, false_report], []))
-        twice = [*retry, receipt, SECOND | {"t": 43, "id": "retry"}]
-        self.assertEqual(findings(twice, []), {"one key, two fates"})
-        self.assertIn("never delivered", findings([*retry, receipt], [SECOND]))
-        # Only a loss between the two deliveries makes the device forget the first,
-        # and only if a later task has taken its place in the position.
-        wipe = fault("wipe", SENSOR, 20, 21)
-        self.assertEqual(findings([*twice, wipe], []), {"one key, two fates"})
-        twice += [*sent(18, "third", "task"), delivered(19, "third")]
-        twice.append(report(30, "third", "delivered"))
-        self.assertEqual(findings([*twice, wipe], []), set())
-        self.assertTrue(findings([*twice, fault("wipe", SENSOR, 50, 51)], []))
+    def test_no_lost_disk_excuses_a_second_id_or_a_second_delivery(self) -> None:
+        retry = event(42, "accepted", POST, key="second", id="second", tried=42)
+        losses = [fault("wipe", POST, 40, 41), fault("wipe", SENSOR, 20, 21)]
+        self.assertEqual(findings([*losses, retry], []), set())
+        twice = findings([*losses, retry, SECOND | {"t": 43}], [])
+        self.assertIn("delivered twice", twice)
+        renamed = findings([*losses, retry | {"id": "other"}], [])
+        self.assertIn("two ids for one key", renamed)
+        mistaken = event(42, "mistaken", POST, key="second")
+        self.assertEqual(
+            findings([*losses, mistaken], []), {"another body taken for a retry"}
+        )
 
     def test_no_task_passes_one_that_is_in_doubt(self) -> None:
         doubt = [
@@ -223,37 +214,6 @@ class Checks(unittest.TestCase):
         self.assertEqual(
             findings([*forgot, told], [OVERDUE, EXPIRED]), {"delivered, and skipped"}
         )
-
-    def test_the_retry_of_a_skipped_task_is_reported_expired(self) -> None:
-        retry = [
-            fault("wipe", POST, 3.2, 3.8),
-            event(16, "skipped", SENSOR, id="first"),
-            event(42, "accepted", POST, key="first", id="retry", tried=42),
-        ]
-        expired = report(43, "retry", "expired")
-        self.assertEqual(findings([*retry, expired], [FIRST, RECEIPT]), set())
-        self.assertEqual(findings(retry, [FIRST, RECEIPT]), {"no final expiry report"})
-
-    def test_a_retry_ends_early_only_if_its_first_try_was_cancelled_and_skipped(
-        self,
-    ) -> None:
-        retry = [
-            fault("wipe", POST, 20, 21),
-            event(42, "accepted", POST, key="first", id="retry", tried=42),
-            event(42.5, "skipped", SENSOR, id="retry"),
-            report(43, "retry", "overdue"),
-            report(43, "retry", "in_doubt"),
-        ]
-        cancel = event(9, "cancel", POST, id="first")
-        skipped = event(16, "skipped", SENSOR, id="first")
-        for more, is_early in (
-            ([cancel, skipped], False),
-            ([cancel], True),
-            ([skipped], True),
-        ):
-            found = findings([*retry, *more], [FIRST, RECEIPT])
-            self.assertEqual("overdue early" in found, is_early)
-            self.assertEqual("no final expiry report" in found, is_early)
 
     def test_an_old_disk_that_still_has_the_task_excuses_no_receipt(self) -> None:
         rollback = fault("rollback", POST, 40, 41)

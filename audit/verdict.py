@@ -4,7 +4,6 @@ from collections import Counter, defaultdict
 from math import inf
 
 from .history import History, Story
-from .keys import excuse_for_two_fates, has_two_fates
 from .promises import CHECKS, DELIVERY_S, deadline, may_be_lost
 
 EXAMPLES = 3
@@ -41,7 +40,6 @@ def _describe(history: History) -> None:
             for loss in history.source_forgot(story)
         )
     ]
-    retries = [story for story in history.stories if story.earlier_try]
     tallies = {
         "accepted": Counter(story.offer["class"] for story in history.stories),
         "inboxes": {kind: len(history.of(kind)) for kind in ("delivered", "skipped")},
@@ -56,11 +54,10 @@ def _describe(history: History) -> None:
             "promised": sum(not may_be_lost(history, story) for story in orphans),
             "arrived": sum(story.delivered < inf for story in orphans),
         },
-        "retries under a new id": Counter(story.offer["class"] for story in retries),
-        "of those, treated as a second message": Counter(
-            excuse_for_two_fates(history, story) or "with no excuse"
-            for story in retries
-            if has_two_fates(story)
+        "accepted again": Counter(
+            story.offer["class"]
+            for story in history.stories
+            if story.last_accepted > story.accepted
         ),
         "sent along a path 60 s old": Counter(
             story.offer["class"]

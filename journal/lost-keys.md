@@ -1,5 +1,7 @@
 # A retry whose key was lost with the disk
 
+Marks were replaced by [bookings](bookings.md). This is the record of why they were tried.
+
 ## The problem
 
 A node syncs a message and dies before it replies. It restarts and sends the message. Then it loses its disk, the

@@ -2,11 +2,12 @@
 
 from .bookmark import Bookmark, FileBookmark
 from .errors import Error, Refused, Unreachable
-from .model import Class, Message, Order, Outgoing, Page, Report, Result, Skipped, View
+from .model import Accepted, Class, Message, Order, Outgoing, Page, Report, Result, Skipped, View
 from .node import Node
 from .record import Recorder
 
 __all__ = [
+    "Accepted",
     "Bookmark",
     "Class",
     "Error",

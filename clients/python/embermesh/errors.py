@@ -17,4 +17,4 @@ class Refused(Error):
 
 
 class Unreachable(Error):
-    """No answer came, so the call may or may not have taken effect. Repeat a submission under the same key."""
+    """No answer came, so the call may or may not have taken effect. Send the same `Outgoing` again."""

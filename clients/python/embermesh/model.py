@@ -23,18 +23,37 @@ def encode(body: bytes | str) -> str:
 
 @dataclass(frozen=True)
 class Outgoing:
-    """A message to send. It has its key from the start, so sending it again yields the same message."""
+    """A message to send. It keeps the booking that its first try gets, so sending it again yields the same message."""
 
     to: int
     body: bytes | str
     class_: Class = "reading"
     lifetime_s: float = DAY_S
     receipt: bool = False
-    key: str = field(default_factory=new_key)
+    key: str | None = None
+    booking: str | None = None
+    """From `Node.book`, for a message that is stored and may be sent again by a later run of the program."""
+    tries: Json = field(default_factory=dict, init=False, repr=False, compare=False)
+    """The client's own notes of the booking that it has made."""
 
-    def to_json(self) -> Json:
+    def envelope(self) -> Json:
         envelope = {"to": self.to, "class": self.class_, "lifetime_s": self.lifetime_s, "receipt": self.receipt}
-        return {**envelope, "key": self.key, "base64": encode(self.body)}
+        return {**envelope, "key": self.key, "booking": self.booking or self.tries.get("booking")}
+
+
+class Accepted(str):
+    """A message's id."""
+
+    repeat: bool = False
+    """An earlier call had submitted the message, and this one has sent nothing."""
+    outcome: Literal["delivered", "overdue", "expired", "in_doubt"] | None = None
+    """The latest news of a repeat, if the node has any."""
+
+    @classmethod
+    def from_json(cls, json: Json) -> Self:
+        accepted = cls(json["id"])
+        accepted.repeat, accepted.outcome = json["repeat"], json.get("outcome")
+        return accepted
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
 from typing import BinaryIO, Literal, TypeVar
 from urllib.parse import quote
 
@@ -10,6 +11,7 @@ from .bookmark import Bookmark, FileBookmark
 from .errors import Refused
 from .model import (
     DAY_S,
+    Accepted,
     Class,
     Json,
     Message,
@@ -25,6 +27,7 @@ from .model import (
     new_key,
 )
 from .record import Recorder
+from .sending import Sender
 from .transport import Transport
 
 USUAL_SOCKET = "/run/embermesh/api.sock"
@@ -58,23 +61,24 @@ class Node:
         address = address or os.environ.get("EMBERMESH_SOCKET") or USUAL_SOCKET
         pem_file = None if authorities is None else os.fspath(authorities)
         self._transport = Transport(os.fspath(address), token and token.strip(), patience_s, pem_file)
+        self._sender = Sender(self._transport)
 
-    def send(self, message: Outgoing) -> str:
+    def send(self, message: Outgoing) -> Accepted:
         """Returns the message's id once it is on the node's disk."""
-        return str(self.call("POST", "/v1/messages", message.to_json())["id"])
+        return _unless_refused(self._sender.send_batch([message])[0])
 
-    def send_batch(self, messages: Sequence[Outgoing]) -> list[str | Refused]:
+    def send_batch(self, messages: Sequence[Outgoing]) -> list[Accepted | Refused]:
         """Sends many under one sync, and keeps their order. Returns an id or a refusal for each."""
-        outcomes: dict[int, str | Refused] = {}
-        unsent = list(range(len(messages)))
-        for _ in self._transport.attempts():
-            reply = self.call("POST", "/v1/batches", {"messages": [messages[index].to_json() for index in unsent]})
-            for index, result in zip(unsent, reply["results"], strict=True):
-                outcomes[index] = result.get("id") or Refused(result["refused"])
-            unsent = [index for index, outcome in outcomes.items() if isinstance(outcome, Refused) and outcome.retry]
-            if not unsent:
-                break
-        return list(outcomes.values())
+        return self._sender.send_batch(messages)
+
+    def book(self, message: Outgoing) -> Outgoing:
+        """Returns the message with a `booking`. Store that before sending, and no crash can make it two messages."""
+        return replace(message, booking=self._sender.book(message))
+
+    def book_file(self, to: int, path: str | os.PathLike[str], *, class_: Class = "bulk") -> str:
+        """Returns a `booking` for `send_file`."""
+        with open(path, "rb") as file:
+            return self._sender.book(Outgoing(to, b"", class_), file)
 
     def send_file(
         self,
@@ -85,12 +89,12 @@ class Node:
         lifetime_s: float = DAY_S,
         receipt: bool = False,
         key: str | None = None,
-    ) -> str:
+        booking: str | None = None,
+    ) -> Accepted:
         """Streams a file as one message, and returns its id once all of it is on the node's disk."""
-        query = {"to": to, "class": class_, "lifetime_s": lifetime_s, "receipt": json.dumps(receipt)}
         with open(path, "rb") as file:
-            reply = self._transport.call("POST", "/v1/files", {**query, "key": new_key() if key is None else key}, file)
-        return str(json.loads(reply)["id"])
+            envelope = Outgoing(to, b"", class_, lifetime_s, receipt, key, booking)
+            return _unless_refused(self._sender.send_file(envelope, file))
 
     def read_inbox(
         self, position: str | None, *, most: int = 1000, wait_s: float = 0, recorder: Recorder | None = None
@@ -217,6 +221,12 @@ class Node:
     def _read(self, path: str, position: str | None, most: int, wait_s: float, reader: str | None) -> Json:
         query = {"from": position, "max": most, "wait_s": wait_s, "reader": reader}
         return dict(json.loads(self._transport.call("GET", path, query, b"", wait_s)))
+
+
+def _unless_refused(answer: Accepted | Refused) -> Accepted:
+    if isinstance(answer, Refused):
+        raise answer
+    return answer
 
 
 def _path_of(message_id: str) -> str:

@@ -48,13 +48,15 @@ def test_each_message_arrives_once_though_its_source_is_killed_while_it_is_sent(
     assert sorted((int(entry.body), entry.id) for entry in page.items) == list(enumerate(ids))
 
 
-def test_a_lost_reply_does_not_make_a_second_message(rig):
-    sensor = rig.enrol().start(2)
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_a_lost_reply_does_not_make_a_second_message(rig, loses_disk):
+    post, sensor = rig.enrol().start(1), rig.start(2)
     with socket.socket(socket.AF_UNIX) as listener, ThreadPoolExecutor() as pool:
         listener.bind(str(rig.folder / "lossy"))
         listener.listen()
         sending = pool.submit(Node(rig.folder / "lossy").send, Outgoing(1, "once"))
-        for is_lost in (True, False):
+        # The booking, the first try and the retry.
+        for is_lost in (False, True, False):
             with listener.accept()[0] as client, socket.socket(socket.AF_UNIX) as node:
                 node.connect(str(rig.home(2) / "api.sock"))
                 request = b""
@@ -62,9 +64,47 @@ def test_a_lost_reply_does_not_make_a_second_message(rig):
                     request += client.recv(4096)
                 node.sendall(request)
                 reply = node.recv(4096)
+                if is_lost and loses_disk:
+                    eventually(lambda: post.read_inbox(None).items)
+                    lose_disk(rig, 2)
                 client.sendall(b"" if is_lost else reply)
-        assert sending.result().startswith("2-1-reading")
-    assert sensor.status()["counters"]["accepted"] == 1
+        assert sending.result().repeat or loses_disk
+    assert sensor.status()["counters"]["accepted"] <= 1
+    last = sensor.send(Outgoing(1, "last"))
+    page = eventually(lambda: (page := post.read_inbox(None)) and last in [it.id for it in page.items] and page)
+    assert sorted(entry.id for entry in page.items) == sorted([sending.result(), last])
+
+
+def lose_disk(rig, node):
+    rig.kill(node)
+    for file in (rig.home(node) / "data").iterdir():
+        file.unlink()
+    rig.restart(node)
+
+
+def test_a_stored_booking_or_key_names_one_message_and_no_other(rig):
+    post, file = rig.enrol().start(1), rig.folder / "map"
+    file.write_bytes(os.urandom(200_000))
+    booking, file_booking = post.book(Outgoing(2, "climb", "task")).booking, post.book_file(2, file)
+    for send in (
+        lambda: post.send(Outgoing(2, "climb", "task", booking=booking)),
+        lambda: post.send(Outgoing(2, "land", "task", key="k")),
+        lambda: post.send_file(2, file, booking=file_booking),
+    ):
+        first, again = send(), send()
+        assert (first.repeat, again.repeat, again) == (False, True, first)
+    others = [Outgoing(2, "dive!", "task", booking=booking), Outgoing(2, "dive", "task", key="k")]
+    refusals = post.send_batch([*others, Outgoing(9, "climb", "task")])
+    assert [refusal.cause for refusal in refusals] == ["wrong_booking", "key_in_use", "unknown_node"]
+
+
+def test_threads_that_task_one_device_lose_none_to_each_other(rig):
+    post = rig.enrol().start(1)
+    with ThreadPoolExecutor(8) as pool:
+        ids = list(pool.map(lambda number: post.send(Outgoing(2, str(number), "task")), range(200)))
+    device = rig.start(2)
+    page = eventually(lambda: len((page := device.read_inbox(None)).items) >= 200 and page)
+    assert sorted((int(entry.body), entry.id) for entry in page.items) == list(enumerate(ids))
 
 
 def test_following_resumes_at_the_entry_that_was_not_finished(rig):

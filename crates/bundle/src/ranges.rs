@@ -6,6 +6,9 @@ use smallvec::SmallVec;
 
 use crate::{Malformed, Reader, Seq, Wire};
 
+/// Each single change shifts the ranges above it, so beyond this many it is quicker to build the set afresh.
+const MOST_CHANGED_IN_PLACE: usize = 16;
+
 /// Sorted ranges that neither overlap nor touch. The usual set is a single range, which needs no allocation.
 #[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ranges(SmallVec<[(Seq, Seq); 1]>);
@@ -81,12 +84,20 @@ impl Ranges {
 
     #[inline]
     pub fn add(&mut self, other: &Self) {
-        other.iter().for_each(|range| self.insert(range));
+        if other.0.len() <= MOST_CHANGED_IN_PLACE {
+            return other.iter().for_each(|range| self.insert(range));
+        }
+        // A stable sort merges two sorted runs in one pass, and then each insertion is at the end.
+        let mut all = [&self.0[..], &other.0[..]].concat();
+        all.sort();
+        *self = all.into_iter().map(|(start, end)| start..end).collect();
     }
 
     #[inline]
     pub fn subtract(&mut self, other: &Self) {
-        if !self.is_empty() {
+        if other.0.len() > MOST_CHANGED_IN_PLACE {
+            *self = self.gaps_in(other);
+        } else if !self.is_empty() {
             other.iter().for_each(|range| self.remove(range));
         }
     }

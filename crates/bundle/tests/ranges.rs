@@ -7,12 +7,12 @@ use proptest::prelude::*;
 type Model = BTreeSet<u64>;
 
 fn range() -> impl Strategy<Value = Range<u64>> {
-    (0..60u64, 0..12u64).prop_map(|(start, len)| start..start + len)
+    prop_oneof![(0..60u64, 0..12u64), (0..600u64, 0..4u64)].prop_map(|(start, len)| start..start + len)
 }
 
 /// A set after some insertions and removals, and a plain set after the same.
 fn set() -> impl Strategy<Value = (Ranges, Model)> {
-    prop::collection::vec((range(), prop::bool::weighted(0.7)), 0..12).prop_map(|changes| {
+    prop::collection::vec((range(), prop::bool::weighted(0.7)), 0..100).prop_map(|changes| {
         let (mut set, mut model) = (Ranges::default(), Model::new());
         for (range, inserts) in changes {
             if inserts {

@@ -31,7 +31,12 @@ impl DataFolder {
             settings.data.display()
         );
         let radios = settings.radios.values().map(|radio| radio.spec()).collect();
-        let config = Config { credentials: credentials.clone(), radios, tuning: settings.tuning };
+        let config = Config {
+            credentials: credentials.clone(),
+            radios,
+            tuning: settings.tuning,
+            memory_bytes: crate::memory::budget_bytes(),
+        };
         Ok(Self { site: Site::new(&settings.data, &settings.credentials)?, settings: settings.clone(), config })
     }
 

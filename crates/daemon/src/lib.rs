@@ -14,6 +14,7 @@ mod fault;
 pub mod fleet;
 mod handle;
 pub mod http;
+mod memory;
 mod radio;
 pub mod settings;
 

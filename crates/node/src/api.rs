@@ -153,6 +153,8 @@ pub enum Refusal {
     StoreFull,
     #[error("the disk is full")]
     DiskFull,
+    #[error("this node holds as many messages as its memory allows")]
+    MemoryFull,
     #[error("too many tasks for this device still have no outcome")]
     TooManyUnsettled,
     #[error("this node is sending alerts faster than its limit")]
@@ -204,6 +206,7 @@ impl Refusal {
             self,
             Self::StoreFull
                 | Self::DiskFull
+                | Self::MemoryFull
                 | Self::TooManyUnsettled
                 | Self::RateLimited
                 | Self::TooManyKeys

@@ -11,6 +11,8 @@ pub struct Config {
     pub credentials: Credentials,
     pub radios: Vec<RadioSpec>,
     pub tuning: Tuning,
+    /// What its backlog may take of memory.
+    pub memory_bytes: u64,
 }
 
 /// Alternatives that are kept for comparison. The defaults are the ones to deploy.

@@ -51,6 +51,7 @@ pub struct Core {
     pub role: Role,
     pub epoch: Epoch,
     pub tuning: Tuning,
+    pub memory_bytes: u64,
     pub clock: Clock,
     pub calendar_twins: Twins,
     pub keyring: Keyring,

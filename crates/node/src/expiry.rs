@@ -12,6 +12,8 @@ use crate::inbox::SKIP_MARGIN_MS;
 
 /// A sweep reads the whole flow, so sweeps of a large one are spaced out.
 const PIECES_SWEPT_A_SECOND: u64 = 200_000;
+/// A source writes a report for each message that ends, and serves its radios and its application between so many.
+const MOST_ENDED_AT_ONCE: u64 = 16_384;
 /// A proven age leaves out the time on the way, which on a live path is less than this.
 const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;
 
@@ -35,6 +37,7 @@ impl Core {
         let is_own = id.source == self.me && id.class != Class::Control;
         let promised = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.union(&ledger.tally.in_doubt));
         let (mut over, mut maybe_over, mut next_ms) = (Ranges::default(), Ranges::default(), None);
+        let mut ended = 0;
         let mut said_to_be_over = Vec::new();
         let mut wake_in = |ms: u64| next_ms = Some(ms.min(next_ms.unwrap_or(u64::MAX)));
         for held in flow.all() {
@@ -44,7 +47,12 @@ impl Core {
                 (0, _) if promised.as_ref().is_some_and(|pieces| pieces.contains(held.seq)) => {
                     said_to_be_over.push(*held);
                 }
-                (0, _) => over.insert_one(held.seq),
+                (0, _) => {
+                    ended += u64::from(is_own && held.is_first);
+                    if ended <= MOST_ENDED_AT_ONCE {
+                        over.insert_one(held.seq);
+                    }
+                }
                 (_, 0) => {
                     wake_in(left_ms);
                     if is_own {
@@ -77,6 +85,8 @@ impl Core {
         }
         if let Some(flow) = self.flows.get_mut(&id).filter(|_| !finished) {
             flow.sweep_by(now + STALL + Duration::from_millis(pause_ms));
+        } else if ended > MOST_ENDED_AT_ONCE {
+            self.flow_mut(id).sweep_by(now + Duration::from_millis(50));
         }
     }
 }

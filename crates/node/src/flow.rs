@@ -168,6 +168,10 @@ impl Flow {
         self.pieces.get_mut(index).filter(|held| held.seq == seq)
     }
 
+    pub fn piece_count(&self) -> usize {
+        self.pieces.len()
+    }
+
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &Held> {
         self.pieces.iter()
     }
@@ -222,10 +226,17 @@ impl Flow {
     pub fn discard_with(&mut self, pieces: &Ranges, vault: &mut Vault, mut dispose: impl FnMut(Held, &mut Vault)) {
         let present = self.held.extract(pieces);
         for range in present.iter() {
-            for held in self.pieces.drain(self.indexes_of(range)) {
+            for held in self.pieces.range(self.indexes_of(range)) {
                 self.bytes -= u64::from(held.bytes);
-                dispose(held, vault);
+                dispose(*held, vault);
             }
+        }
+        // Closing a gap shifts the pieces on its shorter side, so many gaps in the middle are closed in one pass.
+        let shifted = |gap: Range<usize>| gap.start.min(self.pieces.len() - gap.end);
+        if present.iter().map(|range| shifted(self.indexes_of(range))).sum::<usize>() > 4 * self.pieces.len() {
+            self.pieces.retain(|held| !present.contains(held.seq));
+        } else {
+            present.iter().for_each(|range| drop(self.pieces.drain(self.indexes_of(range))));
         }
         if self.pieces.len() < self.pieces.capacity() / 8 {
             self.pieces.shrink_to(2 * self.pieces.len());

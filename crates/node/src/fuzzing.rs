@@ -121,7 +121,12 @@ impl Mesh {
 
     fn open(&mut self, node: usize) -> Core {
         self.starts = self.starts.wrapping_add(1);
-        let config = Config { credentials: FLEET[node].clone(), radios: Vec::new(), tuning: Tuning::default() };
+        let config = Config {
+            credentials: FLEET[node].clone(),
+            radios: Vec::new(),
+            tuning: Tuning::default(),
+            memory_bytes: u64::MAX,
+        };
         let store = LogStore::open(self.disks[node].0.clone(), MIN_CAP_BYTES).unwrap();
         Core::open(config, Box::new(store), self.clocks(), &[self.starts; 32]).unwrap()
     }

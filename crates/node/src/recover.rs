@@ -155,6 +155,7 @@ impl Core {
             role,
             epoch,
             tuning: config.tuning,
+            memory_bytes: config.memory_bytes,
             clock,
             calendar_twins: Twins::default(),
             keyring: Keyring::new(config.credentials),

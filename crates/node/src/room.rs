@@ -4,6 +4,7 @@
 //! the rest has been refused. Above the highest level there is room only for bookkeeping, which is what lets a
 //! full node record releases and recover.
 
+mod memory;
 mod own;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
@@ -318,7 +319,9 @@ impl Core {
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
-        if store.used_bytes() + bytes > self.share(level) + self.bytes_kept_for_watchers() {
+        if store.used_bytes() + bytes > self.share(level) + self.bytes_kept_for_watchers()
+            || !self.fits_in_memory(level, bytes)
+        {
             Err(Full::Cap)
         } else if store.free_bytes() < bytes + kept_back {
             Err(store.limit())

@@ -102,6 +102,9 @@ pub trait Store: Send {
     /// The live records, with their overhead.
     fn used_bytes(&self) -> u64;
 
+    /// How many records are live.
+    fn records(&self) -> u64;
+
     /// Which bound decides `free_bytes` now.
     fn limit(&self) -> Full;
 

@@ -29,6 +29,16 @@ pub async fn submit(source: &Client, count: usize) {
     }
 }
 
+pub async fn book_and_submit(source: &Client, count: usize) {
+    for _ in 0..count / BATCH {
+        let mut batch: Vec<_> = (0..BATCH).map(|_| message()).collect();
+        batch.iter_mut().for_each(|message| message.envelope.key = None);
+        let bookings = source.book(batch.iter().map(Submission::intent).collect()).await.unwrap();
+        batch.iter_mut().zip(bookings).for_each(|(message, booking)| message.envelope.booking = Some(booking.unwrap()));
+        assert!(source.submit_batch(batch).await.unwrap().iter().all(Result::is_ok));
+    }
+}
+
 /// Reads and acknowledges `count` different messages. Returns when the first of them came.
 pub async fn receive(destination: &Client, count: usize) -> Instant {
     let (mut from, mut first, mut seen) = (None, None, HashSet::with_capacity(count));

@@ -4,7 +4,7 @@
 //! cargo bench -p embermesh --bench node [-- NAME...]
 //! ```
 //!
-//! The names are `accepts`, `backlog`, `air`, `idle`, `restart`, `file` and `dtn7`; the default is all of them.
+//! The names are `accepts`, `backlog`, `expiry`, `air`, `idle`, `restart`, `file` and `dtn7`; the default is all of them.
 //! Data goes under `TMPDIR`, which should be on a real disk. dtn7 is measured if `dtnd` is on the `PATH`
 //! (`cargo install dtn7 --locked`).
 
@@ -27,6 +27,9 @@ async fn main() {
     }
     if wanted("backlog") {
         speed::backlog().await;
+    }
+    if wanted("expiry") {
+        speed::expiry().await;
     }
     if wanted("air") {
         air::bytes_a_hop().await;

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 
@@ -40,6 +40,36 @@ pub async fn accepts() {
     let started = Instant::now();
     tokio::join!(load::submit(&sensor.client, BATCHED / 2), load::submit(&sensor.client, BATCHED / 2));
     row("accepts/s, with two batches in flight", format_args!("{:.0}", per_second(BATCHED, started)), "");
+
+    let started = Instant::now();
+    load::book_and_submit(&sensor.client, BATCHED).await;
+    row("accepts/s, batched, with bookings for keys", format_args!("{:.0}", per_second(BATCHED, started)), "");
+    let started = Instant::now();
+    for _ in 0..SINGLY_A_ROUND {
+        sensor.client.send(&mut load::message()).await.unwrap();
+    }
+    row("accepts/s, one at a time, booked", format_args!("{:.0}", per_second(SINGLY_A_ROUND, started)), "");
+}
+
+/// Every other reading of a day's backlog ends at once.
+pub async fn expiry() {
+    const HELD: u64 = 288_000;
+    let rig = Rig::new(&[Post, Sensor]);
+    let sensor = rig.start(2, "").await;
+    let end = Instant::now() + Duration::from_secs(15);
+    for _ in 0..HELD / 1000 {
+        let mut batch = vec![crate::rig::reading(1, &[7; BODY_BYTES]); 1000];
+        batch.iter_mut().step_by(2).for_each(|message| message.envelope.lifetime = end - Instant::now());
+        assert!(sensor.client.submit_batch(batch).await.unwrap().iter().all(Result::is_ok));
+    }
+    let (mut longest, mut expired) = (Duration::ZERO, 0);
+    while expired < HELD / 2 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let asked = Instant::now();
+        expired = sensor.client.status().await.unwrap().reports_unread;
+        longest = longest.max(asked.elapsed());
+    }
+    row("longest wait for a status while half of 288,000 readings expire", format_args!("{longest:.2?}"), "≤ 0.2 s");
 }
 
 pub async fn backlog() {

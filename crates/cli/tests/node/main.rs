@@ -5,6 +5,7 @@ mod enrolment;
 mod interface;
 mod keys;
 mod life;
+mod memory;
 mod namespace;
 mod plain_udp;
 mod plans;

@@ -160,7 +160,7 @@ fn a_first_try_that_has_come_back_is_a_repeat_and_gets_its_reports() {
 }
 
 #[test]
-fn a_task_that_was_booked_before_a_restart_runs_between_those_accepted_before_and_after_it() {
+fn a_task_that_was_booked_before_a_restart_runs_when_it_is_accepted_unless_that_could_be_out_of_turn() {
     for fault in [POWER_CUT, WIPE] {
         for is_linked in [false, true] {
             let mut mesh = pair();
@@ -176,7 +176,10 @@ fn a_task_that_was_booked_before_a_restart_runs_between_those_accepted_before_an
                 }
             }
             mesh.meet(1, 2, 30.0);
+            // The lost disk may have accepted it before the task that has now gone ahead.
+            let missed = (fault == WIPE).then(|| ids.remove(2));
             assert_eq!(mesh.delivered(2), ids, "{fault:?} {is_linked}");
+            assert!(missed.is_none_or(|id| mesh.was_skipped(id) && mesh.outcomes(id) == [Expired]));
         }
     }
 }
@@ -232,6 +235,7 @@ fn a_first_try_that_runs_on_the_strength_of_its_retry_shuts_out_no_later_task() 
     let before = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
     mesh.meet(2, 3, 90.0);
+    mesh.act(1, POWER_CUT);
     let (id, after) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
     mesh.meet(1, 2, 60.0);
     assert_eq!(mesh.delivered(2), [before, id, after]);

@@ -98,6 +98,7 @@ impl Core {
         } else if flow.class == Class::Task {
             // A device takes a flow's tasks in the order of their numbers.
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
+            self.outbox.latest_tasks.insert(flow.destination, id);
         }
         self.counters.accepted += 1;
         if flow.class.is_urgent() {
@@ -113,9 +114,21 @@ impl Core {
     fn place_retry(&mut self, draft: &Draft) -> Result<(), Refusal> {
         let id = draft.id;
         self.adopt(id.flow, draft.pieces(), draft.origin)?;
-        let is_overtaken = id.flow.class == Class::Task && self.is_overtaken(id);
-        let first = self.flow_mut(id.flow).get(id.seq).copied().filter(|_| is_overtaken);
-        first.map_or(Ok(()), |first| self.give_up(id.flow, &first))
+        match self.flow_mut(id.flow).get(id.seq).copied().filter(|_| id.flow.class == Class::Task) {
+            Some(first) if self.is_overtaken(id, &first) => return self.give_up(id.flow, &first),
+            // One of this start's own stays the latest, since it comes after every retry.
+            Some(_)
+                if self
+                    .outbox
+                    .latest_tasks
+                    .get(&id.flow.destination)
+                    .is_none_or(|latest| latest.flow.epoch != self.epoch) =>
+            {
+                self.outbox.latest_tasks.insert(id.flow.destination, id);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Takes back what has been written of a message that is not accepted. None of that has left.
@@ -205,7 +218,7 @@ impl Core {
         // Later tasks of a retry's own flow may have come back after a lost disk.
         order.iter_mut().for_each(|order| order.after.retain(|span| span.epoch.is_some() || span.first < seq));
         let extra = order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64);
-        self.admit_own(flow, stored_bytes(len, extra))?;
+        self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.refusal_for(full, len))?;
         self.room_to_note(self.outbox.keys.note_bytes())?;
         // Only the start that numbered a flow knows which of its ids may still be used.
         let (floor, now) = (if retry.is_some() { 0 } else { self.floor_of(flow) }, self.now());

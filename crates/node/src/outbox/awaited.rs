@@ -81,14 +81,13 @@ pub struct Inquiry {
 }
 
 impl Core {
-    /// Swaps a message for a short note of it.
-    pub(super) fn await_outcome(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
+    /// Writes the short note that takes the place of a message. The caller drops its pieces.
+    pub(super) fn note_awaited(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
         let id = MessageId { flow, seq: first.seq };
         if !self.is_given_up(id) {
             let Held { to_end: pieces, stamp, lifetime_ms, retried, .. } = *first;
             self.save_awaited(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
         }
-        self.flows.entry(flow).or_default().discard(&first.onward().into(), &mut self.vault);
         self.dirty.insert(flow);
         self.inquire_within(flow, ask_after);
     }

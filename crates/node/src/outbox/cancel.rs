@@ -35,7 +35,8 @@ impl Core {
             _ if self.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
             _ => Told::Nothing,
         };
-        self.await_outcome(id, first, told, Duration::ZERO);
+        self.note_awaited(id, first, told, Duration::ZERO);
+        self.flows.entry(id).or_default().discard(&first.onward().into(), &mut self.vault);
         self.inquire_about(MessageId { flow: id, seq: first.seq });
         Ok(())
     }

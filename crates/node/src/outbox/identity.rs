@@ -45,7 +45,9 @@ impl Core {
             let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
             // An id that is booked for a full store would most likely stay unused.
             self.vet_address(to, class, len)?;
-            let verdict = self.admit_own(flow, batch_bytes + stored_bytes(len, 0)).map_err(Refusal::from);
+            let verdict = self
+                .admit_own(flow, batch_bytes + stored_bytes(len, 0))
+                .map_err(|full| self.refusal_for(full, batch_bytes + len));
             refused.note(to, class, verdict)?;
             let floor = self.floor_of(flow);
             let numbering = &mut self.outbox.outflows.entry(flow).or_default().numbering;
@@ -162,7 +164,20 @@ impl Core {
     }
 
     /// Whether a retried task can no longer have its turn, because one that must follow it has been accepted.
-    pub(super) fn is_overtaken(&mut self, task: MessageId) -> bool {
+    pub(super) fn is_overtaken(&mut self, task: MessageId, first: &Held) -> bool {
+        // A lost disk may have answered its first try, and then it comes before all that has been accepted since.
+        let may_be_lost = self.may_predate_loss(first.stamp, first.retried.earlier_s())
+            || self.outbox.outdated.0.contains(&task.flow.epoch);
+        let is_later = |latest: &MessageId| {
+            if latest.flow == task.flow {
+                latest.seq > task.seq
+            } else {
+                latest.flow.epoch == self.epoch && may_be_lost
+            }
+        };
+        if self.outbox.latest_tasks.get(&task.flow.destination).is_some_and(is_later) {
+            return true;
+        }
         let firsts =
             self.flows.range(every_epoch_of(task.flow)).flat_map(|(&id, flow)| flow.all().map(move |held| (id, *held)));
         firsts.filter(|(_, held)| held.is_first).collect::<Vec<_>>().iter().any(|(id, other)| {

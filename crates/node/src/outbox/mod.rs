@@ -46,6 +46,8 @@ struct Outflow {
 pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
     pub keys: Keys,
+    /// The last task that this start accepted for each device.
+    latest_tasks: BTreeMap<NodeId, MessageId>,
     /// There was a start before this one, of which the disk may have lost all or part.
     pub has_a_past: bool,
     pub lineage: Lineage,
@@ -77,6 +79,7 @@ impl Outbox {
         Self {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
+            latest_tasks: BTreeMap::new(),
             has_a_past: false,
             lineage: Lineage::new(epoch),
             uploads: BTreeMap::new(),

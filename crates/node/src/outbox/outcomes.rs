@@ -133,7 +133,8 @@ impl Core {
         let is_unwarned = |held: &&Held| held.origin != Origin::Received && !flow.overdue.contains(held.seq);
         for first in flow.whole_messages(in_doubt).filter(is_unwarned).copied().collect::<Vec<_>>() {
             if self.vault.can_note(AWAITED_BYTES) {
-                self.await_outcome(id, &first, Told::GivenUp, Duration::ZERO);
+                self.note_awaited(id, &first, Told::GivenUp, Duration::ZERO);
+                self.flows.entry(id).or_default().discard(&first.onward().into(), &mut self.vault);
             }
         }
     }
@@ -173,7 +174,7 @@ impl Core {
         }
     }
 
-    fn remember(&mut self, id: FlowId, tally: &Tally) {
+    pub(super) fn remember(&mut self, id: FlowId, tally: &Tally) {
         if self.outbox.remembered.len() >= MOST_FLOWS_REMEMBERED && !self.outbox.remembered.contains_key(&id) {
             self.outbox.remembered.pop_first();
         }

@@ -29,18 +29,18 @@ impl Core {
         if !unreported.is_empty() && !self.guess_stands() {
             return false;
         }
-        self.for_each_batch(id, &unreported, |core, batch| {
-            let raised = core.warn_of(id, batch);
-            batch.iter().filter(|_| raised).for_each(|held| core.flow_mut(id).overdue.insert(held.onward()));
-            raised
-        })
+        let (warned, finished) = self.for_each_batch(id, &unreported, |core, batch| core.warn_of(id, batch));
+        if !warned.is_empty() {
+            self.flow_mut(id).overdue.add(&warned);
+        }
+        finished
     }
 
     /// The lifetimes of `pieces` are surely over.
     pub fn expire_own(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let never_left = self.never_left(id, pieces);
-        let finished = self.for_each_batch(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
-            && self.for_each_batch(id, &pieces.without(&never_left), |core, batch| {
+        let finished = self.end_each(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
+            && self.end_each(id, &pieces.without(&never_left), |core, batch| {
                 let fits = core.vault.can_note(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
                 for held in batch.iter().filter(|_| fits) {
                     let told = match held.origin {
@@ -48,7 +48,7 @@ impl Core {
                         Origin::Received => Told::Hearsay,
                         Origin::Accepted | Origin::AcceptedWithReceipt | Origin::Adopted => Told::Overdue,
                     };
-                    core.await_outcome(id, held, told, ASK_AFTER);
+                    core.note_awaited(id, held, told, ASK_AFTER);
                 }
                 fits
             });
@@ -71,14 +71,17 @@ impl Core {
 
     /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.
     fn expire_at_source(&mut self, id: FlowId, firsts: &[Held], ending: &Ranges) -> bool {
-        let expired = firsts.iter().map(Held::onward).collect();
-        let done = self.vault.can_note(firsts.len() * AWAITED_BYTES + MARKS_BYTES)
-            && self.conclude(id, &Tally { expired, ..Tally::default() });
+        let reports =
+            firsts.iter().map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Expired });
+        let done = self.vault.can_note(firsts.len() * AWAITED_BYTES + MARKS_BYTES) && self.report(reports.collect());
+        if done {
+            self.remember(id, &Tally { expired: firsts.iter().map(Held::onward).collect(), ..Tally::default() });
+        }
         // A later task has named these, and its device may be unable to tell by itself when to stop waiting.
         let last_task = self.flows.get(&id).filter(|_| done && id.class == Class::Task);
         let last_task = last_task.and_then(|flow| flow.held.without(ending).last());
         for held in firsts.iter().filter(|held| Some(held.seq) < last_task) {
-            self.await_outcome(id, held, Told::Expired, Duration::ZERO);
+            self.note_awaited(id, held, Told::Expired, Duration::ZERO);
         }
         done
     }
@@ -92,15 +95,34 @@ impl Core {
         self.report(reports)
     }
 
-    /// Calls `step` with the first pieces of the messages in `pieces`, a batch at a time, until it fails.
+    /// Calls `step` for the messages in `pieces`, and drops those that it has dealt with. Returns whether that was all.
+    ///
+    /// They are dropped together, since each by itself would shift the rest of a long flow. In a tight store that
+    /// makes room for more.
+    fn end_each(&mut self, id: FlowId, pieces: &Ranges, mut step: impl FnMut(&mut Self, &[Held]) -> bool) -> bool {
+        loop {
+            let (done, finished) = self.for_each_batch(id, pieces, &mut step);
+            if !done.is_empty() {
+                self.flows.entry(id).or_default().discard(&done, &mut self.vault);
+                self.dirty.insert(id);
+            }
+            if finished || done.is_empty() {
+                return finished;
+            }
+        }
+    }
+
+    /// Calls `step` with the first pieces of the messages in `pieces`, a batch at a time, until it fails. Returns the
+    /// pieces for which it worked, and whether that was all.
     fn for_each_batch(
         &mut self,
         id: FlowId,
         pieces: &Ranges,
         mut step: impl FnMut(&mut Self, &[Held]) -> bool,
-    ) -> bool {
+    ) -> (Ranges, bool) {
         let firsts = self.flows.get(&id).map(|flow| flow.among(pieces).filter(|held| held.is_first).copied().collect());
         let firsts: Vec<Held> = firsts.unwrap_or_default();
-        firsts.chunks(PER_BATCH / 4).all(|batch| step(self, batch))
+        let done: usize = firsts.chunks(PER_BATCH / 4).take_while(|batch| step(self, batch)).map(<[Held]>::len).sum();
+        (firsts[..done].iter().map(Held::onward).collect(), done == firsts.len())
     }
 }

@@ -8,6 +8,7 @@ use embermesh_trust::{Certificate, Ruling};
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::silent;
 use crate::api::Outcome::Delivered;
+use crate::api::Refusal;
 use crate::keyring::Keyring;
 use crate::piece::{Head, Piece, SealKind, Travel};
 use crate::wire::Purpose;
@@ -154,4 +155,31 @@ fn a_post_enrolled_later_works_with_old_sensors_once_it_is_announced() {
     mesh.run_for(300);
     assert_eq!((mesh.bodies(3), mesh.bodies(2)), (vec!["reading"; 2], vec!["task"]));
     assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
+}
+
+#[test]
+fn a_post_refuses_tasks_for_a_stranger_or_a_revoked_node_until_one_is_announced() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    assert_eq!(mesh.try_send(1, 3, Task, b"task"), Err(Refusal::UnknownNode));
+    let newcomer = mesh.authority.certify(NodeId(3), Sensor, false, 0);
+    mesh.publish(1, Ruling::Announce(newcomer));
+    mesh.publish(1, revocation(2));
+    mesh.start(1);
+    assert_eq!(mesh.try_send(1, 2, Task, b"task"), Err(Refusal::RevokedNode));
+    let successor = rotate(&mut mesh, 2);
+    mesh.publish(1, Ruling::Announce(successor));
+    let id = mesh.send(1, 2, Task, b"task");
+    mesh.send(1, 3, Task, b"task");
+    mesh.run_for(90);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+}
+
+#[test]
+fn an_issuer_that_has_no_roster_refuses_no_device() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Drone], &[(2, 3)]);
+    mesh.roster.insert(mesh.authority.certify(NodeId(3), Drone, true, 1));
+    mesh.start(3);
+    let id = mesh.send(3, 2, Task, b"task");
+    mesh.run_for(90);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
 }

@@ -9,7 +9,7 @@ use embermesh_store::{LogStore, SimDisk};
 use embermesh_trust::{Authority, Credentials, Roster, Ruling};
 
 use super::rogue::{Conduct, Rogue};
-use crate::api::{Entry, Envelope, Outcome, Read, Reply, Report, Request, RequestId, Submission};
+use crate::api::{Entry, Envelope, Outcome, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 use crate::core::Core;
 use crate::status::Status;
 use crate::{Config, Node, RadioSpec, Transmit, Tuning};
@@ -87,7 +87,12 @@ impl Mesh {
             _ = Node::enrol(&mut store);
         }
         self.starts += 1;
-        let config = Config { credentials: self.credentials(node), radios: vec![RADIO], tuning: Tuning::default() };
+        let config = Config {
+            credentials: self.credentials(node),
+            radios: vec![RADIO],
+            tuning: Tuning::default(),
+            memory_bytes: u64::MAX,
+        };
         let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));
         opened.handle_request(self.clocks(), REPORTS, Request::ReadReports(reads[1]));
@@ -168,9 +173,13 @@ impl Mesh {
 
     /// Submits a message that lives for a day, and asks for its receipt.
     pub fn send(&mut self, from: u32, to: u32, class: Class, body: &[u8]) -> MessageId {
+        self.try_send(from, to, class, body).unwrap()
+    }
+
+    pub fn try_send(&mut self, from: u32, to: u32, class: Class, body: &[u8]) -> Result<MessageId, Refusal> {
         let envelope = Envelope { to: NodeId(to), class, lifetime: DAY, key: None, booking: None, receipt: true };
         match self.call(from, Request::Submit(vec![Submission { envelope, body: body.to_vec() }])) {
-            Reply::Submitted(mut results) => results.remove(0).unwrap().id,
+            Reply::Submitted(mut results) => results.remove(0).map(|accepted| accepted.id),
             other => panic!("{other:?}"),
         }
     }

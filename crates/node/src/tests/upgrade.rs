@@ -35,7 +35,12 @@ fn commit(node: &mut Node, now: Now) -> Option<()> {
 }
 
 fn open(disk: &SimDisk, credentials: &Credentials, now: Now) -> Option<Node> {
-    let config = Config { credentials: credentials.clone(), radios: vec![RADIO], tuning: Tuning::default() };
+    let config = Config {
+        credentials: credentials.clone(),
+        radios: vec![RADIO],
+        tuning: Tuning::default(),
+        memory_bytes: u64::MAX,
+    };
     let store = LogStore::open(disk.clone(), CAP_BYTES).ok()?;
     let mut node = Node::open(config, Box::new(store), now, [1; 32]).ok()?;
     commit(&mut node, now).map(|()| node)

@@ -200,6 +200,10 @@ impl Store for LogStore {
         self.free_under_cap().min(self.free_on_disk(self.look_at_disk()))
     }
 
+    fn records(&self) -> u64 {
+        self.index.live() as u64
+    }
+
     fn used_bytes(&self) -> u64 {
         self.used_bytes
     }

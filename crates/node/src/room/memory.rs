@@ -1,0 +1,45 @@
+//! Memory is room too. Each record has its entries in memory, so a large store of small messages can outgrow what the
+//! machine allows. The levels that share out the store therefore share out a budget of memory as well.
+
+use embermesh_bundle::Class;
+use embermesh_store::Full;
+
+use crate::api::Refusal;
+use crate::core::Core;
+use crate::status::PIECE_BYTES;
+
+// Each is the most that the thing can come to take, while a table grows or the node restarts. A node that took it
+// when it was cheaper could not refuse it later.
+const RECORD_BYTES: u64 = 128;
+/// One of this node's own messages becomes a note and a report when its lifetime ends.
+const OPEN_MESSAGE_BYTES: u64 = 512;
+const REPORT_BYTES: u64 = 128;
+const KEY_BYTES: u64 = 80;
+
+impl Core {
+    /// Whether pieces of `bytes` more keep within `level` percent of the budget.
+    pub(super) fn fits_in_memory(&self, level: u64, bytes: u64) -> bool {
+        let (records, most_bytes) = (self.vault.store().records(), self.memory_bytes / 100 * level);
+        let used_bytes = (records + bytes / PIECE_BYTES as u64) * RECORD_BYTES
+            + self.outbox.reports.unread() * REPORT_BYTES
+            + self.outbox.keys.count() * KEY_BYTES;
+        // Counting the open messages reads every flow, so it is put off until it can matter.
+        used_bytes + records * OPEN_MESSAGE_BYTES <= most_bytes
+            || used_bytes + self.open_messages() * OPEN_MESSAGE_BYTES <= most_bytes
+    }
+
+    /// Names the cause when an application's message of `bytes` has no room.
+    pub fn refusal_for(&self, full: Full, bytes: u64) -> Refusal {
+        if self.fits_in_memory(super::OWN, bytes) { full.into() } else { Refusal::MemoryFull }
+    }
+
+    /// The pieces of a file have one outcome between them.
+    fn open_messages(&self) -> u64 {
+        let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
+        let counts = own.map(|(id, flow)| match id.class {
+            Class::Bulk => flow.whole_messages(&flow.held).count(),
+            _ => flow.piece_count(),
+        });
+        (counts.sum::<usize>() + self.outbox.awaited.len()) as u64
+    }
+}

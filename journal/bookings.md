@@ -1,0 +1,51 @@
+# Ids before messages
+
+## The problem
+
+[Marks](lost-keys.md) guessed which messages were retries, from a key, 2 KiB of the body and two ages. On three real nodes they guessed wrong
+both ways. An application whose counter went with the disk had a new task reported `delivered` and never run. In the audit, 93 of 610 true retries arrived
+twice. With no fault at all, a key was used for another body and got the first one's receipt, and a 256 KiB store forgot a key after 65 s.
+
+## What an id must be
+
+If a retry is the same pieces of the same flow, the ledger drops it with no clock and no byte on air. The options were in what is handed out. These were reasoned through, and only the last was built.
+
+| option | verdict |
+| --- | --- |
+| A random id from the application, sent with each message | Marks again: 8 bytes a reading, and a cache at the destination. |
+| Blocks of blank ids, by size class | After a lost disk nobody can tell that an id has been put on another body. The ledger drops it, and the report says `delivered`. A longer body would overlap its neighbour's pieces. Each unused block is a hole. |
+| The retry gets a new id and names the old one | Exact, but it keeps two ids with one fate, which was most of the code. |
+| **An id for one message, bound to its length and SHA-256** | Chosen. It costs a call, and nothing on disk. The application holds the only state that the check needs. |
+
+## Ids that are not used at once
+
+The floor says that all below it is over, so it must not pass an id that can still be used. But until it does, that id is a hole in the destination's
+ledger, and a small ledger takes 400. So a booking that has been passed lapses after an hour, a flow may have 256 holes, and a full store refuses at booking, where a refusal leaves no hole.
+That takes two sets for each flow of this start, `unused` and `lapsed`. None that existed could serve, since the others hold only pieces that were written.
+
+A device takes a flow's tasks by number, and room is kept for the lowest. So a task lapses the unused ids below it at once, and the client books again.
+
+## Ids that a later start uses
+
+An old disk looks like a restart, so a later start never knows that an id is unused. It sends the message with floor 0, never expires it on its own word, and seals a `Retry` into it:
+
+- The start that accepted it. Ordering it by its flow's start would have made a lost start current again, and let that start's other tasks run after newer ones.
+- How long ago it was booked. Its stamp is fresh, so a destination that had also lost its disk would otherwise deliver it again. I first meant to add this to
+  the age, which would also stop a message that had expired at its source. But then a clock that jumped in a restart would withhold a message that had never been sent.
+
+## What I got wrong
+
+- A device can hold the first try while the issuer vouches for the retry. It then ran as a task of the lost start, and recorded the present start as earlier, which would have skipped every later task. A voucher now names each retry's start.
+- Seed 7800: a full source refused booked readings, and restarted. They became retries from before their destination's loss, and went into doubt for nothing. The application
+  knew that they had been refused, so it can now say `first_try`, and is told to book again. Dropping a booking at each refusal would have left a hole for every message.
+- Keys had been raising the level of a full store's trickle by accident, through an overestimate of their size. With no keys, seed 777204 stalled. The allowance is now explicit.
+
+## Keys
+
+A key keeps 8 bytes of its body's hash, and none makes way for another. A store that cannot keep an hour's refuses, which is why the clients send no key unless asked.
+Memory holds only the note that has each key, and a repeat reads that note.
+
+## What cannot be closed
+
+A message expires without leaving its source, the application reads that, the node restarts, and the application submits it again. It is then delivered.
+To prevent that, the source would have to ask the destination about every such message, or remember each for 30 days.
