@@ -126,8 +126,11 @@ fn close_idle(link: &mut Link, core: &mut Core) {
     let now = core.now();
     let idle = core.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR);
     for peer in idle.map(|one| one.node).collect::<Vec<_>>() {
-        let is_relied_on =
-            core.flows.values().filter_map(|flow| flow.dealing(peer)).any(|one| one.watched || !one.mirrors.is_empty());
+        let is_relied_on = core
+            .flows
+            .values()
+            .filter_map(|flow| flow.dealing(peer))
+            .any(|one| one.watched || !(one.mirrors.is_empty() && one.succeeds.is_empty()));
         if is_relied_on || core.neighbours[&peer].needs_meeting {
             say_whether_needed(core, peer, is_relied_on);
         } else {

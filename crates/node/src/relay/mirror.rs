@@ -141,7 +141,13 @@ impl Core {
     pub fn lacks_mirror(&self) -> bool {
         let is_lacking = |outlook: Outlook| {
             let first = outlook.due_for_mirror().and_then(|due| due.first());
-            first.is_some_and(|first| outlook.best_mirror(first).is_none_or(|peer| outlook.is_unresponsive(peer)))
+            // A carrier that has only just been met may yet stay.
+            let may_do = |&peer: &NodeId| {
+                peer != outlook.id.destination
+                    && outlook.may_ask(peer, Purpose::Mirror)
+                    && !outlook.is_unresponsive(peer)
+            };
+            first.is_some() && !self.neighbours.keys().any(may_do)
         };
         let mut kept = self.flows.iter().filter(|(_, flow)| !flow.repairable.is_empty());
         self.neighbours.len() < MOST_MIRRORS_TRIED && kept.any(|(&id, flow)| is_lacking(Outlook::new(self, id, flow)))

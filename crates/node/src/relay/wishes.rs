@@ -15,7 +15,7 @@ use super::partners::Card;
 use super::summary::{Bloom, Key};
 use crate::core::Core;
 use crate::neighbour::Neighbour;
-use crate::wire::{Record, SharedNotice};
+use crate::wire::{Notice, Record, SharedNotice};
 
 const RENEW_AFTER: Duration = Duration::from_secs(100);
 /// Long enough for the next wish to come first.
@@ -28,6 +28,7 @@ const APART: Duration = Duration::from_millis(1500);
 const GATHERING_SETTLES: Duration = Duration::from_secs(30);
 /// The airtime of the notices that one wish may bring, which matters on slow radios.
 const ALLOWANCE: Duration = Duration::from_millis(1500);
+const LATEST_PIECES: u64 = 3;
 const NOTICE_BYTES: u64 = 200;
 const MOST_SEEN: usize = 4096;
 
@@ -176,7 +177,15 @@ impl Core {
         let chasing = self.relay.wishing.chasing.values();
         let lacked = chasing
             .filter(|(notice, _)| notice.0.flow.destination != wisher && !standing.seen.has(Key::of_notice(&notice.0)));
+        // Those of a gathering would all carry a notice the same way, so it goes only to one that has had a piece.
+        let has_had = |notice: &Notice| {
+            let last = notice.tally.arrived().last().unwrap_or(0);
+            (last.saturating_sub(LATEST_PIECES)..=last).any(|seq| standing.seen.has(Key::new(&notice.flow, seq)))
+        };
         let parcels: Vec<Contents> = lacked
+            .filter(|(notice, _)| {
+                !self.scheme.is_gathered() || notice.0.flow.class == Class::Bulk || has_had(&notice.0)
+            })
             .take((most_bytes / NOTICE_BYTES) as usize)
             .map(|(notice, until)| Contents::Notice {
                 notice: notice.clone(),

@@ -74,7 +74,7 @@ impl Ember {
         match (mine, theirs) {
             _ if much_better => Some(Appetite { min_age: Duration::ZERO, hand_over: other.role.is_carrier() }),
             _ if !other.profile.roaming => None,
-            _ if self.role == Role::Sensor => after(0),
+            _ if self.role == Role::Sensor => after(0).filter(|_| !self.roaming.is_gathered()),
             (Some(mine), Some(theirs)) if theirs < mine => Some(Appetite {
                 min_age: Duration::ZERO,
                 hand_over: other.role.is_carrier() && theirs < mine * HANDED_OVER_UP_TO,
