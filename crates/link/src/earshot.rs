@@ -1,33 +1,37 @@
 //! Who is heard on one radio, met or not.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 
 /// A node that hears no more than this many on a radio meets them all. Among more, its caller chooses.
 pub const FEW: u32 = 8;
+/// A node that has only just come has heard few. It believes in a crowd once this many say that they hear so many.
+const WITNESSES: u32 = 3;
+const WITNESS_HEARS: u32 = 12;
 /// A node does not leave so many behind at once, so if they all fall silent it is being jammed.
 pub const THRONG: u32 = 24;
 /// Beacons come at random, and a silence of this many usual gaps is too rare to be chance.
 const JAMMED_AFTER_GAPS: u32 = 12;
 const JAMMED_AFTER: Duration = Duration::from_millis(1500);
 const RUSH: Duration = Duration::from_secs(6);
-/// About how many beacons the usual gap, and the share of outliers, span.
+/// About how many beacons the usual gap spans.
 const MEMORY: u32 = 16;
 /// Nodes that start together all say at first that they hear nobody. So many spans of listening show the truth.
 const SPANS_TO_SETTLE: u32 = 10;
 
 #[derive(Default)]
 pub struct Earshot {
-    nodes: BTreeSet<NodeId>,
+    /// Each with whether it speaks of a crowd, and how many do.
+    nodes: BTreeMap<NodeId, bool>,
+    witnesses: u32,
     beacon_at: Instant,
     usual_gap: Duration,
     /// When the last jam ended.
     clear_since: Instant,
     listens_until: Instant,
-    /// The recent share of beacons whose senders hear few others, and from when that can be believed.
-    outliers: f32,
+    /// From when those who say that they hear few can be believed.
     settles_at: Instant,
     /// How long the latest greetings took to be answered, from their first try.
     answer_times: [Option<Duration>; 8],
@@ -35,18 +39,23 @@ pub struct Earshot {
 
 impl Earshot {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes.iter().copied()
+        self.nodes.keys().copied()
     }
 
     pub fn crowd(&self) -> u32 {
         self.nodes.len() as u32
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.crowd() > FEW || self.witnesses >= WITNESSES
+    }
+
     /// Whether a node that hears `their_crowd` is met unasked: if this one hears few, or is the hub of many who do.
     ///
     /// Where all hear all, one that hears few is deaf or has just come, and the whole crowd must not call it.
     pub fn meets_unasked(&self, their_crowd: u32) -> bool {
-        self.crowd() <= FEW || (their_crowd <= FEW && self.outliers > 0.5 && self.beacon_at >= self.settles_at)
+        let is_hub_of = their_crowd <= FEW && self.witnesses < WITNESSES && self.beacon_at >= self.settles_at;
+        !self.is_crowded() || is_hub_of
     }
 
     fn is_throng(&self) -> bool {
@@ -56,25 +65,26 @@ impl Earshot {
     /// The first that a node hears, or one who speaks of a crowd, may be the start of one. So the node listens for
     /// `span` before it takes them for a few, and for as long again after each who comes meanwhile.
     pub fn add(&mut self, now: Instant, node: NodeId, their_crowd: u32, span: Duration) {
-        if self.nodes.is_empty() || their_crowd > THRONG || (now < self.listens_until && self.crowd() <= FEW) {
+        let (is_first, is_witness) = (self.nodes.is_empty(), their_crowd > WITNESS_HEARS);
+        let former = self.nodes.insert(node, is_witness);
+        self.witnesses = self.witnesses + u32::from(is_witness) - u32::from(former == Some(true));
+        if former.is_none() && !self.is_crowded() && (is_first || their_crowd > THRONG || now < self.listens_until) {
             self.listens_until = now + span;
         }
-        if self.nodes.is_empty() {
+        if is_first {
             self.settles_at = now + span * SPANS_TO_SETTLE;
         }
-        self.nodes.insert(node);
     }
 
     pub fn remove(&mut self, node: NodeId) {
-        self.nodes.remove(&node);
+        self.witnesses -= u32::from(self.nodes.remove(&node) == Some(true));
     }
 
     pub fn listens_until(&self) -> Instant {
         self.listens_until
     }
 
-    pub fn heard_beacon(&mut self, now: Instant, their_crowd: u32) {
-        self.outliers += (f32::from(their_crowd <= FEW) - self.outliers) / MEMORY as f32;
+    pub fn heard_beacon(&mut self, now: Instant) {
         let gap = (now - self.beacon_at).min(self.longest_lull());
         self.clear_since = self.clear_since(now);
         (self.beacon_at, self.usual_gap) = (now, (self.usual_gap * (MEMORY - 1) + gap) / MEMORY);

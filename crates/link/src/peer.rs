@@ -35,6 +35,7 @@ pub struct Route {
 pub struct Path {
     pub route: Route,
     pub heard: Instant,
+    pub heard_since: Instant,
     beacon_interval: Duration,
     /// How many neighbours the peer has on this radio.
     pub crowd: u32,
@@ -58,6 +59,7 @@ impl Path {
         Self {
             route,
             heard: now,
+            heard_since: now,
             beacon_interval,
             crowd: 0,
             beaconed: now,

@@ -42,6 +42,8 @@ pub struct Neighbour {
     pub cost: u32,
     pub round_trip: Duration,
     pub met_at: Instant,
+    /// When it came into earshot.
+    pub heard_since: Instant,
     /// When this node last had a use for the meeting, and whether it has said that it still has.
     pub used_at: Instant,
     pub told_needed: bool,
@@ -82,6 +84,7 @@ impl Neighbour {
             cost,
             round_trip,
             met_at: now,
+            heard_since: now,
             used_at: now,
             told_needed: true,
             needs_meeting: true,

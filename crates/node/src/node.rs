@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, Now};
-use embermesh_link::{Link, Transmit};
+use embermesh_link::{Event, Link, Transmit};
 use embermesh_store::{Commit, Committed, Failed, Full, Store};
 
 use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
@@ -154,7 +154,11 @@ impl Node {
             let mut has_changed = !self.core.dirty.is_empty();
             while let Some(event) = self.link.poll_event() {
                 has_changed = true;
+                let met = if let Event::Up { peer, .. } = event { Some(peer) } else { None };
                 self.core.handle_link_event(event);
+                if let Some(neighbour) = met.and_then(|peer| self.core.neighbours.get_mut(&peer)) {
+                    neighbour.heard_since = self.link.heard_since(neighbour.node).unwrap_or(neighbour.met_at);
+                }
             }
             self.core.settle();
             called |= self.ties.follow(has_changed, &mut self.link, &mut self.core);

@@ -51,7 +51,7 @@ impl Link {
             let earshot = &mut self.earshots[route.radio];
             self.has_heard_news |=
                 earshot.is_jammed(now) || peer.path(route.radio).is_some_and(|path| !path.is_fresh(now, earshot));
-            earshot.heard_beacon(now, call.crowd());
+            earshot.heard_beacon(now);
         }
         if !restarted {
             let radio = &mut self.radios[route.radio];
@@ -61,7 +61,7 @@ impl Link {
             if hears_only_this_stranger {
                 radio.beacons.defer(now, &call, &radio.channel, &mut self.dice);
             }
-            let Some(path) = self.locate(id, route, call.crowd()) else { return };
+            let Some(path) = self.locate(id, route, Some(call.crowd())) else { return };
             let lost_beacons = path.called(now, &call);
             if call.is_beacon() {
                 if path.banner != banner && banner.len() <= MAX_BANNER_BYTES {

@@ -16,7 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 
-use crate::earshot::{Earshot, FEW};
+use crate::earshot::Earshot;
 use crate::handshake::{HANDSHAKE_BYTES, Identity};
 use crate::meeting::{Meeting, PATIENCE};
 use crate::peer::{Path, Peer, Route};
@@ -28,6 +28,8 @@ use crate::{Dialect, Event, Heard, Lane, RadioSpec, Stranger};
 
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
 const MAX_ABSENT_PEERS: usize = 1024;
+/// A neighbour that is back this soon had never left.
+const BRIEF_ABSENCE: Duration = Duration::from_secs(10);
 /// At the share of a radio that a crowd's beacons take, several of them come in the time of this many.
 const LISTENS_FOR_BEACONS: u32 = 80;
 
@@ -134,9 +136,14 @@ impl Link {
         })
     }
 
+    /// When a peer came into earshot, which may be long before it was met.
+    pub fn heard_since(&self, peer: NodeId) -> Option<Instant> {
+        self.peers.get(&peer)?.paths.iter().filter(|path| path.present).map(|path| path.heard_since).min()
+    }
+
     /// Whether some radio hears too many to meet them all.
     pub fn hears_a_crowd(&self) -> bool {
-        self.earshots.iter().any(|earshot| earshot.crowd() > FEW)
+        self.earshots.iter().any(Earshot::is_crowded)
     }
 
     /// Whether anybody new or long silent, or a new banner, has been heard since this was last asked.
@@ -314,16 +321,21 @@ impl Link {
     }
 
     /// Notes that the peer is in earshot at this address, and says that it hears so many.
-    fn locate(&mut self, id: NodeId, route: Route, their_crowd: u32) -> Option<&mut Path> {
+    fn locate(&mut self, id: NodeId, route: Route, their_crowd: Option<u32>) -> Option<&mut Path> {
         let peer = self.peers.get_mut(&id)?;
         if peer.path(route.radio).is_none() {
             peer.paths.push(Path::new(route, self.now));
         }
         let path = peer.path(route.radio)?;
+        let (earshot, radio) = (&mut self.earshots[route.radio], &mut self.radios[route.radio]);
+        let span = beacon_airtime(&radio.channel, CALL_BYTES) * LISTENS_FOR_BEACONS;
+        earshot.add(self.now, id, their_crowd.unwrap_or(path.crowd), span);
+        radio.crowd = earshot.crowd();
         if !std::mem::replace(&mut path.present, true) {
-            let (earshot, radio) = (&mut self.earshots[route.radio], &mut self.radios[route.radio]);
-            earshot.add(self.now, id, their_crowd, beacon_airtime(&radio.channel, CALL_BYTES) * LISTENS_FOR_BEACONS);
-            (radio.crowd, self.has_heard_news) = (earshot.crowd(), true);
+            self.has_heard_news = true;
+            if self.now - path.heard > BRIEF_ABSENCE {
+                path.heard_since = self.now;
+            }
         }
         let former = std::mem::replace(&mut path.route, route);
         if former != route {
@@ -342,7 +354,7 @@ impl Link {
     /// Starts the meeting that the peer's session names.
     fn begin_meeting(&mut self, id: NodeId, route: Route) {
         let now = self.now;
-        let Some(path) = self.locate(id, route, 0) else { return };
+        let Some(path) = self.locate(id, route, None) else { return };
         path.heard = now;
         let mut meeting = Box::new(Meeting::new(route.radio, path.crowd));
         self.note_answer(id);

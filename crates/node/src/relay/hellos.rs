@@ -51,7 +51,7 @@ impl Core {
         });
         let is_first = neighbour.greeting.replace(greeting).is_none();
         if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
-            self.scheme.meet(encounter, now);
+            self.scheme.meet(encounter, neighbour.heard_since, now);
         }
         let may_want_copies = neighbour.encounter().is_some_and(|other| self.scheme.is_candidate(other));
         neighbour.may_want_copies = may_want_copies;

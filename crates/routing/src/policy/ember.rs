@@ -87,11 +87,11 @@ impl Ember {
 }
 
 impl Scheme for Ember {
-    fn meet(&mut self, other: Encounter, now: Instant) {
+    fn meet(&mut self, other: Encounter, heard_since: Instant, _now: Instant) {
         // A sensor is not roaming just because carriers pass it or jamming lifts, but it may stand by a link that
         // comes and goes.
         if self.role != Role::Sensor || (other.role == Role::Sensor && !self.roaming.is_resident(other.peer)) {
-            self.roaming.meet(other.peer, now);
+            self.roaming.meet(other.peer, heard_since);
         }
     }
 

@@ -104,8 +104,8 @@ pub struct Appetite {
 }
 
 pub trait Scheme: Send {
-    /// A meeting has begun, and the neighbour has said who it is.
-    fn meet(&mut self, _other: Encounter, _now: Instant) {}
+    /// A meeting has begun, and the neighbour has said who it is. It may have been in earshot for long.
+    fn meet(&mut self, _other: Encounter, _heard_since: Instant, _now: Instant) {}
 
     /// So many carriers are in earshot, met or not.
     fn count_carriers(&mut self, _count: usize) {}

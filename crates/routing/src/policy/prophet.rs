@@ -62,7 +62,7 @@ impl Prophet {
 }
 
 impl Scheme for Prophet {
-    fn meet(&mut self, other: Encounter, now: Instant) {
+    fn meet(&mut self, other: Encounter, _heard_since: Instant, now: Instant) {
         self.age(now);
         let direct = self.encounter(other.peer, now);
         for &(node, theirs) in other.profile.prospects.iter().filter(|(node, _)| *node != self.me) {

@@ -1,6 +1,5 @@
 //! Whether a node moves, as far as its own meetings show.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
@@ -10,8 +9,8 @@ const SETTLING: Duration = Duration::from_secs(15);
 const MEMORY: Duration = Duration::from_secs(900);
 const YOUTH: Duration = Duration::from_secs(60);
 const MOST_RESIDENTS: usize = 512;
-/// A neighbour that is met again within this time is not new. A node that meets nobody new for as long has parked.
-const BRIEFLY: Duration = Duration::from_secs(120);
+/// A node that has met nobody new for this long has parked.
+const PARKED_AFTER: Duration = Duration::from_secs(120);
 /// So many carriers in one place have gathered there, whatever they did before.
 const GATHERING: usize = 8;
 
@@ -20,31 +19,19 @@ pub(super) struct Roaming {
     started: Instant,
     residents: Vec<NodeId>,
     last_encounter: Option<Instant>,
-    met_lately: BTreeMap<NodeId, Instant>,
-    last_newcomer: Option<Instant>,
     pub carriers_in_earshot: usize,
 }
 
 impl Roaming {
     pub fn new(now: Instant) -> Self {
-        Self {
-            started: now,
-            residents: Vec::new(),
-            last_encounter: None,
-            met_lately: BTreeMap::new(),
-            last_newcomer: None,
-            carriers_in_earshot: 0,
-        }
+        Self { started: now, residents: Vec::new(), last_encounter: None, carriers_in_earshot: 0 }
     }
 
-    pub fn meet(&mut self, peer: NodeId, now: Instant) {
-        self.met_lately.retain(|_, at| now - *at < BRIEFLY);
-        if self.met_lately.insert(peer, now).is_none() {
-            self.last_newcomer = Some(now);
-        }
-        if now - self.started > SETTLING {
-            self.last_encounter = Some(now);
-        } else if self.residents.len() < MOST_RESIDENTS {
+    /// Only a neighbour's coming into earshot shows movement, and not when or how often a meeting with it begins.
+    pub fn meet(&mut self, peer: NodeId, heard_since: Instant) {
+        if heard_since - self.started > SETTLING {
+            self.last_encounter = self.last_encounter.max(Some(heard_since));
+        } else if self.residents.len() < MOST_RESIDENTS && !self.is_resident(peer) {
             self.residents.push(peer);
         }
     }
@@ -64,7 +51,7 @@ impl Roaming {
 
     /// Those that stand together share their chances, so a copy on each would gain nothing.
     pub fn is_parked(&self, now: Instant) -> bool {
-        self.is_gathered() || self.last_newcomer.is_none_or(|at| now - at >= BRIEFLY)
+        self.is_gathered() || now - self.last_encounter.unwrap_or(self.started) >= PARKED_AFTER
     }
 
     pub fn has_lately(&self, now: Instant) -> bool {
