@@ -14,6 +14,8 @@ use crate::wire::Record;
 
 /// A review looks at everybody in earshot, so each is followed by a rest that grows with their number.
 const REST_FOR_EACH: Duration = Duration::from_millis(4);
+/// A neighbour that is called is met this soon, even by a post that a whole crowd is calling.
+const MET_WITHIN: Duration = Duration::from_secs(10);
 /// Long enough for a few readings, since meeting again costs more than a minute of an idle meeting.
 const IDLE_FOR: Duration = Duration::from_secs(100);
 const IDLE_CHECK_EVERY: Duration = Duration::from_secs(25);
@@ -21,8 +23,6 @@ const IDLE_CHECK_EVERY: Duration = Duration::from_secs(25);
 #[derive(Default)]
 pub struct Ties {
     company: Company,
-    /// As the link was last told.
-    wanted: BTreeSet<NodeId>,
     review_at: Option<Instant>,
     rests_until: Instant,
     idle_check_at: Instant,
@@ -38,7 +38,7 @@ impl Ties {
         let now = core.now();
         let has_changed = link.take_news() || has_changed;
         let is_due = self.idle_check_at <= now;
-        if is_due || has_changed && (link.hears_a_crowd() || !self.wanted.is_empty()) {
+        if is_due || has_changed && (link.hears_a_crowd() || !core.relay.called.is_empty()) {
             now.max(self.rests_until).bring_forward(&mut self.review_at);
         }
         if self.review_at.take_if(|at| *at <= now).is_none() {
@@ -58,13 +58,15 @@ impl Ties {
         let holds_for = |destination| {
             destination != core.me && core.flows.range(flows_to(destination)).any(|(_, flow)| !flow.active().is_empty())
         };
+        let me = own_rank(core);
+        let leader = company::leader(me, &candidates);
         if link.hears_a_crowd() {
             self.company.review(&Situation {
                 now,
-                me: Rank { role: core.role, node: core.me },
+                me,
                 router: &core.router,
                 scheme: &*core.scheme,
-                leader: leader(core),
+                leader,
                 candidates: &candidates,
                 holds_for: &holds_for,
                 lacks_mirror: core.lacks_mirror(),
@@ -72,23 +74,20 @@ impl Ties {
         } else {
             self.company = Company::default();
         }
-        core.scheme.count_carriers(
-            candidates
-                .iter()
-                .filter(|one| one.rank.role.is_carrier())
-                .map(|one| one.rank.node)
-                .collect::<BTreeSet<_>>()
-                .len(),
-        );
+        let carriers: BTreeSet<_> = candidates.iter().filter(|one| one.role.is_carrier()).map(|one| one.node).collect();
+        core.scheme.count_carriers(carriers.len());
+        core.relay.leader = Some(leader);
         self.rests_until = now + REST_FOR_EACH * candidates.len() as u32;
         self.review_at = self.company.deadline();
 
         let wanted = self.company.wanted();
-        self.wanted.difference(&wanted).for_each(|&peer| link.want(peer, false));
-        wanted.iter().for_each(|&peer| link.want(peer, true));
-        self.wanted = wanted;
+        core.relay.called.extract_if(.., |peer, _| !wanted.contains(peer)).for_each(|(peer, _)| link.want(peer, false));
+        for &peer in &wanted {
+            core.relay.called.entry(peer).or_insert(now + MET_WITHIN);
+            link.want(peer, true);
+        }
         let unasked = link.earshot().filter(|heard| heard.is_met_unasked).map(|heard| heard.peer);
-        for peer in unasked.chain(self.wanted.iter().copied()) {
+        for peer in unasked.chain(wanted) {
             if let Some(neighbour) = core.neighbours.get_mut(&peer) {
                 neighbour.used_at = now;
                 say_whether_needed(core, peer, true);
@@ -99,21 +98,21 @@ impl Ties {
 
 /// What this node's beacons say to a crowd.
 pub fn banner(core: &mut Core) -> Vec<u8> {
-    let (now, leader) = (core.now(), leader(core));
+    let (now, leader) = (core.now(), core.relay.leader.unwrap_or(own_rank(core)));
     let waits =
         || if core.role == Role::Sensor { Vec::new() } else { core.scheme.profile(Role::Sensor, now).prospects };
     Banner::new(&core.router, leader, waits).to_bytes()
 }
 
-fn leader(core: &Core) -> Rank {
-    let met = core.neighbours.values().map(|one| Rank { role: one.role, node: one.node });
-    company::leader(Rank { role: core.role, node: core.me }, met)
+fn own_rank(core: &Core) -> Rank {
+    Rank { role: core.role, is_followed: core.neighbours.len() > company::FOLLOWING, node: core.me }
 }
 
 fn candidate(core: &Core, heard: Heard) -> Option<Candidate> {
     let is_met = core.neighbours.contains_key(&heard.peer);
     (is_met || heard.is_fresh).then(|| Candidate {
-        rank: Rank { role: heard.role, node: heard.peer },
+        node: heard.peer,
+        role: heard.role,
         // A later version may append fields.
         banner: embermesh_bundle::Reader::new(heard.banner).get().unwrap_or_default(),
         cost: company::link_cost(heard.cost),

@@ -14,6 +14,7 @@ use embermesh_bundle::{Instant, NodeId, Role, wire_struct};
 
 use crate::{Router, Scheme};
 
+pub const FOLLOWING: usize = 8;
 const POSTS_ON_A_BANNER: usize = 2;
 /// A neighbour that was of use is called at once if it comes back within this time.
 const MISSED_FOR: Duration = Duration::from_secs(30);
@@ -37,25 +38,27 @@ pub struct Banner {
 }
 wire_struct!(Banner { posts, leader, waits });
 
-/// Those that stay put and have the largest stores come first, and then the lowest numbers.
+/// Hubs come first. Then one that has a following, so that a newcomer joins a crowd's leader and does not replace it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rank {
     pub role: Role,
+    /// It holds more than [`FOLLOWING`] meetings.
+    pub is_followed: bool,
     pub node: NodeId,
 }
-wire_struct!(Rank { role, node });
+wire_struct!(Rank { role, is_followed, node });
 
 impl Rank {
-    fn key(self) -> (u8, Reverse<NodeId>) {
-        let roles = [Role::Sensor, Role::Drone, Role::Truck];
-        (roles.iter().take_while(|role| **role != self.role).count() as u8, Reverse(self.node))
+    fn key(self) -> impl Ord {
+        (self.role != Role::Sensor, self.is_followed, self.role != Role::Drone, Reverse(self.node))
     }
 }
 
 /// A node in earshot.
 #[derive(Clone, Debug)]
 pub struct Candidate {
-    pub rank: Rank,
+    pub node: NodeId,
+    pub role: Role,
     pub banner: Banner,
     /// Of the link, in the units of a route.
     pub cost: u32,
@@ -65,14 +68,15 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    fn node(&self) -> NodeId {
-        self.rank.node
+    fn rank(&self) -> Rank {
+        let own = self.banner.leader.filter(|leader| leader.node == self.node);
+        Rank { role: self.role, is_followed: own.is_some_and(|own| own.is_followed), node: self.node }
     }
 
     /// What it says that its route to `destination` costs.
     fn distance(&self, destination: NodeId) -> Option<u32> {
         let listed = self.banner.posts.iter().find(|(post, _)| *post == destination).map(|&(_, cost)| cost);
-        (self.node() == destination).then_some(0).or(listed)
+        (self.node == destination).then_some(0).or(listed)
     }
 
     fn wait_s(&self, post: NodeId) -> Option<f32> {
@@ -122,9 +126,10 @@ pub fn link_cost(airtime_us: u32) -> u32 {
     airtime_us / 100 + 8
 }
 
-/// The highest-ranking of these.
-pub fn leader(me: Rank, met: impl Iterator<Item = Rank>) -> Rank {
-    met.fold(me, |best, one| if one.key() > best.key() { one } else { best })
+/// The highest-ranking of a node and those that it has met.
+pub fn leader(me: Rank, candidates: &[Candidate]) -> Rank {
+    let met = candidates.iter().filter(|one| one.is_met).map(Candidate::rank);
+    met.chain([me]).max_by_key(|rank| rank.key()).unwrap_or(me)
 }
 
 /// A node calls one neighbour at a time, each after a wait of about one round, so a whole crowd cannot ask for more
@@ -174,16 +179,16 @@ impl Company {
         self.useful.retain(|_, at| now - *at < MISSED_FOR);
         self.follow_call(situation);
 
-        let open = |one: &&Candidate| one.is_met || !self.shunned.contains_key(&one.node());
+        let open = |one: &&Candidate| one.is_met || !self.shunned.contains_key(&one.node);
         let mut choice = Choice { situation, open: candidates.iter().filter(open).collect(), useful: Vec::new() };
         let missing = choice.make();
         self.useful.extend(choice.useful.into_iter().map(|peer| (peer, now)));
 
         let round = missing.map_or(Duration::ZERO, |one| one.round.min(LONGEST_ROUND));
-        let call = |one: &Candidate| Pace::Calling { peer: one.node(), until: now + ANSWER_WITHIN + 3 * one.round };
-        let is_post = |peer| candidates.iter().any(|one| one.node() == peer && one.rank.role == Role::Post);
+        let call = |one: &Candidate| Pace::Calling { peer: one.node, until: now + ANSWER_WITHIN + 3 * one.round };
+        let is_post = |peer| candidates.iter().any(|one| one.node == peer && one.role == Role::Post);
         // A post paces its own crowd, and nothing that is heard later could be a better choice.
-        let is_first_post = |one: &Candidate| is_post(one.node()) && situation.nearest_post().is_none();
+        let is_first_post = |one: &Candidate| is_post(one.node) && situation.nearest_post().is_none();
         self.pace = match (self.pace, missing) {
             (Pace::Calling { peer, .. }, Some(one)) if is_first_post(one) && !is_post(peer) => call(one),
             (Pace::Calling { .. }, _) => self.pace,
@@ -200,7 +205,7 @@ impl Company {
 
     fn follow_call(&mut self, situation: &Situation) {
         let Pace::Calling { peer, until } = self.pace else { return };
-        if situation.candidates.iter().any(|one| one.node() == peer && one.is_met) {
+        if situation.candidates.iter().any(|one| one.node == peer && one.is_met) {
             self.useful.insert(peer, situation.now);
             (self.pace, self.setbacks) = (Pace::Content, 0);
         } else if until <= situation.now {
@@ -234,10 +239,10 @@ impl<'a> Choice<'a> {
     fn make(&mut self) -> Option<&'a Candidate> {
         let situation = self.situation;
         let is_destination = |one: &&Candidate| {
-            let route = situation.router.route(one.node());
-            (situation.holds_for)(one.node()) && one.improves_on(one.node(), route.map(|hop| hop.cost))
+            let route = situation.router.route(one.node);
+            (situation.holds_for)(one.node) && one.improves_on(one.node, route.map(|hop| hop.cost))
         };
-        self.useful.extend(situation.candidates.iter().filter(is_destination).map(Candidate::node));
+        self.useful.extend(situation.candidates.iter().filter(is_destination).map(|one| one.node));
         let (next_hop, leader, carrier) = (self.next_hops(), self.leaders(), self.carriers());
         let mirror = || self.best_unmet(|one| situation.lacks_mirror.then_some(one.cost.max(1).ilog2()));
         next_hop.or(leader).or_else(mirror).or(carrier).or_else(|| self.spare())
@@ -252,7 +257,7 @@ impl<'a> Choice<'a> {
         }
         let matters = |post| Some(post) == nearest || situation.cost_to(post).is_none() || (situation.holds_for)(post);
         self.best_unmet(|one| {
-            let own = (one.rank.role == Role::Post).then_some(one.node());
+            let own = (one.role == Role::Post).then_some(one.node);
             let posts = own.into_iter().chain(one.banner.posts.iter().map(|&(post, _)| post));
             let is_gain = |&post: &NodeId| one.improves_on(post, situation.cost_to(post)) && matters(post);
             let gains = posts.filter(|&post| post != situation.me.node).filter(is_gain);
@@ -280,15 +285,15 @@ impl<'a> Choice<'a> {
         }
         self.useful.extend((own != situation.me).then_some(own.node));
         let higher = |one: &Candidate| one.banner.leader.filter(|leader| leader.key() > own.key());
-        let mut joined = BTreeSet::new();
+        let mut joined = BTreeSet::from([situation.me.node, own.node]);
         for one in self.open.iter().filter(|one| one.is_met) {
             if higher(one).is_some_and(|leader| joined.insert(leader.node)) {
-                self.useful.push(one.node());
+                self.useful.push(one.node);
             }
         }
         self.best_unmet(|one| {
             let leader = higher(one).filter(|leader| !joined.contains(&leader.node))?;
-            Some((Reverse(leader.key()), one.cost.saturating_mul(if leader == one.rank { 1 } else { 2 })))
+            Some((Reverse(leader.key()), one.cost.saturating_mul(if leader.node == one.node { 1 } else { 2 })))
         })
     }
 
@@ -301,7 +306,7 @@ impl<'a> Choice<'a> {
             // A sensor's copy goes nowhere by itself.
             let own = situation.scheme.expected_wait(post, situation.now).filter(|_| situation.me.role != Role::Sensor);
             let own_s = own.map_or(f32::INFINITY, |wait| wait.as_secs_f32());
-            let met = self.open.iter().filter(|one| one.is_met).filter_map(|one| Some((one.wait_s(post)?, one.node())));
+            let met = self.open.iter().filter(|one| one.is_met).filter_map(|one| Some((one.wait_s(post)?, one.node)));
             let best = met.min_by(|a, b| a.0.total_cmp(&b.0)).filter(|&(wait_s, _)| wait_s < own_s);
             self.useful.extend(best.map(|(_, peer)| peer));
             let worth_s = best.map_or(own_s, |(wait_s, _)| wait_s) * BETTER_PLACED;
@@ -313,7 +318,7 @@ impl<'a> Choice<'a> {
     /// The one that scores lowest. Of equals each node picks another, so that a crowd does not fall on one.
     fn best_unmet<T: Ord>(&self, score: impl Fn(&Candidate) -> Option<T>) -> Option<&'a Candidate> {
         let scored = self.open.iter().filter(|one| !one.is_met).filter_map(|&one| Some((score(one)?, one)));
-        let lot = |one: &Candidate| scatter(self.situation.me.node, one.node().0.into());
+        let lot = |one: &Candidate| scatter(self.situation.me.node, one.node.0.into());
         scored.min_by(|(a, one), (b, other)| a.cmp(b).then_with(|| lot(one).cmp(&lot(other)))).map(|(_, one)| one)
     }
 }

@@ -125,7 +125,12 @@ impl Link {
                 let path = peer.paths.iter().find(|path| path.route.radio == index)?;
                 Some(Heard {
                     peer: id,
-                    role: peer.session.as_ref().map(|session| session.certificate.role).or(peer.role)?,
+                    role: peer
+                        .session
+                        .as_ref()
+                        .map(|session| session.certificate.role)
+                        .or(peer.role)
+                        .unwrap_or(Role::Sensor),
                     banner: &path.banner,
                     cost: radio.channel.cost(0.0),
                     is_met_unasked: earshot.meets_unasked(path.crowd),

@@ -40,6 +40,8 @@ pub struct Outlook<'a> {
     active: Ranges,
     hops: SmallVec<[NodeId; 4]>,
     to_post: bool,
+    /// Its destination is in earshot and is being called, so no other way is sought just yet.
+    awaits_meeting: bool,
     pub uplink: Option<NodeId>,
     mirror: Option<(NodeId, Ranges)>,
     /// The soonest time at which something that is ruled out now would not be.
@@ -59,12 +61,17 @@ impl<'a> Outlook<'a> {
             active,
             hops,
             to_post: core.keyring.is_post(id.destination),
+            awaits_meeting: false,
             uplink: None,
             mirror: None,
             wake_at,
         };
-        outlook.uplink = uplink.filter(|_| !outlook.awaits_mending());
-        outlook.mirror = outlook.next_mirror();
+        let called = core.relay.called.get(&id.destination).filter(|_| outlook.hops.is_empty());
+        outlook.awaits_meeting = called.is_some_and(|&until| !outlook.has_come(until));
+        if !outlook.awaits_meeting {
+            outlook.uplink = uplink.filter(|_| !outlook.awaits_mending());
+            outlook.mirror = outlook.next_mirror();
+        }
         outlook
     }
 
@@ -98,7 +105,7 @@ impl<'a> Outlook<'a> {
 
     /// How hard to look for the destination, if that is up to this node.
     pub fn search(&self) -> Option<Zeal> {
-        let is_lost = self.hops.is_empty() && !self.active.is_empty();
+        let is_lost = self.hops.is_empty() && !self.awaits_meeting && !self.active.is_empty();
         let is_owed = is_lost && !self.active.intersection(&self.flow.owed()).is_empty();
         if is_owed || self.core.doubts_route(self.id, self.flow) {
             Some(Zeal::Eager)
@@ -255,7 +262,7 @@ impl<'a> Outlook<'a> {
 
     fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
         let has_room = || self.id.class.is_urgent() || self.has_come(neighbour.full_until);
-        if !self.hops.is_empty() || self.flow.held == self.flow.shareless || !has_room() {
+        if !self.hops.is_empty() || self.awaits_meeting || self.flow.held == self.flow.shareless || !has_room() {
             return None;
         }
         let (core, id) = (self.core, &self.id);

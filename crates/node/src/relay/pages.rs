@@ -57,7 +57,11 @@ impl Core {
     }
 
     fn is_stranded(&self, id: &FlowId) -> bool {
-        id.class.is_urgent() && id.destination != self.me && self.router.route(id.destination).is_none()
+        let awaits_meeting = || self.relay.called.get(&id.destination).is_some_and(|&until| until > self.now());
+        id.class.is_urgent()
+            && id.destination != self.me
+            && self.router.route(id.destination).is_none()
+            && !awaits_meeting()
     }
 
     fn wished_for(&self, peer: NodeId, partner: &Partner, id: FlowId, flow: &Flow) -> Ranges {
