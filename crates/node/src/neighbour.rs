@@ -55,6 +55,8 @@ pub struct Neighbour {
     pub full_until: Instant,
     pub hello_due: bool,
     pub greeted_at: Instant,
+    /// How often the pause between hellos that correct its idea of this clock has doubled.
+    pub corrections: u8,
     /// Whether this node's last hello said that it was roaming.
     pub told_roaming: bool,
     pub last_progress: Option<Instant>,
@@ -93,6 +95,7 @@ impl Neighbour {
             full_until: now,
             hello_due: true,
             greeted_at: now,
+            corrections: 0,
             told_roaming: false,
             last_progress: None,
             mirror_asked_at: None,

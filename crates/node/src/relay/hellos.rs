@@ -12,6 +12,7 @@ use crate::wire::{Hello, Record};
 const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
 const HELLOS_APART: Duration = Duration::from_secs(2);
+const MOST_DOUBLINGS: u8 = 6;
 
 impl Core {
     pub fn hello_for(&mut self, peer: NodeId) -> Option<Hello> {
@@ -31,7 +32,8 @@ impl Core {
         for (&peer, neighbour) in &mut self.neighbours {
             let both_hubs = self.role != Role::Sensor && neighbour.role != Role::Sensor;
             let has_news = neighbour.role == Role::Sensor && self.scheme.has_news_since(neighbour.greeted_at);
-            let is_due = roaming && both_hubs && now - neighbour.greeted_at >= HUBS_GREET_EVERY;
+            let is_due =
+                roaming && both_hubs && !self.scheme.is_gathered() && now - neighbour.greeted_at >= HUBS_GREET_EVERY;
             if has_news || is_due || roaming != neighbour.told_roaming {
                 neighbour.hello_due = true;
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
@@ -80,7 +82,11 @@ impl Core {
             let run_airtime = Duration::from_micros(4 * u64::from(neighbour.cost));
             let fair = FAIR_TRANSIT + 2 * neighbour.round_trip + run_airtime;
             let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair;
-            if is_off && now - neighbour.greeted_at > HELLOS_APART {
+            if !is_off {
+                neighbour.corrections = 0;
+            } else if now - neighbour.greeted_at > HELLOS_APART * (1 << neighbour.corrections) {
+                // If runs stay late, the air is short, and more hellos would only make it shorter.
+                neighbour.corrections = MOST_DOUBLINGS.min(neighbour.corrections + 3);
                 neighbour.hello_due = true;
                 self.link_calls.push(LinkCall::Wake(from, Lane::Urgent));
             }

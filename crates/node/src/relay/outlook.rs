@@ -40,7 +40,7 @@ pub struct Outlook<'a> {
     active: Ranges,
     hops: SmallVec<[NodeId; 4]>,
     to_post: bool,
-    /// Its destination is in earshot and is being called, so no other way is sought just yet.
+    /// Its destination is in earshot and is being called, so no other way is sought just yet, and only what is urgent takes one.
     awaits_meeting: bool,
     pub uplink: Option<NodeId>,
     mirror: Option<(NodeId, Ranges)>,
@@ -66,9 +66,13 @@ impl<'a> Outlook<'a> {
             mirror: None,
             wake_at,
         };
-        let called = core.relay.called.get(&id.destination).filter(|_| outlook.hops.is_empty());
-        outlook.awaits_meeting = called.is_some_and(|&until| !outlook.has_come(until));
-        if !outlook.awaits_meeting {
+        let is_unmet = |_: &&Instant| !core.neighbours.contains_key(&id.destination);
+        let may_wait = outlook.hops.is_empty() || !id.class.is_urgent();
+        let called = core.relay.called.get(&id.destination).filter(is_unmet);
+        outlook.awaits_meeting = may_wait && called.is_some_and(|&until| !outlook.has_come(until));
+        if outlook.awaits_meeting {
+            outlook.hops.clear();
+        } else {
             outlook.uplink = uplink.filter(|_| !outlook.awaits_mending());
             outlook.mirror = outlook.next_mirror();
         }
