@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use crate::earshot::Earshot;
 use crate::handshake::{HANDSHAKE_BYTES, Identity};
-use crate::meeting::{Meeting, PATIENCE};
+use crate::meeting::Meeting;
 use crate::peer::{Path, Peer, Route};
 use crate::radio::beacons::beacon_airtime;
 use crate::radio::{Radio, Turn};
@@ -132,7 +132,7 @@ impl Link {
                         .or(peer.role)
                         .unwrap_or(Role::Sensor),
                     banner: &path.banner,
-                    cost: radio.channel.cost(0.0),
+                    cost: radio.prospect(id),
                     is_met_unasked: earshot.meets_unasked(path.crowd),
                     is_fresh: path.is_fresh(self.now, earshot) && !earshot.is_jammed(self.now),
                     round: Duration::from_nanos(meeting) * earshot.crowd(),
@@ -227,7 +227,7 @@ impl Link {
         let is_jammed = peer.paths.iter().all(|path| self.earshots[path.route.radio].excuses_silence(now));
         if let Some(meeting) = peer.meeting.as_mut().filter(|_| meeting_is_over && is_jammed) {
             // There is no other way to take, and a crowd would need seconds of air to meet again.
-            meeting.vigil.restart(PATIENCE);
+            meeting.vigil.hold_on(now);
         } else if meeting_is_over {
             let is_sensor = peer.is_sensor();
             for path in &mut peer.paths {

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Malformed};
+use embermesh_bundle::{Instant, Malformed, NodeId};
 
 use super::receipts::Receipts;
 use super::{FIRST_PATIENCE, Meeting};
-use crate::radio::{Channel, Radio};
+use crate::radio::Radio;
 use crate::session::Session;
 use crate::wire::{Ack, Frame, Header, Reply};
 use crate::{Event, Lane};
@@ -59,9 +59,10 @@ impl Meeting {
             self.acked_by = number;
             // Traffic on another radio can keep a probe from being timed, and must not keep the meeting from starting.
             let waited = self.recovery.longest_wait(now);
-            self.acknowledged(now, radio, ack, radios)?;
+            self.acknowledged(now, peer, radio, ack, radios)?;
             let min_round_trip = self.recovery.round_trip.map_or(waited, |round_trip| round_trip.min);
-            self.report_cost(session, min_round_trip, &radios[self.send_radio].channel, events);
+            self.surveys = radios[self.send_radio].needs_survey(peer);
+            self.report_cost(session, min_round_trip, &radios[self.send_radio], events);
         }
         // Data that cannot be taken is left unacknowledged, and comes again.
         let has_room = |lane: Lane, offset| self.is_up() && self.receiving[lane as usize].has_room(offset, self.window);
@@ -77,8 +78,15 @@ impl Meeting {
             self.addressed_by = number;
             self.answer_on(radio, radios);
         }
+        if let Some(pair) = frame.flags.follows.then(|| self.receipts.time_pair(now, number, radio, bytes)).flatten() {
+            radios[radio].measure(now, pair);
+        }
         if newest {
-            self.account(now, number, bytes, &frame, radios);
+            self.vigil.heard();
+            self.account(now, peer, number, bytes, &frame, radios);
+            if self.is_up() && frame.flags.follows {
+                self.report_cost(session, Duration::ZERO, &radios[self.send_radio], events);
+            }
         } else if frame.flags.reply == Reply::Now && radio != self.receive_radio {
             self.late_probe_radio = Some(radio);
         } else if self.receipts.is_reordered_on(radio) {
@@ -103,9 +111,19 @@ impl Meeting {
         }
     }
 
-    fn account(&mut self, now: Instant, number: u64, bytes: usize, frame: &Frame, radios: &mut [Radio]) {
+    fn account(&mut self, now: Instant, peer: NodeId, number: u64, bytes: usize, frame: &Frame, radios: &mut [Radio]) {
         let radio = &mut radios[self.receive_radio];
         let missing = number - self.receipts.largest - 1;
+        // A survey serves both ends. The probe that follows a padded frame tells of one that was lost.
+        let missed_padding = frame.flags.follows && frame.flags.reply == Reply::Now && missing > 0 && number > 2;
+        if (frame.is_padded || missed_padding) && radio.needs_survey(peer) {
+            radio.note_frame(now, peer, radio.channel.frame_bytes, !frame.is_padded);
+        }
+        let is_bare = frame.flags.reply == Reply::Never && frame.flags.wants.is_none() && !frame.is_padded;
+        // What is missing between two bare acknowledgements was most likely another. More than a few were a cut.
+        if std::mem::replace(&mut self.heard_bare, is_bare) && is_bare && missing <= 3 {
+            radio.links.note_short(now, peer, missing);
+        }
         radio.hearing.heard_frame(now, missing > 0, &radio.channel);
         self.grant.redeem(now, missing, bytes, !frame.segments.is_empty(), radio);
         self.grant.wanted = frame.flags.wants;
@@ -114,16 +132,27 @@ impl Meeting {
         }
     }
 
-    fn acknowledged(&mut self, now: Instant, radio: usize, ack: &Ack, radios: &mut [Radio]) -> Result<(), Malformed> {
+    fn acknowledged(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        radio: usize,
+        ack: &Ack,
+        radios: &mut [Radio],
+    ) -> Result<(), Malformed> {
         let largest = ack.largest.at_least(self.recovery.largest_acked);
         if largest > self.last_number {
             return Err(Malformed("acknowledges a frame that was never sent"));
         }
+        if let Some(pair) = ack.detail.as_ref().and_then(|detail| detail.pair) {
+            radios[radio].measure(now, pair);
+        }
         let channel = radios[radio].channel;
         let progress = largest > self.recovery.largest_acked;
-        let arrived_bytes = self.recovery.settle(now, (radio, largest), ack, self.vigil.probes > 3, &mut self.sending);
+        let arrived_bytes =
+            self.recovery.settle(now, (peer, radio, &mut radios[radio]), (largest, ack), &mut self.sending);
         if ack.detail.is_some() || !self.is_up() {
-            let windows = radios.iter().map(|radio| radio.channel.lane_window(self.recovery.min_round_trip()));
+            let windows = radios.iter().map(|radio| radio.lane_window(self.recovery.min_round_trip()));
             self.window = windows.max().unwrap_or_default();
         }
         if arrived_bytes > 0 {
@@ -161,10 +190,10 @@ impl Meeting {
         &mut self,
         session: &Session,
         min_round_trip: Duration,
-        channel: &Channel,
+        radio: &Radio,
         events: &mut VecDeque<Event>,
     ) {
-        let (peer, cost) = (session.certificate.node, channel.cost(self.recovery.steady_loss));
+        let (peer, cost) = (session.certificate.node, radio.cost_to(session.certificate.node));
         events.push_back(match self.cost {
             None => Event::Up { peer, certificate: session.certificate.clone(), cost, min_round_trip },
             Some(known) if u64::from(cost.max(known)) * 10 > u64::from(cost.min(known)) * 13 => {

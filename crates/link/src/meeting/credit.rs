@@ -9,7 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::Instant;
 
 use super::recovery::{HEAVY_LOSS, LOSS_MEMORY};
-use crate::radio::{Channel, Radio};
+use crate::radio::{Channel, LONG_ROUND_TRIP, Radio};
 use crate::wire::{Ack, Detail, FRAME_OVERHEAD, Level};
 use crate::{Lane, MAX_PEERS};
 
@@ -71,8 +71,14 @@ impl Credit {
             Lane::Normal if self.open => self.run < SHORT_RUN || self.run < SHORT_RUN + channel.lead(round_trip),
             Lane::Normal => self.asked.is_none() && 2 * spare > self.allowance,
         };
-        let worthwhile = (self.allowance / 2).clamp(SMALLEST_ROOM, channel.frame_bytes);
-        (allowed && spare >= worthwhile).then_some(spare.min(channel.frame_bytes))
+        // Where asking for credit takes long, part of the allowance is kept for urgent records.
+        let (worthwhile, kept) = match lane {
+            _ if round_trip <= LONG_ROUND_TRIP => (self.allowance / 2, 0),
+            Lane::Urgent => (0, 0),
+            Lane::Normal => (self.allowance / 4, self.allowance / 4),
+        };
+        let spare = spare.saturating_sub(kept).min(channel.frame_bytes);
+        (allowed && spare >= worthwhile.clamp(SMALLEST_ROOM, channel.frame_bytes)).then_some(spare)
     }
 
     /// Whether so much of the allowance is left that there is no hurry to have it refilled.
@@ -138,6 +144,10 @@ pub struct Grant {
     /// The part of them that no acknowledgement has named yet.
     untold: u64,
     pub wanted: Option<Lane>,
+    /// Frames that the sender has used since it asked.
+    used: u64,
+    /// A refund would come too late to be of use, so credit that went on a bare frame is renewed instead.
+    is_far: bool,
     /// The length of the last frame with data. Lost frames are taken to be as long.
     data_bytes: usize,
     /// The recent share of frames lost, cuts aside.
@@ -145,14 +155,19 @@ pub struct Grant {
 }
 
 impl Grant {
-    pub fn is_due(&self, channel: &Channel, round_trip: Duration) -> Option<Lane> {
+    pub fn is_due(&self, channel: &Channel, round_trip: Duration, is_contested: bool) -> Option<Lane> {
+        // Credit for a long round trip that goes unused would idle this node's own backlog, so then it must be earned.
+        let earned = if is_contested && round_trip > LONG_ROUND_TRIP { 2 * self.used } else { u64::MAX };
+        // Over a long round trip the radio's bookings pace the grants, and bare frames use up much of the credit.
+        let lead = channel.lead(round_trip + round_trip.saturating_sub(LONG_ROUND_TRIP));
         // Grants add up, so with two under way the loss of one stalls nothing, and no turn is missed.
         let cover = if self.loss > HEAVY_LOSS || self.wanted == Some(Lane::Urgent) { channel.batch } else { 0 };
-        self.wanted.filter(|_| self.outstanding <= channel.lead(round_trip) + cover)
+        self.wanted.filter(|_| self.outstanding <= lead.min(earned) + cover)
     }
 
     pub fn extend(&mut self, now: Instant, round_trip: Duration, radio: &mut Radio) {
         radio.airtime.allow_for(now, round_trip);
+        self.is_far = round_trip > LONG_ROUND_TRIP;
         self.outstanding += radio.channel.batch;
         self.untold += radio.channel.batch;
         radio.airtime.granted(now, radio.channel.batch_airtime());
@@ -172,28 +187,29 @@ impl Grant {
     /// Accounts for the newest frame, and for the `missing` ones before it, which were on air too.
     pub fn redeem(&mut self, now: Instant, missing: u64, bytes: usize, has_data: bool, radio: &mut Radio) {
         if has_data {
-            self.data_bytes = bytes;
+            (self.data_bytes, self.used) = (bytes, self.used + u64::from(self.outstanding > 0));
             radio.airtime.tide.took_in(radio.channel.airtime_of_frames(bytes));
         }
         let credited = missing.min(self.outstanding);
         // Past its credit, a sender that wants more can only probe.
         let other_bytes = if self.wanted.is_some() || missing > 3 { bytes } else { bytes.max(self.data_bytes) };
-        let others = (missing - credited).min(16) * radio.channel.airtime(other_bytes);
-        // A long gap was a cut, during which nothing reached this radio.
+        // A long gap was a cut, during which little reached this radio.
         let was_cut = missing > credited + 4;
+        let others = (missing - credited).min(if was_cut { 2 } else { 4 }) * radio.channel.airtime(other_bytes);
         radio.airtime.spend(now, others + if was_cut { 0 } else { credited.min(16) * radio.channel.frame });
         radio.airtime.book(now, others);
         if !was_cut {
             self.loss += (missing.min(4) as f32 * (1.0 - self.loss) - self.loss) / LOSS_MEMORY;
         }
-        if missing < self.outstanding {
+        let is_redeemed = has_data || !self.is_far;
+        if missing < self.outstanding && is_redeemed {
             radio.airtime.refund(radio.channel.frame);
         }
-        self.outstanding = self.outstanding.saturating_sub(missing + 1);
+        self.outstanding = self.outstanding.saturating_sub(missing + u64::from(is_redeemed));
     }
 
     pub fn cancel(&mut self, radio: &mut Radio) {
         radio.airtime.refund(self.outstanding.min(2 * radio.channel.batch) * radio.channel.frame);
-        (self.outstanding, self.wanted) = (0, None);
+        (self.outstanding, self.wanted, self.used) = (0, None, 0);
     }
 }

@@ -18,6 +18,8 @@ pub struct SendLane {
     lost: Ranges,
     /// To be sent once more in case it was lost, when nothing else waits.
     echoes: Ranges,
+    /// Echoes that are to be echoed in turn, since their bytes have been lost once and all behind them is waiting.
+    again: Ranges,
     /// Acknowledged beyond `base`.
     acked: Ranges,
 }
@@ -39,9 +41,13 @@ impl SendLane {
 
     /// Chooses at most `room` bytes to send. With `echo`, they go a second time unless they are acknowledged first.
     pub fn take(&mut self, room: u64, echo: bool, record: &mut Vec<u8>, pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
-        let range = take_first(&mut self.lost, room).unwrap_or_else(|| self.take_unsent(room, record, pull));
+        let repeat = take_first(&mut self.lost, room);
+        repeat.iter().filter(|_| echo).for_each(|range| self.again.insert(range.clone()));
+        let range = repeat.unwrap_or_else(|| self.take_unsent(room, record, pull));
         if range.is_empty() {
-            return take_first(&mut self.echoes, room).unwrap_or(range);
+            let range = take_first(&mut self.echoes, room).unwrap_or(range);
+            self.echoes.add(&self.again.extract(&range.clone().into()));
+            return range;
         }
         if echo {
             self.echoes.insert(range.clone());
@@ -85,6 +91,7 @@ impl SendLane {
         let range = self.beyond_base(range);
         self.lost.remove(range.clone());
         self.echoes.remove(range.clone());
+        self.again.remove(range.clone());
         self.acked.insert(range);
         let Some(end) = self.acked.iter().next().filter(|first| first.start == self.base).map(|first| first.end) else {
             return;

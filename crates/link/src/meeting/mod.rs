@@ -34,6 +34,8 @@ use crate::{Event, Lane};
 const FIRST_PATIENCE: Duration = Duration::from_secs(4);
 /// A hub lets only a few of its crowd shake hands at a time, so their first probes need not leave room for all.
 const OPENING_SPACING: Duration = Duration::from_secs(1);
+/// Across a round trip this long, even a rare loss would decide how long the slowest tasks take.
+const URGENT_ECHO_FROM: Duration = Duration::from_millis(500);
 
 pub struct Meeting {
     /// The cost last reported. `None` until the first acknowledgement, which is when the caller learns of the meeting.
@@ -54,6 +56,11 @@ pub struct Meeting {
     /// See [`Channel::lane_window`]. It is for the fastest radio, and holds for both directions.
     window: u64,
     urgent_streak: u8,
+    /// Whether the peer's newest frame was a bare acknowledgement.
+    heard_bare: bool,
+    /// Whether the radio wants to know if full frames cross this link.
+    surveys: bool,
+    pads_next: bool,
     receipts: Receipts,
     recovery: Recovery,
     credit: Credit,
@@ -83,6 +90,9 @@ impl Meeting {
             receiving: Default::default(),
             window: 0,
             urgent_streak: 0,
+            heard_bare: false,
+            surveys: false,
+            pads_next: false,
             receipts: Receipts::default(),
             recovery,
             credit: Credit::new(peer_crowd),
@@ -108,7 +118,7 @@ impl Meeting {
 
     /// Grants a batch of credit, if the peer still wants it on this radio.
     pub fn grant(&mut self, now: Instant, index: usize, radio: &mut Radio) {
-        if index == self.receive_radio && self.grant.is_due(&radio.channel, self.recovery.min_round_trip()).is_some() {
+        if index == self.receive_radio && self.grant_is_due(&radio.channel).is_some() {
             self.grant.extend(now, self.recovery.min_round_trip(), radio);
             if self.receipts.has_unreported() || self.grant.is_worth_a_frame(&radio.channel) {
                 self.receipts.ack_due = Some(now);
@@ -120,6 +130,9 @@ impl Meeting {
     pub fn plan(&mut self, now: Instant, radios: &[Radio], mut need: impl FnMut(usize, Turn)) -> Option<Instant> {
         let (channel, waiting) = (&radios[self.send_radio].channel, self.waiting());
         let owes_nothing = self.receipts.ack_due.is_none() && self.grant.wanted.is_none();
+        if self.may_survey() {
+            need(self.send_radio, Turn::Send(Lane::Normal));
+        }
         if waiting.is_none() && owes_nothing && self.recovery.is_idle() && self.vigil.is_calm() {
             // As it is for nearly every beacon heard.
             return None;
@@ -140,7 +153,7 @@ impl Meeting {
         if self.must_ask(now, channel) {
             need(self.send_radio, Turn::Control);
         }
-        if let Some(lane) = self.grant.is_due(&radios[self.receive_radio].channel, self.recovery.min_round_trip()) {
+        if let Some(lane) = self.grant_is_due(&radios[self.receive_radio].channel) {
             need(self.receive_radio, Turn::Grant(lane));
         }
         if self.receipts.ack_due.is_some_and(|due| due <= now) {
@@ -154,6 +167,15 @@ impl Meeting {
         if self.is_up() {
             events.push_back(Event::Down { peer });
         }
+    }
+
+    fn grant_is_due(&self, channel: &Channel) -> Option<Lane> {
+        self.grant.is_due(channel, self.recovery.min_round_trip(), self.credit.asked.is_some())
+    }
+
+    /// One padded frame goes at a time, and only while no data can try the link instead.
+    fn may_survey(&self) -> bool {
+        self.surveys && self.is_up() && self.waiting().is_none() && self.recovery.is_idle() && self.vigil.is_calm()
     }
 
     fn ack_radio(&self) -> usize {
@@ -173,9 +195,12 @@ impl Meeting {
         }
     }
 
-    /// Whether a loss is likely, and waiting to hear of it costs far more than a second copy of the frame.
-    fn echoes(&self, channel: &Channel) -> bool {
-        self.is_lossy() && self.recovery.min_round_trip() >= channel.long_round_trip()
+    /// Whether waiting to hear of a loss costs far more than a second copy of the frame.
+    fn echoes(&self, channel: &Channel) -> [bool; 2] {
+        let round_trip = self.recovery.min_round_trip();
+        let is_likely = self.is_lossy() && round_trip >= channel.long_round_trip();
+        let is_dear = round_trip >= URGENT_ECHO_FROM.max(channel.long_round_trip() / 4);
+        [is_likely || is_dear, is_likely]
     }
 
     /// The most urgent lane that has something to send.

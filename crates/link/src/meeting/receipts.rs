@@ -6,10 +6,10 @@ use embermesh_bundle::Instant;
 
 use super::OPENING_SPACING;
 use crate::radio::Radio;
-use crate::wire::{Ack, Detail, Level, Reply, Runs, Truncated};
+use crate::wire::{Ack, Detail, Level, Pair, Reply, Runs, Truncated};
 
 /// How long the acknowledgement of a frame that is in no hurry waits for a ride. Its loss shows that much later.
-pub const LEISURE: Duration = Duration::from_millis(450);
+pub const LEISURE: Duration = Duration::from_millis(400);
 /// Each frame is named in this many acknowledgements, so that losing a few repeats nothing.
 const REPEATS: usize = 4;
 /// Bare acknowledgements need no answer, but naming one now and then keeps their numbers short.
@@ -35,6 +35,8 @@ pub struct Receipts {
     unreported: u64,
     /// The sender is timing the round trip.
     is_timed: bool,
+    /// The latest pair, until the sender has been told of it.
+    pair: Option<Pair>,
     pub ack_due: Option<Instant>,
 }
 
@@ -44,6 +46,14 @@ impl Receipts {
         let number = number.nearest(self.largest);
         let back = self.largest.checked_sub(number);
         (number > 0 && back.is_none_or(|back| back < Runs::DEPTH && !self.seen.has(back))).then_some(number)
+    }
+
+    /// Times a frame that was queued behind the one before it, if both have come by the same radio.
+    pub fn time_pair(&mut self, now: Instant, number: u64, radio: usize, bytes: usize) -> Option<Pair> {
+        let is_pair = self.largest > 0 && number == self.largest + 1 && radio == self.largest_radio;
+        let gap_us = u32::try_from((now - self.largest_at).as_micros()).ok().filter(|_| is_pair)?;
+        self.pair = Some(Pair { bytes: u16::try_from(bytes).ok()?, gap_us });
+        self.pair
     }
 
     pub fn record(
@@ -102,7 +112,7 @@ impl Receipts {
     pub fn report(&mut self, now: Instant, terms: Detail) -> Ack {
         let unbroken = u64::from(self.seen.0.trailing_ones()) >= Ack::BRIEF_DEPTH.min(self.largest);
         let is_usual = unbroken && terms.open && terms.crowd == self.reported_crowd && !self.reordering;
-        let is_brief = is_usual && !self.is_timed && self.unnamed() <= Ack::BRIEF_DEPTH;
+        let is_brief = is_usual && self.pair.is_none() && !self.is_timed && self.unnamed() <= Ack::BRIEF_DEPTH;
         let depth = if self.reordering { Runs::DEPTH } else { self.largest - self.reported[0] + 1 };
         self.reported.rotate_left(1);
         self.reported[REPEATS - 1] = self.largest;
@@ -112,6 +122,7 @@ impl Receipts {
             runs: Runs(self.seen.0 & ((1 << depth.min(Runs::DEPTH)) - 1)),
             delay_ms: milliseconds(now - self.largest_at),
             reordering: self.reordering,
+            pair: self.pair.take(),
             ..terms
         });
         Ack { largest: Truncated::new(self.largest, self.number_bytes), detail }

@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::Instant;
+use embermesh_bundle::{Instant, NodeId};
 
 use super::lane::SendLane;
-use crate::radio::Channel;
+use crate::radio::{Channel, Radio};
 use crate::wire::{Ack, Reply};
 
 /// More than the longest delay both ways and a full queue on the slowest radio.
 const LONGEST_SAMPLE: Duration = Duration::from_secs(6);
+/// A delay that outlasts this, though the governor has slowed the radio, is the path's own and no queue.
+const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 
 /// Above this share of frames lost, it pays to spend airtime on not stalling.
 pub const HEAVY_LOSS: f32 = 0.1;
@@ -24,6 +26,8 @@ pub struct Sent {
     pub radio: usize,
     pub bytes: usize,
     pub reply: Reply,
+    /// It waited behind the frame before it, so its round trip is too long.
+    pub follows: bool,
     /// By lane. Both are empty in a probe.
     pub carried: [Range<u64>; 2],
 }
@@ -33,6 +37,8 @@ pub struct RoundTrip {
     pub min: Duration,
     pub smoothed: Duration,
     variation: Duration,
+    /// When a sample last came near `min`.
+    prompt_at: Instant,
 }
 
 #[derive(Default)]
@@ -44,8 +50,6 @@ pub struct Recovery {
     pub round_trip: Option<RoundTrip>,
     /// The recent share of frames lost, cuts aside.
     pub loss: f32,
-    /// The same, smoothed again, so that chance does not move routes.
-    pub steady_loss: f32,
     /// The radio that these estimates are for.
     radio: usize,
 }
@@ -57,7 +61,7 @@ impl Recovery {
     }
 
     pub fn move_to(&mut self, radio: usize) {
-        (self.radio, self.round_trip, self.loss, self.steady_loss) = (radio, None, 0.0, 0.0);
+        (self.radio, self.round_trip, self.loss) = (radio, None, 0.0);
     }
 
     pub fn longest_wait(&self, now: Instant) -> Duration {
@@ -91,14 +95,13 @@ impl Recovery {
         }
     }
 
-    /// Settles the frames up to `largest`, as arrived or lost, by an acknowledgement on `radio`.
+    /// Settles the frames up to `largest`, as arrived or lost, by an acknowledgement on radio `index`.
     /// Returns how many bytes of them had arrived.
     pub fn settle(
         &mut self,
         now: Instant,
-        (radio, largest): (usize, u64),
-        ack: &Ack,
-        after_cut: bool,
+        (peer, index, radio): (NodeId, usize, &mut Radio),
+        (largest, ack): (u64, &Ack),
         lanes: &mut [SendLane; 2],
     ) -> usize {
         self.largest_acked = self.largest_acked.max(largest);
@@ -106,13 +109,19 @@ impl Recovery {
         let arrived = |frame: &Sent| ack.runs().has(largest - frame.number);
         let newest =
             self.in_flight.range(..covered).next_back().filter(|frame| frame.number == largest && arrived(frame));
-        if let Some(sent_at) = newest.filter(|frame| [frame.radio, radio] == [self.radio; 2]).map(|frame| frame.at) {
-            let elapsed = now - sent_at;
+        let newest = newest.filter(|frame| [frame.radio, index] == [self.radio; 2]);
+        let newest = newest.filter(|frame| !frame.follows || self.round_trip.is_none());
+        if let Some((sent_at, bytes)) = newest.map(|frame| (frame.at, frame.bytes)) {
+            let (elapsed, tolerance) = (now - sent_at, radio.channel.tolerance());
             if let Some(detail) = &ack.detail {
-                self.sample(elapsed, Duration::from_millis(detail.delay_ms.get().into()));
+                let is_first = self.round_trip.is_none();
+                let delay = self.sample(now, elapsed, Duration::from_millis(detail.delay_ms.get().into()), tolerance);
+                if !is_first {
+                    radio.answered(now, sent_at, bytes, delay, detail.full);
+                }
             } else if self.round_trip.is_some_and(|round_trip| elapsed < round_trip.smoothed) {
                 // A brief one was held for an unknown time, so it can only lower the estimate.
-                self.sample(elapsed, Duration::ZERO);
+                self.sample(now, elapsed, Duration::ZERO, tolerance);
             }
         }
         // Radios keep frames in order, so a gap is a loss at once, unless this path has shown otherwise.
@@ -122,12 +131,15 @@ impl Recovery {
             }
             _ => Duration::ZERO,
         };
+        // What went down with several probes in a row was lost to a cut, which says nothing of the link.
+        let lost_probes = self.in_flight.range(..covered).filter(|frame| frame.reply == Reply::Now && !arrived(frame));
+        let after_cut = lost_probes.count() >= 3;
         let (mut kept, mut arrived_bytes) = (0, 0);
-        for index in 0..covered {
-            let frame = &self.in_flight[index];
+        for place in 0..covered {
+            let frame = &self.in_flight[place];
             let lost = !arrived(frame);
             if lost && now < frame.at + grace {
-                self.in_flight.swap(kept, index);
+                self.in_flight.swap(kept, place);
                 kept += 1;
                 continue;
             }
@@ -138,7 +150,9 @@ impl Recovery {
             arrived_bytes += if lost { 0 } else { frame.bytes };
             if !after_cut && frame.radio == self.radio {
                 self.loss += (f32::from(u8::from(lost)) - self.loss) / LOSS_MEMORY;
-                self.steady_loss += (self.loss - self.steady_loss) / (2.0 * LOSS_MEMORY);
+            }
+            if !after_cut && frame.radio == index {
+                radio.note_frame(now, peer, frame.bytes, lost);
             }
         }
         self.in_flight.drain(kept..covered);
@@ -148,15 +162,22 @@ impl Recovery {
         arrived_bytes
     }
 
-    /// As in RFC 9002, section 5.3.
-    fn sample(&mut self, elapsed: Duration, held: Duration) {
+    /// As in RFC 9002, section 5.3. Returns by how much the sample exceeds the shortest.
+    fn sample(&mut self, now: Instant, elapsed: Duration, held: Duration, tolerance: Duration) -> Duration {
         // An acknowledgement that waited out a pause would stretch every timeout to minutes.
         let elapsed = elapsed.min(LONGEST_SAMPLE);
-        let first = RoundTrip { min: elapsed, smoothed: elapsed, variation: elapsed / 4 };
+        let first = RoundTrip { min: elapsed, smoothed: elapsed, variation: elapsed / 4, prompt_at: now };
         let estimate = self.round_trip.get_or_insert(first);
         estimate.min = estimate.min.min(elapsed);
         let net = elapsed.saturating_sub(held).max(estimate.min);
         estimate.variation = (3 * estimate.variation + estimate.smoothed.abs_diff(net)) / 4;
         estimate.smoothed = (7 * estimate.smoothed + net) / 8;
+        let delay = net - estimate.min;
+        if delay < tolerance {
+            estimate.prompt_at = now;
+        } else if now > estimate.prompt_at + LONGEST_QUEUE {
+            (estimate.min, estimate.prompt_at) = (net.min(estimate.smoothed), now);
+        }
+        delay
     }
 }

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::session::Session;
-use crate::wire::{Ack, AckForm, Detail, Flags, Frame, Level, Runs, Segment, Truncated};
+use crate::wire::{Ack, AckForm, Detail, Flags, Frame, Level, Pair, Runs, Segment, Truncated};
 use crate::{MAX_RECORD_BYTES, Outbound, RadioSpec};
 
 const SPECS: [RadioSpec; 2] = [RadioSpec { rate_bps: 20_000, mtu: 240 }, RadioSpec { rate_bps: 30_000, mtu: 400 }];
@@ -36,6 +36,8 @@ fn any_ack(dice: &mut ChaCha8Rng, form: AckForm, meeting: &Meeting) -> Ack {
         crowd,
         open: dice.random(),
         reordering: dice.random(),
+        full: dice.random(),
+        pair: dice.random_bool(0.1).then(|| Pair { bytes: any_size(dice) as u16, gap_us: any_size(dice) }),
     };
     Ack {
         largest: Truncated::new(largest, dice.random_range(1..=3)),
@@ -64,7 +66,7 @@ fn no_frames_panic_a_meeting_or_grow_it_without_bound() {
             let claimed = (meeting.receipts.largest + u64::from(any_size(&mut dice))).saturating_sub(2);
             let low = Truncated::new(claimed, dice.random_range(1..=3));
             if let Some(number) = meeting.receipts.fresh_number(low) {
-                let frame = Frame { flags, ack, segments: [segment].into_iter().collect() };
+                let frame = Frame { flags, ack, segments: [segment].into_iter().collect(), is_padded: false };
                 let arrival = Arrival { number, number_bytes: low.bytes, bytes: bytes.len(), frame };
                 meeting.receive(now, index, arrival, &session, &mut radios, &mut events).unwrap();
             }

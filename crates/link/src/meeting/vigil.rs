@@ -18,6 +18,7 @@ pub const EAGER_INTERVAL: Duration = Duration::from_millis(30);
 /// Where much is lost, and as the unit of backing off.
 const BRISK_INTERVAL: Duration = Duration::from_millis(45);
 const LAZIEST_INTERVAL: Duration = Duration::from_millis(450);
+const LONGEST_PAUSE: Duration = Duration::from_millis(1500);
 
 /// What sets the pace of probing.
 #[derive(Clone, Copy)]
@@ -45,6 +46,9 @@ pub struct Vigil {
     patience: Option<Duration>,
     /// Probes sent since the last answer.
     pub probes: u32,
+    began: Instant,
+    /// Whether a new frame has come from the peer since then.
+    is_heard: bool,
     /// When the first of them should have been answered.
     overdue_at: Instant,
     suspects_cut: bool,
@@ -109,27 +113,44 @@ impl Vigil {
         self.challenge(patience);
     }
 
+    /// Puts off giving up. Probes go on thinning out.
+    pub fn hold_on(&mut self, now: Instant) {
+        self.give_up_at = Some(now + PATIENCE);
+    }
+
     /// The peer was heard. If it was being probed, the cut may be over.
     pub fn stir(&mut self) {
         self.probe_due |= self.probes > 0;
     }
 
+    /// A new frame has come from the peer. If it is being probed, its answers may be only slow, so it gets twice as long.
+    pub fn heard(&mut self) {
+        if let Some(at) = self.give_up_at.filter(|_| !self.is_heard) {
+            (self.give_up_at, self.is_heard) = (Some(at + (at - self.began)), true);
+        }
+    }
+
     pub fn probed(&mut self, now: Instant, pace: Pace) {
-        let backed_off = BRISK_INTERVAL * (2 * self.probes.min(8) + 1);
+        if self.probes == 0 {
+            self.began = now;
+        }
+        // Each pause is a part of the silence so far, so probes thin out for as long as it lasts.
+        let silence = now - self.began;
         let usual = if pace.backlog {
-            EAGER_INTERVAL
+            EAGER_INTERVAL.max(silence / 64)
         } else if pace.lossy {
-            BRISK_INTERVAL
+            BRISK_INTERVAL.max(silence / 16)
         } else {
-            backed_off.min(LAZIEST_INTERVAL)
+            (BRISK_INTERVAL * (2 * self.probes.min(8) + 1)).min(LAZIEST_INTERVAL).max(silence / 8)
         };
+        let usual = usual.max(pace.spacing * (8 + self.probes.min(64)) / 8).min(LONGEST_PAUSE);
         let spacing = pace.spacing.max(pace.timeout / 8);
         // The first probe usually follows plain loss, so it gets the time for an answer and no more.
-        let interval = if self.probes == 0 { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
+        let interval = if self.probes == 0 && !pace.lossy { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
         if self.give_up_at.is_none() {
             let patience = self.patience.unwrap_or(PATIENCE);
             let probes = FEWEST_PROBES << u8::from(pace.lossy || pace.untimed);
-            self.give_up_at = Some(now + patience.max(pace.timeout + probes * spacing));
+            self.give_up_at = Some(now + patience.max(pace.timeout + probes * spacing).max(3 * pace.timeout));
         }
         self.probe_at = Some(now + interval.max(spacing));
         if self.probes == 0 {

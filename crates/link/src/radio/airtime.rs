@@ -13,6 +13,7 @@ use std::time::Duration;
 use embermesh_bundle::Instant;
 
 use super::channel::{Channel, MILLISECOND, Nanos};
+use super::governor::Governor;
 use super::ledger::Ledger;
 use super::recent::RecentMax;
 use super::tide::Tide;
@@ -23,6 +24,8 @@ use crate::wire::CALL_BYTES;
 const WINDOW: Duration = Duration::from_secs(10);
 /// The part of the time for which a radio may be busy, before the margins for large frames and long delays.
 const SHARE: f64 = 0.885;
+/// Radios that share a channel with others as busy are busy for half of the time at most.
+const FULL: f32 = 0.65;
 /// How much unused airtime can be made up later. The larger sum is for radios that can be stopped quickly.
 const SAVINGS: Nanos = 120 * MILLISECOND;
 const DEEP_SAVINGS: Nanos = 800 * MILLISECOND;
@@ -40,7 +43,7 @@ const CALL_BURST: Nanos = 300 * MILLISECOND;
 /// While sending comes first, a relay sends this many batches for each that it grants.
 const EBB_TURNS: u64 = 36;
 /// Over a longer round trip `used` learns too late to steer by, and grants would come in waves.
-const LONG_ROUND_TRIP: Duration = Duration::from_millis(160);
+pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(160);
 
 pub struct Airtime {
     channel: Channel,
@@ -58,6 +61,7 @@ pub struct Airtime {
     booking_stretch: u64,
     longest_round_trip: RecentMax<Duration>,
     pub tide: Tide,
+    pub governor: Governor,
     /// When this node's backlog will have stalled, unless another frame of it follows.
     stalls_at: Nanos,
     sent_since_grant: Nanos,
@@ -83,6 +87,7 @@ impl Airtime {
             booking_stretch: 0,
             longest_round_trip: RecentMax::default(),
             tide: Tide::default(),
+            governor: Governor::new(now),
             stalls_at: 0,
             sent_since_grant: 0,
             spaced_until: 0,
@@ -90,6 +95,21 @@ impl Airtime {
         };
         airtime.allow_for(now, Duration::ZERO);
         airtime
+    }
+
+    pub fn retune(&mut self, now: Instant, channel: Channel) {
+        self.channel = channel;
+        self.allow_for(now, Duration::ZERO);
+    }
+
+    /// The share of the last `span` for which the radio has sent or received.
+    pub fn load(&self, now: Instant, span: Duration) -> f32 {
+        self.ledger.load(nanos(now), span.as_nanos() as Nanos)
+    }
+
+    /// Whether the radio's own traffic is enough to explain a queue.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.load(now, Duration::from_nanos((16 * self.channel.frame).max(150 * MILLISECOND))) > FULL
     }
 
     /// Lowers the share by what can still arrive after the gates have closed.
@@ -217,6 +237,7 @@ impl Airtime {
     pub fn normal_gate(&self) -> Instant {
         let booked = if self.tide.is_ebbing() { 0 } else { self.booked };
         instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.feared).max(booked).max(self.spaced_until))
+            .max(self.governor.gate())
     }
 
     pub fn grant_gate(&self, lane: Lane) -> Instant {

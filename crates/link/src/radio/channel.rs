@@ -1,4 +1,4 @@
-//! The sizes and times that follow from a radio's rate and MTU. Both ends of a link derive the same.
+//! The sizes and times that follow from a radio's rate, its price for a frame, and its MTU.
 
 use std::time::Duration;
 
@@ -9,8 +9,6 @@ pub type Nanos = u64;
 pub const MILLISECOND: Nanos = 1_000_000;
 pub const SECOND: Nanos = 1000 * MILLISECOND;
 
-/// What the radio adds to each datagram.
-const FRAMING_BYTES: u64 = 16;
 /// On a slow radio frames stay below the MTU, so that an urgent record does not wait long behind one.
 const LONGEST_FRAME: Nanos = 150 * MILLISECOND;
 const LARGEST_FRAME_BYTES: u64 = 8192;
@@ -22,6 +20,8 @@ const LONGEST_LEAD: u64 = 1 << 18;
 #[derive(Clone, Copy, Debug)]
 pub struct Channel {
     picos_per_byte: u64,
+    /// What each datagram takes beyond its bytes: preamble, back-off, headers and the radio's own acknowledgement.
+    pub price: Nanos,
     /// The length of a full frame.
     pub frame_bytes: usize,
     /// The airtime of a full frame.
@@ -31,11 +31,22 @@ pub struct Channel {
 }
 
 impl Channel {
+    /// What the radio adds to each datagram.
+    pub const FRAMING_BYTES: u64 = 16;
+
     pub fn new(spec: RadioSpec) -> Self {
-        let picos_per_byte = (8_000_000_000_000 / spec.rate_bps.max(100)).max(1);
+        Self::with(0, (8_000_000_000_000 / spec.rate_bps.max(100)).max(1), spec.mtu)
+    }
+
+    /// The same radio, with a price on each datagram and more time for each byte.
+    pub fn slowed(&self, price: Nanos, picos_per_byte: u64) -> Self {
+        Self::with(price, self.picos_per_byte + picos_per_byte, self.frame_bytes)
+    }
+
+    fn with(price: Nanos, picos_per_byte: u64, mtu: usize) -> Self {
         let quick_bytes = (LONGEST_FRAME * 1000 / picos_per_byte).min(LARGEST_FRAME_BYTES);
-        let frame_bytes = spec.mtu.min(quick_bytes as usize).max(MIN_MTU);
-        let mut channel = Self { picos_per_byte, frame_bytes, frame: 0, batch: 0 };
+        let frame_bytes = mtu.min(quick_bytes as usize).max(MIN_MTU);
+        let mut channel = Self { picos_per_byte, price, frame_bytes, frame: 0, batch: 0 };
         channel.frame = channel.airtime(frame_bytes).max(1);
         // A whole batch must fit in the radio's queue, which holds 200 ms or four datagrams.
         channel.batch = (160 * MILLISECOND / channel.frame).clamp(3, 4).max((5 * MILLISECOND / channel.frame).min(16));
@@ -43,7 +54,7 @@ impl Channel {
     }
 
     pub fn airtime(&self, datagram_bytes: usize) -> Nanos {
-        (datagram_bytes as u64 + FRAMING_BYTES) * self.picos_per_byte / 1000
+        self.price + (datagram_bytes as u64 + Self::FRAMING_BYTES) * self.picos_per_byte / 1000
     }
 
     /// The airtime of frames that are this long in all, if they were full.
@@ -88,6 +99,11 @@ impl Channel {
     /// How long an acknowledgement waits for a frame to ride on, unless a batch is complete or a probe asks.
     pub fn ack_delay(&self) -> Duration {
         Duration::from_nanos((self.batch_airtime()).clamp(MILLISECOND, 400 * MILLISECOND))
+    }
+
+    /// Frames that wait for one busy receiver, and the timers of a loaded host, delay an answer by less than this.
+    pub fn tolerance(&self) -> Duration {
+        Duration::from_nanos((6 * self.frame).max(40 * MILLISECOND))
     }
 
     /// A round trip from which a sender spends nearly all its time waiting.

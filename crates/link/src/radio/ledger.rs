@@ -47,6 +47,13 @@ impl Ledger {
         self.total_us -= taken;
     }
 
+    /// The share of the time that the last `span` has held, to the nearest slot.
+    pub fn load(&self, now: Nanos, span: Nanos) -> f32 {
+        let first = (now.saturating_sub(span) / SLOT).max((self.current + 1).saturating_sub(SLOTS as u64));
+        let micros: u32 = (first..=self.current).map(|slot| self.slots[slot as usize % SLOTS]).sum();
+        (micros as f32 * 1000.0 / now.saturating_sub(first * SLOT).max(SLOT) as f32).min(1.0)
+    }
+
     /// The most airtime that any window which includes the present slot is already bound to hold.
     pub fn committed(&self) -> Nanos {
         let (newer, older) = self.slots.split_at(self.current as usize % SLOTS);

@@ -3,8 +3,11 @@
 mod airtime;
 pub mod beacons;
 mod channel;
+mod gauge;
+mod governor;
 mod hearing;
 mod ledger;
+mod quality;
 mod recent;
 mod tide;
 
@@ -14,11 +17,15 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Role};
 
 use self::airtime::Airtime;
+pub use self::airtime::LONG_ROUND_TRIP;
 use self::beacons::Beacons;
 pub use self::channel::Channel;
+use self::gauge::Gauge;
 use self::hearing::Hearing;
+use self::quality::Links;
+use crate::handshake::HANDSHAKE_BYTES;
 use crate::meeting::EAGER_INTERVAL;
-use crate::wire::{CALL_BYTES, Call};
+use crate::wire::{CALL_BYTES, Call, Pair};
 use crate::{Lane, RadioSpec};
 
 /// How many turns in a row go to the urgent lane while the normal one waits.
@@ -51,7 +58,10 @@ impl Turn {
 }
 
 pub struct Radio {
+    /// As measured.
     pub channel: Channel,
+    gauge: Gauge,
+    pub links: Links,
     pub airtime: Airtime,
     pub beacons: Beacons,
     pub hearing: Hearing,
@@ -63,6 +73,10 @@ pub struct Radio {
     queues: [VecDeque<NodeId>; Turn::COUNT],
     send_streak: u8,
     grant_streak: u8,
+    greeted_at: Instant,
+    /// Who gets the next turn, to complete a pair; and whether the present turn is such a one.
+    pair_for: Option<NodeId>,
+    pub completes_pair: bool,
 }
 
 impl Radio {
@@ -70,6 +84,8 @@ impl Radio {
         let channel = Channel::new(spec);
         Self {
             channel,
+            gauge: Gauge::new(spec),
+            links: Links::new(now),
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, now),
             hearing: Hearing::default(),
@@ -78,11 +94,68 @@ impl Radio {
             queues: Default::default(),
             send_streak: 0,
             grant_streak: 0,
+            greeted_at: Instant::ZERO,
+            pair_for: None,
+            completes_pair: false,
         }
     }
 
+    /// By a margin, so that chance in their measures cannot swap two radios.
     pub fn is_better_than(&self, other: &Self) -> bool {
-        self.channel.cost(0.0) < other.channel.cost(0.0)
+        self.channel.cost(0.0) < other.channel.cost(0.0) / 8 * 7
+    }
+
+    /// Microseconds of airtime to get 1,000 bytes to a neighbour, repeats included.
+    pub fn cost_to(&self, peer: NodeId) -> u32 {
+        self.links.cost(peer, &self.channel)
+    }
+
+    /// What a link may turn out to cost. It is worth a meeting to find out if that beats a poor link.
+    pub fn prospect(&self, peer: NodeId) -> u32 {
+        self.links.prospect(peer, &self.channel)
+    }
+
+    /// Both ends must agree on it, so it follows the configured rate.
+    pub fn lane_window(&self, min_round_trip: Duration) -> u64 {
+        self.gauge.told().lane_window(min_round_trip)
+    }
+
+    pub fn measure(&mut self, now: Instant, pair: Pair) {
+        self.channel = self.gauge.measure(pair);
+        self.airtime.retune(now, self.channel);
+    }
+
+    /// Has the peer's next frame go at once, behind the one that is being composed.
+    pub fn pair_with(&mut self, peer: NodeId) {
+        self.pair_for = Some(peer);
+    }
+
+    /// Whether the gauge needs a pair of data frames now.
+    pub fn wants_pair(&mut self, now: Instant) -> bool {
+        !self.completes_pair && self.gauge.wants_pair(now)
+    }
+
+    pub fn needs_survey(&self, peer: NodeId) -> bool {
+        self.links.needs_survey(peer, &self.channel)
+    }
+
+    /// A frame of `bytes` has been answered `delay` later than the promptest on its link. Credit deals with a queue
+    /// that the link's own two radios explain, so the governor hears only of others.
+    pub fn answered(&mut self, now: Instant, sent_at: Instant, bytes: usize, delay: Duration, peer_is_full: bool) {
+        let queueing = delay.saturating_sub(Duration::from_nanos(self.channel.airtime_of_frames(bytes)));
+        let is_explained = peer_is_full || self.airtime.is_full(now);
+        self.airtime.governor.answered(
+            now,
+            sent_at,
+            if is_explained { Duration::ZERO } else { queueing },
+            &self.channel,
+        );
+    }
+
+    /// A frame has crossed the link to a neighbour, or failed to.
+    pub fn note_frame(&mut self, now: Instant, peer: NodeId, bytes: usize, lost: bool) {
+        let to_survey = self.links.note(now, peer, bytes, lost, &self.channel);
+        self.queues[Turn::Control.index()].extend(to_survey);
     }
 
     pub fn sent(&mut self, now: Instant, datagram_bytes: usize) {
@@ -98,6 +171,7 @@ impl Radio {
     /// `lost` of the caller's beacons went missing before this one.
     pub fn heard_beacon(&mut self, now: Instant, call: &Call, lost: u32) {
         self.hearing.heard_beacon(now, call.interval());
+        self.links.note_short(now, call.node, lost.into());
         self.airtime.fear(now, u64::from(lost) * self.channel.airtime(CALL_BYTES));
     }
 
@@ -107,6 +181,10 @@ impl Radio {
 
     /// Whose turn it is. Grants and data come before bare acknowledgements, since those can ride along.
     pub fn next_turn(&mut self, now: Instant) -> Option<(Turn, NodeId)> {
+        self.completes_pair = self.pair_for.is_some();
+        if let Some(peer) = self.pair_for.take() {
+            return Some((Turn::Control, peer));
+        }
         if self.is_idle() {
             return None;
         }
@@ -117,7 +195,9 @@ impl Radio {
         // Urgent frames go early and can keep the normal gate shut, so the turn that is owed is one of theirs.
         let may_send = |lane| Some(lane) <= lowest || (lowest.is_some() && self.waits(Turn::Send(Lane::Urgent)));
         let send = order(self.send_streak).into_iter().find(|&lane| self.waits(Turn::Send(lane)) && may_send(lane));
-        let turn = if self.waits(Turn::Greeting) && lowest == Some(Lane::Normal) {
+        let turn = if self.waits(Turn::Greeting) && self.greeting_gate() <= now {
+            self.greeted_at = now;
+            self.airtime.governor.sent(now, self.channel.airtime(HANDSHAKE_BYTES), &self.channel);
             Turn::Greeting
         } else if let Some(lane) = grant {
             self.grant_streak = streak_after(lane, self.grant_streak);
@@ -136,7 +216,7 @@ impl Radio {
 
     /// The least urgent lane that may be sent now.
     pub fn lowest_lane(&self, now: Instant) -> Option<Lane> {
-        if self.airtime.normal_gate() <= now {
+        if self.completes_pair || self.airtime.normal_gate() <= now {
             Some(Lane::Normal)
         } else {
             (self.airtime.urgent_gate() <= now).then_some(Lane::Urgent)
@@ -150,7 +230,7 @@ impl Radio {
         }
         for (turn, gate) in [
             (Turn::Control, self.airtime.control_gate()),
-            (Turn::Greeting, self.airtime.normal_gate()),
+            (Turn::Greeting, self.greeting_gate()),
             (Turn::Send(Lane::Urgent), self.airtime.urgent_gate()),
             (Turn::Send(Lane::Normal), self.airtime.normal_gate()),
             (Turn::Grant(Lane::Urgent), self.grant_gate(Lane::Urgent)),
@@ -173,6 +253,13 @@ impl Radio {
     /// When a peer that asks for credit now can expect it.
     pub fn grant_wait(&self, now: Instant) -> Duration {
         self.airtime.wait(now, self.waiting(Turn::Grant), self.waiting(Turn::Send) > 0)
+    }
+
+    /// Greetings go first, but with their replies they take half of the radio at most while data waits.
+    fn greeting_gate(&self) -> Instant {
+        let is_contested = self.waiting(Turn::Send) + self.waiting(Turn::Grant) > 0;
+        let pause = if is_contested { 4 * self.channel.airtime(HANDSHAKE_BYTES) } else { 0 };
+        self.airtime.normal_gate().max(self.greeted_at + Duration::from_nanos(pause))
     }
 
     fn grant_gate(&self, lane: Lane) -> Instant {

@@ -1,6 +1,6 @@
 //! Acknowledgements: what has arrived, and on what terms more may be sent.
 
-use embermesh_bundle::{Malformed, Reader, Wire};
+use embermesh_bundle::{Malformed, Reader, Wire, wire_struct};
 
 use super::{Level, Truncated};
 
@@ -41,22 +41,41 @@ pub struct Detail {
     pub open: bool,
     /// The receiver has seen frames pass each other.
     pub reordering: bool,
+    /// The receiver's radio is so busy with its own traffic that frames must wait for it.
+    pub full: bool,
+    /// A pair of frames that the receiver has timed since its last acknowledgement.
+    pub pair: Option<Pair>,
 }
+
+/// The second frame of a pair: its length, and how long after the first it arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pair {
+    pub bytes: u16,
+    pub gap_us: u32,
+}
+wire_struct!(Pair { bytes, gap_us });
 
 impl Wire for Detail {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { runs, delay_ms, credit, wait_ms, crowd, open, reordering } = self;
-        let terms = u64::from(*credit) << 2 | u64::from(*reordering) << 1 | u64::from(*open);
+        let Self { runs, delay_ms, credit, wait_ms, crowd, open, reordering, full, pair } = self;
+        let terms = u64::from(*credit) << 4
+            | u64::from(*full) << 3
+            | u64::from(pair.is_some()) << 2
+            | u64::from(*reordering) << 1
+            | u64::from(*open);
         runs.encode(out);
         [delay_ms, wait_ms, crowd].iter().for_each(|level| level.encode(out));
         terms.encode(out);
+        pair.iter().for_each(|pair| pair.encode(out));
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
         let (runs, delay_ms, wait_ms, crowd) = (input.get()?, input.get()?, input.get()?, input.get()?);
         let terms: u64 = input.get()?;
-        let credit = u32::try_from(terms >> 2).map_err(|_| Malformed("too much credit"))?;
-        Ok(Self { runs, delay_ms, credit, wait_ms, crowd, open: terms & 1 != 0, reordering: terms & 2 != 0 })
+        let credit = u32::try_from(terms >> 4).map_err(|_| Malformed("too much credit"))?;
+        let pair = (terms & 4 != 0).then(|| input.get()).transpose()?;
+        let [open, reordering, full] = [1, 2, 8].map(|bit| terms & bit != 0);
+        Ok(Self { runs, delay_ms, credit, wait_ms, crowd, open, reordering, full, pair })
     }
 }
 

@@ -50,24 +50,44 @@ pub struct Flags {
     pub ack: AckForm,
     /// By lane.
     pub has_segment: [bool; 2],
+    /// The frame was queued behind the one before it, so the gap between them is its airtime.
+    pub follows: bool,
 }
 
+/// Every reply that can go with a wish for credit: the first six in frames without data, the rest in frames with it.
+const TERMS: [(Reply, Option<Lane>); 12] = {
+    let [urgent, normal] = [Some(Lane::Urgent), Some(Lane::Normal)];
+    use Reply::*;
+    [
+        (Never, None),
+        (Never, urgent),
+        (Never, normal),
+        (Now, None),
+        (Now, urgent),
+        (Now, normal),
+        (AtGrant, urgent),
+        (AtGrant, normal),
+        (AtLeisure, None),
+        (Soon, None),
+        (Soon, urgent),
+        (Soon, normal),
+    ]
+};
+
 impl Flags {
-    /// The fields are digits in bases 5, 3, 3, 2 and 2.
+    /// The segments, the terms, the acknowledgement and `follows` are digits in bases 4, 6, 3 and 2.
     pub fn to_byte(self) -> u8 {
-        let wants = self.wants.map_or(0, |lane| lane as u8 + 1);
+        let terms = TERMS.iter().position(|terms| *terms == (self.reply, self.wants)).expect("the terms go together");
         let [urgent, normal] = self.has_segment.map(u8::from);
-        FIRST_FRAME + 36 * self.reply as u8 + 12 * wants + 4 * self.ack as u8 + 2 * normal + urgent
+        FIRST_FRAME + 36 * (2 * normal + urgent) + 6 * (terms as u8 % 6) + 2 * self.ack as u8 + u8::from(self.follows)
     }
 
     pub fn from_byte(byte: u8) -> Option<Self> {
-        let digits = usize::from(byte.checked_sub(FIRST_FRAME)?);
-        Some(Self {
-            reply: *[Reply::Never, Reply::AtGrant, Reply::AtLeisure, Reply::Soon, Reply::Now].get(digits / 36)?,
-            wants: [None, Some(Lane::Urgent), Some(Lane::Normal)][digits / 12 % 3],
-            ack: [AckForm::Absent, AckForm::Brief, AckForm::Detailed][digits / 4 % 3],
-            has_segment: [digits & 1 != 0, digits & 2 != 0],
-        })
+        let digits = usize::from(byte.checked_sub(FIRST_FRAME).filter(|digits| *digits < 4 * 36)?);
+        let segments = digits / 36;
+        let (reply, wants) = TERMS[digits / 6 % 6 + if segments == 0 { 0 } else { 6 }];
+        let ack = [AckForm::Absent, AckForm::Brief, AckForm::Detailed][digits / 2 % 3];
+        Some(Self { reply, wants, ack, has_segment: [segments & 1 != 0, segments & 2 != 0], follows: digits & 1 != 0 })
     }
 }
 
@@ -119,6 +139,8 @@ pub struct Frame<'a> {
     pub flags: Flags,
     pub ack: Option<Ack>,
     pub segments: SmallVec<[Segment<'a>; 2]>,
+    /// It has no data, and is filled with zeros to see whether a full frame passes.
+    pub is_padded: bool,
 }
 
 impl<'a> Frame<'a> {
@@ -139,6 +161,10 @@ impl<'a> Frame<'a> {
             let len = if shared { u16::from_le_bytes(input.get()?).into() } else { input.rest().len() };
             segments.push(Segment { lane, offset, bytes: input.take(len)? });
         }
-        if input.is_empty() { Ok(Self { flags, ack, segments }) } else { Err(Malformed("bytes after the end")) }
+        let is_padded = !input.is_empty();
+        if input.rest().iter().any(|byte| *byte != 0) {
+            return Err(Malformed("bytes after the end"));
+        }
+        Ok(Self { flags, ack, segments, is_padded })
     }
 }

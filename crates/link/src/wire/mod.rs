@@ -7,7 +7,7 @@ mod number;
 #[cfg(test)]
 mod tests;
 
-pub use ack::{Ack, Detail, Runs};
+pub use ack::{Ack, Detail, Pair, Runs};
 pub use call::{CALL_BYTES, Call, CallSeal, Incarnation, Intent, Level, Proof, Purpose};
 pub use frame::{AckForm, FRAME_OVERHEAD, Flags, Frame, Header, Reply, Segment, TAG_BYTES};
 pub use number::Truncated;

@@ -7,9 +7,9 @@ use super::*;
 use crate::Lane;
 
 prop_compose! {
-    fn acks()(largest: u64, bytes in 1..=3usize, runs: u128, levels: [u32; 3], credit: u32, bits: [bool; 3]) -> Ack {
+    fn acks()(largest: u64, bytes in 1..=3usize, runs: u128, levels: [u32; 3], credit: u32, bits: [bool; 3], pair: Option<(u16, u32)>) -> Ack {
         let ([delay_ms, wait_ms, crowd], [open, reordering, detailed]) = (levels.map(Level::at_least), bits);
-        let detail = Detail { runs: Runs(runs >> 1), delay_ms, credit, wait_ms, crowd, open, reordering };
+        let detail = Detail { runs: Runs(runs >> 1), delay_ms, credit, wait_ms, crowd, open, reordering, full: open != detailed, pair: pair.map(|(bytes, gap_us)| Pair { bytes, gap_us }) };
         Ack { largest: Truncated::new(largest, bytes), detail: detailed.then_some(detail) }
     }
 }
@@ -27,7 +27,7 @@ proptest! {
     #[test]
     fn a_frame_parses_as_it_was_written(ack in acks(), offset in 0..1u64 << 62, urgent: Vec<u8>, normal: Vec<u8>) {
         let form = AckForm::of(Some(&ack));
-        let flags = Flags { reply: Reply::Soon, wants: Some(Lane::Normal), ack: form, has_segment: [true; 2] };
+        let flags = Flags { reply: Reply::Soon, wants: Some(Lane::Normal), ack: form, has_segment: [true; 2], follows: true };
         let mut body = Vec::new();
         ack.encode(&mut body);
         Segment::encode_head(offset, Some(urgent.len()), &mut body);
@@ -37,7 +37,7 @@ proptest! {
 
         let segments = [(Lane::Urgent, offset, &urgent), (Lane::Normal, offset / 3, &normal)];
         let segments = segments.map(|(lane, offset, bytes)| Segment { lane, offset, bytes }).into();
-        prop_assert_eq!(Frame::parse(Flags::from_byte(flags.to_byte()).unwrap(), &body), Ok(Frame { flags, ack: Some(ack), segments }));
+        prop_assert_eq!(Frame::parse(Flags::from_byte(flags.to_byte()).unwrap(), &body), Ok(Frame { flags, ack: Some(ack), segments, is_padded: false }));
         prop_assert_eq!(Segment::offset_bytes(offset), offset.to_bytes().len());
     }
 
