@@ -198,10 +198,7 @@ fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
             if both_forgot || life.receipt_s.min(life.expired_s) >= own_trouble_s(case, &task) {
                 trouble_s = trouble_s.min(own_trouble_s(case, &task));
             }
-            // With a wrong clock, a device may be sure neither that a task is still fresh nor that it is over.
-            let ageless =
-                [task.sent.from, task.sent.to].iter().any(|&node| troubles.clock_was_wrong(node, 0.0..f64::INFINITY));
-            if is_large(case, &task) || (ageless && !task.delivered()) {
+            if is_large(case, &task) {
                 trouble_s = f64::NEG_INFINITY;
             }
         }

@@ -86,7 +86,7 @@ impl Troubles {
         faults.iter().rev().fold(seen_s, rewind)
     }
 
-    pub fn clock_was_wrong(&self, node: NodeId, during: Span) -> bool {
+    fn clock_was_wrong(&self, node: NodeId, during: Span) -> bool {
         let overlaps = |span: &Span| span.start <= during.end && during.start <= span.end;
         self.of(node).any(|trouble| trouble.kind == FaultKind::Clock && overlaps(&trouble.span))
     }

@@ -192,3 +192,18 @@ fn time_off_ends_a_lifetime_at_once_if_a_neighbour_ran_through_it_and_otherwise_
         assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![fresh], vec![Overdue, Expired]));
     }
 }
+
+#[test]
+fn what_is_withheld_is_not_sent_over_and_over() {
+    let mut mesh = pair();
+    mesh.meet(1, 2, 20.0);
+    (0..100).for_each(|_| _ = mesh.reading(2, 1, HOUR_S));
+    [1, 2].into_iter().for_each(|node| mesh.act(node, [Kill]));
+    mesh.run_for(2.0 * HOUR_S);
+    [1, 2].into_iter().for_each(|node| mesh.act(node, [Start]));
+    let fresh = mesh.reading(2, 1, HOUR_S);
+    mesh.meet(1, 2, HOUR_S);
+    assert_eq!(mesh.delivered(1), [fresh]);
+    let sent = mesh.status(2).counters.pieces_sent;
+    assert!(sent < 1000, "{sent}");
+}
