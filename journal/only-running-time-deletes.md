@@ -29,6 +29,11 @@ also showed an old fault: past 32 starts, the oldest gaps were added up for ever
 looked as old as the node. Starts are now merged in proportion to their age. The code is no shorter than before, as was hoped: the
 upper bound still has to weigh clocks that disagree.
 
+A message can now be withheld for hours, where it used to be deleted. Its destination asked for a sounder copy after each probe,
+so 100 stale readings crossed the link 60 times in an hour. Not sending them at all was wrong too: an issuer on an old disk then
+never heard that its task had been delivered. They are sent once, and their chain is not probed. That takes the set `withheld`,
+because `overdue` is a report, exists only at a source, and cannot be taken back.
+
 ## What cannot be decided
 
 Both machines reboot. One clock says that ten minutes have passed, and the other 20 s. Either the first is ahead, or the second has

@@ -42,7 +42,7 @@ impl Core {
         let mut wake_in = |ms: u64| next_ms = Some(ms.min(next_ms.unwrap_or(u64::MAX)));
         for held in flow.all() {
             let left_ms = u64::from(held.lifetime_ms).saturating_sub(self.clock.age(held.stamp).least);
-            let warning_in_ms = if is_own { self.clock.until_overdue_ms(held.stamp, held.lifetime_ms) } else { 0 };
+            let warning_in_ms = self.clock.until_overdue_ms(held.stamp, held.lifetime_ms);
             match (left_ms, warning_in_ms) {
                 (0, _) if promised.as_ref().is_some_and(|pieces| pieces.contains(held.seq)) => {
                     said_to_be_over.push(*held);
@@ -55,9 +55,7 @@ impl Core {
                 }
                 (_, 0) => {
                     wake_in(left_ms);
-                    if is_own {
-                        maybe_over.insert_one(held.seq);
-                    }
+                    maybe_over.insert_one(held.seq);
                 }
                 _ => wake_in(warning_in_ms),
             }
@@ -76,6 +74,8 @@ impl Core {
         flow.sweep_at = next_ms.map(|ms| now + Duration::from_millis(ms.max(pause_ms)));
         // A message that is still being accepted has no lifetime to speak of yet.
         let mut finished = over.extract(&flow.embargoed).union(&maybe_over.extract(&flow.embargoed)).is_empty();
+        // A destination takes a control message of any age.
+        flow.withheld = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
         if is_own {
             finished &= self.raise_overdue(id, &maybe_over) & self.expire_own(id, &over);
         } else if id.destination == self.me {

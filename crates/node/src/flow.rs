@@ -101,6 +101,8 @@ pub struct Flow {
     pub damaged: Ranges,
     /// Their source has raised `overdue`.
     pub overdue: Ranges,
+    /// Too old by the wall clocks, which may yet be put right. They are kept, but their chain is not checked.
+    pub withheld: Ranges,
     /// They came by the only copy in motion, and have gone nowhere since.
     pub unshared: Ranges,
     /// Young readings, which go ahead of any backlog.
@@ -242,7 +244,7 @@ impl Flow {
             self.pieces.shrink_to(2 * self.pieces.len());
         }
         let promises = [&mut self.custody, &mut self.kept, &mut self.repairable, &mut self.overdue];
-        let holds = [&mut self.embargoed, &mut self.in_doubt, &mut self.damaged];
+        let holds = [&mut self.embargoed, &mut self.in_doubt, &mut self.damaged, &mut self.withheld];
         let hints = [
             &mut self.unshared,
             &mut self.fresh,

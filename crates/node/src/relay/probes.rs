@@ -48,6 +48,8 @@ impl Core {
         // Word of a file lets relays drop it, so once that word has lapsed the chain may end in nobody.
         let unconfirmed =
             if id.class == Class::Bulk { flow.sendable().without(&flow.landed) } else { flow.unattested(now) };
+        // Their destination would only ask for them again and again.
+        let unconfirmed = unconfirmed.without(&flow.withheld);
         let mut pieces = unconfirmed.without(&flow.active());
         if id.source != self.me {
             pieces.subtract(&flow.counted_on());

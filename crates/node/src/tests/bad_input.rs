@@ -155,7 +155,8 @@ fn a_claim_that_many_other_claims_have_cut_up_fits_in_a_record() {
     let (mut mesh, claims) = beside_a_rogue_that_counts(|record| matches!(record, Record::Parcel(_)));
     let scraps = |giver: u64| (0..8).map(|number| (8 * giver + number) << 36).collect();
     for (giver, pieces) in (100..).zip((0..16).map(scraps).chain([Ranges::from(0..1 << 44)])) {
-        let mut contents = ((MANIFEST, (0_u8, READINGS)), (1_usize, (NodeId(1), (Class::Reading, 64_usize)))).to_bytes();
+        let mut contents =
+            ((MANIFEST, (0_u8, READINGS)), (1_usize, (NodeId(1), (Class::Reading, 64_usize)))).to_bytes();
         (0..64).for_each(|_| (10_u32, (Epoch::new(1), pieces.clone())).encode(&mut contents));
         0_u16.encode(&mut contents);
         mesh.rogue().voice.say(NodeId(2), &parcel_from(giver, &contents));
