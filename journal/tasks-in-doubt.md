@@ -46,6 +46,10 @@ passed it unseen. It cannot say so of a task that came back from a mirror or wit
 backup, and vouched for it. It sees an old disk only by its application's position, so the answer waits for that. The answer also says which tasks are still open,
 which replaced two more kinds of message (`HeldUp`, `Settled`).
 
+The minute made needless doubt costly. In seed 107106 a task was accepted 17 s after its device's loss, and both ends restarted before they met. It arrived with a guessed age,
+which may be of any length, and was skipped. So the question also says how long ago the loss was, the answer says which tasks are surely newer, and the device asks
+every 10 s through the minute.
+
 Wrong guess: I tied every answer to the start that had last run a task. Twelve tasks from six starts then took six round trips, one after another. Only an
 answer that stands in for a missing name needs that.
 

@@ -47,6 +47,19 @@ fn quiet_time_before_a_restart_of_the_destination_counts_since_its_loss() {
 }
 
 #[test]
+fn a_task_that_came_into_doubt_on_a_guessed_age_runs_once_its_issuer_knows_better() {
+    let mut mesh = after_a_loss();
+    let tasks = [mesh.task(1, 2, DAY_S), mesh.task(1, 2, DAY_S)];
+    mesh.act(1, [Kill, SetClock { offset_s: 200.0 }, Start]);
+    mesh.connect(1, 2);
+    mesh.await_doubt(tasks[0], 30.0);
+    mesh.run_for(20.0);
+    mesh.act(1, [SetClock { offset_s: 0.0 }]);
+    mesh.run_for(30.0);
+    assert_eq!((mesh.delivered(2), mesh.inbox(2).len()), (tasks.to_vec(), 2));
+}
+
+#[test]
 fn a_doubt_that_came_of_a_guessed_age_ends_in_expired_once_the_clock_is_right() {
     for lifetime_s in [20.0, 200.0] {
         let mut mesh = after_a_loss();

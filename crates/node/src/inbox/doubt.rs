@@ -32,7 +32,8 @@ impl Core {
 
     /// Whether a former self may have given an entry to the message that begins with `first`.
     pub(super) fn is_doubtful(&self, id: FlowId, first: &Held) -> bool {
-        self.may_have_delivered(first.stamp, first.retried.earlier_s())
+        let is_cleared = || self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.cleared(id).contains(first.seq));
+        (self.may_have_delivered(first.stamp, first.retried.earlier_s()) && !is_cleared())
             || self.inbox.recall.seen(id).contains(first.seq)
     }
 
@@ -93,15 +94,16 @@ impl Core {
 
     /// Ends the tasks that nobody has settled in their minute, and returns when to look again.
     pub(super) fn review_tasks_in_doubt(&mut self, id: FlowId) -> Option<Instant> {
-        if !self.settle_from_record(id) {
+        let in_doubt = self.flows.get(&id)?.in_doubt.clone();
+        let ledger = self.inbox.ledgers.get(&id)?;
+        let cleared =
+            ledger.cleared(id).intersection(&in_doubt).without(&ledger.lacked).without(&self.inbox.recall.seen(id));
+        if !(self.settle_flow(id, &cleared, false) && self.settle_from_record(id)) {
             return self.unless_done(false);
         }
         let unsettled = self.flows.get(&id)?.in_doubt.without(&self.inbox.ledgers.get(&id)?.lacked);
         let tasks: Vec<Held> = self.flows[&id].whole_messages(&unsettled).copied().collect();
-        // The way by which they came is likely still open, so the issuer's word can be here before the application's.
-        if !tasks.is_empty() && self.ledger_mut(id).vouching.is_unasked() {
-            self.ask_issuer(id);
-        }
+        let is_first_look = !tasks.is_empty() && self.ledger_mut(id).vouching.is_unasked();
         let (mut over, mut waits_ms) = (Ranges::default(), Vec::new());
         for task in tasks {
             match self.grace_left_ms(id, &[task]) {
@@ -110,7 +112,10 @@ impl Core {
             }
         }
         let done = self.give_up_in_doubt(id, &over);
-        self.unless_done(done).or(waits_ms.into_iter().min().map(|ms| self.now() + Duration::from_millis(ms)))
+        // The way by which they came is likely still open. Either end may confirm its clock within the minute.
+        let ask_again_at = (is_first_look || !waits_ms.is_empty()).then(|| self.ask_issuer(id));
+        let ends = waits_ms.into_iter().map(|ms| self.now() + Duration::from_millis(ms));
+        ends.chain(ask_again_at).chain(self.unless_done(done)).min()
     }
 
     /// What is left of the minute of the first of `tasks` to have arrived. `None` if it has not begun.
@@ -143,8 +148,8 @@ impl Core {
         // An application that has been served by this start may have had anything that arrived until now.
         let has_served = self.inbox.log.is_open();
         self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
-        // Those entries were made before the loss was known, and so prove nothing.
-        self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| ledger.withdrawn = Ranges::default());
+        // Those entries and answers are from before the loss was known, and so prove nothing.
+        self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
         self.inbox.issuers.forget(&mut self.vault);
         self.inbox.grace.begin_afresh(&mut self.vault);
         self.inbox.recall = Recall::default();

@@ -104,6 +104,11 @@ impl Ledger {
         vault.erase(self.may_have_run.1);
     }
 
+    /// The tasks that their issuer has shown to be newer than this node's loss, and that this disk has never served.
+    pub(super) fn cleared(&self, id: FlowId) -> Ranges {
+        self.vouching.since_loss(id.epoch).without(&self.may_have_run.0)
+    }
+
     /// The pieces that are not to be given an entry: they have had one, or are over, or are in doubt.
     pub(super) fn placed(&self) -> Ranges {
         self.tally.arrived().without(&self.lacked).union(&self.queued)

@@ -149,7 +149,9 @@ impl Core {
         if self.is_past(flow, span) {
             return Turn::Taken;
         }
-        let may_have_run = self.may_have_delivered(task.stamp, span.oldest_s);
+        let since_loss = self.ledger_mut(id).vouching.since_loss(flow.epoch);
+        let may_have_run = self.may_have_delivered(task.stamp, span.oldest_s)
+            && self.still_to_come(flow, span).any(|message| !since_loss.contains(message.start));
         if self.may_predate_loss(task.stamp, span.oldest_s) {
             let settled = self.ledger_mut(id).vouching.settled(task.seq, flow.epoch, span.pieces().into());
             if !self.stop_awaiting(flow, &settled) {

@@ -5,12 +5,13 @@
 //! have issued others while that one was lost.
 //!
 //! A device needs that word if neither the task's start nor the last that ran names the other, or if it has lost its disk
-//! and has no record of what ran.
+//! and has no record of what ran. The issuer also knows the tasks' ages best, and so can clear a doubt that came of a guess.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
 
+use crate::clock::Age;
 use crate::control::Control;
 use crate::core::Core;
 use crate::piece::Retry;
@@ -28,8 +29,10 @@ pub struct Query {
     start: Epoch,
     /// The issuer's start from which the device last ran a task.
     pub last_run: Option<Epoch>,
+    /// The steady time of the device's loss, and how long ago that was at least.
+    pub loss: Option<(u64, u64)>,
 }
-wire_struct!(Query { flow, tasks, start, last_run });
+wire_struct!(Query { flow, tasks, start, last_run, loss });
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Voucher {
@@ -37,10 +40,12 @@ pub struct Voucher {
     pub may_run: Ranges,
     /// The issuer's tasks for this device that have no outcome yet, by start.
     pub open: Vec<(Epoch, Ranges)>,
+    /// Those of them that were surely accepted after the device's loss.
+    pub since_loss: Vec<(Epoch, Ranges)>,
     /// The tasks that it has as retries. The device may have their first tries, which name an earlier start.
     pub retries: Vec<(Seq, Retry)>,
 }
-wire_struct!(Voucher { may_run, open, retries });
+wire_struct!(Voucher { may_run, open, since_loss, retries });
 
 /// How far a device has come with its question about one flow.
 #[derive(Debug, Default)]
@@ -73,6 +78,11 @@ impl Vouching {
         voucher.open.iter().filter(|(epoch, _)| *epoch == start).fold(listed, |left, (_, open)| left.without(open))
     }
 
+    pub fn since_loss(&self, start: Epoch) -> Ranges {
+        let by_start = self.answer.iter().flat_map(|answer| &answer.1.since_loss);
+        by_start.filter(|(epoch, _)| *epoch == start).flat_map(|(_, tasks)| tasks.iter()).collect()
+    }
+
     pub fn retry_of(&self, task: Seq) -> Option<Retry> {
         self.answer.as_ref()?.1.retries.iter().find(|(seq, _)| *seq == task).map(|&(_, retry)| retry)
     }
@@ -85,7 +95,8 @@ impl Vouching {
 impl Core {
     pub fn hear_voucher(&mut self, query: Query, voucher: Voucher) {
         let id = query.flow;
-        if query.start == self.epoch && self.flows.contains_key(&id) {
+        let is_same_loss = query.loss.map(|(at, _)| at) == self.inbox.lost_at.map(|lost_at| lost_at.at);
+        if query.start == self.epoch && is_same_loss && self.flows.contains_key(&id) {
             let soon = self.now() + ASK_AGAIN_AFTER;
             let vouching = &mut self.ledger_mut(id).vouching;
             vouching.answer = Some(Box::new((query, voucher)));
@@ -110,7 +121,10 @@ impl Core {
         };
         let repeat_at = now + ASK_AGAIN_AFTER * (1 << times.min(MOST_DOUBLINGS));
         let tasks = self.flows.get(&id).map(|flow| flow.held.clone().split_lowest(MOST_RANGES)).unwrap_or_default();
-        let query = Query { flow: id, tasks, start: self.epoch, last_run: self.inbox.issuers.last_start(id.source) };
+        let age_of = |lost_at| self.clock.ages_together(lost_at, self.clock.stamp(Age::default())).0;
+        let loss = self.inbox.lost_at.map(|lost_at| (lost_at.at, age_of(lost_at).least));
+        let query =
+            Query { flow: id, tasks, start: self.epoch, last_run: self.inbox.issuers.last_start(id.source), loss };
         if let Ok(question) = self.send_control(id.source, &Control::Vouch(query)) {
             self.ledger_mut(id).vouching.asked = Some(Asked { question, times: times + 1, repeat_at });
         }

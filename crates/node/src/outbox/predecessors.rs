@@ -95,7 +95,15 @@ impl Core {
         let mut open: BTreeMap<Epoch, Ranges> =
             self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held.clone())).collect();
         self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));
-        let voucher = Voucher { may_run, open: open.into_iter().collect(), retries };
+        let is_since_loss = |held: &&Held| {
+            let (question, task) = self.clock.ages_together(asked, held.stamp);
+            let first_try = task.plus(u64::from(held.retried.earlier_s()) * 1000);
+            query.loss.is_some_and(|(_, ago_ms)| question.plus(ago_ms).is_surely_older_than(first_try))
+        };
+        let since_loss = self.flows.range(every_epoch_of(id)).map(|(other, flow)| {
+            (other.epoch, flow.whole_messages(&flow.held).filter(is_since_loss).map(Held::onward).collect())
+        });
+        let voucher = Voucher { may_run, open: open.into_iter().collect(), since_loss: since_loss.collect(), retries };
         self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok()
     }
 
