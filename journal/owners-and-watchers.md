@@ -51,8 +51,11 @@ If the application asks again for a served entry after its lifetime, the node ca
 start a task late, and make `overdue` false. So it comes as `skipped`, on a page whose positions say so, and the position that
 comes back decides between `delivered` and `in_doubt`. No state is needed for that.
 
-The price is an `in_doubt` where `expired` was true: the node crashes between that sync and its reply, and the lifetime ends before the next read.
-A disk looks the same on both sides of a reply, so no design avoids it. A reader that has closed its connection did get pages in this
+The node can also crash between that sync and its reply, and a disk looks the same on both sides of a reply. With only the rule above, 5 of
+8,000 seeds ended `in_doubt` for a message that was merely caught in a reboot. So a page that was in time when the node stopped is given
+again in the first 10 s of the next start, if it is under two minutes late. Beyond that, `in_doubt` stands where `expired` may be true.
+
+A reader that has closed its connection did get pages in this
 way, for up to an hour, so the daemon now tells the node when one leaves.
 
 **A wrong guess.** At first any served entry that looked too old was given up. `ages::a_message_that_is_made_to_lapse_…` showed that a

@@ -280,6 +280,11 @@ impl Clock {
         stamp.age_at(self.steady_ms()).widened(off.proven_ms, off.most_ms, off.is_guessed)
     }
 
+    /// The age when the start before this one ended, if `stamp` is from an earlier start. It leaves out time off.
+    pub fn age_at_last_stop(&self, stamp: Stamp) -> Option<Age> {
+        (stamp.at < self.steady_at_start).then(|| stamp.age_at(self.steady_at_start))
+    }
+
     pub fn least_age(&self, stamp: Stamp) -> Duration {
         Duration::from_millis(self.age(stamp).least)
     }

@@ -103,3 +103,18 @@ fn a_peek_does_not_take_a_reading_that_has_aged_on_its_way_from_under_the_applic
     mesh.run_for(60.0);
     assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Delivered]);
 }
+
+#[test]
+fn a_reply_that_a_crash_cut_off_is_given_again_after_a_reboot_but_not_after_an_hour() {
+    for (off_s, outcome) in [(40.0, Outcome::Delivered), (HOUR_S, Outcome::InDoubt)] {
+        let (mut mesh, tasks) = two_tasks();
+        read(&mut mesh, None, 1);
+        mesh.act(2, [Action::Kill, Action::LoseUnsynced]);
+        mesh.run_for(off_s);
+        mesh.act(2, [Action::Start, Action::StartApplication]);
+        mesh.run_for(120.0);
+        assert_eq!(mesh.was_skipped(tasks[0]), outcome == Outcome::InDoubt);
+        assert_eq!(mesh.outcomes(tasks[0]), [Outcome::Overdue, outcome]);
+        assert_eq!(mesh.outcomes(tasks[1]), [Outcome::Overdue, Outcome::Expired]);
+    }
+}
