@@ -14,6 +14,8 @@ use crate::inbox::SKIP_MARGIN_MS;
 const PIECES_SWEPT_A_SECOND: u64 = 200_000;
 /// A source writes a report for each message that ends, and serves its radios and its application between so many.
 const MOST_ENDED_AT_ONCE: u64 = 16_384;
+/// From the start of one such sweep to the next, which is several times as long as one takes.
+const ENDINGS_APART: Duration = Duration::from_millis(200);
 /// A proven age leaves out the time on the way, which on a live path is less than this.
 const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;
 
@@ -86,7 +88,7 @@ impl Core {
         if let Some(flow) = self.flows.get_mut(&id).filter(|_| !finished) {
             flow.sweep_by(now + STALL + Duration::from_millis(pause_ms));
         } else if ended > MOST_ENDED_AT_ONCE {
-            self.flow_mut(id).sweep_by(now + Duration::from_millis(50));
+            self.flow_mut(id).sweep_by(now + ENDINGS_APART);
         }
     }
 }

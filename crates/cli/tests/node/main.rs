@@ -13,6 +13,7 @@ mod post;
 mod radios;
 mod readers;
 mod record;
+mod retries;
 mod rig;
 mod settings;
 mod shell;

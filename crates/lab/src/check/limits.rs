@@ -17,7 +17,7 @@ const MOST_BUSY: f64 = 0.9;
 const PATIENCE_S: f64 = 30.0;
 /// The rest of a store's cap is for compacting its log.
 const RECORDS_PERCENT: u64 = 80;
-/// What a store keeps for keys, marks and the notes that let it recover: a part of its records, and a fixed amount.
+/// What a store keeps for the notes that let it recover: a part of its records, and a fixed amount.
 const NOTES_PERCENT: u64 = 6;
 const NOTES_BYTES: u64 = 5 << 10;
 /// What is in doubt beyond this part of a destination's records waits with its custodians.
