@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use embermesh_bundle::{MessageId, Ranges};
 use embermesh_client::Client;
 use embermesh_client::json::Base64;
@@ -108,8 +108,8 @@ async fn settle_all(client: &Client, record: &HashMap<MessageId, Served>) -> Res
 
 /// A line that is not understood stops everything, because passing over it would deliver its message twice.
 fn read_record(path: &Path) -> Result<HashMap<MessageId, Served>> {
-    let text = fs::read_to_string(path).with_context(|| path.display().to_string())?;
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
+    let text = fs::read_to_string(path).with_context(|| path.display().to_string())?.replace("\r\n", "\n");
+    let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim).zip(1..);
     let (mut record, mut parts) = (HashMap::new(), HashMap::<MessageId, Ranges>::new());
     for (line, number) in lines.filter(|(line, _)| !line.is_empty()) {
         let Some(line) = read_line(line).with_context(|| format!("{}:{number}", path.display()))? else { continue };
@@ -148,7 +148,9 @@ fn read_line(line: &str) -> Result<Option<Line>> {
     let (first, rest) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
     match (first.parse(), line.find(" {")) {
         (Ok(id), _) => {
-            let bytes = (rest.split_whitespace().next() != Some("skipped")).then_some(0);
+            let second = rest.split_whitespace().next().unwrap_or_default();
+            ensure!(second.parse::<MessageId>().is_err(), "give each id a line of its own");
+            let bytes = (second != "skipped").then_some(0);
             Ok(Some(Line { id, bytes, offset: None, base64: None }))
         }
         // `mosquitto_sub -v` puts the topic first.
@@ -172,6 +174,16 @@ mod tests {
         fs::write(&file, format!("{} skipped\n\n{} \"skipped\"\n", ids[0], ids[1])).unwrap();
         let record = read_record(file.path()).unwrap();
         assert_eq!(ids.map(|id| &record[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
+    }
+
+    #[test]
+    fn no_id_is_passed_over_for_how_its_line_ends() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let count = |between: &str| {
+            fs::write(&file, ["1-3-task-b9a175d84ce1-0", "1-3-task-b9a175d84ce1-1"].join(between)).unwrap();
+            read_record(file.path()).ok().map(|record| record.len())
+        };
+        assert_eq!(["\n", "\r\n", "\r", " "].map(count), [Some(2), Some(2), Some(2), None]);
     }
 
     #[test]
