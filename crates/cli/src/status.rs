@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use bytesize::ByteSize;
 use embermesh_node::api::reader_called;
-use embermesh_node::status::{NeighbourStatus, Status};
+use embermesh_node::status::{LinkStatus, NeighbourStatus, RadioStatus, Status};
 
 use crate::target::Target;
 use crate::words::{list, span};
@@ -44,6 +44,7 @@ fn describe(status: &Status) -> String {
     row("refusals", format!("{submissions} of submissions, {custody} of custody, {by_neighbours} by neighbours"));
     row("in reach", format!("posts: {}", list(&status.reachable_posts)));
 
+    status.radios.iter().for_each(|radio| row("radio", describe_radio(radio)));
     if status.neighbours.is_empty() {
         row("neighbours", "none".into());
     }
@@ -61,11 +62,23 @@ fn describe(status: &Status) -> String {
     lines.join("\n")
 }
 
+fn describe_radio(radio: &RadioStatus) -> String {
+    let RadioStatus { name, configured_bps, frame_price_ms, .. } = radio;
+    let carries = radio.measured_bps.map_or("not yet measured".into(), |bps| {
+        format!("carries {} kbit/s and takes {frame_price_ms:.1} ms more a frame", bps / 1000)
+    });
+    let held =
+        if radio.pace < 1.0 { format!("; held to {:.0}% by a full channel", 100.0 * radio.pace) } else { "".into() };
+    format!("{name}: set to {} kbit/s, {carries}; {:.0}% busy{held}", configured_bps / 1000, 100.0 * radio.load)
+}
+
 fn describe_neighbour(neighbour: &NeighbourStatus) -> String {
     let progress = neighbour.last_progress_s_ago.map_or("none".into(), |ago| span(ago) + " ago");
     let suspect = if neighbour.suspect { "; SUSPECT: nothing that it takes is delivered" } else { "" };
     let NeighbourStatus { node, role, met_s_ago, .. } = *neighbour;
-    format!("{node} ({role}), met {} ago, last progress {progress}{suspect}", span(met_s_ago))
+    let LinkStatus { loss, round_trip_ms, .. } = neighbour.link;
+    let link = format!("round trip {round_trip_ms:.0} ms, loss {:.0}%", 100.0 * loss);
+    format!("{node} ({role}), met {} ago, {link}, last progress {progress}{suspect}", span(met_s_ago))
 }
 
 fn warnings(status: &Status) -> impl Iterator<Item = String> {
@@ -83,5 +96,14 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
     let counted = counted.into_iter().filter(|&(count, _)| count > 0).map(|(count, what)| format!("{what}: {count}"));
     let faults =
         status.faults.iter().map(|it| format!("{} has been failing for {}: {}", it.part, span(it.for_s), it.cause));
-    faults.chain(counted).chain(flagged.into_iter().filter(|&(raised, _)| raised).map(|(_, what)| what.to_owned()))
+    let limits = status.neighbours.iter().filter_map(|it| {
+        let (node, bytes) = (it.node, it.link.frame_limit_bytes?);
+        Some(format!(
+            "large frames to {node} are lost, so they are cut to {bytes} bytes: a weak signal, or `mtu` is too large"
+        ))
+    });
+    faults
+        .chain(limits)
+        .chain(counted)
+        .chain(flagged.into_iter().filter(|&(raised, _)| raised).map(|(_, what)| what.to_owned()))
 }

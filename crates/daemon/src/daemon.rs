@@ -82,7 +82,17 @@ impl Daemon {
         let (handle, calls) = Handle::new();
         let (alarm, radios) = (Alarm::new()?, Radio::open_all(&settings, me.node)?);
         let (disk_space, observers) = (Fault::new("disk space"), Vec::new());
-        let world = Surroundings { clock, alarm, radios, calls, observers, requests_made: 0, disk, disk_space };
+        let world = Surroundings {
+            radio_names: settings.radios.keys().cloned().collect(),
+            clock,
+            alarm,
+            radios,
+            calls,
+            observers,
+            requests_made: 0,
+            disk,
+            disk_space,
+        };
         let server = Server::bind(&settings.api, handle.clone())?;
         info!(node = %me.node, role = %me.role, socket = %settings.api.socket.display(), "started");
         settings.warnings().iter().for_each(|warning| warn!("{warning}"));

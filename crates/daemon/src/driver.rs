@@ -27,6 +27,7 @@ pub struct Surroundings {
     pub clock: Clock,
     pub alarm: Alarm,
     pub radios: Vec<Radio>,
+    pub radio_names: Vec<String>,
     pub calls: mpsc::UnboundedReceiver<Call>,
     pub observers: Vec<Box<dyn Observer>>,
     pub requests_made: u64,
@@ -174,6 +175,7 @@ impl<'a> Driver<'a> {
             if let Reply::Status(status) = &mut reply {
                 self.world.watch_disk_space(&self.node);
                 status.faults = self.world.faults();
+                status.radios.iter_mut().zip(&self.world.radio_names).for_each(|(it, name)| it.name.clone_from(name));
             }
             self.world.observers.iter_mut().for_each(|observer| observer.reply(id, &reply));
             if let Some(Err(Reply::Uploading(upload))) = self.waiting.remove(&id).map(|caller| caller.send(reply)) {

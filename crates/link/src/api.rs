@@ -26,6 +26,31 @@ pub struct RadioSpec {
     pub mtu: usize,
 }
 
+/// What has been measured of one radio.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct RadioReport {
+    pub configured_bps: u64,
+    /// `None` until pairs of frames have been timed. It is never above the configured rate.
+    pub measured_bps: Option<u64>,
+    /// What each datagram takes beyond its bytes.
+    pub frame_price: Duration,
+    /// The share of the last 10 s that the radio spent sending and receiving.
+    pub load: f32,
+    /// The share of the time for which the node lets itself send. It is below 1 while answers come late.
+    pub pace: f32,
+}
+
+/// What a link has delivered.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LinkReport {
+    pub radio: usize,
+    /// The share of frames with data that are lost. It starts as a guess.
+    pub loss: f32,
+    /// The longest frame that is sent, if longer ones have failed.
+    pub frame_limit: Option<usize>,
+    pub round_trip: Duration,
+}
+
 /// One of the two ordered streams of records in each direction of a meeting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {

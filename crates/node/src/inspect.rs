@@ -48,6 +48,7 @@ impl Core {
             over_capacity |= is_long_live && has_waited && id.class != Class::Bulk;
         }
         let neighbours = self.neighbours.values().map(|neighbour| NeighbourStatus {
+            link: Default::default(),
             node: neighbour.node,
             role: neighbour.role,
             met_s_ago: (now - neighbour.met_at).as_secs_f64(),
@@ -75,6 +76,7 @@ impl Core {
             time_is_guessed: self.clock.is_guessing(),
             reachable_posts: self.router.reachable_posts().collect(),
             neighbours: neighbours.collect(),
+            radios: Vec::new(),
             in_earshot: 0,
             strangers: Vec::new(),
             counters: self.counters.clone(),

@@ -12,7 +12,7 @@ use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
 use crate::recover::{self, OpenError};
-use crate::status::{Counters, Holding, Status, StrangerStatus};
+use crate::status::{Counters, Holding, RadioStatus, Status, StrangerStatus};
 use crate::ties::Ties;
 use crate::wire::{RecordKind, Tap};
 
@@ -125,6 +125,10 @@ impl Node {
     fn add_link_status(&self, status: &mut Status) {
         let now = self.core.now();
         status.strangers = self.link.strangers(now).map(|stranger| StrangerStatus::of(stranger, now)).collect();
+        status.radios = self.link.radio_reports(now).enumerate().map(RadioStatus::of).collect();
+        for neighbour in &mut status.neighbours {
+            neighbour.link = self.link.link_report(neighbour.node).map(Into::into).unwrap_or_default();
+        }
         status.in_earshot = self.link.earshot().map(|heard| heard.peer).collect::<BTreeSet<_>>().len() as u64;
     }
 

@@ -1,7 +1,7 @@
 //! What a node can tell an operator, or a checker, about itself.
 
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Role};
-use embermesh_link::{Oddity, Stranger};
+use embermesh_link::{LinkReport, Oddity, RadioReport, Stranger};
 use embermesh_trust::Credentials;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,6 +34,8 @@ pub struct Status {
     /// It restarted, and no neighbour has yet confirmed how long it was off.
     pub time_is_guessed: bool,
     pub reachable_posts: Vec<NodeId>,
+    /// In the order of the settings.
+    pub radios: Vec<RadioStatus>,
     pub neighbours: Vec<NeighbourStatus>,
     /// How many nodes of this fleet it hears. In a crowd, it meets only those that it has a use for.
     pub in_earshot: u64,
@@ -67,6 +69,7 @@ impl Status {
             over_capacity: false,
             time_is_guessed: false,
             reachable_posts: Vec::new(),
+            radios: Vec::new(),
             neighbours: Vec::new(),
             in_earshot: 0,
             strangers: Vec::new(),
@@ -100,6 +103,51 @@ pub struct NeighbourStatus {
     pub last_progress_s_ago: Option<f64>,
     /// It takes custody, claims a live route, and no delivery notice ever comes back through it.
     pub suspect: bool,
+    pub link: LinkStatus,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RadioStatus {
+    pub name: String,
+    pub configured_bps: u64,
+    /// Absent until long frames have crossed it. It is never above the configured rate.
+    pub measured_bps: Option<u64>,
+    /// What each datagram takes beyond its bytes, as measured.
+    pub frame_price_ms: f64,
+    /// The share of the last 10 s that it spent sending and receiving.
+    pub load: f64,
+    /// The share of the time for which the node lets itself send. Below 1, others are filling the channel.
+    pub pace: f64,
+}
+
+impl RadioStatus {
+    pub(crate) fn of((index, report): (usize, RadioReport)) -> Self {
+        Self {
+            name: index.to_string(),
+            configured_bps: report.configured_bps,
+            measured_bps: report.measured_bps,
+            frame_price_ms: report.frame_price.as_secs_f64() * 1e3,
+            load: report.load.into(),
+            pace: report.pace.into(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LinkStatus {
+    /// Its place among `radios`.
+    pub radio: usize,
+    /// The share of frames with data that are lost. It is 0.1 for a link that has carried none.
+    pub loss: f64,
+    /// Present if longer frames have failed where short ones pass, as at the edge of range or with an `mtu` too large.
+    pub frame_limit_bytes: Option<usize>,
+    pub round_trip_ms: f64,
+}
+
+impl From<LinkReport> for LinkStatus {
+    fn from(LinkReport { radio, loss, frame_limit, round_trip }: LinkReport) -> Self {
+        Self { radio, loss: loss.into(), frame_limit_bytes: frame_limit, round_trip_ms: round_trip.as_secs_f64() * 1e3 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use embermesh_node::status::Status;
+use embermesh_node::status::{LinkStatus, RadioStatus, Status};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -71,6 +71,41 @@ fn add_families(registry: &mut Registry, status: &Status) {
 
     let faults = status.faults.iter().map(|it| (it.part.clone(), it.for_s));
     add("fault_seconds", "How long a part has been failing", "part", faults.collect());
+
+    let of_radios = |value: fn(&RadioStatus) -> Option<f64>| {
+        status.radios.iter().filter_map(|it| Some((it.name.clone(), value(it)?))).collect()
+    };
+    add(
+        "radio_measured_bps",
+        "The rate that it really carries",
+        "radio",
+        of_radios(|it| Some(it.measured_bps? as f64)),
+    );
+    add(
+        "radio_frame_price_seconds",
+        "Airtime beyond a datagram's bytes",
+        "radio",
+        of_radios(|it| Some(it.frame_price_ms / 1e3)),
+    );
+    add("radio_load", "The share of the last 10 s for which it was busy", "radio", of_radios(|it| Some(it.load)));
+    add("radio_pace", "Below 1 while the node holds back for a full channel", "radio", of_radios(|it| Some(it.pace)));
+
+    let of_links = |value: fn(&LinkStatus) -> Option<f64>| {
+        status.neighbours.iter().filter_map(|it| Some((it.node.to_string(), value(&it.link)?))).collect()
+    };
+    add("link_loss", "The share of frames with data that are lost", "neighbour", of_links(|it| Some(it.loss)));
+    add(
+        "link_round_trip_seconds",
+        "How long an answer takes",
+        "neighbour",
+        of_links(|it| Some(it.round_trip_ms / 1e3)),
+    );
+    add(
+        "link_frame_limit_bytes",
+        "Only if longer frames fail",
+        "neighbour",
+        of_links(|it| Some(it.frame_limit_bytes? as f64)),
+    );
 
     let neighbours = status.neighbours.iter();
     let idle = neighbours.clone().map(|it| (it.node.to_string(), it.last_progress_s_ago.unwrap_or(it.met_s_ago)));

@@ -24,7 +24,7 @@ use crate::radio::beacons::beacon_airtime;
 use crate::radio::{Radio, Turn};
 use crate::strangers::Strangers;
 use crate::wire::{CALL_BYTES, CallSeal, VERSION};
-use crate::{Dialect, Event, Heard, Lane, RadioSpec, Stranger};
+use crate::{Dialect, Event, Heard, Lane, LinkReport, RadioReport, RadioSpec, Stranger};
 
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
 const MAX_ABSENT_PEERS: usize = 1024;
@@ -144,6 +144,15 @@ impl Link {
     /// When a peer came into earshot, which may be long before it was met.
     pub fn heard_since(&self, peer: NodeId) -> Option<Instant> {
         self.peers.get(&peer)?.paths.iter().filter(|path| path.present).map(|path| path.heard_since).min()
+    }
+
+    pub fn radio_reports(&self, now: Instant) -> impl Iterator<Item = RadioReport> {
+        self.radios.iter().map(move |radio| radio.report(now))
+    }
+
+    /// Of the radio on which the meeting with `peer` sends.
+    pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
+        Some(self.peers.get(&peer)?.meeting.as_ref()?.report(peer, &self.radios))
     }
 
     /// Whether some radio hears too many to meet them all.

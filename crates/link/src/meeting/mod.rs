@@ -28,7 +28,7 @@ use self::recovery::Recovery;
 use self::vigil::Vigil;
 pub use self::vigil::{EAGER_INTERVAL, PATIENCE};
 use crate::radio::{Channel, Radio, Turn};
-use crate::{Event, Lane};
+use crate::{Event, Lane, LinkReport};
 
 /// The first answer may take the longest round trip that the link supports, and be lost a few times.
 const FIRST_PATIENCE: Duration = Duration::from_secs(4);
@@ -109,6 +109,16 @@ impl Meeting {
 
     pub fn is_lossy(&self) -> bool {
         self.recovery.loss > HEAVY_LOSS || self.loses_beacons && !self.credit.was_granted
+    }
+
+    pub fn report(&self, peer: NodeId, radios: &[Radio]) -> LinkReport {
+        let quality = radios[self.send_radio].links.get(peer);
+        LinkReport {
+            radio: self.send_radio,
+            loss: quality.map_or(0.0, |quality| quality.loss()),
+            frame_limit: quality.and_then(|quality| quality.limit()),
+            round_trip: self.recovery.round_trip.map_or(Duration::ZERO, |round_trip| round_trip.smoothed),
+        }
     }
 
     /// Returns whether the lane was asleep.

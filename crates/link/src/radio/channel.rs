@@ -57,6 +57,10 @@ impl Channel {
         self.price + (datagram_bytes as u64 + Self::FRAMING_BYTES) * self.picos_per_byte / 1000
     }
 
+    pub fn rate_bps(&self) -> u64 {
+        8_000_000_000_000 / self.picos_per_byte
+    }
+
     /// The airtime of frames that are this long in all, if they were full.
     pub fn airtime_of_frames(&self, bytes: usize) -> Nanos {
         bytes as u64 * self.frame / self.frame_bytes as u64

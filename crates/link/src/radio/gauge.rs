@@ -61,6 +61,10 @@ impl Gauge {
         &self.told
     }
 
+    pub fn knows_rate(&self) -> bool {
+        self.long.count > 1
+    }
+
     pub fn wants_pair(&mut self, now: Instant) -> bool {
         let is_due = self.next_pair_at <= now;
         if is_due {

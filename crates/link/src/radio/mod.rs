@@ -26,7 +26,7 @@ use self::quality::Links;
 use crate::handshake::HANDSHAKE_BYTES;
 use crate::meeting::EAGER_INTERVAL;
 use crate::wire::{CALL_BYTES, Call, Pair};
-use crate::{Lane, RadioSpec};
+use crate::{Lane, RadioReport, RadioSpec};
 
 /// How many turns in a row go to the urgent lane while the normal one waits.
 const URGENT_STREAK: u8 = 7;
@@ -97,6 +97,16 @@ impl Radio {
             greeted_at: Instant::ZERO,
             pair_for: None,
             completes_pair: false,
+        }
+    }
+
+    pub fn report(&self, now: Instant) -> RadioReport {
+        RadioReport {
+            configured_bps: self.gauge.told().rate_bps(),
+            measured_bps: self.gauge.knows_rate().then(|| self.channel.rate_bps()),
+            frame_price: Duration::from_nanos(self.channel.price),
+            load: self.airtime.load(now, Duration::from_secs(10)),
+            pace: self.airtime.governor.share(now),
         }
     }
 

@@ -82,7 +82,15 @@ impl Quality {
         self.passes = if self.limit.is_none() { PASSES } else { self.passes };
     }
 
-    pub fn frame_bytes(&self, channel: &Channel) -> usize {
+    pub fn loss(&self) -> f32 {
+        self.data.share
+    }
+
+    pub fn limit(&self) -> Option<usize> {
+        self.limit.map(usize::from)
+    }
+
+    fn frame_bytes(&self, channel: &Channel) -> usize {
         self.limit.map_or(channel.frame_bytes, |limit| channel.frame_bytes.min(limit.into()))
     }
 
