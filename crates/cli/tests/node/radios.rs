@@ -82,7 +82,27 @@ async fn nodes_meet_by_multicast_on_ipv4_and_ipv6_with_no_default_route() {
         ["bind = '[fd00::1]:4556'; broadcast = '[ff02::4556]:4556'", "broadcast = '[ff02::4556%far]:4556'"],
         ["interface = 'near'; bind = '[::]:4556'", "interface = 'far'; bind = '[::]:4556'"],
     ] {
-        let _nodes = start(&rig, &radio("field", near), &radio("field", far)).await;
+        let nodes = start(&rig, &radio("field", near), &radio("field", far)).await;
         exchange_a_task_and_a_reading(&rig);
+        for node in nodes {
+            assert_eq!(node.client.status().await.unwrap().strangers, [], "it took its own beacon for a clone's");
+        }
     }
+}
+
+#[tokio::test]
+async fn beacons_to_absent_peers_never_fill_the_buffer_that_data_needs() {
+    if !is_inside("radios::beacons_to_absent_peers_never_fill_the_buffer_that_data_needs") {
+        return;
+    }
+    let rig = rig();
+    sh(rig.root(), &format!("{CABLE}; ip route add 10.2.0.0/16 dev near"));
+    let absent: Vec<_> = (0..300).map(|number| format!("10.2.{}.{}:4556", number / 200, 1 + number % 200)).collect();
+    let near = radio("field", &format!("bind = '10.1.0.1:4556'; peers = {absent:?}"));
+    let _nodes = start(&rig, &near, &radio("field", "bind = '10.1.0.2:4556'; peers = ['10.1.0.1:4556']")).await;
+    exchange_a_task_and_a_reading(&rig);
+    eventually(async || fs::read_to_string("/proc/net/arp").unwrap().contains("10.2.1.100 ")).await;
+    let counters = fs::read_to_string("/proc/net/snmp").unwrap();
+    let udp: Vec<_> = counters.lines().filter(|line| line.starts_with("Udp:")).map(|line| line.split(' ')).collect();
+    assert_eq!(udp[0].clone().zip(udp[1].clone()).find(|(name, _)| *name == "SndbufErrors").unwrap().1, "0");
 }
