@@ -70,14 +70,15 @@ fn read(path: &Path, generation: impl Fn(&Row) -> Result<u16, Error>) -> Result<
 }
 
 fn position(row: &Row) -> Result<Option<Position>, Error> {
-    let degrees = |axis: Axis, names: &[&str]| {
-        let text = names.iter().find_map(|name| row.optional(name));
-        text.map(|text| axis.degrees(text).map_err(|cause| row.error(cause))).transpose()
-    };
-    let latitude = degrees(Axis::Latitude, &["latitude", "lat"])?;
-    match (latitude, degrees(Axis::Longitude, &["longitude", "lon", "long", "lng"])?) {
+    let cell = |names: &[&str]| names.iter().find_map(|name| row.optional(name));
+    match (cell(&["latitude", "lat"]), cell(&["longitude", "lon", "long", "lng"])) {
         (None, None) => Ok(None),
-        (Some(latitude), Some(longitude)) => Ok(Some(Position { latitude, longitude })),
+        (Some(north), Some(east)) => match (Axis::Latitude.degrees(north), Axis::Longitude.degrees(east)) {
+            (Ok(latitude), Ok(longitude)) => Ok(Some(Position { latitude, longitude })),
+            _ => Err(
+                row.error(format!("{north}, {east} is not a latitude from -90 to 90 and a longitude from -180 to 180"))
+            ),
+        },
         _ => Err(row.error("a position needs both `latitude` and `longitude`")),
     }
 }
