@@ -7,7 +7,7 @@
 | Watch the application's reads, as the console does, and spool for the broker | Not built. A watcher cannot push back, so its spool must drop or grow without bound. |
 | Be the application, and acknowledge only what the broker has | Chosen. The node's store is the queue, and refusal reaches back to the sources. |
 
-So a post has the bridge or its own application, not both. Others subscribe to the broker.
+So the bridge owns the inbox and the reports. Others subscribe to the broker, or watch.
 
 A page that was being published when the connection broke is kept and published again, even if its lifetime has since
 ended. Handed back, it could be reported `expired` after the broker had passed it on.
@@ -16,7 +16,33 @@ Only rumqttc's codec is used. Its client's `publish` returns before a packet id 
 which entry an acknowledgement is for. An oversized publication is cut short, refused and acknowledged: in a lasting
 session, hanging up on it would bring it back for ever.
 
-## Measured
+## Two fleets, and brokers that refuse
+
+In 0.2.0 every post 1 was client `embermesh-1`, so two fleets shared a session and each other's tasks. The id now has a
+digest of the fleet's key. It does not have the topic: a changed topic would then orphan a session, whose queue would
+grow unanswered. Instead the topic of each publication is checked, and an old one is refused aloud and unsubscribed.
+
+Two fleets that both keep the default topic would still both obey it, and changing the default would break every
+consumer. So the first post retains a claim on the topic, and a second takes no tasks from it. Two that first connect in
+the same instant can both miss the other's claim until they next connect.
+
+At each start the bridge empties the session of the old id, acknowledging only its own topic. A flag in the post's folder
+would spare that, but not cover a replaced post. A broker never says that a queue is empty, so 300 ms of quiet stands for it.
+
+MQTT 3.1.1 has no way to refuse a publication, so mosquitto acknowledged and dropped those over `message_size_limit`.
+The guess that MQTT 5 would state the limit was half right:
+
+| mosquitto 2.0.11 | what it does |
+| --- | --- |
+| `max_packet_size` | States it on connecting. |
+| `message_size_limit` | States nothing, and answers with reason 0x95, which is not allowed in an acknowledgement and which the library cannot read. |
+| any refusal, with `max_queued_messages 0` | Hangs up after answering. A limit that was learnt for one connection only gave an endless loop, so it is kept across them. |
+
+"No matching subscribers" counts as delivered, and raises a fault. Waiting would stop a post whose consumers want only some topics.
+A topic that the access list forbids holds up the inbox behind it, since a position acknowledges all before it. The console
+still shows what waits.
+
+## Measured, with MQTT 3.1.1
 
 Release build, mosquitto on loopback with no subscriber, a backlog of 100,000 readings of 300 bytes, a shared machine at
 a load near 50, three runs each.

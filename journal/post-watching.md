@@ -1,15 +1,46 @@
 # The console watches, and does not read
 
-**Problem.** A console needs the readings and the reports, but each log has one reader, and a read acknowledges. A
+**Problem.** A console needs the readings and the reports, but each log has one owner, and a read acknowledges. A
 console that read them would take messages from the application and send receipts for them.
 
 | option | outcome |
 | --- | --- |
 | The console is the application, and passes messages on | Not built. It needs a second durable inbox, and "delivered" would stop meaning that the application has it. |
-| A second, read-only cursor in the node | Not built. Entries go when the first reader acknowledges, so it either misses some or holds the store full. |
-| Watch requests and replies in the daemon, and ask `Trace` and `Status` | Chosen. No change to the node or the wire. |
+| Overhear the application's reads in the daemon | 0.2.0. With no reader, or a dead one, a fire alert lay on the disk while the page said "None has come". What was overheard and not yet saved was lost in a crash. |
+| Watch the logs, which keep what is acknowledged for a while | Chosen. The vantage is a row like any other, saved in the same commit as all that was learnt before it, so a crash only repeats work. |
 
-The price is that a post whose inbox nobody reads shows no readings. The page says so.
+The post still overhears alerts and reports, because a store that is short of room keeps nothing for watchers.
+
+Nodes' rows were saved once a minute, to spare the disk. With a reading every 30 s that saved half the writes, and it would
+have held the vantage back by a minute. Everything is now saved each second.
+
+A first test killed the post within a second of its first start, and lost a reading: with no vantage saved, a watch
+begins after what is acknowledged. The first vantage is now fetched and saved at once.
+
+## Alerts
+
+An alert with no position of its own takes its source's last fix from *before* it. The nearest fix in time was
+considered: a drone that reports once a minute would then move the ring after the operator had seen it. An alert
+overtakes readings, so a better fix can come late, and the post keeps each carrier's last 256.
+
+The table is bounded by taking from the node that has the most. Taking the oldest, or the acknowledged, lets one
+faulty sensor erase the history of the others.
+
+An acknowledgement names the highest number that the operator has seen, so it cannot silence an alert that came
+meanwhile. The page polls from a worker's timer, since browsers slow a hidden tab's own.
+
+## Whom a task is for
+
+0.2.0 had two notions of the recipient, the selection and the To field, and they could differ. There is now one: an
+area writes its nodes' numbers into the field, and the button spells out what the field means.
+
+## Bookings
+
+Orders and MQTT publications are retried by callers that hold only a key, and a node's keys go with its disk. So the post
+books each message, and saves the booking by key before it submits. That costs a sync of the post's folder for each
+publication, and for each 128 members of an order.
+
+## Age
 
 "Heard" is arrival less the message's age. By arrival alone, a sensor that burnt an hour ago would turn green when a
 drone brought its backlog.
@@ -20,7 +51,7 @@ A `lat` and `lon` in a JSON reading, and nothing else. A new class, or a field i
 nodes that never move, and a beacon reaches only neighbours. This way a fix is authenticated and aged like any reading,
 and costs no message of its own. Applications with binary readings must send a JSON one now and then.
 
-## What it costs
+## What it cost in 0.2.0
 
 Release build, AMD EPYC, 32 cores shared with other work at a load of 25 to 60.
 
@@ -36,7 +67,7 @@ binary; that was not confirmed. A second binary for posts would remove it.
 With 4,162 members and 49,932 open tasks, the post has 42 MB, uses 2.4% of a core with one console open, and restarts
 in 0.3 s. Chromium without a GPU shows the first view in 0.6 s and redraws the map in 24 ms.
 
-## Each call
+## Each call, in 0.2.0
 
 `cargo bench -p embermesh-post`, medians. The whole fleet has 49,932 tasks, all open, which is the most work.
 

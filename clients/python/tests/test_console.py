@@ -5,11 +5,13 @@ import os
 import shutil
 import signal
 import struct
+import threading
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
-from rig import PATIENCE_S, eventually
+from rig import PATIENCE_S, await_growth, eventually
 
 from embermesh import Outgoing, Refused, Result
 
@@ -403,3 +405,41 @@ def test_a_layer_is_drawn_and_kept_and_a_file_that_is_not_one_is_named(rig, page
     post.set_layer("a/b", sector)
     post.remove_layer("a/b")
     assert os.listdir(rig.home(1) / "post/layers") == []
+
+
+def test_the_post_shows_every_alert_and_picture_once_under_load_while_it_is_killed(rig):
+    post = rig.enrol().start(1, "[post]")
+    sensor, drone, enough = rig.start(2), rig.start(3), threading.Event()
+    readings, alerts, pictures, taken = [], [], {}, []
+
+    def send():
+        while not enough.wait(0.05):
+            readings.extend(sensor.send_batch([Outgoing(1, f"{number:300}") for number in range(100)]))
+            if len(readings) % 300 == 0:
+                alerts.append(alert_from(drone, "fire"))
+                body = photograph(300)
+                pictures[drone.send(Outgoing(1, body, "bulk"))] = body
+
+    def take():
+        position = None
+        while not enough.is_set():
+            page = post.read_inbox(position, wait_s=0.2)
+            position = page.next
+            taken.extend(entry.id for entry in page.items)
+
+    with ThreadPoolExecutor() as pool:
+        work = [pool.submit(send), pool.submit(take)]
+        try:
+            for _ in range(6):
+                await_growth(taken, 1000)
+                rig.kill(1)
+                rig.restart(1)
+        finally:
+            enough.set()
+        for one in work:
+            one.result()
+    eventually(lambda: len(post.alerts(most=10_000)) >= len(alerts) and len(post.files(most=1000)) >= len(pictures))
+    assert sorted(alert["id"] for alert in post.alerts(most=10_000)) == sorted(alerts)
+    assert {file["id"]: post.picture(file["id"]) for file in post.files(most=1000)} == pictures
+    eventually(lambda: post.call("GET", "/v1/post/nodes/2")["properties"]["reading_id"] == readings[-1])
+    print(f"{len(readings)} readings, {len(alerts)} alerts and as many pictures")

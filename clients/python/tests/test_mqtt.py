@@ -119,7 +119,7 @@ def other_fleet(rig):
 
 
 def troubles(post):
-    return " ".join(one["cause"] for one in post.call("GET", "/console/overview", history_s=0)["troubles"])
+    return " ".join(one["cause"] for one in post.status()["faults"])
 
 
 def texts_of_tasks(post):
@@ -387,3 +387,42 @@ def test_recv_beside_the_bridge_sees_everything_and_takes_nothing_from_it(rig, b
     rig.kill(1)
     post = rig.start(1, "[post]")
     eventually(lambda: post.status()["inbox_owner"] != "mqtt")
+
+
+def lose_the_nodes_disk(rig):
+    rig.kill(1)
+    shutil.rmtree(rig.home(1) / "data")
+    rig.run("enrol", "fleet", "--replace", "1")
+
+
+def test_a_task_that_is_published_again_after_the_node_lost_its_disk_runs_once(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    drone, order = rig.start(3), {"members": [3], "key": "all", "lifetime_s": 600, "text": "climb"}
+    for publication in task("land"), order:
+        broker.publish(publication)
+    eventually(lambda: len(drone.read_inbox(None).items) == 2)
+    position = drone.read_inbox(None).next
+    drone.read_inbox(position, most=0)
+    eventually(lambda: broker.replies("all"))
+    lose_the_nodes_disk(rig)
+    rig.restart(1)
+    for publication in task("land"), order, task("land", text="dive"), task("last"):
+        broker.publish(publication)
+    assert [it.body for it in eventually(lambda: drone.read_inbox(position, wait_s=1).items)] == [b"last"]
+    eventually(lambda: broker.replies("last"))
+    *same, other = broker.replies("land")
+    assert len(same) > 1 and len({reply["id"] for reply in same}) == 1 and other["refused"]["cause"] == "key_in_use"
+
+
+def test_the_bridge_settles_doubt_from_its_own_record_after_the_node_lost_its_disk(rig, broker):
+    broker.start_post()
+    sensor = rig.start(2)
+    first = sensor.send(Outgoing(1, "before", receipt=True))
+    eventually(lambda: sensor.read_reports(None).items)
+    lose_the_nodes_disk(rig)
+    waiting = sensor.send_batch([Outgoing(1, f"meanwhile {number}") for number in range(20)])
+    post = rig.restart(1)
+    eventually(lambda: len(broker.on("reading/2")) > 20)
+    assert sorted(one["id"] for one in broker.on("reading/2")) == sorted([first, *waiting])
+    assert post.doubts() == []

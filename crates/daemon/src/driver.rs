@@ -39,7 +39,8 @@ pub struct Surroundings {
 impl Surroundings {
     pub fn faults(&self) -> Vec<FaultStatus> {
         let of_disks = [&self.disk, &self.disk_space].into_iter().filter_map(Fault::status);
-        of_disks.chain(self.radios.iter().filter_map(Radio::fault)).collect()
+        let of_services = self.observers.iter().flat_map(|observer| observer.faults());
+        of_disks.chain(self.radios.iter().filter_map(Radio::fault)).chain(of_services).collect()
     }
 
     fn watch_disk_space(&mut self, node: &Node) {

@@ -1,6 +1,7 @@
 //! How the rest of the process talks to the node.
 
 use embermesh_node::api::{Reply, Request, RequestId};
+use embermesh_node::status::FaultStatus;
 use tokio::sync::{mpsc, oneshot};
 
 /// Carries requests to the node, in the order in which they were made. It is cheap to clone.
@@ -24,6 +25,8 @@ pub trait Observer: Send {
     fn request(&mut self, id: RequestId, request: &Request);
     /// Called before the reply is handed over, even if its caller has left.
     fn reply(&mut self, id: RequestId, reply: &Reply);
+    /// What is failing in its service, for the node's status.
+    fn faults(&self) -> Vec<FaultStatus>;
 }
 
 impl Handle {

@@ -3,9 +3,13 @@
 import { ago, button, byId, count, duration, element, excerpt, fill, note, number, repeatMark, who } from "./text.js";
 
 const BEEP_EVERY_MS = 2000;
+/** A finger that is on its way to one button must not acknowledge the alert that has just taken its place. */
+const SETTLE_MS = 700;
 
 const audio = new AudioContext();
 let [isRinging, beepedAt] = [false, 0];
+/** The nodes in the banner. A newcomer goes on top, and the others keep their order. */
+let lineUp = [];
 const wantsSound = () => localStorage.getItem("sound") !== "off";
 
 export function showBanner({ alarms, unacknowledged }, postName) {
@@ -13,11 +17,17 @@ export function showBanner({ alarms, unacknowledged }, postName) {
   isRinging = unacknowledged > 0;
   byId("banner").hidden = !isRinging;
   document.title = isRinging ? `ALERT (${number(unacknowledged)}) ${who(waiting[0].latest)} · ${postName}` : postName;
+  const byNode = new Map(waiting.map((alarm) => [alarm.latest.node, alarm]));
+  const newcomers = [...byNode.keys()].filter((node) => !lineUp.includes(node));
+  lineUp = [...newcomers, ...lineUp.filter((node) => byNode.has(node))];
+  if (newcomers.length) {
+    byId("banner").classList.add("settling");
+    setTimeout(() => byId("banner").classList.remove("settling"), SETTLE_MS);
+  }
   if (!isRinging) return;
   const all = button("", "acknowledgeAll", waiting[0].latest.number, "Acknowledge all");
   fill(byId("banner-head"), [element("h2", {}, count(unacknowledged, "new alert")), ...(waiting.length > 1 ? [all] : [])]);
-  // Oldest first would hide a new fire. Rows move as alerts come, so each button says exactly what it acknowledges.
-  fill(byId("banner-rows"), waiting.map(bannerRow));
+  fill(byId("banner-rows"), lineUp.map((node) => bannerRow(byNode.get(node))));
 }
 
 function bannerRow({ latest, unacknowledged }) {

@@ -3,7 +3,7 @@
 import { Refused, call, inWords } from "./api.js";
 import { byId, count, number, who } from "./text.js";
 
-/** The last task that may not have gone through. Sending the same again reuses its key, so it cannot run twice. */
+/** The last task that may not have gone through. Sending the same again reuses its key or its booking, so it cannot run twice. */
 let unconfirmed = null;
 let [nodes, groups] = [[], {}];
 
@@ -69,7 +69,7 @@ export async function sendTask() {
     const task = { ...to, text: byId("text").value, lifetime_s: Number(byId("lifetime").value) };
     if (unconfirmed?.what !== JSON.stringify(task)) unconfirmed = { what: JSON.stringify(task), key: newKey() };
     if (task.to) {
-      await call("POST", "/v1/messages", { ...task, key: unconfirmed.key, class: "task" });
+      await sendToOne(task, unconfirmed);
     } else {
       const { members } = await call("POST", "/v1/post/orders", { ...task, key: unconfirmed.key });
       const refused = members.filter((member) => member.refused);
@@ -84,6 +84,23 @@ export async function sendTask() {
     say("bad", isSure ? `Not sent. ${inWords(error)}` : "No answer, so it may have been accepted. Sending the same again is safe.");
   } finally {
     byId("send").disabled = false;
+  }
+}
+
+/** Under a booking, a retry is the same task even if the post has lost its disk. */
+async function sendToOne({ to, text, lifetime_s }, attempt) {
+  const first_try = !attempt.booking;
+  if (first_try) {
+    const { results: [booked] } = await call("POST", "/v1/bookings", { messages: [{ to, text, class: "task" }] });
+    if (booked.refused) throw new Refused(booked.refused);
+    attempt.booking = booked.booking;
+  }
+  try {
+    await call("POST", "/v1/messages", { to, text, lifetime_s, class: "task", booking: attempt.booking, first_try });
+  } catch (error) {
+    if (error.cause !== "booking_lapsed") throw error;
+    attempt.booking = null;
+    await sendToOne({ to, text, lifetime_s }, attempt);
   }
 }
 

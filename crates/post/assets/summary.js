@@ -5,7 +5,7 @@ import { ago, button, byId, duration, element, excerpt, fill, note, number, who 
 
 const RECENT_S = 600;
 
-export function showSummary({ status, troubles, missed, nodes }, taskCounts) {
+export function showSummary({ status, missed, nodes }, taskCounts) {
   const owed = status.owed.reduce((sum, backlog) => sum + backlog.messages, 0);
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
   const tasks = (...states) => number(states.reduce((sum, state) => sum + (taskCounts[state] ?? 0), 0));
@@ -20,15 +20,15 @@ export function showSummary({ status, troubles, missed, nodes }, taskCounts) {
   const headline = ([value, label]) =>
     element("div", { className: "card" }, element("dt", {}, label), element("dd", {}, value));
   fill(byId("headlines"), headlines.map(headline));
-  fill(byId("warnings"), warnings(status, troubles, missed).map((text) => element("li", {}, text)));
+  fill(byId("warnings"), warnings(status, missed).map((text) => element("li", {}, text)));
   fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
 }
 
-function warnings(status, troubles, missed) {
+function warnings(status, missed) {
   const suspects = status.neighbours.filter((neighbour) => neighbour.suspect).map((neighbour) => neighbour.node);
   const failing = ({ part, cause, for_s }) => `For ${duration(for_s)}, ${part} has been failing: ${cause}`;
   return [
-    ...[...status.faults, ...troubles].map(failing),
+    ...status.faults.map(failing),
     status.inbox_unread > 0 && status.counters.delivered === 0 && status.uptime_s > 10 &&
       "No application is taking messages from the inbox. They show here, but they fill the store and get no receipts.",
     missed > 0 && `The store was short of room, so ${number(missed)} delivered messages or reports may not show here.`,

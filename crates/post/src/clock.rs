@@ -14,6 +14,10 @@ impl Moment {
         Self(self.0.saturating_sub(age.as_millis() as u64))
     }
 
+    pub fn plus(self, span: Duration) -> Self {
+        Self(self.0 + span.as_millis() as u64)
+    }
+
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
     }

@@ -10,6 +10,7 @@ mod cupboard;
 mod follow;
 pub mod http;
 mod mqtt;
+mod once;
 pub mod orders;
 pub mod picture;
 mod post;

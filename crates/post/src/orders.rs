@@ -7,15 +7,15 @@ use embermesh_bundle::{Class, NodeId};
 use embermesh_client::json::{Base64, Message, Seconds};
 use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
-use embermesh_node::api::{Envelope, Refusal, Reply, Request, Submission};
+use embermesh_node::api::{Envelope, MAX_LIFETIME, Refusal, Reply, Request, Submission};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Post;
 use crate::clock::Moment;
 use crate::picture::groups::{MOST_MEMBERS, Order};
 use crate::picture::{Excerpt, Picture};
+use crate::{Post, once};
 
 /// Each task is signed on the node's thread, so a large group goes in batches, with the radios served in between.
 const TASKS_PER_BATCH: usize = 128;
@@ -142,21 +142,18 @@ pub async fn send(desk: &impl Desk, key: String, to: Recipients, pattern: Submis
     let (is_new, unsent) = desk.with(|picture, now| begin(picture, now, &key, to, &pattern))?;
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
-    // The node may remember a key for longer than the post remembers its order.
-    let key_prefix = format!("\0order {key} {}", digest(&pattern));
+    let digest = digest(&pattern);
     for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
         let task_for = |&to: &NodeId| Submission {
-            envelope: Envelope { to, key: Some(format!("{key_prefix} {to}")), ..pattern.envelope },
+            envelope: Envelope { to, key: Some(task_key(&key, &digest, to)), ..pattern.envelope },
             body: pattern.body.clone(),
         };
-        let answers = match desk.call(Request::Submit(members.iter().map(task_for).collect())).await? {
-            Reply::Submitted(answers) => {
-                Vec::from_iter(answers.into_iter().map(|answer| answer.map(|accepted| accepted.id)))
-            }
-            other => return Err(other.into()),
-        };
+        let tasks: Vec<_> = members.iter().map(task_for).collect();
+        let answers = once::submit(desk, &tasks, MAX_LIFETIME).await?;
         // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
-        let is_hopeless = |answer: &Result<_, Refusal>| answer.as_ref().is_err_and(|it| !it.is_temporary());
+        let is_members_own =
+            |it: &Refusal| it.is_temporary() || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode);
+        let is_hopeless = |answer: &Result<_, Refusal>| answer.as_ref().is_err_and(|it| !is_members_own(it));
         if let Some(Err(refusal)) = answers.first().filter(|_| is_new && index == 0 && answers.iter().all(is_hopeless))
         {
             desk.with(|picture, _| picture.groups.orders.remove(&key));
@@ -165,22 +162,31 @@ pub async fn send(desk: &impl Desk, key: String, to: Recipients, pattern: Submis
         desk.with(|picture, _| {
             let order = picture.groups.orders.edit(&key)?;
             answers.iter().flatten().for_each(|&id| picture.tasks.join_order(id, order.number));
+            // The order itself now says that these need no retry.
+            tasks
+                .iter()
+                .zip(&answers)
+                .filter(|(_, answer)| answer.is_ok())
+                .for_each(|(task, _)| picture.bookings.forget(once::key_of(task)));
             order.members.extend(members.iter().copied().zip(answers.into_iter().map(Some)));
             Some(())
         });
     }
-    // The tasks are accepted whatever this says, and the node's own keys still cover a retry.
+    // The tasks are accepted whatever this says, and their bookings still cover a retry.
     let _ = desk.save().await;
     Ok(())
 }
 
 /// Ends the lifetime of each of the order's tasks that has no outcome yet.
 pub async fn cancel(desk: &impl Desk, key: &String) -> Result<(), Failure> {
-    let open: Vec<_> = desk.with(|picture, _| {
+    let open: Vec<_> = desk.with(|picture, now| {
         let order = picture.groups.orders.edit(key).ok_or_else(|| unknown("order", key))?;
         order.cancelled = true;
         let is_open = |id: &_| picture.tasks.get(id).is_none_or(|task| task.state.is_open());
-        Ok::<_, Failure>(order.ids().filter(is_open).collect())
+        // A crash may have come between a task's acceptance and the record of it.
+        let booked =
+            order.members.keys().filter_map(|&to| picture.bookings.get(&task_key(key, &order.digest, to), now));
+        Ok::<_, Failure>(order.ids().chain(booked.map(|booking| booking.id())).filter(is_open).collect())
     })?;
     for tasks in open.chunks(TASKS_PER_BATCH) {
         for reply in try_join_all(tasks.iter().map(|&id| desk.call(Request::Cancel(id)))).await? {
@@ -229,6 +235,11 @@ fn begin(
         .groups
         .add_order(key.clone(), Order { number: 0, group, sent: now, body, digest, cancelled: false, members });
     Ok((true, nodes))
+}
+
+/// The node may remember a key for longer than the post remembers its order, so the digest is part of it.
+fn task_key(order_key: &str, digest: &str, member: NodeId) -> String {
+    format!("\0order {order_key} {digest} {member}")
 }
 
 fn digest(task: &Submission) -> String {

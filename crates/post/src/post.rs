@@ -70,13 +70,13 @@ impl Post {
         };
 
         daemon.observe(Box::new(Watcher::new(post.clone())));
-        daemon.spawn(Keeper { post: post.clone(), folder, shelf: Some(shelf) }.run(requests));
+        daemon.spawn(Keeper { post: post.clone(), folder: folder.clone(), shelf: Some(shelf) }.run(requests));
         daemon.spawn(watch::poll_node(post.clone()));
         Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));
         daemon.mount(http::routes(post.clone()));
         daemon.mount_without_token(http::console());
         match &settings.mqtt {
-            Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt, daemon.credentials())?.run()),
+            Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt, daemon.credentials(), &folder)?.run()),
             None => daemon.spawn(mqtt::resign(post.clone())),
         }
         if let Some(cot) = &settings.cot {

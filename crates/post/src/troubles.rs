@@ -1,4 +1,4 @@
-//! The post's faults that last. The console shows them beside the node's own.
+//! The post's faults that last. The node's status lists them beside its own.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
@@ -15,6 +15,7 @@ use crate::picture::Log;
 pub enum Part {
     Folder,
     Pictures,
+    Record,
     Broker,
     Reading(Log),
     Publishing(Log),
@@ -29,6 +30,7 @@ impl Display for Part {
         f.write_str(match self {
             Self::Folder => "the post's folder",
             Self::Pictures => "keeping pictures",
+            Self::Record => "saving the MQTT bridge's record",
             Self::Broker => "the MQTT broker",
             Self::Reading(Log::Inbox) => "reading the inbox for MQTT",
             Self::Reading(Log::Reports) => "reading the reports for MQTT",

@@ -7,6 +7,7 @@ use anyhow::Result;
 use embermesh_bundle::{Class, MessageId};
 use embermesh_daemon::{Observer, Unavailable};
 use embermesh_node::api::{Entry, Envelope, Reply, Request, RequestId};
+use embermesh_node::status::FaultStatus;
 use futures_util::future::try_join_all;
 use tokio::time::sleep;
 
@@ -54,6 +55,10 @@ impl Observer for Watcher {
             // Nothing in the node's logs would bring back a task's words after a crash.
             self.post.save_soon();
         }
+    }
+
+    fn faults(&self) -> Vec<FaultStatus> {
+        self.post.troubles.all()
     }
 }
 

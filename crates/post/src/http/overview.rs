@@ -8,7 +8,7 @@ use axum::response::{IntoResponse, Response};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_client::json::Seconds;
 use embermesh_daemon::http::{Json, Query};
-use embermesh_node::status::{FaultStatus, Status};
+use embermesh_node::status::Status;
 use serde::{Deserialize, Serialize};
 
 use super::alerts::AlertView;
@@ -31,7 +31,6 @@ pub struct OverviewQuery {
 #[derive(Serialize)]
 struct Overview<'a> {
     hide_controls: bool,
-    troubles: Vec<FaultStatus>,
     missed: u64,
     status: Option<&'a Status>,
     nodes: Vec<Dot<'a>>,
@@ -66,7 +65,6 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
         });
         let overview = Overview {
             hide_controls: post.hide_controls,
-            troubles: post.troubles.all(),
             missed: picture.missed,
             status: picture.history.latest.as_ref(),
             nodes: dots.collect(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
-use embermesh_node::api::{Reply, Request, Submission};
+use embermesh_node::api::Submission;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
@@ -19,12 +19,14 @@ use tokio::time::{sleep, timeout};
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::Broker;
 use super::to_json;
-use crate::Post;
 use crate::http::groups::{NewOrder, OrderView};
 use crate::troubles::Part;
+use crate::{Post, once};
 
 /// Well under what the session reads, so a payload within it was not cut short.
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
+/// As long as the node itself keeps a key.
+const KEY_MEMORY: Duration = Duration::from_secs(3600);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
@@ -181,11 +183,12 @@ async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
     let message: Message = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
     let key =
         message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
-    let submission = Submission::try_from(message).map_err(Failure::bad_request)?;
-    match post.node.call(Request::Submit(vec![submission])).await? {
-        Reply::Submitted(mut results) if results.len() == 1 => Ok(json!({ "key": key, "id": results.remove(0)?.id })),
-        other => Err(other.into()),
+    if message.booking.is_some() {
+        return Err(Failure::bad_request("the bridge books each message itself, so give only `key`"));
     }
+    let submission = Submission::try_from(message).map_err(Failure::bad_request)?;
+    let id = once::submit(post, &[submission], KEY_MEMORY).await?.remove(0)?;
+    Ok(json!({ "key": key, "id": id }))
 }
 
 async fn send_order(post: &Post, payload: &[u8]) -> Result<Value, Failure> {

@@ -8,9 +8,11 @@ mod session;
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_client::Recorder;
 use embermesh_node::api::{Reply, Request};
 use embermesh_trust::Credentials;
 use serde::Serialize;
@@ -36,10 +38,11 @@ pub struct Bridge {
     earlier_id: Option<String>,
     topic: String,
     may_send: bool,
+    recorder: Option<Recorder>,
 }
 
 impl Bridge {
-    pub fn new(post: Post, settings: &settings::Mqtt, credentials: &Credentials) -> Result<Self> {
+    pub fn new(post: Post, settings: &settings::Mqtt, credentials: &Credentials, folder: &Path) -> Result<Self> {
         let topic = settings.topic.clone().unwrap_or_else(|| format!("embermesh/{}", post.me));
         // Clients with one id share a session, and every fleet has a node 1.
         let fleet = blake3::Hash::from(blake3::derive_key("embermesh MQTT client id", &credentials.fleet_key()));
@@ -48,12 +51,15 @@ impl Bridge {
             .clone()
             .unwrap_or_else(|| format!("embermesh-{}-{:.8}", post.me, fleet.to_hex().as_str()));
         let earlier_id = Some(format!("embermesh-{}", post.me)).filter(|earlier| *earlier != client_id);
+        let recorder = Some(Recorder::open(folder.join("mqtt.record"))?);
         let door = Door::new(settings)?;
-        Ok(Self { post, door, client_id, earlier_id, topic, may_send: settings.may_send })
+        Ok(Self { post, door, client_id, earlier_id, topic, may_send: settings.may_send, recorder })
     }
 
     pub async fn run(mut self) -> Result<()> {
-        let mut readers = Log::ALL.map(|log| (Reader::new(self.post.clone(), log, &self.topic), None));
+        let mut readers = Log::ALL.map(|log| {
+            (Reader::new(self.post.clone(), log, &self.topic, self.recorder.take_if(|_| log == Log::Inbox)), None)
+        });
         loop {
             for (reader, _) in readers.iter().filter(|(_, page)| page.is_none()) {
                 reader.acknowledge().await;

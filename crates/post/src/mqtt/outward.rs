@@ -1,14 +1,18 @@
 //! From the mesh to the broker: the inbox and the reports.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_client::Recorder;
 use embermesh_client::json::{self, Base64};
 use embermesh_node::api::{self, Claim, Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request};
 use serde::Serialize;
 use serde_json::json;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::packets::Verdict;
@@ -30,6 +34,8 @@ pub struct Reader {
     post: Post,
     log: Log,
     topic: String,
+    /// What the broker has had of the inbox, from which the node settles its doubts after a lost disk.
+    recorder: Option<Arc<Mutex<Recorder>>>,
 }
 
 /// What was read, and is not yet acknowledged. It outlasts a connection.
@@ -75,8 +81,8 @@ struct Outcome {
 }
 
 impl Reader {
-    pub fn new(post: Post, log: Log, topic: &str) -> Self {
-        Self { post, log, topic: topic.to_owned() }
+    pub fn new(post: Post, log: Log, topic: &str, recorder: Option<Recorder>) -> Self {
+        Self { post, log, topic: topic.to_owned(), recorder: recorder.map(|it| Arc::new(Mutex::new(it))) }
     }
 
     /// Tells the node how far the broker has got, without taking more. Until then it delivers and expires nothing.
@@ -96,6 +102,7 @@ impl Reader {
             let has_bodies = self.publish(broker, items).await?;
             if items.iter().all(|item| item.is_taken) {
                 self.post.troubles.end(Troubled::Publishing(self.log));
+                self.record(*next).await;
                 self.post.with(|picture, _| picture.bookmarks.insert(self.log, *next));
                 *page = None;
                 // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
@@ -124,7 +131,23 @@ impl Reader {
             Reply::Refused(refusal) => self.post.troubles.begin(Troubled::Reading(self.log), refusal),
             _ => self.post.troubles.end(Troubled::Reading(self.log)),
         }
+        if let (Reply::Inbox(page), Some(recorder)) = (&reply, &self.recorder) {
+            let wanted = recorder.lock().await.handle_page(from, page);
+            if let Some(record) = wanted {
+                self.post.node.call(Request::PresentRecord(Box::new(record))).await.ok()?;
+            }
+        }
         Some(reply)
+    }
+
+    /// A record that missed a save notices, and then vouches for less.
+    async fn record(&self, position: Position) {
+        let Some(recorder) = self.recorder.clone() else { return };
+        let mut recorder = recorder.lock_owned().await;
+        match spawn_blocking(move || recorder.save(position)).await {
+            Ok(Err(failure)) => self.post.troubles.begin(Troubled::Record, failure),
+            _ => self.post.troubles.end(Troubled::Record),
+        }
     }
 
     fn page_of(&self, reply: Reply) -> Option<Page> {

@@ -1,6 +1,7 @@
 //! All that this post knows of the fleet. It does no I/O, and every table has a bound.
 
 pub mod alerts;
+pub mod bookings;
 pub mod files;
 pub mod groups;
 pub mod history;
@@ -26,6 +27,7 @@ pub struct Picture {
     pub files: files::Files,
     pub tasks: tasks::Tasks,
     pub groups: groups::Groups,
+    pub bookings: bookings::Bookings,
     pub history: history::History,
     /// Each layer's name, with the digest that names its file.
     pub layers: Table<String, String>,
@@ -61,6 +63,7 @@ impl Picture {
             files: files::Files::load(saved)?,
             tasks: tasks::Tasks::load(saved)?,
             groups: groups::Groups::load(saved)?,
+            bookings: bookings::Bookings::load(saved)?,
             history: history::History::default(),
             layers: Table::load("layers", saved)?,
             vantages: Table::load("vantages", saved)?,
@@ -76,6 +79,7 @@ impl Picture {
         self.files.take_rows(which, &mut rows);
         self.tasks.take_rows(which, &mut rows);
         self.groups.take_rows(which, &mut rows);
+        self.bookings.take_rows(which, &mut rows);
         self.layers.take_rows(which, &mut rows);
         self.vantages.take_rows(which, &mut rows);
         self.bookmarks.take_rows(which, &mut rows);
