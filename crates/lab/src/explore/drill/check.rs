@@ -140,7 +140,7 @@ impl Drill<'_> {
                 let lost_its_page = has_crashed
                     && picture.tasks.get(id)?.state == TaskState::InDoubt
                     && self.harness.inbox(member.0).contains(&Entry::Skipped(*id));
-                Some(is_final || lost_its_page || self.post.forgotten.contains(id))
+                Some(is_final || lost_its_page)
             });
             self.demand(is_settled == Some(true), Promise::Settles, "an order never comes to an end", number, member);
         }

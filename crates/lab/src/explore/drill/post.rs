@@ -1,11 +1,11 @@
 //! The post of a drill, and its operator, who does one thing at a time and repeats it until it has worked.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{Envelope, Submission};
 use embermesh_post::orders::{self, Desk};
 
@@ -36,8 +36,6 @@ pub struct Post {
     pub errands: VecDeque<(Errand, usize)>,
     /// When each errand was first tried.
     pub tried_s: BTreeMap<(Errand, usize), f64>,
-    /// The tasks of which a report was read, and then lost in a crash before it was saved.
-    pub forgotten: BTreeSet<MessageId>,
     job: Option<Job>,
     tracing: Option<Job>,
     shelf: Shelf,
@@ -45,7 +43,8 @@ pub struct Post {
     /// Whether the shelf is on the same disk as the node's store.
     shares_disk: bool,
     reports_seen: usize,
-    unsaved: Vec<MessageId>,
+    /// The post watches the reports, so after a crash it sees again those that it had not saved.
+    reports_saved: usize,
     retry_s: f64,
     save_s: f64,
     trace_s: f64,
@@ -53,21 +52,20 @@ pub struct Post {
 
 impl Post {
     pub fn new(node: NodeId, shares_disk: bool) -> Self {
-        let (errands, tried_s, forgotten, job, tracing, shelf, snapshots, unsaved) = Default::default();
+        let (errands, tried_s, job, tracing, shelf, snapshots, reports_saved) = Default::default();
         let (desk, (reports_seen, retry_s, save_s, trace_s)) = (Some(SimulatedDesk::open(&shelf)), Default::default());
         Self {
             node,
             desk,
             errands,
             tried_s,
-            forgotten,
             job,
             tracing,
             shelf,
             snapshots,
             shares_disk,
             reports_seen,
-            unsaved,
+            reports_saved,
             retry_s,
             save_s,
             trace_s,
@@ -78,7 +76,7 @@ impl Post {
         match action {
             Action::Kill => {
                 (self.desk, self.job, self.tracing) = Default::default();
-                self.forgotten.extend(self.unsaved.drain(..));
+                self.reports_seen = self.reports_saved;
             }
             Action::Start => self.desk = Some(SimulatedDesk::open(&self.shelf)),
             Action::Erase if self.shares_disk => self.shelf.clear(),
@@ -92,13 +90,12 @@ impl Post {
         let Some(desk) = self.desk.clone() else { return };
         let now_s = harness.mesh().now_s();
         for report in &harness.reports(self.node.0)[self.reports_seen..] {
-            desk.with(|picture, _| picture.tasks.report(report));
-            self.unsaved.push(report.id);
+            desk.with(|picture, _| picture.learn(report));
             self.reports_seen += 1;
         }
         if now_s >= self.save_s {
             desk.save_to(&mut self.shelf);
-            self.unsaved.clear();
+            self.reports_saved = self.reports_seen;
             self.save_s = now_s + SAVE_EVERY_S;
         }
         if self.tracing.is_none() && now_s >= self.trace_s {
