@@ -45,6 +45,9 @@ fn a_notice_is_not_replaced_by_one_that_tells_less_on_its_way_to_a_mirror() {
 }
 
 seeds! {
+    a_task_from_after_a_loss_is_not_given_up_with_the_older_ones_that_it_is_listed_with: [410_137, 530_326, 500_111_782],
+    a_task_is_cleared_of_a_doubt_that_came_of_a_guessed_age: [107_106, 500_000_108, 500_000_723],
+    a_relay_that_drops_a_cancelled_task_still_passes_its_notice_on: [425_898, 524_512],
     a_short_task_is_not_waited_for_as_long_as_its_neighbours: [231],
     a_cancelled_message_is_overdue_at_its_deadline: [3767],
     guessed_ages_do_not_put_new_messages_in_doubt: [1504, 6424, 7333],

@@ -149,9 +149,7 @@ impl Core {
         if self.is_past(flow, span) {
             return Turn::Taken;
         }
-        let since_loss = self.ledger_mut(id).vouching.since_loss(flow.epoch);
-        let may_have_run = self.may_have_delivered(task.stamp, span.oldest_s)
-            && self.still_to_come(flow, span).any(|message| !since_loss.contains(message.start));
+        let may_have_run = !self.doubtful_among(id, task, span).is_empty();
         if self.may_predate_loss(task.stamp, span.oldest_s) {
             let settled = self.ledger_mut(id).vouching.settled(task.seq, flow.epoch, span.pieces().into());
             if !self.stop_awaiting(flow, &settled) {
@@ -176,13 +174,33 @@ impl Core {
                 return Turn::Waits(ask_again_at.into_iter().chain([after(wait_ms)]).min());
             }
         }
-        let passed: Ranges = self.still_to_come(flow, span).collect();
+        let passed =
+            if may_have_run { self.doubtful_among(id, task, span) } else { self.still_to_come(flow, span).collect() };
         let each = span.each_message().filter(|message| passed.contains(message.start));
         let done = self.end_doubt(flow, &passed)
             && if may_have_run { self.pass_in_doubt(flow, each) } else { self.skip(flow, each) };
         if done && to_end_ms > margin_ms {
             self.tell_when_read(flow, &passed);
         }
-        if done { Turn::Taken } else { Turn::Waits(Some(now + STALL)) }
+        match done {
+            true if may_have_run && self.doubtful_among(id, task, span) != passed => {
+                self.pass_predecessors(id, task, span)
+            }
+            true if !may_have_run => Turn::Taken,
+            _ => Turn::Waits(Some(now + STALL)),
+        }
+    }
+
+    /// The tasks of `span` that are still to come and that a lost disk may have run. A span gives only its oldest age, so
+    /// this leaves out those that their issuer, or their own age, shows to be newer.
+    fn doubtful_among(&mut self, id: FlowId, task: &Held, span: &Span) -> Ranges {
+        let flow = span.flow(id);
+        if !self.may_have_delivered(task.stamp, span.oldest_s) {
+            return Ranges::default();
+        }
+        let since_loss = self.ledger_mut(id).vouching.since_loss(flow.epoch);
+        let here = |seq| self.flows.get(&flow).and_then(|pieces| pieces.get(seq));
+        let is_newer = |seq| since_loss.contains(seq) || here(seq).is_some_and(|first| !self.is_doubtful(flow, first));
+        self.still_to_come(flow, span).filter(|message| !is_newer(message.start)).collect()
     }
 }

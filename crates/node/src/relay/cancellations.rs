@@ -70,8 +70,9 @@ impl Core {
     fn drop_cancelled(&mut self, id: FlowId, cancelled: &Ranges) {
         let own = self.flows[&id].among(cancelled).filter(|held| held.origin != Origin::Received);
         let own: Ranges = own.map(|held| held.seq).collect();
-        if own.count() < self.flows[&id].held.intersection(cancelled).count() {
-            self.release(id, &cancelled.without(&own));
+        if let Some(flow) = self.flows.get_mut(&id) {
+            // The neighbours that have copies stay known, so that the destination's notice still finds them.
+            flow.discard(&cancelled.without(&own), &mut self.vault);
         }
     }
 
