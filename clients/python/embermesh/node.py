@@ -180,10 +180,21 @@ class Node:
         """This and the calls from here to `call` need a node with a `[post]` table."""
         self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})
 
-    def send_order(self, group: str, body: bytes | str, *, lifetime_s: float, key: str | None = None) -> Order:
-        """Sends a task to every member. Those that are still refused after `patience_s` have the state "refused"."""
+    def send_order(
+        self, group: str, body: bytes | str, *, lifetime_s: float, key: str | None = None, bookings: Sequence[str] = ()
+    ) -> Order:
+        """Sends a task to every member. Those that are still refused after `patience_s` have the state "refused".
+
+        With `bookings`, one from `book` for each member's task, a retry is safe even if the whole post is replaced.
+        """
         key = new_key() if key is None else key
-        order = {"group": group, "key": key, "lifetime_s": lifetime_s, "base64": encode(body)}
+        order = {
+            "group": group,
+            "key": key,
+            "lifetime_s": lifetime_s,
+            "base64": encode(body),
+            "bookings": list(bookings),
+        }
         for _ in self._transport.attempts():
             reply = self.call("POST", "/v1/post/orders", order)
             if reply["cancelled"] or not any(member.get("refused", {}).get("retry") for member in reply["members"]):

@@ -426,3 +426,17 @@ def test_the_bridge_settles_doubt_from_its_own_record_after_the_node_lost_its_di
     eventually(lambda: len(broker.on("reading/2")) > 20)
     assert sorted(one["id"] for one in broker.on("reading/2")) == sorted([first, *waiting])
     assert post.doubts() == []
+
+
+def test_an_order_that_is_repeated_with_its_bookings_runs_once_though_the_whole_post_was_replaced(rig):
+    post, drone = rig.enrol().start(1, "[post]"), rig.start(3)
+    bookings, ids = [post.book(Outgoing(3, "climb", "task")).booking], []
+    for _ in range(2):
+        post.set_group("wing", [3])
+        post.send_order("wing", "climb", lifetime_s=600, key="one", bookings=bookings)
+        ids.append(post.call("GET", "/v1/post/orders/one")["members"][0]["id"])
+        eventually(lambda: drone.read_inbox(None).items)
+        lose_the_nodes_disk(rig)
+        shutil.rmtree(rig.home(1) / "post")
+        rig.restart(1)
+    assert [entry.id for entry in drone.read_inbox(None).items] * 2 == ids

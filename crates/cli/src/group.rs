@@ -101,6 +101,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 lifetime_s: Seconds(*lifetime),
                 text: Some(text),
                 base64: None,
+                bookings: Vec::new(),
             };
             let order = client.json("POST", "/v1/post/orders", Some(&new)).await?;
             show(&target, &order)?;

@@ -13,8 +13,10 @@ type Answer = Result<MessageId, Refusal>;
 /// Each message has a key, and a destination of its own. The key stands for it for `memory` from its first try.
 pub async fn submit(desk: &impl Desk, batch: &[Submission], memory: Duration) -> Result<Vec<Answer>, Failure> {
     let mut answers = try_all(desk, batch.iter().collect(), memory).await?;
-    // A booking that has lapsed was never used, so the message can have another.
-    let lapsed: Vec<_> = (0..batch.len()).filter(|&index| answers[index] == Err(Refusal::BookingLapsed)).collect();
+    // A booking that has lapsed was never used, so the message can have another. A caller that keeps its own must get that.
+    let lapsed: Vec<_> = (0..batch.len())
+        .filter(|&index| answers[index] == Err(Refusal::BookingLapsed) && batch[index].envelope.booking.is_none())
+        .collect();
     if !lapsed.is_empty() {
         let again = try_all(desk, lapsed.iter().map(|&index| &batch[index]).collect(), memory).await?;
         lapsed.into_iter().zip(again).for_each(|(index, answer)| answers[index] = answer);
@@ -37,11 +39,11 @@ async fn try_all(desk: &impl Desk, batch: Vec<&Submission>, memory: Duration) ->
         let booking = booking?;
         let refusal = match results.next().expect("the node answers each submission") {
             Ok(accepted) => return Ok(accepted.id),
-            Err(Refusal::WrongBooking) => Refusal::KeyInUse { id: booking.id() },
+            Err(Refusal::WrongBooking) if message.envelope.booking.is_none() => Refusal::KeyInUse { id: booking.id() },
             Err(refusal) => refusal,
         };
         // A message that was surely never accepted does not use up its key.
-        if booking.is_first_try() || refusal == Refusal::BookingLapsed {
+        if booking.is_first_try() || matches!(refusal, Refusal::BookingLapsed | Refusal::WrongBooking) {
             desk.with(|picture, _| picture.bookings.forget(key_of(message)));
         }
         Err(refusal)
@@ -55,8 +57,13 @@ async fn book(
     batch: &[&Submission],
     memory: Duration,
 ) -> Result<Vec<Result<Booking, Refusal>>, Failure> {
-    let known: Vec<_> =
-        desk.with(|picture, now| batch.iter().map(|it| picture.bookings.get(key_of(it), now)).collect());
+    let known: Vec<_> = desk.with(|picture, now| {
+        let find = |message: &&Submission| {
+            let keep = |&given: &Booking| picture.bookings.keep(key_of(message).clone(), given, now.plus(memory), now);
+            message.envelope.booking.inspect(keep).or_else(|| picture.bookings.get(key_of(message), now))
+        };
+        batch.iter().map(find).collect()
+    });
     let intents = batch.iter().zip(&known).filter(|(_, known)| known.is_none()).map(|(message, _)| message.intent());
     let mut new = match desk.call(Request::Book(intents.collect())).await? {
         Reply::Booked(results) => results.into_iter(),

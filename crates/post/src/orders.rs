@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, NodeId};
 use embermesh_client::json::{Base64, Message, Seconds};
 use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
-use embermesh_node::api::{Envelope, MAX_LIFETIME, Refusal, Reply, Request, Submission};
+use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Refusal, Reply, Request, Submission};
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,6 +34,10 @@ pub struct NewOrder {
     pub lifetime_s: Seconds,
     pub text: Option<String>,
     pub base64: Option<Base64>,
+    /// One for each member, which the caller keeps. A retry is then safe even if the post's folder is lost too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub bookings: Vec<Booking>,
 }
 
 pub enum Recipients {
@@ -104,7 +108,7 @@ impl Post {
 
     async fn send_in_turn(
         &self,
-        NewOrder { group, members, key, lifetime_s, text, base64 }: NewOrder,
+        NewOrder { group, members, key, lifetime_s, text, base64, bookings }: NewOrder,
     ) -> Result<(), Failure> {
         check_name(&key)?;
         let to = match (group, members) {
@@ -128,7 +132,7 @@ impl Post {
         };
         let pattern = Submission::try_from(message).map_err(Failure::bad_request)?;
         let _turn = self.sending.lock().await;
-        send(self, key, to, pattern).await
+        send(self, key, to, pattern, &bookings).await
     }
 
     pub(crate) async fn cancel_order(&self, key: &String) -> Result<(), Failure> {
@@ -138,21 +142,34 @@ impl Post {
 }
 
 /// Sends `pattern` to each member of the group that has not been sent it under this key. One call runs at a time.
-pub async fn send(desk: &impl Desk, key: String, to: Recipients, pattern: Submission) -> Result<(), Failure> {
+pub async fn send(
+    desk: &impl Desk,
+    key: String,
+    to: Recipients,
+    pattern: Submission,
+    bookings: &[Booking],
+) -> Result<(), Failure> {
     let (is_new, unsent) = desk.with(|picture, now| begin(picture, now, &key, to, &pattern))?;
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
     let digest = digest(&pattern);
+    let bookings: BTreeMap<_, _> = bookings.iter().map(|&booking| (booking.id().flow.destination, booking)).collect();
     for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
         let task_for = |&to: &NodeId| Submission {
-            envelope: Envelope { to, key: Some(task_key(&key, &digest, to)), ..pattern.envelope },
+            envelope: Envelope {
+                to,
+                key: Some(task_key(&key, &digest, to)),
+                booking: bookings.get(&to).copied(),
+                ..pattern.envelope
+            },
             body: pattern.body.clone(),
         };
         let tasks: Vec<_> = members.iter().map(task_for).collect();
         let answers = once::submit(desk, &tasks, MAX_LIFETIME).await?;
         // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
-        let is_members_own =
-            |it: &Refusal| it.is_temporary() || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode);
+        let is_members_own = |it: &Refusal| {
+            it.is_temporary() || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode | Refusal::BookingLapsed)
+        };
         let is_hopeless = |answer: &Result<_, Refusal>| answer.as_ref().is_err_and(|it| !is_members_own(it));
         if let Some(Err(refusal)) = answers.first().filter(|_| is_new && index == 0 && answers.iter().all(is_hopeless))
         {

@@ -183,9 +183,6 @@ async fn send_message(post: &Post, payload: &[u8]) -> Result<Value, Failure> {
     let message: Message = serde_json::from_slice(payload).map_err(Failure::bad_request)?;
     let key =
         message.key.clone().ok_or_else(|| Failure::bad_request("`key` is needed, since MQTT may repeat a message"))?;
-    if message.booking.is_some() {
-        return Err(Failure::bad_request("the bridge books each message itself, so give only `key`"));
-    }
     let submission = Submission::try_from(message).map_err(Failure::bad_request)?;
     let id = once::submit(post, &[submission], KEY_MEMORY).await?.remove(0)?;
     Ok(json!({ "key": key, "id": id }))

@@ -1,12 +1,14 @@
 //! The post of a drill, and its operator, who does one thing at a time and repeats it until it has worked.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
-use embermesh_node::api::{Envelope, Submission};
+use embermesh_node::api::{Booking, Envelope, Intent, Refusal, Reply, Request, Submission};
 use embermesh_post::orders::{self, Desk};
 
 use super::Order;
@@ -21,6 +23,9 @@ const TRACE_EVERY_S: f64 = 10.0;
 
 /// Says whether it worked.
 type Job = Pin<Box<dyn Future<Output = bool>>>;
+
+/// An operator's own bookings, by order and member. They outlast whatever happens to the post.
+type Notebook = Rc<RefCell<BTreeMap<(usize, NodeId), Booking>>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Errand {
@@ -42,6 +47,8 @@ pub struct Post {
     snapshots: BTreeMap<usize, Shelf>,
     /// Whether the shelf is on the same disk as the node's store.
     shares_disk: bool,
+    /// Kept only if the shelf can be lost. Otherwise the post's own bookings must do.
+    notebook: Option<Notebook>,
     reports_seen: usize,
     /// The post watches the reports, so after a crash it sees again those that it had not saved.
     reports_saved: usize,
@@ -64,6 +71,7 @@ impl Post {
             shelf,
             snapshots,
             shares_disk,
+            notebook: shares_disk.then(Notebook::default),
             reports_seen,
             reports_saved,
             retry_s,
@@ -104,7 +112,7 @@ impl Post {
         }
         if let Some(&(errand, number)) = self.errands.front().filter(|_| self.job.is_none() && now_s >= self.retry_s) {
             self.tried_s.entry((errand, number)).or_insert(now_s);
-            self.job = Some(Box::pin(run(desk.clone(), errand, number, orders[number].clone())));
+            self.job = Some(Box::pin(run(desk.clone(), errand, number, orders[number].clone(), self.notebook.clone())));
         }
         loop {
             poll(&mut self.tracing);
@@ -134,7 +142,7 @@ async fn trace(desk: SimulatedDesk) -> bool {
     embermesh_post::trace(&desk, &open).await.is_ok()
 }
 
-async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order) -> bool {
+async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order, notebook: Option<Notebook>) -> bool {
     let key = number.to_string();
     if errand == Errand::Cancel {
         let is_forgotten = desk.with(|picture, _| !picture.groups.orders.contains_key(&key));
@@ -144,6 +152,32 @@ async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order) -
     let lifetime = Duration::from_secs_f64(order.lifetime_s);
     let envelope = Envelope { to: NodeId(0), class: Class::Task, lifetime, key: None, booking: None, receipt: true };
     let pattern = Submission { envelope, body: vec![number as u8; order.bytes] };
-    orders::send(&desk, key.clone(), orders::Recipients::Group(key.clone()), pattern).await.is_ok()
-        && desk.with(|picture, _| picture.groups.orders[&key].ids().count() == order.members.len())
+    let bookings = match &notebook {
+        Some(notebook) => book(&desk, notebook, number, &order.members, &pattern).await,
+        None => Some(Vec::new()),
+    };
+    let Some(bookings) = bookings else { return false };
+    orders::send(&desk, key.clone(), orders::Recipients::Group(key.clone()), pattern, &bookings).await.is_ok()
+        && desk.with(|picture, _| {
+            let sent = &picture.groups.orders[&key];
+            let has_lapsed = |member| sent.members[&member] == Some(Err(Refusal::BookingLapsed));
+            notebook.inspect(|it| it.borrow_mut().retain(|&(of, member), _| of != number || !has_lapsed(member)));
+            sent.ids().count() == order.members.len()
+        })
+}
+
+/// Returns a booking for every member, or `None` if one is still refused.
+async fn book(
+    desk: &SimulatedDesk,
+    notebook: &Notebook,
+    number: usize,
+    members: &[NodeId],
+    pattern: &Submission,
+) -> Option<Vec<Booking>> {
+    let unbooked = members.iter().filter(|&&to| !notebook.borrow().contains_key(&(number, to)));
+    let intents = unbooked.map(|&to| Intent { to, ..pattern.intent() }).collect();
+    let Ok(Reply::Booked(results)) = desk.call(Request::Book(intents)).await else { return None };
+    let mut notebook = notebook.borrow_mut();
+    notebook.extend(results.into_iter().flatten().map(|booking| ((number, booking.id().flow.destination), booking)));
+    members.iter().map(|&to| notebook.get(&(number, to)).copied()).collect()
 }
