@@ -1,50 +1,53 @@
-//! Seeds of the fault search that once found a bug. `embermesh sim --replay SEED` shows one.
+//! Cases in which the fault search once found a bug. Each is a script, named after the seed that it came from.
+//!
+//! `embermesh sim --replay crates/lab/tests/promises/cases/231.jsonl` shows one.
 
 use embermesh_lab::explore::Case;
 use embermesh_node::Tuning;
 
-macro_rules! seeds {
-    ($($(#[$note:meta])* $name:ident: $seeds:expr,)*) => {$(
+/// A case is played with several seeds for the air and the nodes, since a bug may show in only some timings.
+#[derive(Clone, Copy)]
+enum Timings {
+    /// For a whole case, as it was drawn. A long or heavy one is played once.
+    Few,
+    Many,
+}
+
+fn passes(name: u64, timings: Timings) {
+    let script = std::fs::read_to_string(format!("tests/promises/cases/{name}.jsonl")).unwrap();
+    let mut case = Case::from_script(&script, Tuning::default()).unwrap();
+    let bytes: u64 = case.workload.traffic.iter().map(|row| row.count * row.bytes).sum();
+    let count = match timings {
+        Timings::Few if case.workload.duration_s > 1000.0 || bytes > 50_000 => 1,
+        Timings::Few => 3,
+        Timings::Many => 20,
+    };
+    for timing in 0..count {
+        assert_eq!(case.symptoms(), [], "case {name}, timing {timing}");
+        case.workload.seed += 1;
+    }
+}
+
+macro_rules! cases {
+    ($timings:expr, $($(#[$note:meta])* $test:ident: $names:expr,)*) => {$(
         #[test]
         $(#[$note])*
-        fn $name() {
-            for seed in $seeds {
-                assert_eq!(Case::from_seed(seed, Tuning::default()).symptoms(), [], "seed {seed}");
-            }
+        fn $test() {
+            $names.into_iter().for_each(|name| passes(name, $timings));
         }
     )*};
 }
 
-/// The same case with other seeds for the air and the nodes, for a bug that shows in only some timings.
-fn passes_in_many_timings(seed: u64) {
-    for timing in 0..20 {
-        let mut case = Case::from_seed(seed, Tuning::default());
-        case.workload.seed += timing;
-        assert_eq!(case.symptoms(), [], "seed {seed}, timing {timing}");
-    }
+cases! {
+    Timings::Many,
+    a_small_task_may_use_the_room_that_large_ones_leave: [3_624_017],
+    arrivals_in_doubt_do_not_take_the_room_that_a_refused_task_waits_for: [2_428_092],
+    readings_pass_a_small_full_relay_many_at_a_time: [777_204, 5_258_060],
+    a_notice_is_not_replaced_by_one_that_tells_less_on_its_way_to_a_mirror: [8_806_281],
 }
 
-#[test]
-fn a_small_task_may_use_the_room_that_large_ones_leave() {
-    passes_in_many_timings(3_624_017);
-}
-
-#[test]
-fn arrivals_in_doubt_do_not_take_the_room_that_a_refused_task_waits_for() {
-    passes_in_many_timings(2_428_092);
-}
-
-#[test]
-fn readings_pass_a_small_full_relay_many_at_a_time() {
-    [777_204, 5_258_060].into_iter().for_each(passes_in_many_timings);
-}
-
-#[test]
-fn a_notice_is_not_replaced_by_one_that_tells_less_on_its_way_to_a_mirror() {
-    passes_in_many_timings(8_806_281);
-}
-
-seeds! {
+cases! {
+    Timings::Few,
     a_task_from_after_a_loss_is_not_given_up_with_the_older_ones_that_it_is_listed_with: [410_137, 530_326, 500_111_782],
     a_task_is_cleared_of_a_doubt_that_came_of_a_guessed_age: [107_106, 500_000_108, 500_000_723],
     a_relay_that_drops_a_cancelled_task_still_passes_its_notice_on: [425_898, 524_512],
