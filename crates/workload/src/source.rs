@@ -1,9 +1,11 @@
 //! A text file in memory, which can say on which line something is wrong.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use serde::de::DeserializeOwned;
 use toml::Spanned;
@@ -86,14 +88,19 @@ impl Source {
     }
 }
 
+/// The TOML parser makes integers only from text that outlives its table.
+fn lasting_text(number: i64) -> &'static str {
+    static TEXTS: Mutex<BTreeMap<i64, &str>> = Mutex::new(BTreeMap::new());
+    TEXTS.lock().unwrap_or_else(PoisonError::into_inner).entry(number).or_insert_with(|| number.to_string().leak())
+}
+
 fn make_whole(value: &mut DeValue) {
     match value {
         DeValue::Table(table) => table.iter_mut().for_each(|(_, value)| make_whole(value.get_mut())),
         DeValue::Array(array) => array.iter_mut().for_each(|value| make_whole(value.get_mut())),
         DeValue::Float(float) => {
             let whole = float.as_str().parse().ok().filter(|number: &f64| number.fract() == 0.0 && number.abs() < 1e15);
-            // The parser makes integers only from text that outlives the table. It is a few bytes, once.
-            if let Some(Ok(parsed)) = whole.map(|number| DeValue::parse(number.to_string().leak())) {
+            if let Some(Ok(parsed)) = whole.map(|number| DeValue::parse(lasting_text(number as i64))) {
                 *value = parsed.into_inner();
             }
         }
