@@ -29,9 +29,8 @@ fn passes(name: u64, timings: Timings) {
 }
 
 macro_rules! cases {
-    ($timings:expr, $($(#[$note:meta])* $test:ident: $names:expr,)*) => {$(
+    ($timings:expr, $($test:ident: $names:expr,)*) => {$(
         #[test]
-        $(#[$note])*
         fn $test() {
             $names.into_iter().for_each(|name| passes(name, $timings));
         }
@@ -86,7 +85,6 @@ cases! {
     a_restart_on_a_wrong_clock_leaves_no_needless_doubt: [615_405, 809_995, 931_608, 2_046_853, 4_009_157],
     a_task_that_clocks_cannot_place_does_not_wait: [2_147_746],
     a_task_that_its_issuer_has_lost_does_not_run_from_doubt: [1_000_080_310, 1_000_235_893, 1_000_295_506, 1_001_059_126],
-    #[ignore = "to be run once orders take bookings"]
     a_retry_does_not_run_again_when_both_ends_have_lost_their_disks: [1_000_030_521, 1_000_246_282, 1_060_998],
     half_a_reading_is_not_demanded: [72186],
     a_link_carries_both_ways_after_a_pause: [1_000_025_479, 1_000_012_169],
@@ -107,9 +105,7 @@ cases! {
     a_file_is_not_sent_twice_over_a_slow_path_that_breaks: [333_549],
     a_full_node_can_still_hear_how_its_messages_ended: [794_683],
     a_relay_does_not_ask_for_more_while_what_it_has_is_refused: [446_217, 529_575, 713_354],
-    #[ignore = "to be run once orders take bookings"]
     a_retry_is_known_though_the_clock_reads_earlier_than_its_task: [1_000_036_897],
-    #[ignore = "to be run once orders take bookings"]
     a_retry_is_known_though_the_clock_had_jumped_before_its_task_ran: [1_009_055_824],
     a_relay_lets_go_of_a_file_that_arrived_by_another_way: [29641],
     a_source_searches_for_the_receipt_of_a_file_that_has_landed: [933_106],
