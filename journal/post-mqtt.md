@@ -42,6 +42,9 @@ The guess that MQTT 5 would state the limit was half right:
 A topic that the access list forbids holds up the inbox behind it, since a position acknowledges all before it. The console
 still shows what waits.
 
+On the dev build, at a load near 35 on 32 cores, one run: a backlog of 40,000 readings of 300 bytes reached mosquitto at
+41,000 a second, within its window of 20. Tasks came the other way at 180 a second, each with its two syncs; the fleet needs 0.6.
+
 ## Measured, with MQTT 3.1.1
 
 Release build, mosquitto on loopback with no subscriber, a backlog of 100,000 readings of 300 bytes, a shared machine at

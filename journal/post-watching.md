@@ -51,6 +51,14 @@ A `lat` and `lon` in a JSON reading, and nothing else. A new class, or a field i
 nodes that never move, and a beacon reaches only neighbours. This way a fix is authenticated and aged like any reading,
 and costs no message of its own. Applications with binary readings must send a JSON one now and then.
 
+After 6 s of a simulated suspension (the process stopped, and its monotonic clock held back), 0.2.0 called a reading
+0.4 s old. On the node's own clock it is 6.4 s old.
+
+## The page
+
+Dev build, Chromium without a GPU, a loaded machine. An alert reached the title in 0.7 to 1.7 s, and a stopped post
+showed after 4.2 s (three tries each). With 4,162 named nodes the first view took 1.1 to 1.4 s and a redraw 13 to 17 ms.
+
 ## What it cost in 0.2.0
 
 Release build, AMD EPYC, 32 cores shared with other work at a load of 25 to 60.

@@ -277,5 +277,7 @@ pub fn check_name(name: &str) -> Result<(), Failure> {
     if fits && !name.contains(char::is_control) && !matches!(name, "." | "..") {
         return Ok(());
     }
-    Err(Failure::bad_request(format!("a name or a key is one line of 1 to {MAX_NAME_CHARACTERS} characters")))
+    Err(Failure::bad_request(format!(
+        "{name:?} is no name or key, which is one line of 1 to {MAX_NAME_CHARACTERS} characters"
+    )))
 }

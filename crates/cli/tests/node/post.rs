@@ -238,6 +238,8 @@ async fn a_groups_file_that_is_refused_changes_nothing_and_one_name_has_one_spel
         fails(&here, "group import groups.csv", expected);
         assert_eq!(shell::json(&here, "group list"), json!({ "groups": { "Crête": 2 } }));
     }
+    run(&here, "group set Cre\u{302}te 2 3");
+    assert_eq!(shell::json(&here, "group list"), json!({ "groups": { "Crête": 2 } }));
     fails(&here, "group set air 2,three", "\"three\" is not a node's number");
     assert_eq!(shell::json(&here, "group send crête land --key one")["group"], "Crête");
     assert_eq!(run(&here, "group send CRÊTE land --key one"), "waiting: 2 accepted");

@@ -61,7 +61,13 @@ impl Groups {
     }
 
     /// Sets all of these groups, or says why it sets none.
-    pub fn set(&mut self, groups: BTreeMap<String, BTreeSet<NodeId>>) -> Result<(), String> {
+    pub fn set(&mut self, given: BTreeMap<String, BTreeSet<NodeId>>) -> Result<(), String> {
+        // An accent can be stored in two ways that nobody can tell apart.
+        let mut groups: BTreeMap<String, BTreeSet<NodeId>> = BTreeMap::new();
+        for (name, members) in given {
+            let known = self.members.keys().find(|known| **known == name || known.nfc().eq(name.nfc()));
+            groups.entry(known.cloned().unwrap_or_else(|| name.nfc().collect())).or_default().extend(members);
+        }
         let mut names: BTreeMap<_, _> = self.members.keys().map(|name| (fold(name), name)).collect();
         let new: Vec<_> = groups.keys().filter(|&name| !self.members.contains_key(name)).collect();
         if self.members.len() + new.len() > MOST_GROUPS {
