@@ -1,4 +1,4 @@
-//! A workload as a folder of five files, with optional ones for flight plans and the replay.
+//! A workload as a folder of five files, with optional ones for flight plans, targets and the report's maps.
 
 mod read;
 mod write;
@@ -16,4 +16,5 @@ const CONTACTS: Sheet = Sheet { file: "contacts.csv", columns: &["start_s", "end
 const TRAFFIC: Sheet =
     Sheet { file: "traffic.csv", columns: &["at_s", "from", "to", "kind", "bytes", "lifetime_s", "count", "every_s"] };
 const PLANS: Sheet = Sheet { file: "plans.csv", columns: &["at_s", "by", "carrier", "post", "from_s", "until_s"] };
+const TARGETS: Sheet = Sheet { file: "targets.csv", columns: &["kind", "percent", "within_s", "from", "to", "name"] };
 const FAULTS: Sheet = Sheet { file: "faults.csv", columns: &["at_s", "node", "fault", "for_s", "value"] };

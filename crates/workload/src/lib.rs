@@ -20,8 +20,8 @@ mod table;
 use std::path::Path;
 
 pub use error::Error;
-pub use model::{Contact, Fault, FaultKind, Message, Node, PlannedVisit, Radio, Traffic, Workload};
-pub use scene::{Fix, Jammer, Point, Scene, Track};
+pub use model::{Contact, Fault, FaultKind, Message, Node, PlannedVisit, Radio, Target, Traffic, Workload};
+pub use scene::{Area, Fix, Jammer, Point, Scene, Track};
 pub use source::Source;
 pub use table::{Row, Table};
 

@@ -24,6 +24,7 @@ pub struct Workload {
     pub traffic: Vec<Traffic>,
     pub faults: Vec<Fault>,
     pub plans: Vec<PlannedVisit>,
+    pub targets: Vec<Target>,
     pub scene: Option<Scene>,
 }
 
@@ -122,6 +123,19 @@ pub struct PlannedVisit {
     pub post: NodeId,
     pub from_s: f64,
     pub until_s: f64,
+}
+
+/// What a planner asks of a run: that `percent` of some messages arrive within `within_s` of being due.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Target {
+    /// The planner's own words for it; may be empty.
+    pub name: String,
+    pub kind: Class,
+    /// In order of number. An empty list means any node.
+    pub from: Vec<NodeId>,
+    pub to: Vec<NodeId>,
+    pub percent: f64,
+    pub within_s: f64,
 }
 
 impl Workload {
@@ -240,6 +254,25 @@ impl PlannedVisit {
         within("at_s", self.at_s, 0.0, limits::SECONDS)?;
         within("from_s", self.from_s, -limits::SECONDS, limits::SECONDS)?;
         within("until_s", self.until_s, self.from_s, limits::SECONDS)
+    }
+}
+
+impl Target {
+    pub fn covers(&self, row: &Traffic) -> bool {
+        let among = |nodes: &[NodeId], node| nodes.is_empty() || nodes.binary_search(&node).is_ok();
+        row.kind == self.kind && among(&self.from, row.from) && among(&self.to, row.to)
+    }
+
+    pub(crate) fn check(&self, traffic: &[Traffic]) -> Result<(), String> {
+        // Whoever writes 0.99 means 99%, and would be told that nearly any run meets it.
+        if !(self.percent > 1.0 && self.percent <= 100.0) {
+            return Err(format!("`percent` is {}; it must be over 1 and at most 100, like 99", self.percent));
+        }
+        within("within_s", self.within_s, 0.001, limits::SECONDS)?;
+        if !traffic.iter().any(|row| row.count > 0 && self.covers(row)) {
+            return Err(format!("the traffic has no {} message for this target to judge", self.kind));
+        }
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ mod mobility;
 mod placement;
 mod plans;
 mod spec;
+mod targets;
 mod values;
 
 use std::fmt::Display;
@@ -114,10 +115,12 @@ fn compile(source: &Source, seed: Option<u64>) -> Result<Workload, Error> {
     let traffic = activity::traffic(&scenario, &fleet)?;
     let faults = activity::faults(&scenario, &fleet)?;
     let plans = plans::plans(&scenario, &fleet, &contacts)?;
+    let targets = targets::targets(&scenario, &fleet, &traffic)?;
 
+    let areas = fleet.areas();
     let (nodes, tracks) = fleet.into_nodes_and_tracks();
     let ridges = scenario.spec.ridges.iter().map(|ridge| ridge.line.0.clone()).collect();
-    let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers });
+    let scene = (!tracks.is_empty()).then_some(Scene { tracks, ridges, jammers, areas });
     let Scenario { duration_s, seed, radios, spec: Spec { capacity_bound, .. }, .. } = scenario;
-    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, plans, scene })
+    Ok(Workload { duration_s, seed, capacity_bound, radios, nodes, contacts, traffic, faults, plans, targets, scene })
 }

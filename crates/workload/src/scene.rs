@@ -1,4 +1,4 @@
-//! Where things are. Only the replay looks at this: to a run, everything is contacts.
+//! Where things are. Only the report looks at this: to a run, everything is contacts.
 
 use embermesh_bundle::NodeId;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,17 @@ pub struct Scene {
     /// Each is a line through its points.
     pub ridges: Vec<Vec<Point>>,
     pub jammers: Vec<Jammer>,
+    #[serde(default)]
+    pub areas: Vec<Area>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Area {
+    pub name: String,
+    /// The corners of a polygon.
+    pub outline: Vec<Point>,
+    /// Those that start in it.
+    pub nodes: Vec<NodeId>,
 }
 
 /// A node moves straight from fix to fix, and stands still before the first and after the last.

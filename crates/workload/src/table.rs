@@ -126,8 +126,8 @@ impl Row<'_> {
             return Ok(number);
         }
         let unit = column.rsplit('_').next().filter(|unit| UNITS.contains(unit)).unwrap_or_default();
-        let (bare, scale) = match text.strip_suffix('%').filter(|_| column.ends_with("loss")) {
-            Some(percent) => (percent, 100.0),
+        let (bare, scale) = match text.strip_suffix('%').filter(|_| column == "percent" || column.ends_with("loss")) {
+            Some(percent) => (percent, if column == "percent" { 1.0 } else { 100.0 }),
             None => (text.strip_suffix(unit).unwrap_or(text), 1.0),
         };
         let number = match Readings::of(bare) {

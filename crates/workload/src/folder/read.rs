@@ -5,11 +5,11 @@ use embermesh_bundle::{NodeId, Role};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TRAFFIC};
+use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
 use crate::model::{radio_index, within};
 use crate::source::Source;
 use crate::{
-    Contact, Error, Fault, FaultKind, Node, PlannedVisit, Radio, Row, Scene, Table, Traffic, Workload, limits,
+    Contact, Error, Fault, FaultKind, Node, PlannedVisit, Radio, Row, Scene, Table, Target, Traffic, Workload, limits,
 };
 
 #[derive(Deserialize)]
@@ -59,8 +59,10 @@ impl Workload {
         let faults = open(FAULTS)?.rows(|row| roster.fault(row))?;
         let has_plans = folder.join(PLANS.file).exists();
         let plans = if has_plans { open(PLANS)?.rows(|row| roster.planned_visit(row))? } else { Vec::new() };
+        let has_targets = folder.join(TARGETS.file).exists();
+        let targets = if has_targets { open(TARGETS)?.rows(|row| roster.target(row, &traffic))? } else { Vec::new() };
         let scene = read_scene(&folder.join(SCENE))?;
-        Ok(Self { nodes, contacts, traffic, faults, plans, scene, ..settings })
+        Ok(Self { nodes, contacts, traffic, faults, plans, targets, scene, ..settings })
     }
 }
 
@@ -154,6 +156,31 @@ impl Roster<'_> {
         let visit = PlannedVisit { at_s, by: by.id, carrier: carrier.id, post: post.id, from_s, until_s };
         visit.check().map_err(|cause| row.error(cause))?;
         Ok(visit)
+    }
+
+    fn target(&self, row: &Row, traffic: &[Traffic]) -> Result<Target, Error> {
+        let target = Target {
+            name: row.optional("name").unwrap_or_default().to_owned(),
+            kind: row.parse("kind")?,
+            from: self.list(row, "from")?,
+            to: self.list(row, "to")?,
+            percent: row.number("percent")?,
+            within_s: row.number("within_s")?,
+        };
+        target.check(traffic).map_err(|cause| row.error(cause))?;
+        Ok(target)
+    }
+
+    /// Node numbers with spaces between them, put in order.
+    fn list(&self, row: &Row, column: &str) -> Result<Vec<NodeId>, Error> {
+        let node = |word: &str| {
+            let known = word.parse().ok().map(NodeId).filter(|id| self.nodes.contains_key(id));
+            known.ok_or_else(|| row.error(format!("`{column}`: {word:?} is not a node in {}", NODES.file)))
+        };
+        let words = row.optional(column).unwrap_or_default().split_whitespace();
+        let mut nodes = words.map(node).collect::<Result<Vec<_>, _>>()?;
+        nodes.sort_unstable();
+        Ok(nodes)
     }
 
     fn fault(&self, row: &Row) -> Result<Fault, Error> {

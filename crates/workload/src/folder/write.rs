@@ -2,8 +2,10 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
-use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TRAFFIC};
-use crate::{Contact, Error, Fault, Node, PlannedVisit, Radio, Traffic, Workload};
+use embermesh_bundle::NodeId;
+
+use super::{CONTACTS, FAULTS, NODES, PLANS, SCENE, SETTINGS, Sheet, TARGETS, TRAFFIC};
+use crate::{Contact, Error, Fault, Node, PlannedVisit, Radio, Target, Traffic, Workload};
 
 type Out = BufWriter<File>;
 
@@ -35,6 +37,13 @@ impl Workload {
                     writeln!(out, "{at_s},{by},{carrier},{post},{from_s},{until_s}")
                 },
             )?;
+        }
+        if !self.targets.is_empty() || folder.join(TARGETS.file).exists() {
+            let list = |nodes: &[NodeId]| nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(" ");
+            write_sheet(folder, TARGETS, &self.targets, |out, Target { name, kind, from, to, percent, within_s }| {
+                let name = name.replace('"', "\"\"");
+                writeln!(out, "{kind},{percent},{within_s},{},{},\"{name}\"", list(from), list(to))
+            })?;
         }
         let path = folder.join(SCENE);
         match &self.scene {

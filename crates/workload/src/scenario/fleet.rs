@@ -13,7 +13,7 @@ use super::spec::{Group, Pairing};
 use super::values::Selector;
 use super::{Scenario, Stream};
 use crate::geometry::distance;
-use crate::{Error, Fix, Node, Point, Track, limits};
+use crate::{Area, Error, Fix, Node, Point, Track, limits};
 
 pub struct Member {
     pub node: Node,
@@ -177,6 +177,14 @@ impl<'a> Fleet<'a> {
             return Some(nearest);
         }
         among.choose_multiple(random, 2).copied().find(|&other| other != one)
+    }
+
+    pub fn areas(&self) -> Vec<Area> {
+        let areas = self.scenario.spec.areas.iter().map(|(name, area)| {
+            let inside = self.members.iter().filter(|member| member.start().is_some_and(|place| area.contains(place)));
+            Area { name: name.clone(), outline: area.outline(), nodes: inside.map(|member| member.node.id).collect() }
+        });
+        areas.collect()
     }
 
     pub fn into_nodes_and_tracks(self) -> (Vec<Node>, Vec<Track>) {

@@ -37,6 +37,8 @@ pub struct Spec {
     pub faults: Vec<Spanned<FaultSpec>>,
     #[serde(default)]
     pub plans: Vec<Spanned<PlanSpec>>,
+    #[serde(default)]
+    pub targets: Vec<Spanned<TargetSpec>>,
 }
 
 #[derive(Deserialize)]
@@ -184,6 +186,18 @@ pub struct TrafficSpec {
     pub until_s: Option<Time>,
     pub at_s: Option<Time>,
     pub count: Option<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TargetSpec {
+    #[serde(default)]
+    pub name: String,
+    pub kind: Named<Class>,
+    pub from: Option<Spanned<Selector>>,
+    pub to: Option<Spanned<Selector>>,
+    pub percent: f64,
+    pub within_s: Positive,
 }
 
 #[derive(Deserialize)]

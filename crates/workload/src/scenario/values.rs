@@ -1,7 +1,7 @@
 //! The values of a scenario. Each checks itself as it is parsed, so that a mistake is blamed on its own line.
 
 use std::f64::consts::TAU;
-use std::fmt::Display;
+use std::fmt::{self, Display};
 use std::str::FromStr;
 
 use rand::Rng;
@@ -53,6 +53,16 @@ pub enum Selector {
     Number(u32),
     Name(String),
     List(Vec<Selector>),
+}
+
+impl Display for Selector {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Number(number) => write!(f, "node {number}"),
+            Self::Name(name) => f.write_str(name),
+            Self::List(parts) => f.write_str(&parts.iter().map(Self::to_string).collect::<Vec<_>>().join(", ")),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -167,6 +177,17 @@ impl Area {
         match self {
             Self::Rectangle(bounds) => bounds.is_near(&Bounds::around([place]), 0.0),
             Self::Circle { centre, radius_m } => distance(centre, place) <= radius_m,
+        }
+    }
+
+    pub fn outline(self) -> Vec<Point> {
+        const CORNERS: u32 = 60;
+        match self {
+            Self::Rectangle(Bounds { least, most }) => vec![least, [most[0], least[1]], most, [least[0], most[1]]],
+            Self::Circle { .. } => {
+                let turns = (0..CORNERS).map(|corner| f64::from(corner) / f64::from(CORNERS));
+                turns.map(|turn| self.point(1.0, turn).map(f64::round)).collect()
+            }
         }
     }
 

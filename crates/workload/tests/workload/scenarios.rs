@@ -170,3 +170,38 @@ fn a_plan_lists_the_true_visits_unless_it_is_asked_to_be_wrong() {
     assert_eq!(planned(""), [(2, 1, 42.0, 58.0)]);
     assert!([[(2, 1, 12.0, 28.0)], [(2, 1, 72.0, 88.0)]].iter().any(|moved| planned("error_s = 30") == moved));
 }
+
+const READINGS: &str = "[[traffic]]\nkind = 'reading'\nfrom = 2\nto = 1\nbytes = 9\nlifetime_s = 9\nat_s = 1\n";
+
+#[test]
+fn targets_and_areas_survive_a_workload_folder() {
+    let targets = r#"
+        [[targets]]
+        kind = "reading"
+        to = ["west", 2]
+        percent = 99.5
+        within_s = 600
+        [[targets]]
+        name = 'The chief said "all, at once"'
+        kind = "reading"
+        percent = 100
+        within_s = 0.5
+    "#;
+    let workload = compile(&format!("{NEIGHBOURS}{READINGS}{targets}")).unwrap();
+    let (first, west) = (&workload.targets[0], &workload.scene.as_ref().unwrap().areas[0]);
+    assert_eq!((&*first.name, first.from.len(), first.to.len(), first.percent), ("to west, node 2", 0, 2, 99.5));
+    assert_eq!((&*west.name, &west.nodes[..]), ("west", &[workload.nodes[0].id][..]));
+    assert_eq!(crate::saved_and_loaded(&workload), workload);
+}
+
+#[test]
+fn a_target_that_could_only_mislead_is_refused() {
+    for (keys, cause) in [
+        ("kind = 'reading'\npercent = 0.99", "like 99"),
+        ("kind = 'task'\npercent = 99", "no task message"),
+        ("kind = 'reading'\npercent = 99\nfrom = 'west'", "no reading message"),
+    ] {
+        let error = compile(&format!("{NEIGHBOURS}{READINGS}[[targets]]\nwithin_s = 5\n{keys}")).unwrap_err();
+        assert!(error.to_string().contains(":22: ") && error.to_string().contains(cause), "{error}");
+    }
+}
