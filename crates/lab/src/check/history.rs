@@ -21,6 +21,8 @@ pub struct Life {
     pub cancelled_s: f64,
     /// When flooding with foresight and endless bandwidth would have delivered it.
     pub floor_s: f64,
+    /// When the 30 s promise wanted it delivered, if it took long enough for that to be worked out.
+    pub promised_s: f64,
     /// It was on some disk after the run.
     pub held: bool,
     /// Its source was told that the destination cannot tell whether it had delivered it.
@@ -99,6 +101,7 @@ pub(super) fn lives(script: &Script, record: &Record) -> Vec<Life> {
         expired_s: NEVER,
         cancelled_s: NEVER,
         floor_s: NEVER,
+        promised_s: NEVER,
         held: false,
         in_doubt: false,
         hops: 0,

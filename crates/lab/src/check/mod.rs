@@ -9,15 +9,15 @@ mod history;
 mod limits;
 mod order;
 mod prompt;
-mod topology;
+pub(crate) mod topology;
 mod troubles;
 
 use embermesh_bundle::NodeId;
 use serde::Serialize;
 
 pub use self::history::Life;
-pub(crate) use self::troubles::RESTART_S;
-use self::troubles::Troubles;
+pub use self::prompt::WITHIN_S;
+pub(crate) use self::troubles::{RESTART_S, Troubles};
 use crate::{Msg, Record, Script};
 
 /// Allowed for clock error, and for the time that client calls take.
@@ -130,8 +130,12 @@ pub(crate) fn check(script: &Script, record: &Record, inside: &Inside) -> (Vec<L
         peak_disk_bytes: history::peak_disk_bytes(script, record),
     };
     let mut findings = inside.findings.clone();
-    for check in [custody::check, limits::check, delivery::check, order::check, prompt::check] {
+    for check in [custody::check, limits::check, delivery::check, order::check] {
         check(&case, &mut findings);
+    }
+    for (msg, limit_s) in prompt::check(&case, &mut findings) {
+        let life = &mut case.lives[msg as usize];
+        life.promised_s = life.promised_s.min(limit_s);
     }
     floor::fill_in(script, &case.troubles, &mut case.lives);
     (case.lives, findings)

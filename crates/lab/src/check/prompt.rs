@@ -16,7 +16,7 @@ use super::{Case, DOUBT_S, Findings, Promise, SLACK_S};
 use crate::Msg;
 
 const PATH_AGE_S: f64 = 60.0;
-const WITHIN_S: f64 = 30.0;
+pub const WITHIN_S: f64 = 30.0;
 /// Links are shortened by this at both ends, so that a path which changes has an overlap in which to do it.
 const HANDOVER_S: f64 = 2.0;
 const LARGE_S: f64 = 3.0;
@@ -40,7 +40,8 @@ struct Duty {
 
 type Route = (Option<NodeId>, NodeId);
 
-pub(super) fn check(case: &Case, findings: &mut Findings) {
+/// Returns the limits that it set on deliveries, whether they were met or not.
+pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     let mut duties = Vec::new();
     let (held_up, out_of_room_s) = (held_up_tasks(case), out_of_room_s(case));
     let trouble_s = |story: &Story| {
@@ -74,9 +75,12 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 
     let route = |duty: &Duty| (duty.from, case.script.message(duty.msg).to);
     let paths = lasting_paths(case, duties.iter().map(route));
-    let mut found = FxHashMap::default();
+    let (mut found, mut limits) = (FxHashMap::default(), Vec::new());
     for duty in &duties {
         let Some(limit_s) = duty.limit_s(&paths[&route(duty)]) else { continue };
+        if duty.done_s == case.lives[duty.msg as usize].delivered_s && limit_s < duty.until_s {
+            limits.push((duty.msg, limit_s));
+        }
         if duty.done_s.min(duty.until_s) > limit_s && found.insert(duty.msg, duty.what).is_none() {
             let from = duty.from.map_or("anywhere".to_owned(), |node| format!("node {node}"));
             let example = || format!("by {limit_s:.1} s from {from}, {}", case.story(duty.msg).describe());
@@ -84,6 +88,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
                 duty.needs_capacity && case.script.workload.capacity_bound;
         }
     }
+    limits
 }
 
 impl Duty {

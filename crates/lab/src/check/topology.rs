@@ -9,11 +9,11 @@ use crate::Script;
 use crate::islands::label;
 
 /// Links that lose this much are not counted as paths.
-pub(super) const HOPELESS_LOSS: f64 = 0.3;
+pub(crate) const HOPELESS_LOSS: f64 = 0.3;
 
 /// Two nodes, by index, that hear each other throughout these whole seconds.
 #[derive(Clone)]
-pub(super) struct Link {
+pub(crate) struct Link {
     seconds: Range<i64>,
     ends: [u32; 2],
 }
@@ -31,7 +31,7 @@ pub(super) fn working_spans(contact: &Contact, troubles: &Troubles) -> Vec<Span>
 }
 
 /// The contacts with less than `most_loss`, each shortened by `trim_s` at both ends.
-pub(super) fn links(script: &Script, troubles: &Troubles, most_loss: f64, trim_s: f64) -> Vec<Link> {
+pub(crate) fn links(script: &Script, troubles: &Troubles, most_loss: f64, trim_s: f64) -> Vec<Link> {
     let mut links = Vec::new();
     for contact in script.workload.contacts.iter().filter(|contact| contact.loss < most_loss) {
         let ends = [contact.a, contact.b].map(|node| script.index_of(node) as u32);
@@ -47,7 +47,7 @@ pub(super) fn links(script: &Script, troubles: &Troubles, most_loss: f64, trim_s
 /// Cuts `seconds` into eras in which no link changes, and visits each in order with every node's island.
 ///
 /// An island is named by the index of one of its nodes.
-pub(super) fn for_each_era(
+pub(crate) fn for_each_era(
     nodes: usize,
     mut links: Vec<Link>,
     seconds: Range<i64>,

@@ -13,7 +13,7 @@ pub const RESTART_S: f64 = 10.0;
 
 pub(super) type Span = Range<f64>;
 
-pub(super) struct Troubles {
+pub(crate) struct Troubles {
     /// In order of start.
     by_node: FxHashMap<NodeId, Vec<Trouble>>,
     /// In order of time.
@@ -96,13 +96,13 @@ impl Troubles {
     }
 
     /// When the source first lost a disk that may have held the message; infinite if it never did.
-    pub fn source_lost_s(&self, story: &Story) -> f64 {
+    pub(super) fn source_lost_s(&self, story: &Story) -> f64 {
         let mut losses = self.of(story.sent.from).filter(|trouble| trouble.loses_disk());
         losses.find(|loss| story.life.offered_s <= loss.span.start).map_or(f64::INFINITY, |loss| loss.span.start)
     }
 
     /// Whether the source's disk still has an accepted message after all its losses.
-    pub fn source_keeps(&self, story: &Story) -> bool {
+    pub(super) fn source_keeps(&self, story: &Story) -> bool {
         let accepted_s = story.life.accepted_s;
         self.of(story.sent.from).filter(|trouble| trouble.loses_disk()).all(|loss| {
             accepted_s > loss.span.end
@@ -111,7 +111,7 @@ impl Troubles {
     }
 
     /// When the destination first lost a disk that, for all it can tell afterwards, had delivered the message.
-    pub fn destination_lost_s(&self, story: &Story) -> f64 {
+    pub(super) fn destination_lost_s(&self, story: &Story) -> f64 {
         let node = story.sent.to;
         let mut losses = self.of(node).filter(|trouble| trouble.loses_disk());
         let back_s = |loss: &Trouble| self.after_peace(node, loss.span.end, RESTART_S) + self.unmeasured_s;
