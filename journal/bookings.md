@@ -40,6 +40,10 @@ An old disk looks like a restart, so a later start never knows that an id is unu
   knew that they had been refused, so it can now say `first_try`, and is told to book again. Dropping a booking at each refusal would have left a hole for every message.
 - Keys had been raising the level of a full store's trickle by accident, through an overestimate of their size. With no keys, seed 777204 stalled. The allowance is now explicit.
 
+- An issuer gives up a retry from before its loss if it has tasked that device since, but it knew that only in memory. After a restart the old task ran after the new one.
+  It now writes one note for each device and start. No note could serve: the lineage names starts but not devices, and using it would have skipped other devices' tasks.
+  A second lost disk still hides the newer task, and the retry then runs in the order in which it was submitted.
+
 ## Keys
 
 A key keeps 8 bytes of its body's hash, and none makes way for another. A store that cannot keep an hour's refuses, which is why the clients send no key unless asked.

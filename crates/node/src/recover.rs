@@ -218,6 +218,7 @@ impl Core {
                 None => self.vault.erase(twins),
             },
             Note::Lineage(starts) => self.outbox.lineage.recover(starts, twins),
+            Note::LatestTask(task) => self.outbox.latest_tasks.recover(task, twins, &mut self.vault),
             Note::Grace(reads) => self.inbox.grace.recover(reads, twins, &mut self.vault),
             Note::Keys(batch) => self.outbox.keys.recover(&batch, twins),
             Note::Awaited(awaited) => {

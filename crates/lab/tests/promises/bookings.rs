@@ -235,7 +235,8 @@ fn a_first_try_that_runs_on_the_strength_of_its_retry_shuts_out_no_later_task() 
     let before = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
     mesh.meet(2, 3, 90.0);
-    mesh.act(1, POWER_CUT);
+    // A second loss hides the newer task from the issuer, which would otherwise give the retry up.
+    mesh.act(1, WIPE);
     let (id, after) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
     mesh.meet(1, 2, 60.0);
     assert_eq!(mesh.delivered(2), [before, id, after]);
@@ -410,4 +411,18 @@ fn a_second_upload_under_a_booking_takes_over_from_one_that_hangs() {
     mesh.call(1, Request::AbortUpload(upload));
     mesh.meet(1, 2, 30.0);
     assert_eq!(mesh.delivered(2), [later, id]);
+}
+
+#[test]
+fn a_task_from_before_a_lost_disk_does_not_run_after_a_new_one_though_its_issuer_has_restarted_since() {
+    let mut mesh = pair();
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    try_once(&mut mesh, &message);
+    mesh.act(1, WIPE);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, POWER_CUT);
+    let old = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![Expired]));
 }

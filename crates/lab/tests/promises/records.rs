@@ -105,8 +105,8 @@ fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_
     mesh.act(1, WIPE);
     let new = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
-    // A restart hides the newer task from the issuer, which would otherwise give the retry up.
-    mesh.act(1, POWER_CUT);
+    // A second loss hides the newer task from the issuer, which would otherwise give the retry up.
+    mesh.act(1, WIPE);
     let retried = try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
     mesh.act(2, WIPE);

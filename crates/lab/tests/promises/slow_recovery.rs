@@ -32,9 +32,9 @@ fn a_retry_of_a_task_that_has_run_does_not_overtake_an_earlier_task_in_doubt() {
     let message = bookings::booked(&mut mesh, Class::Task, 300, DAY_S);
     let first_try = bookings::try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
-    mesh.act(1, WIPE);
+    // After a lost disk, the issuer would give the retry up.
+    mesh.act(1, POWER_CUT);
     let next = mesh.task(1, 2, DAY_S);
-    // A restart hides the newer task from the issuer, which would otherwise give the retry up.
     mesh.act(1, POWER_CUT);
     let retry = bookings::try_once(&mut mesh, &message);
     mesh.act(2, WIPE);

@@ -98,7 +98,7 @@ impl Core {
         } else if flow.class == Class::Task {
             // A device takes a flow's tasks in the order of their numbers.
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
-            self.outbox.latest_tasks.insert(flow.destination, id);
+            self.outbox.latest_tasks.note_new(id, &mut self.vault);
         }
         self.counters.accepted += 1;
         if flow.class.is_urgent() {
@@ -116,17 +116,8 @@ impl Core {
         self.adopt(id.flow, draft.pieces(), draft.origin)?;
         match self.flow_mut(id.flow).get(id.seq).copied().filter(|_| id.flow.class == Class::Task) {
             Some(first) if self.is_overtaken(id, &first) => return self.give_up(id.flow, &first),
-            // One of this start's own stays the latest, since it comes after every retry.
-            Some(_)
-                if self
-                    .outbox
-                    .latest_tasks
-                    .get(&id.flow.destination)
-                    .is_none_or(|latest| latest.flow.epoch != self.epoch) =>
-            {
-                self.outbox.latest_tasks.insert(id.flow.destination, id);
-            }
-            _ => {}
+            Some(_) => self.outbox.latest_tasks.note_retry(id, self.epoch),
+            None => {}
         }
         Ok(())
     }

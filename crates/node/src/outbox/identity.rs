@@ -168,14 +168,7 @@ impl Core {
         // A lost disk may have answered its first try, and then it comes before all that has been accepted since.
         let may_be_lost = self.may_predate_loss(first.stamp, first.retried.earlier_s())
             || self.outbox.outdated.0.contains(&task.flow.epoch);
-        let is_later = |latest: &MessageId| {
-            if latest.flow == task.flow {
-                latest.seq > task.seq
-            } else {
-                latest.flow.epoch == self.epoch && may_be_lost
-            }
-        };
-        if self.outbox.latest_tasks.get(&task.flow.destination).is_some_and(is_later) {
+        if self.outbox.latest_tasks.has_passed(task, may_be_lost) {
             return true;
         }
         let firsts =

@@ -5,6 +5,7 @@ mod awaited;
 mod booking;
 mod cancel;
 mod identity;
+mod latest;
 mod lineage;
 mod numbering;
 mod outcomes;
@@ -28,6 +29,7 @@ pub use accept::{Draft, PIECE_OVERHEAD};
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
+use latest::LatestTasks;
 use lineage::Lineage;
 pub use lineage::STARTS_NAMED;
 use numbering::Numbering;
@@ -46,8 +48,7 @@ struct Outflow {
 pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
     pub keys: Keys,
-    /// The last task that this start accepted for each device.
-    latest_tasks: BTreeMap<NodeId, MessageId>,
+    pub latest_tasks: LatestTasks,
     /// There was a start before this one, of which the disk may have lost all or part.
     pub has_a_past: bool,
     pub lineage: Lineage,
@@ -79,7 +80,7 @@ impl Outbox {
         Self {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
-            latest_tasks: BTreeMap::new(),
+            latest_tasks: LatestTasks::default(),
             has_a_past: false,
             lineage: Lineage::new(epoch),
             uploads: BTreeMap::new(),

@@ -139,6 +139,7 @@ impl Core {
             held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id)).map(|id| id.flow);
         let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id.flow);
         let epochs: BTreeSet<Epoch> = open.chain(unread).map(|flow| flow.epoch).collect();
+        self.outbox.latest_tasks.forget_before(self.epoch, &mut self.vault);
         let (outdated, twins) = &mut self.outbox.outdated;
         *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch).collect();
         // Reading is what frees a full store, so it cannot wait for this.
