@@ -9,10 +9,11 @@ use axum::http::StatusCode;
 use embermesh_bundle::NodeId;
 use embermesh_daemon::http::Failure;
 use embermesh_daemon::{Daemon, Handle};
+use embermesh_store::Site;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::clock::{Clock, Moment};
 use crate::cupboard::Cupboard;
@@ -49,8 +50,13 @@ impl Post {
         let (me, folder) = (daemon.credentials().certificate().node, settings.folder(daemon.settings()));
         let members = settings::members(&daemon.settings().members)?;
         let roles = daemon.credentials().roster().iter().map(|certificate| (certificate.node, certificate.role));
+        let mut site = Site::new(&folder, &daemon.settings().credentials)?;
         let open = || {
+            site.look()?;
             let (shelf, saved) = Shelf::open(&folder)?;
+            if let Err(failure) = site.remember() {
+                warn!("cannot record where the post's folder is: {failure}");
+            }
             anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?))
         };
         let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
@@ -70,7 +76,7 @@ impl Post {
         };
 
         daemon.observe(Box::new(Watcher::new(post.clone())));
-        daemon.spawn(Keeper { post: post.clone(), folder: folder.clone(), shelf: Some(shelf) }.run(requests));
+        daemon.spawn(Keeper { post: post.clone(), folder: folder.clone(), site, shelf: Some(shelf) }.run(requests));
         daemon.spawn(watch::poll_node(post.clone()));
         Log::ALL.into_iter().for_each(|log| daemon.spawn(follow(post.clone(), log)));
         daemon.mount(http::routes(post.clone()));
@@ -115,6 +121,7 @@ impl Post {
 struct Keeper {
     post: Post,
     folder: PathBuf,
+    site: Site,
     /// Absent after a failure.
     shelf: Option<Shelf>,
 }
@@ -147,6 +154,10 @@ impl Keeper {
         let rows = self.rows();
         if rows.is_empty() && self.shelf.is_some() {
             return Ok(());
+        }
+        if self.shelf.is_none() {
+            // A new shelf in a bare mount point would vanish when the disk came back.
+            self.site.look()?;
         }
         let (shelf, folder) = (self.shelf.take(), self.folder.clone());
         let reopen = move || {

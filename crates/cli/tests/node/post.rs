@@ -295,3 +295,23 @@ async fn alerts_and_layers_are_at_the_command_line_too() {
     run(&here, "post remove-layer camp");
     fails(&here, "post remove-layer camp", "no layer");
 }
+
+#[tokio::test]
+async fn a_post_does_not_take_a_bare_mount_point_for_its_folder() {
+    if !is_inside("post::a_post_does_not_take_a_bare_mount_point_for_its_folder") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Drone]);
+    let here = rig.path(1, "");
+    sh(&here, "mkdir card away; mount -t tmpfs none away; mount --bind away card");
+    let post = start_post(&rig, "folder = 'card/post'").await;
+    run(&here, "group set wing 2");
+    drop(post);
+
+    sh(&here, "umount card");
+    fs::write(here.join("node.toml"), "[post]\nfolder = 'card/post'").unwrap();
+    fails(&here, "node --settings node.toml", "nothing is mounted");
+    sh(&here, "test ! -e card/post; mount --bind away card");
+    let _post = start_post(&rig, "folder = 'card/post'").await;
+    assert_eq!(shell::json(&here, "group list"), json!({ "groups": { "wing": 1 } }));
+}
