@@ -337,7 +337,9 @@ def test_what_the_application_took_just_before_a_crash_still_shows(rig):
         drone.read_inbox(position, most=0)
         drone.finish(task, Result(False, f"result {round}"))
         latest = drone.send(Outgoing(1, f"reading {round}"))
-        eventually(lambda: post.status()["inbox_unread"] == 1 and post.status()["reports_unread"] == 2)
+        # Not by their number, since the last round's may come again after the crash.
+        eventually(lambda task=task: any(it.id == task and it.result for it in post.read_reports(None).items))
+        eventually(lambda latest=latest: any(it.id == latest for it in post.read_inbox(None).items))
         take_everything(post.read_reports)
         take_everything(post.read_inbox)
         rig.kill(1)
