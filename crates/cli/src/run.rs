@@ -47,7 +47,7 @@ pub fn conclude(outcome: &Outcome) -> anyhow::Result<ExitCode> {
     if let Some(crash) = figures.crashes().next() {
         anyhow::bail!("{crash}");
     }
-    Ok(if summary.kept() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if summary.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use anyhow::Context;
 use embermesh_bundle::Class;
 use embermesh_heap::Mode;
 use embermesh_lab::explore::{Case, Search, Trial, search};
-use embermesh_lab::sim::{Footprint, Mesh, Options, Spotlight};
+use embermesh_lab::sim::{Footprint, Mesh, Options, Spotlight, Whereabouts};
 use embermesh_lab::{Progress, Record, Script, Summary};
 use embermesh_node::Tuning;
 use embermesh_report::{Played, Run};
@@ -111,6 +111,7 @@ fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
     let mut footprint = args.footprint.then(|| Footprint::create(out)).transpose()?;
     let options = Options { tuning: args.tuning.into(), counts_kinds: args.kinds, ..Options::default() };
     let mut mesh = Mesh::new(Arc::clone(&script), options)?;
+    let mut whereabouts = Whereabouts::default();
     let mut limits = args.datagram_limit.clone();
     limits.sort_by(|one, other| other.from_s.total_cmp(&one.from_s));
     for stride in 1..=(duration_s / STRIDE_S).ceil() as u64 {
@@ -119,7 +120,7 @@ fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
             mesh.run_until(limit.from_s)?;
             mesh.airspace().set_limit(Some(limit.datagrams_per_s));
         }
-        mesh.run_until(until_s)?;
+        mesh.run_watched(until_s, &mut whereabouts)?;
         footprint.iter_mut().try_for_each(|footprint| mesh.measure(footprint))?;
         progress.show_run(mesh.now_s(), duration_s, mesh.log().accepted_count(), mesh.log().delivered_count());
     }
@@ -134,13 +135,19 @@ fn simulate(workload: &Path, out: &Path, args: &Args) -> anyhow::Result<bool> {
         mesh.spending().save(&script.workload.radios, out)?;
     }
 
+    whereabouts.learn_numbers(mesh.log());
     let (record, inside) = mesh.finish()?;
     let summary = Summary::new(&script, &record, Some(&inside));
     save(&script, &record, &summary, out)?;
-    let run =
-        Run { source: workload, played: Played::InSimulation, script: &script, record: &record, summary: &summary };
+    let run = Run {
+        source: workload,
+        played: Played::InSimulation(&whereabouts),
+        script: &script,
+        record: &record,
+        summary: &summary,
+    };
     println!("{summary}\nReport: {}", run.write_report(out)?.display());
-    Ok(summary.kept())
+    Ok(summary.passed())
 }
 
 fn save(script: &Script, record: &Record, summary: &Summary, out: &Path) -> anyhow::Result<()> {

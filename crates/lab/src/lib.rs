@@ -17,6 +17,7 @@ mod progress;
 mod record;
 mod script;
 pub mod sim;
+mod slowest;
 mod summary;
 
 pub use airspace::{Airspace, Landing};
@@ -25,4 +26,7 @@ pub use log::Log;
 pub use progress::Progress;
 pub use record::{AirRow, Event, EventKind, Record};
 pub use script::{Msg, Script, after};
-pub use summary::{AirFigures, Spread, Summary, Verdict, Waits};
+pub use slowest::{Cause, Delay, SlowMessage, field_end, slowest};
+pub use summary::{
+    AirFigures, FLOOR, Gate, Lateness, RealWaits, Shortfall, Spread, Summary, TargetVerdict, Verdict, Wait, Waits,
+};

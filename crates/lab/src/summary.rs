@@ -1,4 +1,10 @@
-//! A run's figures, and the verdict on each promise.
+//! A run's figures, and the verdict on each promise and target.
+
+mod capacity;
+mod lateness;
+mod min_cut;
+mod targets;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,9 +16,15 @@ use embermesh_radio::WINDOW;
 use embermesh_workload::{Error, Message};
 use serde::Serialize;
 
+pub use self::capacity::{Gate, Shortfall};
+pub use self::lateness::Lateness;
+pub use self::targets::TargetVerdict;
+pub use self::waits::{RealWaits, Spread, Wait, Waits};
 use crate::check::{Finding, Inside, Life, Promise, check};
 use crate::record::write_file;
 use crate::{AirRow, Record, Script};
+
+pub const FLOOR: &str = "The floor is the least wait that the contacts allow, with foresight and endless bandwidth.";
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
@@ -23,31 +35,12 @@ pub struct Summary {
     pub backlog_drain_s: Option<f64>,
     pub air: AirFigures,
     pub verdicts: Vec<Verdict>,
+    pub targets: Vec<TargetVerdict>,
+    /// If any message came later than promised.
+    pub lateness: Option<Lateness>,
     /// By message number.
     #[serde(skip)]
     pub lives: Vec<Life>,
-}
-
-/// Waits are those of the messages that could have arrived in time. A missed one waits until it or the run ends.
-#[derive(Clone, Debug, Serialize)]
-pub struct Waits {
-    pub due: usize,
-    pub accepted: usize,
-    pub delivered: usize,
-    /// The links allowed it to arrive in time, and it did not.
-    pub missed: usize,
-    pub wait_s: Spread,
-    pub floor_s: Spread,
-    pub over_floor_s: Spread,
-}
-
-/// All zero if there was nothing to measure.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Spread {
-    pub mean: f64,
-    pub p50: f64,
-    pub p99: f64,
-    pub max: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -98,6 +91,8 @@ impl Summary {
             backlog_drain_s: backlog.map(|(_, life)| (life.delivered_s - life.floor_s).max(0.0)).reduce(f64::max),
             air: AirFigures::of(record, messages()),
             verdicts: promises.into_iter().map(verdict).collect(),
+            targets: workload.targets.iter().map(|target| TargetVerdict::of(target, script, &lives)).collect(),
+            lateness: Lateness::of(script, record, &lives),
             lives,
         }
     }
@@ -105,6 +100,11 @@ impl Summary {
     /// Whether every promise was kept.
     pub fn kept(&self) -> bool {
         self.verdicts.iter().all(|verdict| verdict.kept)
+    }
+
+    /// Whether every promise was kept, and every target met.
+    pub fn passed(&self) -> bool {
+        self.kept() && self.targets.iter().all(|target| target.met)
     }
 
     /// The findings that break a promise.
@@ -118,38 +118,6 @@ impl Summary {
             serde_json::to_writer_pretty(&mut *out, self)?;
             writeln!(out)
         })
-    }
-}
-
-impl Waits {
-    fn of<'a>(messages: impl Iterator<Item = (Message, &'a Life)>, duration_s: f64) -> Self {
-        let (mut due, mut accepted, mut delivered, mut missed) = (0, 0, 0, 0);
-        let (mut waits, mut floors, mut over_floors) = (Vec::new(), Vec::new(), Vec::new());
-        for (sent, life) in messages {
-            let arrived = life.delivered_s.is_finite();
-            due += 1;
-            accepted += usize::from(life.accepted_s.is_finite());
-            delivered += usize::from(arrived);
-            let end_s = life.accepted_s + sent.lifetime_s;
-            if life.floor_s < end_s {
-                missed += usize::from(!arrived);
-                let done_s = if arrived { life.delivered_s } else { end_s.min(duration_s) };
-                waits.push((done_s - life.accepted_s.max(0.0)).max(0.0));
-                floors.push(life.floor_s - life.accepted_s.max(0.0));
-                over_floors.push((done_s - life.floor_s).max(0.0));
-            }
-        }
-        let [wait_s, floor_s, over_floor_s] = [waits, floors, over_floors].map(Spread::of);
-        Self { due, accepted, delivered, missed, wait_s, floor_s, over_floor_s }
-    }
-}
-
-impl Spread {
-    fn of(mut values: Vec<f64>) -> Self {
-        values.sort_unstable_by(f64::total_cmp);
-        let Some(&max) = values.last() else { return Self::default() };
-        let quantile = |share: f64| values[(share * (values.len() - 1) as f64).ceil() as usize];
-        Self { mean: values.iter().sum::<f64>() / values.len() as f64, p50: quantile(0.5), p99: quantile(0.99), max }
     }
 }
 
@@ -178,30 +146,46 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{} nodes for {} s\n", self.nodes, self.duration_s)?;
         write!(f, "{:24}", "")?;
-        self.kinds.keys().try_for_each(|kind| write!(f, "{kind:>12}"))?;
+        self.kinds.keys().try_for_each(|kind| write!(f, "{kind:>14}"))?;
         let mut row = |label: &str, cell: fn(&Waits) -> String| {
             write!(f, "\n{label:24}")?;
-            self.kinds.values().try_for_each(|waits| write!(f, "{:>12}", cell(waits)))
+            self.kinds.values().try_for_each(|waits| write!(f, "{:>14}", cell(waits)))
         };
+        row("p50 wait", |waits| wait(waits.real.p50))?;
+        row("p99 wait", |waits| wait(waits.real.p99))?;
+        row("longest wait", |waits| wait(waits.real.max))?;
         row("due", |waits| waits.due.to_string())?;
         row("accepted", |waits| waits.accepted.to_string())?;
         row("delivered", |waits| waits.delivered.to_string())?;
         row("missed, though possible", |waits| waits.missed.to_string())?;
-        row("mean wait", |waits| format!("{:.2} s", waits.wait_s.mean))?;
-        row("mean floor", |waits| format!("{:.2} s", waits.floor_s.mean))?;
+        row("the floor, p99", |waits| format!("{:.2} s", waits.floor_s.p99))?;
         row("over the floor, p50", |waits| format!("{:.2} s", waits.over_floor_s.p50))?;
         row("over the floor, p99", |waits| format!("{:.2} s", waits.over_floor_s.p99))?;
-        writeln!(f, "\n")?;
+        writeln!(f, "\n\n{FLOOR}")?;
+        if self.kinds.values().any(|waits| waits.real.max.at_least) {
+            writeln!(f, "A wait marked >= depends on messages that had not arrived when the run ended.")?;
+        }
         if let Some(drain_s) = self.backlog_drain_s {
             writeln!(f, "The last of the backlog arrived {drain_s:.1} s after it had a path.")?;
         }
         writeln!(f, "{}\n", self.air)?;
+        self.lateness.iter().try_for_each(|lateness| writeln!(f, "{lateness}\n"))?;
+        self.targets.iter().try_for_each(|target| target.fmt(f))?;
         self.verdicts.iter().try_for_each(|verdict| verdict.fmt(f))?;
+        match self.targets.iter().filter(|target| !target.met).count() {
+            0 if self.targets.is_empty() => {}
+            0 => write!(f, "\nEvery target was met.")?,
+            missed => write!(f, "\n{missed} of {} targets MISSED.", self.targets.len())?,
+        }
         match self.verdicts.iter().filter(|verdict| !verdict.kept).count() {
             0 => write!(f, "\nEvery promise was kept."),
             broken => write!(f, "\n{broken} of {} promises BROKEN.", self.verdicts.len()),
         }
     }
+}
+
+fn wait(Wait { seconds, at_least }: Wait) -> String {
+    format!("{}{seconds:.2} s", if at_least { ">= " } else { "" })
 }
 
 impl fmt::Display for AirFigures {

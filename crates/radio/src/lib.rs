@@ -89,7 +89,7 @@ impl Profile {
     }
 
     /// How much of a contact's risk a datagram runs: the power to which its chance of passing is raised.
-    fn exposure(&self, len: usize) -> f64 {
+    pub fn exposure(&self, len: usize) -> f64 {
         let framed = |len: usize| (len as u64 + Self::FRAMING_BYTES) as f64;
         if self.loss_by_length { framed(len) / framed(self.mtu) } else { 1.0 }
     }

@@ -1,4 +1,4 @@
-// Draws one frame of the replay on a canvas. replay.js decides which.
+// Draws the waits, or one frame of the replay, on a canvas. replay.js decides which.
 
 const ROLE_SIZES = { sensor: 1, truck: 1.45, drone: 1.7, post: 2.5 };
 const ROLE_CORNERS = {
@@ -22,7 +22,7 @@ class MeshMap {
         most[index % 2] = Math.max(most[index % 2], along);
       });
     }
-    this.centre = [0, 1].map((axis) => (least[axis] + most[axis]) / 2);
+    this.centre = this.home = [0, 1].map((axis) => (least[axis] + most[axis]) / 2);
     this.extent = [0, 1].map((axis) => Math.max(most[axis] - least[axis], 1));
   }
 
@@ -35,15 +35,21 @@ class MeshMap {
     this.centre = [this.centre[0] - rightPixels / this.pixelsPerUnit, this.centre[1] + downPixels / this.pixelsPerUnit];
   }
 
-  zoomBy(factor) {
+  // What lies this far right of the middle, and below it, stays where it is.
+  zoomBy(factor, right = 0, down = 0) {
+    this.panBy(-right, -down);
     this.zoom = Math.min(Math.max(this.zoom * factor, 1), 64);
+    this.panBy(right, down);
+    if (this.zoom === 1) this.centre = this.home;
+    // A finger scrolls the page past the whole map, and moves a map that is zoomed in.
+    this.canvas.style.touchAction = this.zoom === 1 ? "pan-y" : "none";
   }
 
-  // The index of the node last drawn under the pointer, or -1.
-  nodeAt(x, y) {
+  // The index of the nearest node that was last drawn within reach, or -1.
+  nodeAt(x, y, reach) {
     const distances = this.spots.map((spot) => Math.hypot(spot[0] - x, spot[1] - y));
     const nearest = distances.reduce((best, distance, index) => (distance < distances[best] ? index : best), 0);
-    return distances[nearest] < 14 ? nearest : -1;
+    return distances[nearest] < reach ? nearest : -1;
   }
 
   draw(view) {
@@ -58,6 +64,8 @@ class MeshMap {
 
     const ridges = this.replay.ridges.map((ridge) => ridge.map(toScreen));
     for (const thickness of [7, 4, 1]) this.strokeLines(ridges, "ridge", thickness * Math.max(radius, 2), 0.4);
+    const areas = this.replay.areas.map(([name, outline]) => ({ name, outline: outline.map(toScreen) }));
+    this.strokeLines(areas.map(({ outline }) => [...outline, outline[0]].filter(Boolean)), "quiet", 1, 0.45);
     for (const jammer of view.jammers) this.drawJammer(toScreen(jammer.centre), jammer.radius * scale);
     for (const poor of [false, true]) {
       const links = view.links.filter((link) => link.poor === poor).map(({ a, b }) => [this.spots[a], this.spots[b]]);
@@ -65,6 +73,12 @@ class MeshMap {
     }
     for (const role of Object.keys(ROLE_SIZES)) this.drawNodes(view.nodes, role, radius);
     this.drawMarks(view.nodes, radius);
+    for (const area of areas) this.drawName(area);
+    if (view.chosen >= 0) {
+      this.use("text", 2);
+      this.circle(this.spots[view.chosen], radius + 10);
+      this.pen.stroke();
+    }
     if (this.replay.toScale) this.drawScale(scale, height);
   }
 
@@ -101,7 +115,7 @@ class MeshMap {
   drawNodes(nodes, role, radius) {
     const size = ROLE_SIZES[role] * (role === "sensor" ? radius : Math.max(radius, 2.2));
     for (const [level, indices] of Map.groupBy(nodes.keys(), (index) => nodes[index].level)) {
-      this.use(role !== "sensor" && level === 0 ? "text" : `level-${level}`, 0);
+      this.use(level !== null ? `level-${level}` : role === "sensor" ? "link" : "text", 0);
       for (const index of indices.filter((index) => nodes[index].role === role)) {
         const [x, y] = this.spots[index];
         if (role === "sensor") this.circle([x, y], size);
@@ -118,9 +132,17 @@ class MeshMap {
 
     const arm = radius + 3;
     const crosses = this.spots
-      .filter((_, index) => nodes[index].faults.length)
+      .filter((_, index) => nodes[index].crossed)
       .flatMap(([x, y]) => [arm, -arm].map((rise) => [[x - arm, y - rise], [x + arm, y + rise]]));
     this.strokeLines(crosses, "broken", 2, 1);
+  }
+
+  drawName({ name, outline }) {
+    const [xs, ys] = [0, 1].map((axis) => outline.map((corner) => corner[axis]));
+    this.use("text", 0);
+    this.pen.font = `12px ${this.style.fontFamily}`;
+    const left = (Math.min(...xs) + Math.max(...xs) - this.pen.measureText(name).width) / 2;
+    this.pen.fillText(name, left, Math.max(Math.min(...ys) - 5, 14));
   }
 
   drawScale(pixelsPerMetre, height) {

@@ -1,5 +1,5 @@
 // Unpacks the data that src/replay.rs wrote, and lets the reader move through it.
-// An address that ends in #t=SECONDS opens at that moment.
+// An address may end in #t=SECONDS for a moment of the replay or #kind=KIND for its waits, and &node=NUMBER.
 
 const TASK_WAITS = 8;
 const LEVEL_NAMES = ["none", "1 to 3", "4 to 15", "16 to 63", "64 to 255", "256 or more"];
@@ -31,14 +31,26 @@ function viewAt(replay, frame) {
     const state = states.charCodeAt(frame) - "0".charCodeAt(0);
     const step = Math.min(2 * frame, path.length - 2);
     const place = [path[step], path[step + 1]];
-    return { id, role, place, level: state % TASK_WAITS, taskWaits: state >= TASK_WAITS, faults: [] };
+    const backlog = state % TASK_WAITS;
+    const level = backlog || role === "sensor" ? backlog : null;
+    return { id, role, place, backlog, level, taskWaits: state >= TASK_WAITS, faults: [] };
   });
   for (const fault of replay.faults) {
     if (fault.frames.start <= frame && frame < fault.frames.end) nodes[fault.node].faults.push(fault);
   }
+  for (const node of nodes) node.crossed = node.faults.length > 0;
   const hears = (index) => !nodes[index].faults.some((fault) => fault.silent);
   const links = replay.links.filter((link) => isOn(link, frame) && hears(link.a) && hears(link.b));
   return { nodes, links, jammers: replay.jammers.filter((jammer) => isOn(jammer, frame)) };
+}
+
+// Each node stands where it started.
+function waitsOf(replay, kind) {
+  const nodes = replay.nodes.map(({ id, role, path }, index) => {
+    const [level, anyArrived, words] = replay.waits[kind][index] ?? [null, true, "no such messages"];
+    return { id, role, place: path.slice(0, 2), level, crossed: !anyArrived, words };
+  });
+  return { nodes, links: [], jammers: [] };
 }
 
 function clock(seconds, durationS) {
@@ -49,10 +61,11 @@ function clock(seconds, durationS) {
 
 function describe({ nodes, links }, index) {
   const node = nodes[index];
+  if (node.words) return `${node.role} ${node.id}\n${node.words}`;
   return [
     `${node.role} ${node.id}`,
     `links: ${links.filter(({ a, b }) => a === index || b === index).length}`,
-    `messages waiting: ${LEVEL_NAMES[node.level]}`,
+    `messages waiting: ${LEVEL_NAMES[node.backlog]}`,
     ...(node.taskWaits ? ["a task is on its way"] : []),
     ...node.faults.map((fault) => `fault: ${fault.name}`),
   ].join("\n");
@@ -69,11 +82,61 @@ class Player {
       this.show(this.slider.valueAsNumber);
     };
     element("play").onclick = () => (this.animation ? this.pause() : this.play());
-    this.watchPointer();
-    new ResizeObserver(() => this.map.draw(this.view)).observe(element("map"));
+    this.buttons = [...document.querySelectorAll("[data-view]")];
+    for (const button of this.buttons) button.onclick = () => this.open(button.dataset.view);
+    element("zoom-in").onclick = () => this.zoomBy(2);
+    element("zoom-out").onclick = () => this.zoomBy(1 / 2);
+    watchPointers(element("map"), this);
+    new ResizeObserver(() => this.draw()).observe(element("map"));
 
-    const openAtS = Number(new URLSearchParams(location.hash.slice(1)).get("t")) || 0;
-    this.show(Math.round(openAtS / replay.stepS));
+    for (const link of document.querySelectorAll("a[href^='#']")) {
+      link.onclick = () => {
+        this.goTo(link.hash);
+        element("player").scrollIntoView({ block: "center" });
+      };
+    }
+    this.goTo(location.hash);
+  }
+
+  goTo(hash) {
+    const wanted = new URLSearchParams(hash.slice(1));
+    const kind = wanted.get("kind") in this.replay.waits ? wanted.get("kind") : this.buttons[0].dataset.view;
+    this.chosen = this.replay.nodes.findIndex(({ id }) => String(id) === wanted.get("node"));
+    this.slider.value = Math.round((Number(wanted.get("t")) || 0) / this.replay.stepS);
+    this.open(wanted.has("t") ? "replay" : kind);
+    if (this.chosen >= 0 && this.map.zoom > 1) this.map.centre = this.view.nodes[this.chosen].place;
+    this.draw();
+  }
+
+  open(view) {
+    this.pause();
+    for (const button of this.buttons) button.ariaPressed = button.dataset.view === view;
+    for (const part of document.querySelectorAll("[data-for]")) part.hidden = part.dataset.for !== view;
+    if (view === "replay") return this.show(this.slider.valueAsNumber);
+    this.view = waitsOf(this.replay, view);
+    this.draw();
+  }
+
+  draw() {
+    this.map.draw({ ...this.view, chosen: this.chosen });
+    element("tip").hidden = this.chosen < 0;
+    if (this.chosen >= 0) element("tip").textContent = describe(this.view, this.chosen);
+  }
+
+  choose(x, y, reach) {
+    const before = this.chosen;
+    this.chosen = this.map.nodeAt(x, y, reach);
+    if (this.chosen !== before) this.draw();
+  }
+
+  panBy(right, down) {
+    this.map.panBy(right, down);
+    this.draw();
+  }
+
+  zoomBy(factor, right, down) {
+    this.map.zoomBy(factor, right, down);
+    this.draw();
   }
 
   show(wanted) {
@@ -81,8 +144,7 @@ class Player {
     const frame = Math.min(Math.max(wanted, 0), frames - 1);
     this.slider.value = frame;
     this.view = viewAt(this.replay, frame);
-    this.map.draw(this.view);
-    element("tip").hidden = true;
+    this.draw();
     const counts = [waiting, delivered].map((series) => series[frame].toLocaleString("en"));
     element("moment").textContent = `${clock(frame * stepS, frames * stepS)} · ${counts[0]} waiting · ${counts[1]} delivered`;
     for (const mark of document.querySelectorAll(".now")) {
@@ -107,26 +169,6 @@ class Player {
     cancelAnimationFrame(this.animation);
     this.animation = null;
     element("play").textContent = "Play";
-  }
-
-  watchPointer() {
-    const [canvas, tip] = [element("map"), element("tip")];
-    const zoomBy = (factor) => {
-      this.map.zoomBy(factor);
-      this.map.draw(this.view);
-    };
-    element("zoom-in").onclick = () => zoomBy(2);
-    element("zoom-out").onclick = () => zoomBy(1 / 2);
-    canvas.onpointerleave = () => (tip.hidden = true);
-    canvas.onpointermove = (event) => {
-      if (event.buttons) {
-        this.map.panBy(event.movementX, event.movementY);
-        this.map.draw(this.view);
-      }
-      const index = this.map.nodeAt(event.offsetX, event.offsetY);
-      tip.hidden = index < 0;
-      if (index >= 0) tip.textContent = describe(this.view, index);
-    };
   }
 }
 

@@ -14,14 +14,14 @@ use crate::{Run, units};
 const POINTS: usize = 300;
 const BUSY_LIMIT: f64 = 0.9;
 
-/// The share of the accepted messages that had arrived after each wait, and that could have.
+/// The share of the messages due that had arrived after each wait, and that could have.
 pub fn waits(run: &Run, kind: Class) -> Chart {
     let messages = run.script.workload.messages().zip(&run.summary.lives);
-    let accepted = messages.filter(|(sent, life)| sent.kind == kind && life.accepted_s.is_finite());
-    let (actual, floor): (Vec<f64>, Vec<f64>) = accepted
+    let due = messages.filter(|(sent, _)| sent.kind == kind && sent.at_s < run.summary.duration_s);
+    let (actual, floor): (Vec<f64>, Vec<f64>) = due
         .map(|(sent, life)| {
             let in_time_s = if life.floor_s < life.accepted_s + sent.lifetime_s { life.floor_s } else { f64::INFINITY };
-            (life.delivered_s - life.accepted_s.max(0.0), in_time_s - life.accepted_s.max(0.0))
+            (life.delivered_s - sent.at_s.max(0.0), in_time_s - sent.at_s.max(0.0))
         })
         .unzip();
     let longest_s = actual.iter().chain(&floor).copied().filter(|wait| wait.is_finite()).fold(0.0, f64::max);
@@ -70,15 +70,16 @@ fn against_floor(actual: Vec<[f64; 2]>, floor: Vec<[f64; 2]>) -> Vec<Line> {
     ]
 }
 
-/// The busiest radio, and the bytes that all of them sent.
+/// The busiest radio and channel, and the bytes that all of them sent.
 pub fn airtime(run: &Run) -> [Chart; 2] {
     let (duration_s, window_s) = (run.script.workload.duration_s, WINDOW.as_secs_f64());
     let step_s = window_s * (duration_s / window_s / POINTS as f64).ceil();
     let steps = (duration_s / step_s).ceil() as usize;
-    let (mut busiest, mut sent) = (vec![0f64; steps], vec![0.0; steps]);
+    let (mut busiest, mut channel, mut sent) = (vec![0f64; steps], vec![0f64; steps], vec![0.0; steps]);
     for row in run.record.air.iter().filter(|row| f64::from(row.start_s) < duration_s) {
         let step = (f64::from(row.start_s) / step_s) as usize;
         busiest[step] = busiest[step].max(row.busy_s / window_s);
+        channel[step] = channel[step].max((row.busy_s + row.overheard_s) / window_s);
         sent[step] += row.sent_bytes as f64 / step_s.min(duration_s - step as f64 * step_s);
     }
     let stairs = |name, values: &[f64]| {
@@ -95,8 +96,10 @@ pub fn airtime(run: &Run) -> [Chart; 2] {
         follows_replay: true,
     };
     let most_sent = sent.iter().copied().fold(6.0, f64::max);
+    let shared = (channel != busiest).then(|| Line { style: "poor", ..stairs("with what it overheard", &channel) });
+    let loads = [stairs("busy in 10 s", &busiest)].into_iter().chain(shared).chain([limit]).collect();
     [
-        chart("The busiest radio", Axis::from_zero(1.0, units::percent), vec![stairs("busy in 10 s", &busiest), limit]),
+        chart("The busiest radio", Axis::from_zero(1.0, units::percent), loads),
         chart("Sent each second", Axis::from_zero(most_sent, units::bytes), vec![stairs("all radios", &sent)]),
     ]
 }

@@ -1,18 +1,21 @@
-//! One self-contained web page about a run: a replay, its figures, and the verdict on each promise.
+//! One self-contained web page about a run: its waits and their causes, a replay, and the verdict on each target and promise.
 //!
-//! The figures and charts are plain HTML and SVG. Only the replay needs a script.
+//! The figures and charts are plain HTML and SVG. Only the map needs a script.
 
 mod chart;
 mod figures;
 mod frames;
 mod layout;
 mod page;
+mod places;
 mod replay;
 mod stage;
+mod stories;
 mod units;
 
 use std::path::{Path, PathBuf};
 
+use embermesh_lab::sim::Whereabouts;
 use embermesh_lab::{Record, Script, Summary};
 use embermesh_workload::Error;
 
@@ -21,15 +24,15 @@ use embermesh_workload::Error;
 pub struct Run<'a> {
     /// The workload's folder or scenario file, which gives the page its title.
     pub source: &'a Path,
-    pub played: Played,
+    pub played: Played<'a>,
     pub script: &'a Script,
     pub record: &'a Record,
     pub summary: &'a Summary,
 }
 
 #[derive(Clone, Copy)]
-pub enum Played {
-    InSimulation,
+pub enum Played<'a> {
+    InSimulation(&'a Whereabouts),
     OnRealProcesses,
 }
 

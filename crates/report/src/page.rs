@@ -1,20 +1,27 @@
 //! The page itself. The templates escape all text, so names from a workload stay text.
 
-use embermesh_bundle::Class;
-use embermesh_lab::{Summary, Verdict};
+use embermesh_lab::{FLOOR, RealWaits, Summary, Verdict};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::figures::{self, plural};
-use crate::units::{bytes, count, percent, seconds, short};
-use crate::{Played, Run, replay};
+use crate::places::Places;
+use crate::units::{bytes, count, percent, seconds, wait};
+use crate::{Played, Run, replay, stories};
 
+const WORST_NODES: usize = 5;
 const STYLE: &str = include_str!("../assets/report.css");
-const SCRIPT: &str = concat!(include_str!("../assets/map.js"), include_str!("../assets/replay.js"));
+const SCRIPT: &str = concat!(
+    include_str!("../assets/map.js"),
+    include_str!("../assets/pointers.js"),
+    include_str!("../assets/replay.js")
+);
 const NO_NETWORK: &str = "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'";
 
 pub fn render(run: &Run) -> Markup {
     let summary = run.summary;
     let title = run.source.file_name().unwrap_or_default().to_string_lossy();
+    let mut places: Vec<_> = summary.kinds.keys().map(|&kind| Places::of(run, kind)).collect();
+    places.sort_by_key(|places| std::cmp::Reverse(summary.kinds[&places.kind].due));
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -28,11 +35,22 @@ pub fn render(run: &Run) -> Markup {
             body {
                 (heading(run, &title))
                 (headlines(summary))
-                section.overview { (player(run)) (verdicts(summary)) }
+                p.note.key {
+                    "A wait runs from when a message was due until it was delivered; ≥ marks a figure that depends on some that expired or had not arrived. "
+                    (FLOOR)
+                }
+                @if let Some(lateness) = &summary.lateness { p #capacity .card { (lateness) } }
+                section.overview { (player(run, &places)) (verdicts(summary)) }
+                section { h2 { "Waits by place" } div.charts { @for places in &places { (places_table(run, places)) } } }
+                section {
+                    h2 { "The slowest messages" }
+                    p.note { "Of each kind, the longest waits and those furthest over the floor. A chance let pass is charged with all the time that it cost. Choose a delay to see that moment on the map." }
+                    (stories::render(run))
+                }
                 section {
                     h2 { "Waits against the floor" }
-                    p.note { "The floor is what the links physically allow: flooding with foresight and endless bandwidth, to the second." }
                     (waits_table(summary))
+                    p.note { "* Only of the messages that the links allowed to arrive in time." }
                     div.charts {
                         @for &kind in summary.kinds.keys() { (figures::waits(run, kind).render()) }
                         (figures::backlog(run).render())
@@ -44,7 +62,7 @@ pub fn render(run: &Run) -> Markup {
                     div.charts { @for chart in figures::airtime(run) { (chart.render()) } }
                 }
                 section { h2 { "Storage" } (storage_table(run)) }
-                script #replay type="application/octet-stream" { (replay::packed(run)) }
+                script #replay type="application/octet-stream" { (replay::packed(run, &places)) }
                 script type="module" { (PreEscaped(SCRIPT)) }
             }
         }
@@ -54,7 +72,7 @@ pub fn render(run: &Run) -> Markup {
 fn heading(&Run { played, summary, .. }: &Run, title: &str) -> Markup {
     let broken = summary.verdicts.iter().filter(|verdict| !verdict.kept).count();
     let how = match played {
-        Played::InSimulation => "simulated",
+        Played::InSimulation(_) => "simulated",
         Played::OnRealProcesses => "as real processes",
     };
     html! {
@@ -63,39 +81,67 @@ fn heading(&Run { played, summary, .. }: &Run, title: &str) -> Markup {
                 h1 { span.brand { "embermesh" } " " (title) }
                 p.note { (count(summary.nodes as u64)) " nodes for " (seconds(summary.duration_s)) ", " (how) }
             }
-            @if broken == 0 {
-                p #verdict .kept { "Every promise was kept" }
-            } @else {
-                p #verdict .broken { (broken) " of " (summary.verdicts.len()) " promises broken" }
+            div.verdicts {
+                @match summary.targets.iter().filter(|target| !target.met).count() {
+                    0 if summary.targets.is_empty() => {},
+                    0 => p.kept { "Every target was met" },
+                    missed => p.broken { (missed) " of " (summary.targets.len()) " targets missed" },
+                }
+                @if broken == 0 {
+                    p.kept { "Every promise was kept" }
+                } @else {
+                    p.broken { (broken) " of " (summary.verdicts.len()) " promises broken" }
+                }
             }
         }
     }
 }
 
 fn headlines(summary: &Summary) -> Markup {
-    let tile = |figure: String, label: &str| html! { div.card { dt { (label) } dd { (figure) } } };
+    let tile = |label: &str, figure: String, more: String| html! { div.card { dt { (label) } dd { (figure) } dd.note { (more) } } };
     let (delivered, due) =
         summary.kinds.values().fold((0, 0), |sums, kind| (sums.0 + kind.delivered, sums.1 + kind.due));
     html! {
         dl.headlines {
-            (tile(count(delivered as u64), &format!("delivered, of {}", count(due as u64))))
-            @for (&kind, waits) in summary.kinds.iter().filter(|(kind, _)| **kind != Class::Bulk) {
-                (tile(seconds(waits.over_floor_s.p99), &format!("{}: p99 over the floor", plural(kind).to_lowercase())))
+            @for (&kind, waits) in &summary.kinds {
+                @let more = format!("p50 {} · floor p99 {}", wait(waits.real.p50), seconds(waits.floor_s.p99));
+                (tile(&format!("{}: p99 wait", plural(kind)), wait(waits.real.p99), more))
             }
-            @if let Some(drain_s) = summary.backlog_drain_s { (tile(seconds(drain_s), "to drain the backlog")) }
-            (tile(short(summary.air.per_delivered_byte_and_link) + "×", "on air, per byte and link"))
-            (tile(percent(summary.air.busiest_radio), "busiest radio"))
+            (tile("Delivered", count(delivered as u64), format!("of {}", count(due as u64))))
+            @if let Some(drain_s) = summary.backlog_drain_s { (tile("The backlog drained in", seconds(drain_s), "once it had a path".to_owned())) }
+            (tile("Busiest channel", percent(summary.air.busiest_channel), format!("busiest radio {}", percent(summary.air.busiest_radio))))
         }
     }
 }
 
-fn player(run: &Run) -> Markup {
+fn places_table(run: &Run, places: &Places) -> Markup {
+    let cells = |waits: &RealWaits| {
+        html! {
+            td { (count(waits.delivered as u64)) " of " (count(waits.due as u64)) } td { (wait(waits.p50)) } td { (wait(waits.p99)) }
+        }
+    };
+    table(
+        &[plural(places.kind), "delivered", "p50 wait", "p99 wait"],
+        html! {
+            @for (area, waits) in &places.areas { tr { th { (area.name) } (cells(waits)) } }
+            @for (node, waits) in places.worst_nodes().iter().take(WORST_NODES) {
+                tr { th { a href={ "#kind=" (places.kind) "&node=" (node) } { (stories::name(run, *node)) } } (cells(waits)) }
+            }
+        },
+    )
+}
+
+fn player(run: &Run, places: &[Places]) -> Markup {
     let workload = &run.script.workload;
     html! {
-        div.card.player {
+        div #player .card.player {
+            div.views {
+                @for places in places { button data-view=(places.kind) { (plural(places.kind)) } }
+                button data-view="replay" { "Replay" }
+            }
             div.stage {
-                canvas #map role="img" aria-label="A replay of the nodes, their links and the jamming" {}
-                noscript { "The replay needs JavaScript." }
+                canvas #map role="img" aria-label="A map of the nodes: their waits, or a replay of their links and the jamming" {}
+                noscript { "The map needs JavaScript." }
                 p #tip hidden {}
                 div.zoom {
                     button #zoom-in aria-label="Zoom in" { "+" }
@@ -103,12 +149,21 @@ fn player(run: &Run) -> Markup {
                 }
                 @if workload.scene.is_none() { p.caveat { "Drawn from who meets whom; the workload has no places." } }
             }
-            div.controls {
+            @for places in places {
+                ul.legend data-for=(places.kind) hidden {
+                    li { "p99 wait" }
+                    @let scale_s = places.scale_s();
+                    @for (level, &mark_s) in scale_s.iter().enumerate() { li { (swatch(level)) "to " (seconds(mark_s)) } }
+                    li { (swatch(scale_s.len())) "longer" }
+                    li { b.broken { "×" } "none arrived" }
+                }
+            }
+            div.controls data-for="replay" {
                 button #play { "Play" }
                 input #time type="range" min="0" value="0" aria-label="Time";
                 output #moment for="time" {}
             }
-            ul.legend {
+            ul.legend data-for="replay" {
                 li { "◆ post" } li { "▲ drone" } li { "■ truck" } li { "● sensor" }
                 li { "its messages waiting: 0" i.ramp {} "256+" }
                 li { i.ring {} "task on its way" }
@@ -120,9 +175,24 @@ fn player(run: &Run) -> Markup {
     }
 }
 
+fn swatch(level: usize) -> Markup {
+    html! { i.swatch style={ "background:var(--level-" (level) ")" } {} }
+}
+
 fn verdicts(summary: &Summary) -> Markup {
     html! {
         div.card.promises {
+            @if !summary.targets.is_empty() {
+                h2 { "Targets" }
+                ul #targets {
+                    @for target in &summary.targets {
+                        li {
+                            @if target.met { b.kept { "met" } } @else { b.broken { "missed" } }
+                            div { (target.statement) p.note { (target.evidence()) } }
+                        }
+                    }
+                }
+            }
             h2 { "Promises" }
             ul { @for promise in &summary.verdicts { (verdict(promise)) } }
         }
@@ -156,12 +226,12 @@ fn waits_table(summary: &Summary) -> Markup {
         "due",
         "accepted",
         "delivered",
-        "missed",
-        "mean wait",
-        "mean floor",
+        "missed*",
+        "p50 wait",
         "p99 wait",
-        "p99 floor",
-        "p99 over the floor",
+        "longest",
+        "p99 floor*",
+        "p99 over the floor*",
     ];
     table(
         &headings,
@@ -170,9 +240,8 @@ fn waits_table(summary: &Summary) -> Markup {
                 tr {
                     th { (plural(kind)) }
                     @for number in [waits.due, waits.accepted, waits.delivered, waits.missed] { td { (count(number as u64)) } }
-                    @for wait_s in [waits.wait_s.mean, waits.floor_s.mean, waits.wait_s.p99, waits.floor_s.p99, waits.over_floor_s.p99] {
-                        td { (seconds(wait_s)) }
-                    }
+                    @for real in [waits.real.p50, waits.real.p99, waits.real.max] { td { (wait(real)) } }
+                    @for wait_s in [waits.floor_s.p99, waits.over_floor_s.p99] { td { (seconds(wait_s)) } }
                 }
             }
         },
@@ -185,7 +254,7 @@ fn storage_table(run: &Run) -> Markup {
         html! {
             @for stores in figures::stores(run) {
                 tr {
-                    th { (stores.role) "s" }
+                    th.role { (stores.role) "s" }
                     td { (count(stores.nodes as u64)) }
                     td { (bytes(stores.median_bytes)) }
                     td { (bytes(stores.largest_bytes)) }

@@ -9,14 +9,16 @@ use std::ops::Range;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use embermesh_bundle::{Class, NodeId, Role};
-use embermesh_lab::Script;
 use embermesh_lab::check::Life;
+use embermesh_lab::{RealWaits, Script};
 use embermesh_workload::{FaultKind, Jammer, Message, Point, Workload};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use serde::Serialize;
 
 use crate::frames::{Frames, Tally};
+use crate::places::Places;
+use crate::units::{count, wait};
 use crate::{Run, stage};
 
 const MOST_FRAMES: usize = 900;
@@ -42,6 +44,9 @@ struct Replay<'a> {
     faults: Vec<Outage>,
     ridges: &'a [Vec<Point>],
     jammers: Vec<Jamming>,
+    areas: Vec<(&'a str, &'a [Point])>,
+    /// For each kind, by node.
+    waits: BTreeMap<Class, Vec<Option<Waited>>>,
     /// By frame, over the whole mesh.
     waiting: Vec<u32>,
     delivered: Vec<u32>,
@@ -61,6 +66,10 @@ struct Actor {
 #[derive(Serialize)]
 struct Link(usize, usize, bool, Vec<usize>);
 
+/// The level of its colour, whether any message arrived, and the figures in words.
+#[derive(Serialize)]
+struct Waited(usize, bool, String);
+
 #[derive(Serialize)]
 struct Outage {
     node: usize,
@@ -78,8 +87,8 @@ struct Jamming {
 }
 
 /// JSON, compressed with gzip, in base 64.
-pub fn packed(run: &Run) -> String {
-    let json = serde_json::to_vec(&Replay::of(run)).expect("the replay is plain data");
+pub fn packed(run: &Run, places: &[Places]) -> String {
+    let json = serde_json::to_vec(&Replay::of(run, places)).expect("the replay is plain data");
     let mut gzip = GzEncoder::new(Vec::new(), Compression::new(4));
     BASE64.encode(gzip.write_all(&json).and_then(|()| gzip.finish()).expect("writing to memory cannot fail"))
 }
@@ -90,7 +99,7 @@ pub fn waits_during(frames: Frames, sent: &Message, life: &Life, done_s: f64) ->
 }
 
 impl<'a> Replay<'a> {
-    fn of(&Run { script, summary, .. }: &Run<'a>) -> Self {
+    fn of(&Run { script, summary, .. }: &Run<'a>, places: &[Places]) -> Self {
         let workload = &script.workload;
         let frames = affordable_frames(workload);
         let (mut waiting, mut delivered) = (Tally::new(frames), Tally::new(frames));
@@ -127,10 +136,27 @@ impl<'a> Replay<'a> {
             faults: outages(script, frames),
             ridges: workload.scene.as_ref().map_or(&[], |scene| &scene.ridges),
             jammers: workload.scene.iter().flat_map(|scene| &scene.jammers).map(jamming).collect(),
+            areas: workload
+                .scene
+                .iter()
+                .flat_map(|scene| &scene.areas)
+                .map(|area| (&*area.name, &*area.outline))
+                .collect(),
+            waits: places.iter().map(|places| (places.kind, waits(places))).collect(),
             waiting: waiting.counts().collect(),
             delivered: delivered.counts().collect(),
         }
     }
+}
+
+fn waits(places: &Places) -> Vec<Option<Waited>> {
+    let scale_s = places.scale_s();
+    let shown = |&(_, RealWaits { due, delivered, p50, p99, .. })| {
+        let [arrived, of] = [delivered, due].map(|number| count(number as u64));
+        let words = format!("{arrived} of {of} delivered\np50 wait: {}\np99 wait: {}", wait(p50), wait(p99));
+        (due > 0).then(|| Waited(scale_s.partition_point(|&mark| mark < p99.seconds), delivered > 0, words))
+    };
+    places.nodes.iter().map(shown).collect()
 }
 
 /// With fewer frames, more of the brief contacts fall between two of them and cost nothing.

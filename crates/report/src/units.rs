@@ -1,5 +1,7 @@
 //! Quantities, written for people.
 
+use embermesh_lab::Wait;
+
 /// With commas between thousands.
 pub fn count(number: u64) -> String {
     match number / 1000 {
@@ -15,6 +17,20 @@ pub fn seconds(seconds: f64) -> String {
         ..600.0 => format!("{} s", short(seconds)),
         ..3600.0 => format!("{} min", short(seconds / 60.0)),
         _ => format!("{} h", short(seconds / 3600.0)),
+    }
+}
+
+pub fn wait(Wait { seconds: length_s, at_least }: Wait) -> String {
+    format!("{}{}", if at_least { "≥ " } else { "" }, seconds(length_s))
+}
+
+/// A time on the run's clock, as the replay shows it.
+pub fn moment(t_s: f64) -> String {
+    let whole = t_s as u64;
+    if t_s < 600.0 {
+        format!("{whole} s")
+    } else {
+        format!("{}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60)
     }
 }
 

@@ -7,7 +7,7 @@ use base64::Engine;
 use embermesh_bundle::NodeId;
 use embermesh_lab::{AirRow, Event, EventKind, Record, Script, Summary};
 use embermesh_report::{Played, Run};
-use embermesh_workload::Workload;
+use embermesh_workload::{Area, Workload};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -52,7 +52,7 @@ fn record(delivered_at_s: &[f64]) -> Record {
 fn write(source: &str, workload: Workload, record: &Record) -> Written {
     let (script, folder) = (&Script::new(workload), TempDir::new().unwrap());
     let summary = &Summary::new(script, record, None);
-    let run = Run { source: Path::new(source), played: Played::InSimulation, script, record, summary };
+    let run = Run { source: Path::new(source), played: Played::OnRealProcesses, script, record, summary };
     let path = run.write_report(folder.path()).unwrap();
     Written { page: fs::read_to_string(&path).unwrap(), path, folder }
 }
@@ -68,11 +68,41 @@ fn replay(page: &str) -> Value {
 #[test]
 fn a_good_run_shows_its_verdict_waits_airtime_and_storage() {
     let page = write("line", line_of_three(), &record(&[47.0])).page;
-    for expected in
-        ["Every promise was kept", "<td>27 s</td><td>25 s</td><td>2 s</td>", "<dd>25%</dd>", "<td>1 MB</td><td>25%"]
-    {
+    for expected in [
+        "Every promise was kept",
+        "<td>27 s</td><td>25 s</td><td>2 s</td>",
+        "<dd>25%</dd>",
+        "<td>1 MB</td><td>25%",
+        "Readings: p99 wait</dt><dd>27 s</dd>",
+    ] {
         assert!(page.contains(expected), "{expected}");
     }
+}
+
+#[test]
+fn waits_are_given_by_area_and_node() {
+    let mut workload = line_of_three();
+    let area = |name: &str, node| Area { name: name.to_owned(), outline: Vec::new(), nodes: vec![NodeId(node)] };
+    workload.scene.as_mut().unwrap().areas = vec![area("<i>slope", 1), area("base", 3)];
+    let page = write("line", workload, &record(&[47.0])).page;
+    assert!(page.contains("<th>&lt;i&gt;slope</th><td>1 of 1</td><td>27 s</td>") && !page.contains("<th>base"));
+    let of_the_sensor = json!([5, true, "1 of 1 delivered\np50 wait: 27 s\np99 wait: 27 s"]);
+    assert_eq!(replay(&page)["waits"], json!({ "reading": [of_the_sensor, null, null] }));
+}
+
+#[test]
+fn a_message_that_never_arrives_is_not_left_out_of_the_headline() {
+    let page = write("line", Workload { contacts: Vec::new(), ..line_of_three() }, &record(&[])).page;
+    assert!(page.contains("Readings: p99 wait</dt><dd>≥ 70 s</dd>") && page.contains("No path."));
+}
+
+#[test]
+fn a_shared_channel_gets_its_own_line() {
+    let mut record = record(&[47.0]);
+    assert!(!write("line", line_of_three(), &record).page.contains("with what it overheard"));
+    record.air[0].overheard_s = 5.0;
+    let page = write("line", line_of_three(), &record).page;
+    assert!(page.contains("with what it overheard") && page.contains("Busiest channel</dt><dd>75%</dd>"));
 }
 
 #[test]
@@ -108,7 +138,7 @@ fn without_places_a_chain_is_still_drawn_as_a_line() {
 fn a_run_in_which_nothing_happened_still_gets_a_page() {
     let idle = Workload { contacts: Vec::new(), scene: None, ..line_of_three() };
     let page = write("idle", idle, &Record::default()).page;
-    assert!(page.contains("delivered, of 1") && !page.contains("NaN"));
+    assert!(page.contains("<dd>0</dd><dd class=\"note\">of 1<") && !page.contains("NaN"));
 }
 
 #[test]

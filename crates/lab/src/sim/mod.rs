@@ -13,6 +13,7 @@ mod lockstep;
 mod mesh;
 mod spending;
 mod timers;
+mod whereabouts;
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub use self::footprint::Footprint;
 pub use self::harness::Harness;
 pub use self::mesh::Mesh;
 pub use self::spending::Spending;
+pub use self::whereabouts::Whereabouts;
 
 /// The least step of the clock.
 const TICK: Duration = Duration::from_micros(1);
