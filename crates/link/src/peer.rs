@@ -40,7 +40,7 @@ pub struct Path {
     /// How many neighbours the peer has on this radio.
     pub crowd: u32,
     /// When the last beacon came, and the recent share of them that were lost.
-    beaconed: Instant,
+    pub beaconed: Instant,
     beacon_loss: f32,
     last_call: Option<(Incarnation, u32)>,
     /// Whether it is in the radio's [`Earshot`].

@@ -14,10 +14,13 @@ use crate::wire::Record;
 
 /// A review looks at everybody in earshot, so each is followed by a rest that grows with their number.
 const REST_FOR_EACH: Duration = Duration::from_millis(4);
-/// A neighbour that is called is met this soon, even by a post that a whole crowd is calling.
-const MET_WITHIN: Duration = Duration::from_secs(10);
+/// A neighbour that is called is met within a few rounds, even by a post that a whole crowd is calling.
+const MET_WITHIN_ROUNDS: u32 = 3;
+const MET_WITHIN: Duration = Duration::from_secs(18);
 /// Long enough for a few readings, since meeting again costs more than a minute of an idle meeting.
 const IDLE_FOR: Duration = Duration::from_secs(100);
+/// An idle meeting costs less than the adverts that its end sets off, so only a node with more than this ends any.
+const MOST_KEPT_IDLE: usize = 24;
 const IDLE_CHECK_EVERY: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
@@ -54,7 +57,10 @@ impl Ties {
 
     fn review(&mut self, link: &mut Link, core: &mut Core) {
         let now = core.now();
-        let candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(core, heard)).collect();
+        let mut candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(link, core, heard)).collect();
+        self.company.drop_stale_offers(now, &core.router, &mut candidates);
+        let round = candidates.iter().map(|one| one.round).max().filter(|_| link.hears_a_crowd());
+        core.router.set_crowd_round(round.unwrap_or_default());
         let holds_for = |destination| {
             destination != core.me && core.flows.range(flows_to(destination)).any(|(_, flow)| !flow.active().is_empty())
         };
@@ -83,7 +89,8 @@ impl Ties {
         let wanted = self.company.wanted();
         core.relay.called.extract_if(.., |peer, _| !wanted.contains(peer)).for_each(|(peer, _)| link.want(peer, false));
         for &peer in &wanted {
-            core.relay.called.entry(peer).or_insert(now + MET_WITHIN);
+            let round = || candidates.iter().find(|one| one.node == peer).map_or(Duration::ZERO, |one| one.round);
+            core.relay.called.entry(peer).or_insert_with(|| now + MET_WITHIN.min(round() * MET_WITHIN_ROUNDS));
             link.want(peer, true);
         }
         let unasked = link.earshot().filter(|heard| heard.is_met_unasked).map(|heard| heard.peer);
@@ -108,7 +115,7 @@ fn own_rank(core: &Core) -> Rank {
     Rank { role: core.role, is_followed: core.neighbours.len() > company::FOLLOWING, node: core.me }
 }
 
-fn candidate(core: &Core, heard: Heard) -> Option<Candidate> {
+fn candidate(link: &Link, core: &Core, heard: Heard) -> Option<Candidate> {
     let is_met = core.neighbours.contains_key(&heard.peer);
     (is_met || heard.is_fresh).then(|| Candidate {
         node: heard.peer,
@@ -117,13 +124,17 @@ fn candidate(core: &Core, heard: Heard) -> Option<Candidate> {
         banner: embermesh_bundle::Reader::new(heard.banner).get().unwrap_or_default(),
         cost: company::link_cost(heard.cost),
         is_met,
+        beaconed_at: link.last_beacon(heard.peer).unwrap_or_default(),
         round: heard.round,
     })
 }
 
 fn close_idle(link: &mut Link, core: &mut Core) {
     let now = core.now();
-    let idle = core.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR);
+    // Hubs in a gathering would go on trading wishes.
+    let has_too_many = core.neighbours.len() > MOST_KEPT_IDLE || core.scheme.is_gathered();
+    let idle =
+        core.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR && (has_too_many || !one.needs_meeting));
     for peer in idle.map(|one| one.node).collect::<Vec<_>>() {
         let is_relied_on = core
             .flows

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role, wire_struct};
 
+use crate::policy::{GATHERED_MARGIN_S, GATHERED_UP_TO};
 use crate::{Router, Scheme};
 
 pub const FOLLOWING: usize = 8;
@@ -23,9 +24,10 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(6);
 const SHUNNED_FOR: Duration = Duration::from_secs(60);
 /// A single link between two crowds must be found well within the 60 s after which a path is promised to be used.
 const LONGEST_ROUND: Duration = Duration::from_secs(12);
+/// After a jam a whole crowd lacks mirrors, and its receipts would only be held up by the calls.
+const RECEIPTS_WITHIN: Duration = Duration::from_secs(4);
+const LOSS_REMEMBERED_FOR: Duration = Duration::from_secs(300);
 const MOST_SETBACKS: u32 = 3;
-/// A carrier is worth a meeting if it expects to wait less than this share of what all who are met expect.
-const BETTER_PLACED: f32 = 0.75;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Banner {
@@ -63,6 +65,7 @@ pub struct Candidate {
     /// Of the link, in the units of a route.
     pub cost: u32,
     pub is_met: bool,
+    pub beaconed_at: Instant,
     /// How long its radio would be busy if each node on it began one meeting.
     pub round: Duration,
 }
@@ -138,6 +141,8 @@ pub fn leader(me: Rank, candidates: &[Candidate]) -> Rank {
 pub struct Company {
     /// Those that there is a use for, and when there last was.
     useful: BTreeMap<NodeId, Instant>,
+    /// The posts to which there is a route, and since when there has been none to each of the others.
+    lost: BTreeMap<NodeId, Option<Instant>>,
     pace: Pace,
     setbacks: u32,
     /// Those that did not answer, and until when they are passed over.
@@ -173,6 +178,17 @@ impl Company {
         }
     }
 
+    /// A crowd that has lost a post goes on offering it until each has noticed and beaconed. Nobody should act on that.
+    pub fn drop_stale_offers(&mut self, now: Instant, router: &Router, candidates: &mut [Candidate]) {
+        self.lost.values_mut().for_each(|since| _ = since.get_or_insert(now));
+        self.lost.extend(router.reachable_posts().map(|post| (post, None)));
+        self.lost.retain(|_, since| since.is_none_or(|since| now - since < LOSS_REMEMBERED_FOR));
+        for one in candidates {
+            let noticed_by = |post| Some((*self.lost.get(&post)?)? + LONGEST_ROUND.min(4 * one.round));
+            one.banner.posts.retain(|&(post, _)| noticed_by(post).is_none_or(|by| one.beaconed_at > by));
+        }
+    }
+
     pub fn review(&mut self, situation: &Situation) {
         let (now, candidates) = (situation.now, situation.candidates);
         self.shunned.retain(|_, until| *until > now);
@@ -198,7 +214,9 @@ impl Company {
             (Pace::Waiting { .. }, _) => self.pace,
             (Pace::Content, _) => {
                 let spread = scatter(situation.me.node, now.as_micros()) as f32 / u32::MAX as f32;
-                Pace::Waiting { until: now + (round * (1 << self.setbacks)).mul_f32(0.25 + spread) }
+                let receipts_may_come = situation.lacks_mirror && situation.nearest_post().is_some();
+                let from = if receipts_may_come { now + RECEIPTS_WITHIN } else { now };
+                Pace::Waiting { until: from + (round * (1 << self.setbacks)).mul_f32(0.25 + spread) }
             }
         };
     }
@@ -244,7 +262,9 @@ impl<'a> Choice<'a> {
         };
         self.useful.extend(situation.candidates.iter().filter(is_destination).map(|one| one.node));
         let (next_hop, leader, carrier) = (self.next_hops(), self.leaders(), self.carriers());
-        let mirror = || self.best_unmet(|one| situation.lacks_mirror.then_some(one.cost.max(1).ilog2()));
+        let mirror = || {
+            self.best_unmet(|one| situation.lacks_mirror.then_some((one.cost.max(1).ilog2(), one.role == Role::Sensor)))
+        };
         next_hop.or(leader).or_else(mirror).or(carrier).or_else(|| self.spare())
     }
 
@@ -284,7 +304,8 @@ impl<'a> Choice<'a> {
             return None;
         }
         self.useful.extend((own != situation.me).then_some(own.node));
-        let higher = |one: &Candidate| one.banner.leader.filter(|leader| leader.key() > own.key());
+        let higher =
+            |one: &Candidate| Some(one.banner.leader.unwrap_or(one.rank())).filter(|leader| leader.key() > own.key());
         let mut joined = BTreeSet::from([situation.me.node, own.node]);
         for one in self.open.iter().filter(|one| one.is_met) {
             if higher(one).is_some_and(|leader| joined.insert(leader.node)) {
@@ -309,7 +330,7 @@ impl<'a> Choice<'a> {
             let met = self.open.iter().filter(|one| one.is_met).filter_map(|one| Some((one.wait_s(post)?, one.node)));
             let best = met.min_by(|a, b| a.0.total_cmp(&b.0)).filter(|&(wait_s, _)| wait_s < own_s);
             self.useful.extend(best.map(|(_, peer)| peer));
-            let worth_s = best.map_or(own_s, |(wait_s, _)| wait_s) * BETTER_PLACED;
+            let worth_s = best.map_or(own_s, |(wait_s, _)| wait_s) * GATHERED_UP_TO - GATHERED_MARGIN_S;
             missing = missing.or(self.best_unmet(|one| one.wait_s(post).filter(|s| *s < worth_s).map(|s| s as u16)));
         }
         missing

@@ -16,7 +16,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 
-use crate::earshot::Earshot;
+use crate::earshot::{Earshot, THRONG};
 use crate::handshake::{HANDSHAKE_BYTES, Identity};
 use crate::meeting::Meeting;
 use crate::peer::{Path, Peer, Route};
@@ -135,7 +135,7 @@ impl Link {
                     cost: radio.prospect(id),
                     is_met_unasked: earshot.meets_unasked(path.crowd),
                     is_fresh: path.is_fresh(self.now, earshot) && !earshot.is_jammed(self.now),
-                    round: Duration::from_nanos(meeting) * earshot.crowd(),
+                    round: (Duration::from_nanos(meeting) * earshot.crowd()).max(4 * earshot.answer_time()),
                 })
             })
         })
@@ -153,6 +153,10 @@ impl Link {
     /// Of the radio on which the meeting with `peer` sends.
     pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
         Some(self.peers.get(&peer)?.meeting.as_ref()?.report(peer, &self.radios))
+    }
+
+    pub fn last_beacon(&self, peer: NodeId) -> Option<Instant> {
+        self.peers.get(&peer)?.paths.iter().map(|path| path.beaconed).max()
     }
 
     /// Whether some radio hears too many to meet them all.
@@ -371,6 +375,10 @@ impl Link {
         let Some(path) = self.locate(id, route, None) else { return };
         path.heard = now;
         let mut meeting = Box::new(Meeting::new(route.radio, path.crowd));
+        if self.earshots[route.radio].crowd() > THRONG {
+            // A padded frame each way for each of so many would take the channel for a minute.
+            self.radios[route.radio].links.to(now, id).take_on_trust();
+        }
         self.note_answer(id);
         self.end_greeting(id);
         if let Some(peer) = self.peers.get_mut(&id) {

@@ -32,8 +32,7 @@ impl Core {
         for (&peer, neighbour) in &mut self.neighbours {
             let both_hubs = self.role != Role::Sensor && neighbour.role != Role::Sensor;
             let has_news = neighbour.role == Role::Sensor && self.scheme.has_news_since(neighbour.greeted_at);
-            let is_due =
-                roaming && both_hubs && !self.scheme.is_gathered() && now - neighbour.greeted_at >= HUBS_GREET_EVERY;
+            let is_due = roaming && both_hubs && now - neighbour.greeted_at >= HUBS_GREET_EVERY;
             if has_news || is_due || roaming != neighbour.told_roaming {
                 neighbour.hello_due = true;
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
@@ -82,9 +81,9 @@ impl Core {
             let run_airtime = Duration::from_micros(4 * u64::from(neighbour.cost));
             let fair = FAIR_TRANSIT + 2 * neighbour.round_trip + run_airtime;
             let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair;
-            if !is_off {
+            if !is_off && now - neighbour.greeted_at > HELLOS_APART * (1 << MOST_DOUBLINGS) {
                 neighbour.corrections = 0;
-            } else if now - neighbour.greeted_at > HELLOS_APART * (1 << neighbour.corrections) {
+            } else if is_off && now - neighbour.greeted_at > HELLOS_APART * (1 << neighbour.corrections) {
                 // If runs stay late, the air is short, and more hellos would only make it shorter.
                 neighbour.corrections = MOST_DOUBLINGS.min(neighbour.corrections + 3);
                 neighbour.hello_due = true;

@@ -40,7 +40,7 @@ pub struct Outlook<'a> {
     active: Ranges,
     hops: SmallVec<[NodeId; 4]>,
     to_post: bool,
-    /// Its destination is in earshot and is being called, so no other way is sought just yet, and only what is urgent takes one.
+    /// Its destination is in earshot and is being called, so no other way is sought or taken just yet.
     awaits_meeting: bool,
     pub uplink: Option<NodeId>,
     mirror: Option<(NodeId, Ranges)>,
@@ -67,9 +67,8 @@ impl<'a> Outlook<'a> {
             wake_at,
         };
         let is_unmet = |_: &&Instant| !core.neighbours.contains_key(&id.destination);
-        let may_wait = outlook.hops.is_empty() || !id.class.is_urgent();
         let called = core.relay.called.get(&id.destination).filter(is_unmet);
-        outlook.awaits_meeting = may_wait && called.is_some_and(|&until| !outlook.has_come(until));
+        outlook.awaits_meeting = called.is_some_and(|&until| !outlook.has_come(until));
         if outlook.awaits_meeting {
             outlook.hops.clear();
         } else {

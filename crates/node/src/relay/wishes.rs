@@ -24,7 +24,8 @@ pub(super) const STANDS_FOR: Duration = Duration::from_secs(135);
 const SOONEST_AGAIN: Duration = Duration::from_secs(25);
 /// One wish at a time among hubs, so that the next does not ask for the notices that the last is bringing.
 const APART: Duration = Duration::from_millis(1500);
-/// A hub that joins a gathering may well find its tasks' devices there, and should not first copy them to everybody.
+/// A hub that joins a gathering has better things to send at first, and a post for longer. Nor does one in a gathering
+/// make a wish of a neighbour that it has messages on the way to.
 const GATHERING_SETTLES: Duration = Duration::from_secs(30);
 /// The airtime of the notices that one wish may bring, which matters on slow radios.
 const ALLOWANCE: Duration = Duration::from_millis(1500);
@@ -99,6 +100,7 @@ impl Core {
                 self.wish_toward(depot, via, None);
             }
         }
+        let is_new_post = self.role == Role::Post && self.neighbours.values().all(|one| now - one.met_at < RENEW_AFTER);
         let wishing = &mut self.relay.wishing;
         let is_due = |hub: NodeId, via: NodeId| {
             let is_first_hub = via == hub || self.neighbours.get(&via).is_some_and(|one| one.role == Role::Sensor);
@@ -107,8 +109,9 @@ impl Core {
                 (false, true) => Duration::ZERO,
                 (false, false) => SOONEST_AGAIN,
             };
-            let is_settled = |one: &Neighbour| now - one.met_at >= GATHERING_SETTLES;
-            let may_ask = !self.scheme.is_gathered() || self.neighbours.get(&via).is_some_and(|one| is_settled(one));
+            let is_settled = |one: &Neighbour| now - one.met_at >= GATHERING_SETTLES && one.watchers == 0;
+            let may_ask = !self.scheme.is_gathered()
+                || (!is_new_post && self.neighbours.get(&via).is_some_and(|one| is_settled(one)));
             is_first_hub && may_ask && wishing.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
         };
         let due = self.router.hubs().filter(|&(hub, hop)| is_due(hub, hop.via));

@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 use super::news::{HORIZON_S, News};
 use super::roaming::Roaming;
 use super::timetable::Timetable;
-use super::{Appetite, Encounter, Profile, Scheme, Visit};
+use super::{Appetite, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, Profile, Scheme, Visit};
 
 /// Sensors pass messages to the posts around them, and are told of no others.
 const POSTS_TOLD_TO_SENSORS: usize = 3;
@@ -20,8 +20,6 @@ const COLLECTED_UP_TO: f32 = 1.5;
 const BLIND_AFTER: Duration = Duration::from_secs(30);
 /// A file has too few copies to cross the fleet by halving, so its last moves on to a wait this much shorter.
 const HANDED_OVER_UP_TO: f32 = 0.85;
-/// In a gathering, nearly everybody is a little better placed than somebody.
-const GATHERED_UP_TO: f32 = 0.75;
 const WIDE_SLACK_S: f32 = 75.0;
 
 /// Tasks and alerts are few, and may have to cross the whole fleet, which no halving reaches. Their bound is one
@@ -166,7 +164,7 @@ impl Scheme for Ember {
             (Role::Sensor, ..) => (COLLECTED_UP_TO, 0.0),
             (_, Role::Sensor, _) if !(self.role.is_carrier() && self.is_roaming(now)) => return None,
             (_, role, Breadth::Lean) if role == Role::Sensor || hops > 1 => return None,
-            _ if self.roaming.is_gathered() => (GATHERED_UP_TO, 0.0),
+            _ if self.roaming.is_gathered() => (GATHERED_UP_TO, -GATHERED_MARGIN_S),
             (_, Role::Sensor, _) => (LEFT_UP_TO, 0.0),
             (.., Breadth::Wide) => (1.0, WIDE_SLACK_S),
             _ => (1.0, 0.0),

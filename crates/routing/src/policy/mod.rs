@@ -18,6 +18,11 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, named, wire_struct}
 use serde::{Deserialize, Serialize};
 pub use timetable::Visit;
 
+/// In a crowd, nearly everybody is a little better placed than somebody. So a carrier there is worth a copy only if its
+/// wait is this share of the holder's, less a margin for how far waits drift between two tellings.
+pub(crate) const GATHERED_UP_TO: f32 = 0.75;
+pub(crate) const GATHERED_MARGIN_S: f32 = 90.0;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Policy {

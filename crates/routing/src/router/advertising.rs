@@ -14,8 +14,18 @@ use crate::table::Kind;
 const REFRESH_HOPS: u8 = 200;
 /// Long enough for every advert that relied on a lost route to have been retracted.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
+/// Where a post is in reach, and so in a mesh of any size, lesser news is gathered for this long. In a crowd it is
+/// gathered for so many rounds, so that one frame to each neighbour takes a small part of the channel.
+const GATHER_FOR: Duration = Duration::from_secs(3);
+const ROUNDS_APART: u32 = 4;
+const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 
 impl Router {
+    /// How long the radio would be busy if each node of its crowd began one meeting. It is zero where there is no crowd.
+    pub fn set_crowd_round(&mut self, round: Duration) {
+        self.crowd_round = round;
+    }
+
     pub(super) fn hear_adverts(&mut self, from: NodeId, link_cost: u32, adverts: Vec<Advert>, now: Instant) {
         for Advert { destination, role, distance } in adverts.into_iter().filter(|one| one.destination != self.me) {
             if let Some(gradient) = self.gradients.entry(destination, role, now) {
@@ -70,6 +80,12 @@ impl Router {
         while let Some((_, destination)) = self.reviews.first().copied().filter(|(at, _)| *at <= now) {
             self.reviews.pop_first();
             self.unsettled.insert(destination);
+        }
+        if self.gathered_at.take_if(|at| *at <= now).is_some() {
+            for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, one)| !one.gathering.is_empty()) {
+                neighbour.stale.append(&mut neighbour.gathering);
+                self.talkative.insert(peer);
+            }
         }
         if self.unsettled.is_empty() {
             return;
@@ -133,12 +149,21 @@ impl Router {
         if kind == Kind::Carrier {
             self.nearest_carrier = nearest.first().copied();
         }
+        let is_joined = self.reachable_posts().next().is_some();
+        let pause = (self.crowd_round * ROUNDS_APART).max(if is_joined { GATHER_FOR } else { Duration::ZERO });
         for (destination, gradient) in self.gradients.of_mut(kind) {
             let exported = nearest.contains(&destination);
             if exported != gradient.exported || (exported && unsettled.contains(&destination)) {
                 gradient.exported = exported;
                 for (&peer, neighbour) in &mut self.neighbours {
-                    if is_news(neighbour.told.get(&destination), peer, destination, gradient) {
+                    let told = neighbour.told.get(&destination);
+                    if !is_news(told, peer, destination, gradient) {
+                        continue;
+                    }
+                    if !pause.is_zero() && can_wait(told, peer, destination, gradient, !self.crowd_round.is_zero()) {
+                        neighbour.gathering.insert(destination);
+                        self.gathered_at.get_or_insert(self.now + pause.min(LONGEST_PAUSE));
+                    } else {
                         neighbour.stale.insert(destination);
                         self.talkative.insert(peer);
                     }
@@ -190,6 +215,19 @@ impl Router {
             let (destination, (serial, hops_left)) = neighbour.refreshes.pop_first()?;
             Some(Gossip::Refresh { destination, serial, hops_left })
         }
+    }
+}
+
+/// Whether news may wait for more to share its frame. What a message may be waiting for, or be misled by, may not.
+fn can_wait(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient: &Gradient, in_crowd: bool) -> bool {
+    match (told, distance_for(peer, destination, gradient)) {
+        _ if !gradient.refresh_owed.is_empty() => false,
+        // It has only lost its place among the nearest.
+        (_, None) => gradient.role != Role::Post && gradient.selected.is_some_and(|next| next.via != peer),
+        // Lookups go by who is known beyond a neighbour, and along a chain the pauses would add up.
+        (told, _) if gradient.role != Role::Post => told.is_some() || in_crowd,
+        (Some(told), Some(now)) => in_crowd && now.cost / 2 < told.cost && told.cost / 2 < now.cost,
+        (None, Some(_)) => false,
     }
 }
 

@@ -47,6 +47,8 @@ struct Neighbour {
     told: BTreeMap<NodeId, Distance>,
     /// Destinations whose advert may be out of date. What to say is decided only when there is air to say it.
     stale: BTreeSet<NodeId>,
+    /// Those that become stale at `gathered_at`.
+    gathering: BTreeSet<NodeId>,
     /// Routes that it has been told of, and that have gone.
     retractions: Vec<NodeId>,
     /// For each destination, the serial to ask it for and the hops that the request has left.
@@ -87,6 +89,8 @@ pub struct Router {
     /// When to select again for a destination whose route is being mended.
     reviews: BTreeSet<(Instant, NodeId)>,
     tidied_at: Instant,
+    gathered_at: Option<Instant>,
+    crowd_round: Duration,
 }
 
 impl Router {
@@ -113,6 +117,8 @@ impl Router {
             talkative: BTreeSet::new(),
             reviews: BTreeSet::new(),
             tidied_at: Instant::ZERO,
+            gathered_at: None,
+            crowd_round: Duration::ZERO,
         }
     }
 
@@ -182,6 +188,7 @@ impl Router {
                 met_at: self.now,
                 told: BTreeMap::new(),
                 stale,
+                gathering: BTreeSet::new(),
                 retractions: Vec::new(),
                 refreshes: BTreeMap::new(),
                 trails_found: BTreeSet::new(),
@@ -240,10 +247,16 @@ impl Router {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        [self.reviews.first().map(|&(at, _)| at), self.quests.due(), self.spread_at, self.lookups.deadline()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.reviews.first().map(|&(at, _)| at),
+            self.quests.due(),
+            self.spread_at,
+            self.gathered_at,
+            self.lookups.deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
