@@ -27,11 +27,14 @@ def parser() -> argparse.ArgumentParser:
     local.add_argument(
         "--outage-s", type=float, default=0, help="then stop a post so long, under load"
     )
+    local.add_argument(
+        "--upgrade-from", type=Path, help="begin on this binary, and upgrade under load"
+    )
 
     enrol = commands.add_parser("enrol", help="enrol a fleet for separate machines")
     enrol.add_argument("embermesh", type=Path, help="the binary")
     enrol.add_argument("fleet", type=Path, help="a new folder")
-    enrol.add_argument("addresses", nargs="+", help="of nodes 1 to 12")
+    enrol.add_argument("addresses", nargs="+", help="HOST:PORT of nodes 1 to 12")
 
     replace = commands.add_parser("replace", help="enrol a lost node's successor")
     replace.add_argument("embermesh", type=Path, help="the binary")
@@ -42,6 +45,9 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("fleet", type=Path)
     load.add_argument("record", type=Path, help="a new file")
     load.add_argument("--seconds", type=float, default=300)
+    load.add_argument(
+        "--seed", type=int, default=1, help="picks the applications' ways"
+    )
 
     check = commands.add_parser("check", help="check a record")
     check.add_argument("files", type=Path, nargs="+", help="the record, and the faults")
@@ -62,15 +68,19 @@ def main() -> int:
             path = options.out / "record.jsonl"
             recorder = record.Recorder(path)
             binary = options.embermesh.resolve()
-            faults = options.seed, options.rounds, options.outage_s
-            loopback.run(binary, options.out, recorder, *faults)
+            trial = loopback.Trial(
+                options.seed, options.rounds, options.outage_s, options.upgrade_from
+            )
+            loopback.run(binary, options.out, recorder, trial)
             return check([path])
         case "enrol":
             Fleet.enrol(options.embermesh.resolve(), options.fleet, options.addresses)
         case "replace":
             Fleet(options.fleet).replace(options.embermesh.resolve(), options.node)
         case "load":
-            load = Load(Fleet(options.fleet), record.Recorder(options.record))
+            load = Load(
+                Fleet(options.fleet), record.Recorder(options.record), options.seed
+            )
             load.start()
             time.sleep(options.seconds)
             load.drain()

@@ -5,10 +5,9 @@ import hashlib
 import http.client
 import json
 from dataclasses import dataclass
-from typing import Any
 from urllib.parse import urlencode
 
-Json = dict[str, Any]
+from .record import Json, now
 
 TIMEOUT_S = 8
 WAIT_S = 2
@@ -34,33 +33,34 @@ class Message:
     key: str
     body: bytes
     receipt: bool = False
+    books: bool = True
     booking: str | None = None
     may_be_accepted: bool = False
+    id: str | None = None
 
-    def envelope(self) -> Json:
-        return {
-            "to": self.to,
-            "class": self.kind,
-            "lifetime_s": self.lifetime_s,
+    def offer(self) -> Json:
+        return self.address() | {
             "key": self.key,
+            "receipt": self.receipt,
+            "books": self.books,
         }
 
     def address(self) -> Json:
-        """Readings go without their keys, of which a small store could not keep an hour's."""
-        key = {} if self.kind == "reading" else {"key": self.key}
+        """Booked readings go without keys, of which a small store could not keep an hour's."""
+        key = {} if self.books and self.kind == "reading" else {"key": self.key}
         return {"to": self.to, "class": self.kind, "lifetime_s": self.lifetime_s} | key
 
     def intent(self) -> Json:
         digest = hashlib.sha256(self.body).hexdigest()
         return self.address() | {"bytes": len(self.body), "sha256": digest}
 
+    def envelope(self) -> Json:
+        booked = {"booking": self.booking, "first_try": not self.may_be_accepted}
+        return self.address() | (booked if self.books else {})
+
     def as_json(self) -> Json:
-        return self.address() | {
-            "booking": self.booking,
-            "first_try": not self.may_be_accepted,
-            "receipt": self.receipt,
-            "base64": base64.b64encode(self.body).decode(),
-        }
+        body = base64.b64encode(self.body).decode()
+        return self.envelope() | {"receipt": self.receipt, "base64": body}
 
 
 class Client:
@@ -83,18 +83,17 @@ class Client:
                 batch = {"messages": [message.as_json() for message in messages]}
                 return self._post("/v1/batches", batch)["results"]
             if first.kind == "bulk":
-                first_try = json.dumps(not first.may_be_accepted)
-                booked = {"booking": first.booking, "first_try": first_try}
-                path = f"/v1/files?{urlencode(first.address() | booked)}"
+                path = f"/v1/files?{_query(first.envelope())}"
                 return [json.loads(self._call("POST", path, first.body))]
             return [self._post("/v1/messages", first.as_json())]
         except Refused as refusal:
             return [{"refused": refusal.problem}] * len(messages)
 
-    def page(self, log: str, position: str | None) -> Json:
-        """Reads `inbox` or `reports`, and acknowledges all before `position`."""
-        query: Json = {"wait_s": WAIT_S} | ({"from": position} if position else {})
-        return self._get(f"/v1/{log}?{urlencode(query)}")
+    def page(self, log: str, position: str | None, **query: object) -> Json:
+        """Reads or watches a log. The page also says when it was asked for, and from where."""
+        query = {"wait_s": WAIT_S} | query | ({"from": position} if position else {})
+        asked = {"asked": now(), "from": position}
+        return self._get(f"/v1/{log}?{_query(query)}") | asked
 
     def body(self, entry: Json) -> bytes:
         if entry.get("base64") is not None:
@@ -112,6 +111,9 @@ class Client:
 
     def settle(self, had: list[str], lacks: list[str]) -> None:
         self._post("/v1/doubts", {"had": had, "lacks": lacks})
+
+    def present(self, record: Json) -> None:
+        self._post("/v1/record", record)
 
     def status(self) -> Json:
         return self._get("/v1/status")
@@ -136,3 +138,12 @@ class Client:
         if problem["cause"] == "unavailable":
             raise NoAnswer(problem["message"])
         raise Refused(problem)
+
+
+def _query(fields: Json) -> str:
+    return urlencode(
+        {
+            name: json.dumps(value) if isinstance(value, bool) else value
+            for name, value in fields.items()
+        }
+    )

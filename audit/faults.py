@@ -10,9 +10,13 @@ from .client import Json
 from .fleet import LINKS, NODES, SMALL_STORES, neighbours
 
 DISK_LOSSES = {"wipe", "rollback", "replace"}
-OUTAGES = DISK_LOSSES | {"kill", "power_loss", "pause", "copy"}
+OUTAGES = DISK_LOSSES | {"kill", "power_loss", "pause", "copy", "upgrade"}
 # These leave a node forwarding, but unable to hand anything to its application.
 DEAFNESSES = {"app_down", "disk_full"}
+
+# A minute's silence, before a keeper looks for another partner.
+SILENCE_S = 60
+REPAIR_S = 90
 
 Span = tuple[float, float]
 
@@ -58,7 +62,21 @@ class Faults:
             if each.node == node and each.start <= end and start <= each.end
         ]
 
-    def second_copy_due(self, node: int, written: float, takes_s: float) -> float:
+    def may_have_burnt(self, loss: Fault, written: Span, takes_s: float) -> bool:
+        """The disk went before a second copy was due, or along with a neighbour's."""
+        near = neighbours(loss.node)
+        repairs = [
+            other.end + SILENCE_S
+            for neighbour in near
+            for other in self.losses(neighbour, written[0], loss.end)
+        ]
+        due = self._second_copy_due(loss.node, max([written[1], *repairs]), takes_s)
+        return due > loss.start or any(
+            self.losses(neighbour, loss.start, loss.end + REPAIR_S)
+            for neighbour in near
+        )
+
+    def _second_copy_due(self, node: int, written: float, takes_s: float) -> float:
         """When a neighbour with room has first been in reach for long enough."""
         roomy = [each for each in neighbours(node) if each not in SMALL_STORES]
         chances = [

@@ -24,8 +24,6 @@ LINKS = (
     *((5, 7), (5, 8), (7, 8), (7, 11), (8, 11), (6, 9), (6, 10), (9, 10), (10, 12)),
 )
 SMALL_STORES = {5: 1_000_000, 12: 128_000}
-RADIO_PORT = 14556
-API_PORT = 14557
 
 
 def cap_bytes(node: int) -> int:
@@ -66,16 +64,18 @@ class Fleet:
         return self.folder / "nodes" / str(node)
 
     def client(self, node: int) -> Client:
-        return Client(self._address(node), API_PORT, self._token())
+        host, port = self._address(node).split(":")
+        return Client(host, int(port), self._token())
 
     def _token(self) -> str:
         return (self.folder / "token").read_text()
 
     def _address(self, node: int) -> str:
+        """`HOST:PORT`, for its radio on UDP and its HTTP interface on TCP."""
         return (self.folder / "addresses").read_text().split()[NODES.index(node)]
 
     def _configure(self, node: int) -> None:
-        peers = [f"{self._address(peer)}:{RADIO_PORT}" for peer in neighbours(node)]
+        peers = [self._address(peer) for peer in neighbours(node)]
         _write_secret(self.home(node) / "token", self._token())
         (self.home(node) / "clock").write_text("0")
         (self.home(node) / "node.toml").write_text(f"""\
@@ -84,11 +84,11 @@ storage_bytes = {cap_bytes(node)}
 [radios.field]
 rate_bps = 4000000
 mtu = 1200
-bind = "{self._address(node)}:{RADIO_PORT}"
+bind = "{self._address(node)}"
 peers = {peers}
 
 [api.tcp]
-listen = "{self._address(node)}:{API_PORT}"
+listen = "{self._address(node)}"
 token_file = "token"
 
 [faults]

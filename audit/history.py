@@ -2,11 +2,13 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import dropwhile
 
 from .client import Json
-from .faults import Fault, Faults
+from .faults import OUTAGES, Fault, Faults
+from .fleet import NODES
 
 # For a reply to reach a busy client.
 SLACK_S = 2
@@ -15,6 +17,11 @@ SLACK_S = 2
 DOUBT_MARGIN_S = 10
 # For an application to settle a task in doubt.
 DOUBT_S = 60
+# For a device to ask an issuer, along a path.
+WORD_S = 30
+# A reply that a crash cut off is given again so late at most, and so soon after the start.
+GIVEN_AGAIN_S = 120
+REOPENING_S = 10
 
 
 @dataclass(eq=False)
@@ -57,6 +64,15 @@ class Story:
     def skipped(self) -> float:
         return self.when("skipped")
 
+    @property
+    def closed(self) -> float:
+        return min(self.delivered, self.skipped)
+
+    @property
+    def asked(self) -> float:
+        """When the read began that delivered it, or zero."""
+        return max((each.get("asked", 0) for each in self.events), default=0)
+
     def when(self, event: str) -> float:
         times = (each["t"] for each in self.events if each["event"] == event)
         return next(times, math.inf)
@@ -70,6 +86,10 @@ class Story:
         return list(
             dropwhile(lambda each: each.get("outcome") not in finals, self.events)
         )[1:]
+
+
+Findings = Iterator[tuple[str, Story | object]]
+"""What went wrong, and an example."""
 
 
 class History:
@@ -92,7 +112,11 @@ class History:
             story = Story(
                 name, self.offers[event["key"]], event["tried"], at, by_id[name], at
             )
-            self.by_id.setdefault(name, story).last_accepted = at
+            story = self.by_id.setdefault(name, story)
+            if event.get("repeat") is False and self.faults.on(
+                story.source, story.tried, at
+            ):
+                story.last_accepted = at
         self.stories = list(self.by_id.values())
         self.task_chains: dict[tuple[int, int], list[Story]] = defaultdict(list)
         for story in self.stories:
@@ -103,13 +127,84 @@ class History:
             for each in self.of("settled")
             for name in each["had"] + each["lacks"]
         }
+        self._naps = {
+            node: [
+                (each["t"], each["until"])
+                for each in self.of("nap")
+                if each["node"] == node
+            ]
+            for node in NODES
+        }
 
     def of(self, kind: str) -> list[Json]:
         return self._by_kind[kind]
 
     def settled(self, story: Story) -> float:
-        """When the application last said whether it had this."""
-        return self._settled.get(story.id, math.inf)
+        """When the application said whether it had this, by its id or by a record."""
+        losses = self.faults.losses(story.destination, story.tried - DOUBT_MARGIN_S)
+        records = (
+            each["t"]
+            for each in self.of("recorded")
+            if each["node"] == story.destination
+            and losses
+            and losses[0].start < each["t"]
+        )
+        return self._settled.get(story.id, next(records, math.inf))
+
+    def awake(self, node: int, at: float) -> float:
+        """The first time from `at` at which a slow application has had the time to read."""
+        naps = self._naps[node]
+        return max(
+            [at]
+            + [end + SLACK_S for start, end in naps if start <= at <= end + SLACK_S]
+        )
+
+    def acknowledged(self, story: Story) -> float:
+        return self.awake(story.destination, story.delivered + SLACK_S) - SLACK_S
+
+    def neglect_ends(self, story: Story) -> float:
+        """When the minute is up for the unsettled tasks that this one waits for."""
+        return max(
+            (
+                each["t"] + DOUBT_S
+                for each in self.of("neglected")
+                if (other := self.by_id.get(each["id"]))
+                and other.accepted <= story.accepted
+                and other.destination == story.destination
+                and other.source == story.source
+            ),
+            default=0,
+        )
+
+    def cut_replies(self, story: Story) -> list[Fault]:
+        """The outages of its destination that may have taken a page with this in it."""
+        faults = self.faults.on(
+            story.destination, story.tried, story.latest_end + SLACK_S
+        )
+        return [
+            each
+            for each in faults
+            if each.what in OUTAGES
+            and (story.tried <= each.start + SLACK_S or each.what == "pause")
+        ]
+
+    def was_given_again(self, story: Story) -> bool:
+        """It came late, as the end of a reply that a crash may have cut off."""
+        return story.asked < story.latest_end + GIVEN_AGAIN_S and any(
+            story.asked < each.end + REOPENING_S and each.what != "pause"
+            for each in self.cut_replies(story)
+        )
+
+    def was_passed_over(self, story: Story) -> bool:
+        """It was or may have been served in time, and was acknowledged only as `skipped`."""
+        if any(
+            each["event"] == "again" and each["kind"] == "skipped"
+            for each in story.events
+        ):
+            return True
+        return story.earliest_end - SLACK_S < story.skipped < story.delivered and (
+            story.when("glimpsed") < story.skipped or bool(self.cut_replies(story))
+        )
 
     def superseded(self, story: Story) -> float:
         """When a task first ran that was issued after this one went with its issuer's disk."""
@@ -125,11 +220,20 @@ class History:
 
     def given_up(self, story: Story) -> bool:
         """A task that a lost disk may have run is skipped after a minute, or if its issuer lost it too."""
-        wait_s = 0 if self.source_forgot(story) else DOUBT_S - SLACK_S
+        if not story.is_task or story.skipped == math.inf:
+            return False
         since = story.tried - DOUBT_MARGIN_S
-        return story.is_task and any(
-            loss.end + wait_s <= story.skipped < math.inf
-            for loss in self.faults.losses(story.destination, since, story.skipped)
+        losses = self.faults.losses(story.destination, since, story.skipped)
+        if self.source_forgot(story):
+            return bool(losses)
+        # A task that the application lacks needs only its issuer's word.
+        settled = self.settled(story)
+        was_cleared = any(
+            max(start, settled) + WORD_S < min(end, story.skipped)
+            for start, end in self.faults.connected(story.source, story.destination)
+        )
+        return not was_cleared and any(
+            loss.end + DOUBT_S - SLACK_S <= story.skipped for loss in losses
         )
 
     def source_forgot(self, story: Story) -> list[Fault]:

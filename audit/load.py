@@ -5,12 +5,15 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from .application import Application, Stream
+from .application import Application
 from .client import NoAnswer
 from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet
 from .history import History
+from .owner import Owner
 from .promises import CHECKS
 from .record import Recorder, now
+from .sender import Sender, Stream
+from .watcher import Watcher
 
 # The promised 60 s and 30 s, and the same again for the reports to come back.
 DRAIN_LIMIT_S = 180
@@ -25,7 +28,7 @@ def streams_of(node: int) -> list[Stream]:
     streams = [
         Stream(POSTS[0], "reading", 300, 0.15),
         Stream(POSTS[1], "reading", 300, 0.6, batch=9),
-        Stream(POSTS[node % 2], "alert", 100, 5.0),
+        Stream(POSTS[node % 2], "alert", 100, 5.0, books=False),
         # Sensors are not issuers, so these must be refused.
         Stream(SENSORS[SENSORS.index(node) - 1], "task", 50, 20.0),
     ]
@@ -35,19 +38,29 @@ def streams_of(node: int) -> list[Stream]:
 
 
 class Load:
-    def __init__(self, fleet: Fleet, recorder: Recorder) -> None:
-        self.applications = {node: Application(node, fleet, recorder) for node in NODES}
+    def __init__(self, fleet: Fleet, recorder: Recorder, seed: int) -> None:
+        self.applications = {
+            node: Application(node, fleet, recorder, seed) for node in NODES
+        }
         self._clients = {node: fleet.client(node) for node in NODES}
         self._recorder = recorder
         self._stop = threading.Event()
 
-    def start(self) -> None:
+    def start(self, is_upgraded: bool = True) -> None:
         for node, application in self.applications.items():
-            self._spawn(node, application.follow_inbox)
-            self._spawn(node, application.follow_reports)
-            self._spawn(node, application.finish_tasks)
+            if is_upgraded:
+                application.upgraded.set()
+            owner = Owner(application)
+            watches = [Watcher(application, log).watch for log in ("inbox", "reports")]
+            for call in (
+                owner.read_inbox,
+                owner.read_reports,
+                owner.finish_task,
+                *watches,
+            ):
+                self._spawn(node, application.keep_calling, call)
             for stream in streams_of(node):
-                self._spawn(node, application.send, stream, self._stop)
+                self._spawn(node, Sender(application, stream).send, self._stop)
 
     def drain(self) -> None:
         """Stops sending, and listens until nothing is missing, twice in a row."""

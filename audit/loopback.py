@@ -19,7 +19,9 @@ from .record import Recorder, now
 
 ROUND_S = 75
 DAY_S = 86_400
-RESTARTS = DISK_LOSSES | {"kill"}
+RESTARTS = DISK_LOSSES | {"kill", "upgrade"}
+PORT = 25100
+UPGRADE_EVERY_S = 5
 
 
 @dataclass(frozen=True)
@@ -45,7 +47,7 @@ def plan(chance: random.Random) -> dict[int, list[Step]]:
         [Step(10, "clock", 30, -3 * DAY_S), Step(59, "kill", 2)],
     ]
     sensors = [
-        [Step(52, "wipe", 2)],
+        [Step(18, "reports_unread", 34), Step(52, "wipe", 2)],
         [Step(20, "copy"), Step(34, "rollback", 2)],
         [Step(10, "clock", 35, 3 * DAY_S), Step(58, "kill", 1)],
         [Step(26, "app_down", 15)],
@@ -79,7 +81,7 @@ class Machine:
         self._node = node
         self._binary = binary
         self._fleet = fleet
-        self._awake = load.applications[node].awake
+        self._application = load.applications[node]
         self._recorder = recorder
         self._data = fleet.home(node) / "data"
         self._old_data = fleet.folder / f"old-{node}"
@@ -95,10 +97,18 @@ class Machine:
             end = now()
             if step.fault in RESTARTS:
                 self._process = self._start()
+                self._application.reads_reports.set()
             since = self._copied_at if step.fault == "rollback" else 0
             self._recorder.note(
                 "fault", self._node, what=step.fault, start=start, t=end, since=since
             )
+
+    def upgrade(self, binary: Path, chance: random.Random) -> None:
+        """The first start of the new release is killed at some point of its opening."""
+        self._binary = binary
+        self.play([Step(0, "upgrade", 0.2)], now())
+        self.play([Step(chance.uniform(0, 0.06), "kill", 0.2)], now())
+        self._application.upgraded.set()
 
     def kill(self) -> None:
         if (code := self._process.poll()) is not None:
@@ -123,9 +133,13 @@ class Machine:
                 time.sleep(step.for_s)
                 self._set_clock(0)
             case "app_down":
-                self._awake.clear()
+                self._application.awake.clear()
                 time.sleep(step.for_s)
-                self._awake.set()
+                self._application.awake.set()
+            case "reports_unread":
+                # Until the restart that follows.
+                self._application.reads_reports.clear()
+                time.sleep(step.for_s)
             case _:
                 self.kill()
                 self._change_disk(step.fault)
@@ -169,22 +183,48 @@ def watch_sizes(fleet: Fleet, recorder: Recorder) -> None:
                     recorder.note("size", node, bytes=size)
 
 
-def run(
-    binary: Path, out: Path, recorder: Recorder, seed: int, rounds: int, outage_s: float
+def upgrade(
+    machines: dict[int, Machine],
+    binary: Path,
+    recorder: Recorder,
+    chance: random.Random,
 ) -> None:
+    """One node at a time, in any order. The two releases cannot talk, which is a partition."""
+    time.sleep(3 * UPGRADE_EVERY_S)
+    order = chance.sample(NODES, len(NODES))
+    for done, node in enumerate(order, 1):
+        start = now()
+        machines[node].upgrade(binary, chance)
+        time.sleep(UPGRADE_EVERY_S)
+        recorder.note("fault", 0, what="partition", side=order[:done], start=start)
+
+
+@dataclass(frozen=True)
+class Trial:
+    seed: int
+    rounds: int
+    outage_s: float
+    released: Path | None
+    """The binary that enrols and starts the fleet, if that is to be upgraded first."""
+
+
+def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
+    first = trial.released or binary
     # Addresses made from the process id let several audits share a machine.
     high, low = divmod(os.getpid() % 0xFE00 + 0x100, 0x100)
-    addresses = [f"127.{high}.{low}.{node}" for node in NODES]
-    fleet = Fleet.enrol(binary, out / "fleet", addresses)
-    load = Load(fleet, recorder)
-    machines = {node: Machine(node, binary, fleet, load, recorder) for node in NODES}
+    addresses = [f"127.{high}.{low}.{node}:{PORT}" for node in NODES]
+    fleet = Fleet.enrol(first, out / "fleet", addresses)
+    load = Load(fleet, recorder, trial.seed)
+    machines = {node: Machine(node, first, fleet, load, recorder) for node in NODES}
     try:
         threading.Thread(
             target=watch_sizes, args=(fleet, recorder), daemon=True
         ).start()
-        load.start()
-        chance = random.Random(seed)
-        for _ in range(rounds):
+        load.start(is_upgraded=not trial.released)
+        chance = random.Random(trial.seed)
+        if trial.released:
+            upgrade(machines, binary, recorder, chance)
+        for _ in range(trial.rounds):
             began = now()
             with ThreadPoolExecutor(len(NODES)) as pool:
                 plays = [
@@ -194,9 +234,11 @@ def run(
             for play in plays:
                 play.result()
             time.sleep(max(0, began + ROUND_S - now()))
-        if outage_s:
+        if trial.outage_s:
             # The other post stays in reach, of a mesh that fills with what cannot arrive.
-            machines[chance.choice(POSTS)].play([Step(0, "kill", outage_s)], now())
+            machines[chance.choice(POSTS)].play(
+                [Step(0, "kill", trial.outage_s)], now()
+            )
         load.drain()
     finally:
         for machine in machines.values():

@@ -1,41 +1,25 @@
 """One check for each promise. Each yields what went wrong, and an example."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from math import inf
 
 from .client import Json
-from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes, neighbours
-from .history import DOUBT_MARGIN_S, SLACK_S, History, Story
-
-Findings = Iterator[tuple[str, Story | object]]
+from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes
+from .history import DOUBT_MARGIN_S, DOUBT_S, SLACK_S, Findings, History, Story
+from .watching import reports_outlive_disks, watchers_see_all
 
 SECOND_COPY_S = 30
-# A minute's silence, and then the time for another copy.
-REPAIR_S = 90
 PATH_S = 60
 DELIVERY_S = 30
 TEMPORARY_CAUSES = {"store_full", "disk_full", "too_many_unsettled", "rate_limited"}
 
 
 def may_be_lost(history: History, story: Story) -> bool:
-    """Its source's disk went before a second copy was due, or along with a neighbour's."""
-    faults = history.faults
-    for loss in history.source_forgot(story):
-        written = max(
-            [story.accepted]
-            + [
-                other.end + REPAIR_S - SECOND_COPY_S
-                for neighbour in neighbours(story.source)
-                for other in faults.losses(neighbour, story.tried, loss.end)
-            ]
-        )
-        due = faults.second_copy_due(story.source, written, SECOND_COPY_S + SLACK_S)
-        later = (loss.start, loss.end + REPAIR_S)
-        if due > loss.start or any(
-            faults.losses(neighbour, *later) for neighbour in neighbours(story.source)
-        ):
-            return True
-    return False
+    written = story.tried, story.accepted
+    return any(
+        history.faults.may_have_burnt(loss, written, SECOND_COPY_S + SLACK_S)
+        for loss in history.source_forgot(story)
+    )
 
 
 def may_end_early(history: History, story: Story) -> bool:
@@ -60,20 +44,45 @@ def accepted_is_kept(history: History) -> Findings:
 
 
 def keys_and_ids(history: History) -> Findings:
-    """Every try of a message has one id, whatever becomes of the disks, and no other message has it."""
-    ids: dict[str, str] = {}
+    """Every try of a message has one id, which no other has. A booking outlives disks, and a key restarts."""
+    earlier: dict[str, Json] = {}
     for event in history.of("accepted"):
         story = history.by_id[event["id"]]
         if story.offer["key"] != event["key"]:
             yield "one id for two keys", story
-        if ids.setdefault(event["key"], event["id"]) != event["id"]:
-            yield "two ids for one key", story
-    for event in history.of("mistaken"):
-        yield "another body taken for a retry", event
+        before, earlier[event["key"]] = earlier.get(event["key"]), event
+        if before is None:
+            continue
+        since = story.source, before["t"] - SLACK_S, event["t"]
+        if before["id"] != event["id"]:
+            if story.offer["books"] or not history.faults.losses(*since):
+                yield "two ids for one key", story
+        elif event.get("repeat") is False and not history.faults.on(*since):
+            yield "a repeat was called new", story
+        told = event.get("outcome")
+        if told == ("expired" if story.delivered < inf else "delivered"):
+            yield "a repeat had a false outcome", story
+
+
+def misuse_is_refused(history: History) -> Findings:
+    """A key or booking fits no other message, a log has one owner, and a post tasks no stranger."""
+    for event in history.of("misuse"):
+        if event["cause"] != event["due"] and not event["retry"]:
+            yield f"not refused as {event['due']}", event
 
 
 def at_most_once(history: History) -> Findings:
     """A message reaches its destination at most once, and unchanged."""
+    # A key goes with its disk, so a try that got no answer may live on under an unknown id.
+    strays = [
+        history.offers[event["key"]]
+        for event in history.of("accepted")
+        if not history.offers[event["key"]]["books"]
+        and history.faults.losses(event["node"], event["tried"], event["t"])
+    ]
+    stray_flows = tuple(
+        f"{each['node']}-{each['to']}-{each['class']}" for each in strays
+    )
     seen = set()
     for event in history.of("delivered"):
         story = history.by_id.get(event["id"])
@@ -81,15 +90,21 @@ def at_most_once(history: History) -> Findings:
             yield "delivered twice", story or event
         seen.add(event["id"])
         if story is None:
-            yield "delivered but never accepted", event
+            if all(event["digest"] != each["digest"] for each in strays):
+                yield "delivered but never accepted", event
         elif (event["node"], event["source"]) != (story.destination, story.source):
             yield "wrong destination or source", story
         elif event["digest"] != story.offer["digest"]:
             yield "wrong bytes", story
+    for event in history.of("reread"):
+        story = history.by_id.get(event["id"])
+        if story and event["digest"] != story.offer["digest"]:
+            yield "wrong bytes", story
     for event in history.of("skipped") + history.of("report"):
         story = history.by_id.get(event["id"])
         if story is None:
-            yield "word of a message that was never accepted", event
+            if not event["id"].startswith(stray_flows):
+                yield "word of a message that was never accepted", event
         elif event["node"] != (
             story.source if "outcome" in event else story.destination
         ):
@@ -127,7 +142,8 @@ def batch_order(history: History) -> Findings:
     latest: dict[tuple[int, int, str], int] = {}
     for story in history.stories:
         stream = story.source, story.destination, story.offer["class"]
-        place = places[story.offer["key"]]
+        # A key that went with its disk makes a second message, which has no place.
+        place = places.pop(story.offer["key"], latest.get(stream, 0))
         if place < latest.get(stream, 0):
             yield "accepted out of turn", story
         latest[stream] = place
@@ -159,11 +175,19 @@ def reports_are_true(history: History) -> Findings:
         if overdue < story.earliest_end - SLACK_S:
             yield "overdue early", story
         # The read that got it began after its lifetime, so no delay explains it.
-        if any(each.get("asked", 0) > story.latest_end for each in story.events):
+        if story.asked > story.latest_end and not history.was_given_again(story):
             yield "handed over after its lifetime", story
+        glimpsed, expired = story.when("glimpsed"), story.reported("expired")
+        if max(glimpsed, expired) < inf and not history.destination_forgot(
+            story.destination, glimpsed - SLACK_S, expired
+        ):
+            yield "served, and reported expired", story
         doubted = story.reported("in_doubt")
-        if doubted < inf and not history.faults.losses(
-            story.destination, story.tried - DOUBT_MARGIN_S, doubted
+        if doubted < inf and not (
+            history.faults.losses(
+                story.destination, story.tried - DOUBT_MARGIN_S, doubted
+            )
+            or history.was_passed_over(story)
         ):
             yield "in doubt, with no disk lost", story
         yield from _retractions(history, story)
@@ -205,10 +229,12 @@ def _lapsed_in_doubt(history: History, story: Story) -> bool:
     end = story.skipped if history.given_up(story) else story.earliest_end
     was_reminded = settled + SLACK_S < min(end, story.earliest_end)
     last_knew = max(story.delivered, settled) if was_reminded else story.delivered
+    written = max(last_knew, history.acknowledged(story))
+    losses = history.faults.losses(story.destination, last_knew, story.skipped)
     return (
         story.is_task
         and end <= story.skipped
-        and history.destination_forgot(story.destination, last_knew, story.skipped)
+        and any(each.since <= written + SLACK_S for each in losses)
     )
 
 
@@ -221,7 +247,7 @@ def reports_come(history: History) -> Findings:
         outlasted = story.earliest_end < min(
             history.ended, history.settled(story) + SLACK_S
         )
-        if outlasted or history.given_up(story):
+        if outlasted or history.given_up(story) or history.was_passed_over(story):
             # A doubt that outlasts its message's lifetime, or a task's minute, is never settled.
             final = min(final, story.reported("in_doubt"))
         if story.delivered == inf:
@@ -268,6 +294,30 @@ def task_order(history: History) -> Findings:
             next_ran = min(next_ran, ran)
 
 
+def doubt_ends(history: History) -> Findings:
+    """A task that nobody settles is skipped after a minute, and its issuer hears `in_doubt`."""
+    for chain in history.task_chains.values():
+        turn = 0.0
+        for story in chain:
+            listed = story.when("neglected")
+            due = history.awake(
+                story.destination, max(listed + DOUBT_S, turn) + SLACK_S
+            )
+            faults = history.faults.on(story.destination, listed, due)
+            if (
+                due < min(story.closed, story.reported("delivered"), history.ended)
+                and not faults
+            ):
+                yield "in doubt for over a minute", story
+            if (
+                max(listed, story.skipped) < inf
+                and story.reported("in_doubt", "delivered", "expired") == inf
+                and not history.source_forgot(story)
+            ):
+                yield "skipped in doubt, and its issuer not told", story
+            turn = max(turn, story.closed)
+
+
 def deadline(history: History, sender: int, receiver: int, since: float) -> float:
     """When the 30 s are first up, on a path that has existed for 60 s and still does."""
     spans = history.faults.connected(sender, receiver)
@@ -285,17 +335,23 @@ def prompt_delivery(history: History) -> Findings:
         if history.source_forgot(story) and may_be_lost(history, story):
             continue
         due = deadline(history, *ends, story.accepted)
-        if due <= story.earliest_end and min(story.delivered, story.skipped) > due:
+        if story.is_task:
+            due = max(due, history.neglect_ends(story) + DELIVERY_S)
+        due = history.awake(story.destination, due)
+        if due <= story.earliest_end and story.closed > due:
             yield "late on a connected path", story
 
 
 def prompt_receipts(history: History) -> Findings:
     """The same holds for a receipt, on the way back."""
     for story in history.stories:
-        since = max(story.delivered, story.accepted)
+        since = max(history.acknowledged(story), story.accepted)
         due = deadline(history, story.destination, story.source, since)
         # `reports_come` judges one that never came.
-        if due < story.reported("delivered") < inf:
+        if due < story.reported("delivered") < inf and all(
+            each.what != "reports_unread"
+            for each in history.faults.on(story.source, due, due)
+        ):
             yield "late receipt on a connected path", story
 
 
@@ -340,13 +396,17 @@ def _may_linger(history: History, story: Story) -> bool:
 CHECKS: list[Callable[[History], Findings]] = [
     accepted_is_kept,
     keys_and_ids,
+    misuse_is_refused,
     at_most_once,
     refusals,
     batch_order,
     only_issuers,
     reports_are_true,
     reports_come,
+    reports_outlive_disks,
+    watchers_see_all,
     task_order,
+    doubt_ends,
     prompt_delivery,
     prompt_receipts,
     nothing_is_left,

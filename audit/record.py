@@ -6,8 +6,9 @@ import threading
 import time
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
-from .client import Json
+Json = dict[str, Any]
 
 _EPOCH_S = time.time() - time.monotonic()
 

@@ -25,7 +25,7 @@ def sent(t: float, name: str, kind: str, lifetime_s: int = 3600) -> list[Json]:
     source, to = (POST, SENSOR) if kind == "task" else (SENSOR, POST)
     offer = event(t, "offered", source, key=name, to=to, lifetime_s=lifetime_s)
     return [
-        offer | {"class": kind, "receipt": False, "digest": name},
+        offer | {"class": kind, "receipt": False, "digest": name, "books": True},
         event(t, "accepted", source, key=name, id=name, tried=t),
     ]
 
@@ -41,6 +41,12 @@ def report(t: float, name: str, outcome: str) -> Json:
 
 def fault(what: str, node: int, start: float, end: float) -> Json:
     return event(end, "fault", node, what=what, start=start)
+
+
+def view(t: float, log: str, items: list[tuple[str, str]]) -> Json:
+    return event(
+        t, "watched", POST, log=log, items=items, asked=t, missed=0, lost_track=False
+    )
 
 
 READING = delivered(5, "reading")
@@ -165,9 +171,9 @@ class Checks(unittest.TestCase):
         self.assertIn("delivered twice", twice)
         renamed = findings([*losses, retry | {"id": "other"}], [])
         self.assertIn("two ids for one key", renamed)
-        mistaken = event(42, "mistaken", POST, key="second")
+        taken = event(42, "misuse", POST, due="wrong_booking", cause=None, retry=False)
         self.assertEqual(
-            findings([*losses, mistaken], []), {"another body taken for a retry"}
+            findings([*losses, taken], []), {"not refused as wrong_booking"}
         )
 
     def test_no_task_passes_one_that_is_in_doubt(self) -> None:
@@ -219,3 +225,54 @@ class Checks(unittest.TestCase):
         rollback = fault("rollback", POST, 40, 41)
         self.assertEqual(findings([rollback | {"since": 2.5}], [RECEIPT]), set())
         self.assertEqual(findings([rollback | {"since": 5}], [RECEIPT]), {"no receipt"})
+
+    def test_what_was_served_ends_in_doubt_and_nothing_else_does(self) -> None:
+        glimpse = event(3, "glimpsed", SENSOR, id="short")
+        doubt = report(20, "short", "in_doubt")
+        self.assertEqual(findings([glimpse], []), {"served, and reported expired"})
+        self.assertEqual(findings([glimpse, doubt], [EXPIRED]), set())
+        self.assertEqual(
+            findings([fault("kill", SENSOR, 5, 6), doubt], [EXPIRED]), set()
+        )
+        too_late = findings([fault("kill", SENSOR, 14.5, 14.9), doubt], [EXPIRED])
+        self.assertIn("in doubt, with no disk lost", too_late)
+
+    def test_a_task_that_was_settled_in_time_is_not_skipped(self) -> None:
+        skip = [fault("wipe", SENSOR, 5, 6), event(70, "skipped", SENSOR, id="first")]
+        by_id = event(8, "settled", SENSOR, had=[], lacks=["first"])
+        for settling in by_id, event(8, "recorded", SENSOR):
+            self.assertIn(
+                "expired early", findings([*skip, settling], [FIRST, RECEIPT])
+            )
+
+    def test_a_neglected_task_is_skipped_after_its_minute(self) -> None:
+        listed = [
+            fault("wipe", SENSOR, 5, 6),
+            event(8, "neglected", SENSOR, id="first"),
+        ]
+        for t, is_late in (69, False), (75, True):
+            skip = event(t, "skipped", SENSOR, id="first")
+            found = findings([*listed, skip], [FIRST, RECEIPT])
+            self.assertEqual("in doubt for over a minute" in found, is_late)
+            self.assertIn("skipped in doubt, and its issuer not told", found)
+
+    def test_a_watcher_sees_each_entry_or_is_told(self) -> None:
+        def watching(items: list[str], missed: int = 0) -> set[str]:
+            views = [
+                view(1.5, "inbox", []),
+                view(50, "inbox", [(it, "message") for it in items]),
+            ]
+            return findings([views[0], views[1] | {"missed": missed}], [])
+
+        self.assertEqual(watching(["reading"]), set())
+        self.assertEqual(watching([], missed=1), set())
+        self.assertEqual(watching([]), {"missed in silence"})
+        self.assertEqual(watching(["reading"] * 2), {"watched twice"})
+
+    def test_a_lost_disk_excuses_only_a_report_that_had_no_time_to_be_lodged(
+        self,
+    ) -> None:
+        seen = view(20, "reports", [("first", "delivered")])
+        early = findings([seen, fault("wipe", POST, 41, 42)], [RECEIPT])
+        late = findings([seen, fault("wipe", POST, 43, 44)], [RECEIPT])
+        self.assertEqual((early, late), (set(), {"an unread report was lost"}))

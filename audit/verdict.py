@@ -49,6 +49,31 @@ def _describe(history: History) -> None:
             side: sum(len(event[side]) for event in history.of("settled"))
             for side in ("had", "lacks")
         },
+        "records presented": Counter(event["node"] for event in history.of("recorded")),
+        "tasks left in doubt": Counter(
+            event["node"] for event in history.of("neglected")
+        ),
+        "pages taken impolitely": Counter(
+            event["name"] for event in history.of("manner")
+        ),
+        "misuses": Counter(event["cause"] for event in history.of("misuse")),
+        "watchers": {
+            "saw": sum(len(view["items"]) for view in history.of("watched")),
+            "missed": sum(view["missed"] for view in history.of("watched")),
+        },
+        "excused": {
+            "given again late": sum(
+                story.asked > story.latest_end for story in history.stories
+            ),
+            "served, then skipped and in doubt": sum(
+                history.was_passed_over(story) and story.reported("in_doubt") < inf
+                for story in history.stories
+            ),
+            "skipped after a minute": sum(
+                history.given_up(story) and story.skipped < story.earliest_end
+                for story in history.stories
+            ),
+        },
         "undelivered when the source's disk went": {
             "all": len(orphans),
             "promised": sum(not may_be_lost(history, story) for story in orphans),
