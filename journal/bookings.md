@@ -49,6 +49,14 @@ An old disk looks like a restart, so a later start never knows that an id is unu
 A key keeps 8 bytes of its body's hash, and none makes way for another. A store that cannot keep an hour's refuses, which is why the clients send no key unless asked.
 Memory holds only the note that has each key, and a repeat reads that note.
 
+Stranded tasks left room for only 70 keys in a 128 kB store, so keyed readings to a reachable node were then refused. Small tasks now leave 10 KiB for keys.
+
+## Gaps that nothing closed
+
+Of 40,000 readings with two lifetimes, every other one expired at its source. Only 16,384 of the other 20,000 arrived, because each was a range of its own in the ledger, which takes no more.
+The floor closes such gaps, but a piece carries the floor of when it was sealed, and a flow of an earlier start never has another piece. So a source that hears a notice with 64 ranges
+below its floor now sends the floor as a control message. `Close` could not serve: it would add each gap to the ledger as a range of its own. Sealing each piece afresh would not reach the copies that relays hold.
+
 ## What cannot be closed
 
 A message expires without leaving its source, the application reads that, the node restarts, and the application submits it again. It is then delivered.

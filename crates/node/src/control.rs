@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Malformed, MessageId, NodeId, Reader, Variant, Wire, wire_enum};
+use embermesh_bundle::{Class, FlowId, Malformed, MessageId, NodeId, Reader, Seq, Variant, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
@@ -23,6 +23,8 @@ pub enum Control {
     Close { flow: FlowId, spans: Vec<Span> },
     /// The same, as 0.2.0 wrote it. One may have been on its way during an upgrade.
     CloseV1 { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
+    /// From a source: it knows every outcome below this, so the gaps there need not be remembered.
+    Floor { flow: FlowId, floor: Seq },
     /// From a destination: how some messages ended. The source passes it on to its mirrors.
     Outcomes(SharedNotice),
     /// From a device: its application has finished a task.
@@ -46,6 +48,7 @@ wire_enum!(Control {
     8 => Close { flow, spans },
     9 => Vouch(query),
     10 => Vouched { query, voucher },
+    11 => Floor { flow, floor },
     20 => Lodge(lodged),
     21 => Returned(lodged),
 });
@@ -123,6 +126,7 @@ impl Core {
             {
                 self.close(flow, &spans, sent)
             }
+            Ok(Control::Floor { flow, floor }) if between(&flow, sender, self.me) => self.hear_floor(flow, floor),
             Ok(Control::Vouch(query)) if between(&query.flow, self.me, sender) => self.vouch(query, sent),
             Ok(Control::Vouched { query, voucher }) if between(&query.flow, sender, self.me) => {
                 self.hear_voucher(query, voucher);

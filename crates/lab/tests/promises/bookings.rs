@@ -426,3 +426,22 @@ fn a_task_from_before_a_lost_disk_does_not_run_after_a_new_one_though_its_issuer
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![Expired]));
 }
+
+/// Each reading that expired is a gap between two that did not, and there are more gaps than a ledger has ranges.
+#[test]
+fn the_survivors_of_a_backlog_with_mixed_lifetimes_all_arrive() {
+    for restarts in [false, true] {
+        let mut workload = Harness::workload(&[Post, Post]);
+        workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 100_000_000);
+        let mut mesh = Harness::of(workload, Default::default());
+        let reading = Submission { envelope: envelope(2, Class::Reading, None), body: vec![7; 10] };
+        let pair = [60, 86_400].map(|lifetime_s| with_lifetime(reading.clone(), lifetime_s));
+        (0..40).for_each(|_| _ = mesh.call(1, Request::Submit(pair.iter().cycle().take(1000).cloned().collect())));
+        mesh.run_for(120.0);
+        if restarts {
+            mesh.act(1, POWER_CUT);
+        }
+        mesh.meet(1, 2, 90.0);
+        assert_eq!(mesh.delivered(2).len(), 20_000, "{restarts}");
+    }
+}

@@ -310,8 +310,7 @@ fn a_backlog_passes_small_relays_that_are_full_of_what_its_destination_has_no_ro
 
 #[test]
 fn a_source_full_of_stranded_tasks_still_sends_readings_to_a_device_that_it_must_search_for() {
-    // Keys stay for an hour, so they can have only the room that the tasks left for them.
-    for (is_keyed, least) in [(false, 170), (true, 70)] {
+    for is_keyed in [false, true] {
         let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor], &[1]);
         fill_with_tasks(&mut mesh, 1, 4);
         mesh.connect(1, 2);
@@ -326,7 +325,7 @@ fn a_source_full_of_stranded_tasks_still_sends_readings_to_a_device_that_it_must
             mesh.run_for(2.0);
         }
         mesh.run_for(10.0);
-        assert!(sent > least, "only {sent} were accepted");
+        assert!(sent > 170, "only {sent} were accepted");
         assert_eq!(mesh.received(3).len(), sent);
     }
 }

@@ -14,6 +14,29 @@ use crate::room::Arrival;
 use crate::wire::Reason;
 
 impl Core {
+    /// Takes a source's word of its floor, when no piece has brought it. Returns false if there is no room to note it.
+    pub fn hear_floor(&mut self, id: FlowId, floor: Seq) -> bool {
+        if self.inbox.ledgers.get(&id).is_none() {
+            return true;
+        }
+        let fits = self.can_amend(id, 0);
+        if fits {
+            self.raise_floor(id, floor);
+            self.amend(id, |_| {});
+        }
+        fits
+    }
+
+    fn raise_floor(&mut self, id: FlowId, floor: Seq) {
+        let ledger = self.ledger_mut(id);
+        if floor > ledger.tally.floor {
+            ledger.tally.raise_floor(floor);
+            let forgotten = Ranges::from(0..floor).without(&ledger.queued);
+            self.flows.entry(id).or_default().discard(&forgotten, &mut self.vault);
+            self.reconsider(id);
+        }
+    }
+
     /// Checks a piece that has reached its destination, before it is stored.
     pub fn vet_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
         if piece.head.len > largest_of(id.class) || !self.keyring.is_genuine(&id, piece) {
@@ -32,13 +55,7 @@ impl Core {
         if !self.may_keep_ledger(id) {
             return Err(Reason::StoreFull);
         }
-        let ledger = self.ledger_mut(id);
-        if piece.head.floor > ledger.tally.floor {
-            ledger.tally.raise_floor(piece.head.floor);
-            let forgotten = Ranges::from(0..piece.head.floor).without(&ledger.queued);
-            self.flows.entry(id).or_default().discard(&forgotten, &mut self.vault);
-            self.reconsider(id);
-        }
+        self.raise_floor(id, piece.head.floor);
         if !self.may_record(id, piece.seq) {
             return Err(Reason::StoreFull);
         }

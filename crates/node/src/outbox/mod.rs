@@ -49,6 +49,8 @@ pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
     pub keys: Keys,
     pub latest_tasks: LatestTasks,
+    /// The last floor that was sent in a message of its own.
+    floor_told: Option<(FlowId, Seq)>,
     /// There was a start before this one, of which the disk may have lost all or part.
     pub has_a_past: bool,
     pub lineage: Lineage,
@@ -81,6 +83,7 @@ impl Outbox {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
             latest_tasks: LatestTasks::default(),
+            floor_told: None,
             has_a_past: false,
             lineage: Lineage::new(epoch),
             uploads: BTreeMap::new(),

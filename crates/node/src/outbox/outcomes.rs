@@ -8,6 +8,7 @@ use super::awaited::{AWAITED_BYTES, Awaited, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Clock;
+use crate::control::Control;
 use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::{Note, Origin};
@@ -15,6 +16,8 @@ use crate::piece::Retried;
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
 
+/// Well below what one notice can list, and what the smallest ledger takes.
+const GAPS_WORTH_CLOSING: usize = 64;
 const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;
 
@@ -42,6 +45,34 @@ impl Core {
         early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
         self.outbox.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
         self.conclude(id, &tally)
+    }
+
+    /// Messages that expired here are gaps in their destination's ledger, which takes only so many. A piece carries the
+    /// floor of the moment when it was sealed, so only new pieces close them, and there may be none.
+    pub fn tell_floor(&mut self, id: FlowId, tally: &Tally) {
+        let Some(lowest) = self
+            .flows
+            .get(&id)
+            .and_then(|flow| flow.all().next())
+            .filter(|_| tally.most_ranges() >= GAPS_WORTH_CLOSING)
+        else {
+            return;
+        };
+        let floor = match lowest.origin {
+            _ if id.epoch == self.epoch => self.floor_of(id),
+            // Below a piece that came back, or a retry, there may be others that a lost disk had and a mirror keeps.
+            Origin::Accepted | Origin::AcceptedWithReceipt if !lowest.retried.is_one() => {
+                self.outbox.awaited_in(id).next().map_or(lowest.seq, |awaited| awaited.id.seq.min(lowest.seq))
+            }
+            _ => return,
+        };
+        let closes = tally.delivered.iter().chain(tally.expired.iter()).filter(|range| range.end <= floor).count();
+        if closes >= GAPS_WORTH_CLOSING
+            && self.outbox.floor_told != Some((id, floor))
+            && self.send_control(id.destination, &Control::Floor { flow: id, floor }).is_ok()
+        {
+            self.outbox.floor_told = Some((id, floor));
+        }
     }
 
     pub(super) fn conclude(&mut self, id: FlowId, tally: &Tally) -> bool {

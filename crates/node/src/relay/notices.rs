@@ -124,6 +124,9 @@ impl Core {
         flow.in_doubt.add(&parked);
         flow.custody.subtract(&parked);
         self.release(id, &settled);
+        if id.source == self.me {
+            self.tell_floor(id, tally);
+        }
         if !tally.in_doubt.is_empty() {
             // These may come again, and a signal that waits for the old copy's sync must not vouch for the new one.
             let signals = self.relay.signals.iter_mut().filter(|((.., terms), _)| terms.flow == id);

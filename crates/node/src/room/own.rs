@@ -20,6 +20,8 @@ const LEAST_TRICKLE_BYTES: u64 = PIECE_BYTES as u64 + PIECE_OVERHEAD + QUESTION_
 const QUESTION_BYTES: u64 = 256;
 /// What a trickle is allowed for keys and other notes, which in a small store would take all its margin.
 const NOTES_BYTES: u64 = 4 << 10;
+/// What small tasks leave for the keys of a trickle, which stay for an hour: about 200.
+const KEYS_BYTES: u64 = 10 << 10;
 const RECENT_MS: u64 = 30_000;
 /// How long a refused message is taken to be waiting.
 const RETRIED_WITHIN: Duration = Duration::from_secs(30);
@@ -69,8 +71,9 @@ impl Core {
         if self.fits(OWN, bytes).is_ok() || self.urgent_bytes() + bytes <= self.share(URGENT - OWN) {
             return 0;
         }
-        let trickle_bytes = if bytes > TRICKLE_BYTES { TRICKLE_BYTES } else { LEAST_TRICKLE_BYTES };
-        trickle_bytes + NOTES_BYTES.saturating_sub(self.outbox.keys.stored_bytes())
+        let (trickle_bytes, keys_bytes) =
+            if bytes > TRICKLE_BYTES { (TRICKLE_BYTES, NOTES_BYTES) } else { (LEAST_TRICKLE_BYTES, KEYS_BYTES) };
+        trickle_bytes + keys_bytes.saturating_sub(self.outbox.keys.stored_bytes())
     }
 
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
