@@ -113,7 +113,7 @@ impl Core {
 
     /// Whether a message of this node's has still to reach its destination.
     pub fn is_holding(&self, id: MessageId) -> bool {
-        self.flows.get(&id.flow).is_some_and(|flow| flow.held.contains(id.seq))
+        self.flows.get(&id.flow).is_some_and(|flow| flow.held().contains(id.seq))
     }
 
     /// Acts on a control message. Returns false if it must be tried again later.

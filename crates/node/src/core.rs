@@ -15,7 +15,7 @@ use embermesh_store::{Committed, Failed};
 use crate::api::{Reader, Refusal, Reply, Request, RequestId};
 use crate::clock::{Clock, Stamp};
 use crate::config::Tuning;
-use crate::flow::Flow;
+use crate::flow::{Flow, Proof};
 use crate::inbox::Inbox;
 use crate::keyring::Keyring;
 use crate::neighbour::Neighbour;
@@ -164,7 +164,7 @@ impl Core {
             match effect {
                 Effect::Reply(id, reply) => self.replies.push_back((id, reply)),
                 Effect::LiftEmbargo(id, pieces) => {
-                    self.flow_mut(id).embargoed.subtract(&pieces);
+                    self.flow_mut(id).holdings.lift_embargo(&pieces);
                     self.note_stock(id);
                 }
                 Effect::Attest(id, pieces) => self.sign_for(id, pieces),
@@ -261,9 +261,9 @@ impl Core {
     }
 
     /// Deletes pieces that are no use to anyone any more.
-    pub fn release(&mut self, id: FlowId, pieces: &Ranges) {
+    pub fn release(&mut self, id: FlowId, pieces: &Ranges, proof: Proof) {
         if let Some(flow) = self.flows.get_mut(&id) {
-            flow.release(pieces, &mut self.vault);
+            flow.release(pieces, proof, &mut self.vault);
             self.dirty.insert(id);
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Ranges};
 
 use crate::core::{Core, STALL};
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::inbox::SKIP_MARGIN_MS;
 
 /// A sweep reads the whole flow, so sweeps of a large one are spaced out.
@@ -31,6 +31,13 @@ impl Core {
     /// Whether a lifetime is over or about to be, on more than a relay's word.
     pub fn is_surely_ending(&mut self, class: Class, held: &Held) -> bool {
         self.proven_age_ms(class, held) + PROOF_FOLLOWS_WITHIN_MS >= held.lifetime_ms.into()
+    }
+
+    pub fn release_expired(&mut self, id: FlowId, pieces: &Ranges) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.release(pieces, Proof::Expiry(&self.clock), &mut self.vault);
+            self.dirty.insert(id);
+        }
     }
 
     pub fn sweep(&mut self, id: FlowId) {
@@ -72,10 +79,10 @@ impl Core {
             }
         }
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let pause_ms = (flow.held.count() * 1000 / PIECES_SWEPT_A_SECOND).max(100);
+        let pause_ms = (flow.held().count() * 1000 / PIECES_SWEPT_A_SECOND).max(100);
         flow.sweep_at = next_ms.map(|ms| now + Duration::from_millis(ms.max(pause_ms)));
         // A message that is still being accepted has no lifetime to speak of yet.
-        let mut finished = over.extract(&flow.embargoed).union(&maybe_over.extract(&flow.embargoed)).is_empty();
+        let mut finished = over.extract(flow.embargoed()).union(&maybe_over.extract(flow.embargoed())).is_empty();
         // A destination takes a control message of any age.
         flow.withheld = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
         if is_own {
@@ -83,7 +90,7 @@ impl Core {
         } else if id.destination == self.me {
             finished &= self.expire_arrivals(id, &over);
         } else {
-            self.release(id, &over);
+            self.release_expired(id, &over);
         }
         if let Some(flow) = self.flows.get_mut(&id).filter(|_| !finished) {
             flow.sweep_by(now + STALL + Duration::from_millis(pause_ms));

@@ -5,16 +5,17 @@
 //! exactly one that acts, and a break is mended by the node next to it.
 
 mod dealing;
+mod holdings;
 
-use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
 
 use crate::clock::Stamp;
 use crate::fleeting::Fleeting;
+use crate::invariants::{Broken, require, require_within};
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{NO_SHARE, Retried};
 use crate::relay::{Enquiry, Stall, Vigil};
@@ -22,6 +23,7 @@ use crate::vault::{Ticket, Twins, Vault};
 use crate::wire::Purpose;
 
 pub use dealing::Dealing;
+pub use holdings::{Holdings, Proof};
 
 /// The index entry of one stored piece.
 #[derive(Clone, Copy, Debug)]
@@ -83,22 +85,11 @@ pub struct Absence {
 
 #[derive(Debug, Default)]
 pub struct Flow {
-    /// In order of sequence number.
-    pieces: VecDeque<Held>,
-    pub held: Ranges,
-    pub bytes: u64,
-    /// This node is their custodian.
-    pub custody: Ranges,
-    /// This node is their source or a mirror, and keeps them until they are settled.
-    pub kept: Ranges,
+    pub holdings: Holdings,
     /// The part of `kept` that may still be given a new mirror.
     pub repairable: Ranges,
-    /// Accepted here and not yet synced.
-    pub embargoed: Ranges,
     /// Their destination has them in doubt.
     pub in_doubt: Ranges,
-    /// Their records are unreadable or disputed, and a neighbour may yet replace them.
-    pub damaged: Ranges,
     /// Their source has raised `overdue`.
     pub overdue: Ranges,
     /// Too old by the wall clocks, which may yet be put right. They are kept, but their chain is not checked.
@@ -140,17 +131,23 @@ pub struct Flow {
     pub alarm: Option<Instant>,
 }
 
+/// Anyone may read a flow's holdings as its own.
+impl Deref for Flow {
+    type Target = Holdings;
+
+    fn deref(&self) -> &Holdings {
+        &self.holdings
+    }
+}
+
 impl Flow {
     /// A flow of `pieces`, which are in order, all owed, and all at their depth limit.
     pub fn recovered(pieces: Vec<Held>, now: Instant) -> Self {
-        let held: Ranges = pieces.iter().map(|held| held.seq).collect();
+        let holdings = Holdings::recovered(pieces);
         Self {
-            bytes: pieces.iter().map(|held| u64::from(held.bytes)).sum(),
-            shareless: pieces.iter().filter(|held| held.depth == NO_SHARE).map(|held| held.seq).collect(),
-            pieces: pieces.into(),
-            custody: held.clone(),
-            spent: Finding { pieces: held.clone(), at: Instant::ZERO },
-            held,
+            shareless: holdings.all().filter(|held| held.depth == NO_SHARE).map(|held| held.seq).collect(),
+            spent: Finding { pieces: holdings.held().clone(), at: Instant::ZERO },
+            holdings,
             sweep_at: Some(now),
             ..Self::default()
         }
@@ -158,55 +155,87 @@ impl Flow {
 
     /// Becomes a keeper of everything here, with at least one repair in hand.
     pub fn keep_all(&mut self) {
-        (self.kept, self.repairable) = (self.held.clone(), self.held.clone());
+        self.repairable = self.held().clone();
+        self.holdings.keep(&self.repairable);
     }
 
-    pub fn get(&self, seq: Seq) -> Option<&Held> {
-        self.pieces.get(self.index_of(seq)).filter(|held| held.seq == seq)
+    /// Deletes pieces, but remembers what neighbours have to do with them.
+    pub fn discard(&mut self, pieces: &Ranges, proof: Proof, vault: &mut Vault) {
+        self.discard_with(pieces, proof, vault, |held, vault| vault.remove(held.record));
     }
 
-    pub fn get_mut(&mut self, seq: Seq) -> Option<&mut Held> {
-        let index = self.index_of(seq);
-        self.pieces.get_mut(index).filter(|held| held.seq == seq)
-    }
-
-    pub fn piece_count(&self) -> usize {
-        self.pieces.len()
-    }
-
-    pub fn all(&self) -> impl DoubleEndedIterator<Item = &Held> {
-        self.pieces.iter()
-    }
-
-    /// The pieces of `set` that are here, lowest first.
-    pub fn among<'a>(&'a self, set: &'a Ranges) -> impl DoubleEndedIterator<Item = &'a Held> {
-        set.iter().flat_map(|range| self.pieces.range(self.indexes_of(range)))
-    }
-
-    pub fn for_each_among(&mut self, set: &Ranges, mut change: impl FnMut(&mut Held)) {
-        for range in set.iter() {
-            self.pieces.range_mut(self.indexes_of(range)).for_each(&mut change);
+    /// The same, but each piece's record is left to `dispose`.
+    pub fn discard_with(
+        &mut self,
+        pieces: &Ranges,
+        proof: Proof,
+        vault: &mut Vault,
+        mut dispose: impl FnMut(Held, &mut Vault),
+    ) {
+        let removed = self.holdings.remove(pieces, proof, |held| dispose(held, vault));
+        let marks = [&mut self.repairable, &mut self.overdue, &mut self.in_doubt, &mut self.withheld];
+        let hints = [
+            &mut self.unshared,
+            &mut self.fresh,
+            &mut self.stowed,
+            &mut self.vetted,
+            &mut self.spent.pieces,
+            &mut self.shareless,
+        ];
+        marks.into_iter().chain(hints).for_each(|set| set.subtract(&removed));
+        for dealing in &mut self.dealings {
+            // What was on its way may have arrived, and then the neighbour needs the notice.
+            dealing.has.add(&dealing.open(|_| true).intersection(&removed));
+            dealing.withdraw(&removed);
+        }
+        self.absences.retain_mut(|absence| {
+            absence.pieces.subtract(&removed);
+            !absence.pieces.is_empty()
+        });
+        if self.kept().is_empty() {
+            vault.erase(std::mem::take(&mut self.keeping));
         }
     }
 
-    /// An estimate that takes no scan, since the pieces of a flow are mostly alike.
-    pub fn bytes_of(&self, set: &Ranges) -> u64 {
-        set.count().saturating_mul(self.bytes) / self.pieces.len().max(1) as u64
+    /// Deletes pieces that nobody needs any more, and all memory of them.
+    pub fn release(&mut self, pieces: &Ranges, proof: Proof, vault: &mut Vault) {
+        self.discard(pieces, proof, vault);
+        self.dealings.iter_mut().for_each(|dealing| dealing.forget(pieces));
     }
 
-    pub fn insert(&mut self, held: Held) {
-        self.pieces.insert(self.index_of(held.seq), held);
-        self.held.insert_one(held.seq);
-        self.bytes += u64::from(held.bytes);
-    }
-
-    /// Puts a new copy in the place of a damaged one, and returns the old record.
-    pub fn mend(&mut self, new: Held) -> Option<RecordId> {
-        let place = self.get_mut(new.seq)?;
-        let old = std::mem::replace(place, Held { depth: place.depth, mirrors: place.mirrors, ..new });
-        self.bytes = self.bytes + u64::from(new.bytes) - u64::from(old.bytes);
-        self.damaged.remove(new.seq..new.seq + 1);
-        Some(old.record)
+    /// Checks which combinations of a piece's sets are legal, beyond those that [`Holdings`] states.
+    pub fn check(&self, id: FlowId, me: NodeId) -> Result<(), Broken> {
+        self.holdings.check(id.destination == me)?;
+        let (held, kept, spent) = (("held", self.held()), ("kept", self.kept()), ("spent", &self.spent.pieces));
+        let of_held = [
+            ("withheld", &self.withheld),
+            ("unshared", &self.unshared),
+            ("fresh", &self.fresh),
+            ("stowed", &self.stowed),
+            ("in_doubt", &self.in_doubt),
+            spent,
+        ];
+        of_held.into_iter().try_for_each(|set| require_within(set, held))?;
+        require_within(("shareless", &self.shareless), spent)?;
+        require_within(("repairable", &self.repairable), kept)?;
+        require_within(("overdue", &self.overdue), kept)?;
+        self.absences.iter().try_for_each(|absence| require_within(("absence", &absence.pieces), kept))?;
+        if id.source == me {
+            require_within(held, kept)?;
+        } else {
+            require(self.keeping.is_written() != self.kept().is_empty(), "the disk says whether this is a mirror")?;
+            require(self.embargoed().is_empty() && self.overdue.is_empty(), "only a source embargoes or warns")?;
+        }
+        for dealing in &self.dealings {
+            require_within(("succeeds", &dealing.succeeds), ("has", &dealing.has))?;
+            require(dealing.succeeds.intersection(self.custody()).is_empty(), "custody is here or with a successor")?;
+            for transfer in &dealing.transfers {
+                require_within(("wanted", &transfer.wanted), ("open", &transfer.open))?;
+                require_within(("open", &transfer.open), held)?;
+                require(transfer.open.intersection(self.embargoed()).is_empty(), "nothing leaves before it is synced")?;
+            }
+        }
+        Ok(())
     }
 
     /// Records how much of a share of the copies piece `seq` now has.
@@ -219,63 +248,8 @@ impl Flow {
         }
     }
 
-    /// Deletes pieces, but remembers what neighbours have to do with them.
-    pub fn discard(&mut self, pieces: &Ranges, vault: &mut Vault) {
-        self.discard_with(pieces, vault, |held, vault| vault.remove(held.record));
-    }
-
-    /// The same, but each piece's record is left to `dispose`.
-    pub fn discard_with(&mut self, pieces: &Ranges, vault: &mut Vault, mut dispose: impl FnMut(Held, &mut Vault)) {
-        let present = self.held.extract(pieces);
-        for range in present.iter() {
-            for held in self.pieces.range(self.indexes_of(range)) {
-                self.bytes -= u64::from(held.bytes);
-                dispose(*held, vault);
-            }
-        }
-        // Closing a gap shifts the pieces on its shorter side, so many gaps in the middle are closed in one pass.
-        let shifted = |gap: Range<usize>| gap.start.min(self.pieces.len() - gap.end);
-        if present.iter().map(|range| shifted(self.indexes_of(range))).sum::<usize>() > 4 * self.pieces.len() {
-            self.pieces.retain(|held| !present.contains(held.seq));
-        } else {
-            present.iter().for_each(|range| drop(self.pieces.drain(self.indexes_of(range))));
-        }
-        if self.pieces.len() < self.pieces.capacity() / 8 {
-            self.pieces.shrink_to(2 * self.pieces.len());
-        }
-        let promises = [&mut self.custody, &mut self.kept, &mut self.repairable, &mut self.overdue];
-        let holds = [&mut self.embargoed, &mut self.in_doubt, &mut self.damaged, &mut self.withheld];
-        let hints = [
-            &mut self.unshared,
-            &mut self.fresh,
-            &mut self.stowed,
-            &mut self.vetted,
-            &mut self.spent.pieces,
-            &mut self.shareless,
-        ];
-        promises.into_iter().chain(holds).chain(hints).for_each(|set| set.subtract(&present));
-        for dealing in &mut self.dealings {
-            // What was on its way may have arrived, and then the neighbour needs the notice.
-            dealing.has.add(&dealing.open(|_| true).intersection(&present));
-            dealing.withdraw(&present);
-        }
-        self.absences.retain_mut(|absence| {
-            absence.pieces.subtract(&present);
-            !absence.pieces.is_empty()
-        });
-        if self.kept.is_empty() {
-            vault.erase(std::mem::take(&mut self.keeping));
-        }
-    }
-
-    /// Deletes pieces that nobody needs any more, and all memory of them.
-    pub fn release(&mut self, pieces: &Ranges, vault: &mut Vault) {
-        self.discard(pieces, vault);
-        self.dealings.iter_mut().for_each(|dealing| dealing.forget(pieces));
-    }
-
     pub fn sendable(&self) -> Ranges {
-        self.held.without(&self.embargoed).without(&self.in_doubt).without(&self.damaged)
+        self.held().without(self.embargoed()).without(&self.in_doubt).without(self.damaged())
     }
 
     /// The pieces that no neighbour in earshot is known to have.
@@ -297,11 +271,7 @@ impl Flow {
 
     /// The stowed pieces that nobody has since asked this node to answer for.
     pub fn idle(&self) -> Ranges {
-        self.stowed.without(&self.custody).without(&self.kept)
-    }
-
-    pub fn owed(&self) -> Ranges {
-        self.custody.union(&self.kept)
+        self.stowed.without(self.custody()).without(self.kept())
     }
 
     /// Makes this node the custodian of `pieces`, whatever it had arranged for them before.
@@ -309,7 +279,7 @@ impl Flow {
     /// A hand-off that is under way is void too. Otherwise two nodes that gave each other the same piece could
     /// both be released by the other's answer.
     pub fn take_custody(&mut self, pieces: &Ranges, mut new_round: impl FnMut() -> u32) {
-        self.custody.add(pieces);
+        self.holdings.take_custody(pieces);
         for dealing in &mut self.dealings {
             dealing.succeeds.subtract(pieces);
             dealing.shadows.subtract(pieces);
@@ -341,30 +311,5 @@ impl Flow {
     pub fn sweep_by(&mut self, at: Instant) {
         // The lower bound on an age leaves out a millisecond.
         (at + Duration::from_millis(1)).bring_forward(&mut self.sweep_at);
-    }
-
-    /// The whole messages within `set`, each as its first piece.
-    pub fn whole_messages<'a>(&'a self, set: &'a Ranges) -> impl Iterator<Item = &'a Held> {
-        set.iter().flat_map(move |range| {
-            let end = range.end;
-            let next =
-                move |held: &&Held| Some(held.onward().end).filter(|&seq| seq < end).and_then(|seq| self.get(seq));
-            std::iter::successors(self.get(range.start), next)
-                .filter(move |held| held.is_first && held.onward().end <= end)
-        })
-    }
-
-    fn index_of(&self, seq: Seq) -> usize {
-        // Most flows have no holes, and then no search is needed.
-        let offset = self.pieces.front().map_or(0, |front| seq.saturating_sub(front.seq));
-        match self.pieces.get(offset as usize) {
-            Some(held) if held.seq == seq => offset as usize,
-            _ if self.pieces.back().is_none_or(|back| back.seq < seq) => self.pieces.len(),
-            _ => self.pieces.partition_point(|held| held.seq < seq),
-        }
-    }
-
-    fn indexes_of(&self, range: Range<Seq>) -> Range<usize> {
-        self.index_of(range.start)..self.index_of(range.end)
     }
 }

@@ -16,11 +16,11 @@ impl Core {
     pub fn holdings(&self) -> Vec<Holding> {
         let holding = |id: FlowId, flow: &Flow| Holding {
             flow: id,
-            held: flow.held.clone(),
+            held: flow.held().clone(),
             owed: flow.owed(),
-            copies: flow.held.without(&flow.shareless),
+            copies: flow.held().without(&flow.shareless),
         };
-        self.flows.iter().filter(|(_, flow)| !flow.held.is_empty()).map(|(&id, flow)| holding(id, flow)).collect()
+        self.flows.iter().filter(|(_, flow)| !flow.held().is_empty()).map(|(&id, flow)| holding(id, flow)).collect()
     }
 
     pub fn status(&self) -> Status {
@@ -35,7 +35,7 @@ impl Core {
             oldest_ms = oldest_ms.max(age_of_first(&pieces));
             if id.destination == self.me {
                 let cleared = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt));
-                let waiting = flow.held.without(&cleared.unwrap_or_default());
+                let waiting = flow.held().without(&cleared.unwrap_or_default());
                 tasks_behind_a_gap += if id.class == Class::Task { messages_in(flow, &waiting) } else { 0 };
                 continue;
             }
@@ -115,7 +115,7 @@ impl Core {
             return (State::InDoubt, Some(format!("the application on node {destination} to settle it")));
         }
         if destination == self.me {
-            let is_whole = flow.get(seq).is_some_and(|held| flow.held.covers(held.onward()));
+            let is_whole = flow.get(seq).is_some_and(|held| flow.held().covers(held.onward()));
             let reason = match self.inbox.ledgers.get(&id.flow) {
                 Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
                 _ if !is_whole => "the rest of its pieces",
@@ -132,7 +132,7 @@ impl Core {
             (None, None) => format!("a path to node {destination}, or a carrier"),
         };
         // Only a neighbour's word counts: a piece that was sent may have gone into a dead link.
-        let has_gone_on = !flow.custody.contains(seq) && !flow.embargoed.contains(seq)
+        let has_gone_on = !flow.custody().contains(seq) && !flow.embargoed().contains(seq)
             || flow
                 .dealings
                 .iter()

@@ -9,12 +9,26 @@ use crate::api::Refusal;
 use crate::piece::{Head, Piece, SealKind};
 use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
-use crate::wire::Notice;
+use crate::wire::{Notice, SharedNotice};
 
 const PIECE_DOMAIN: u8 = 1;
 pub const NOTICE_DOMAIN: u8 = 2;
 const ARRIVAL_DOMAIN: u8 = 3;
 const BULLETIN_DOMAIN: u8 = 4;
+
+/// A notice that its flow's destination has signed. Only [`Keyring::verify_notice`] makes one.
+#[derive(Clone, Debug)]
+pub struct Verified(SharedNotice);
+
+impl Verified {
+    pub fn notice(&self) -> &SharedNotice {
+        &self.0
+    }
+
+    pub fn tally(&self) -> &Tally {
+        &self.0.0.tally
+    }
+}
 
 struct SharedKey {
     key: PairKey,
@@ -137,8 +151,8 @@ impl Keyring {
         self.sign_tally(NOTICE_DOMAIN, flow, tally)
     }
 
-    pub fn is_genuine_notice(&self, notice: &Notice) -> bool {
-        self.is_signed_as(NOTICE_DOMAIN, notice)
+    pub fn verify_notice(&self, notice: &SharedNotice) -> Option<Verified> {
+        self.is_signed_as(NOTICE_DOMAIN, &notice.0).then(|| Verified(notice.clone()))
     }
 
     /// It has the form of a notice, but cannot pass for one.

@@ -11,6 +11,7 @@ use embermesh_store::{Commit, Committed, Failed, Full, Store};
 use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
+use crate::invariants::{self, Broken};
 use crate::recover::{self, OpenError};
 use crate::status::{Counters, Holding, RadioStatus, Status, StrangerStatus};
 use crate::ties::Ties;
@@ -144,6 +145,11 @@ impl Node {
 
     pub fn holdings(&self) -> Vec<Holding> {
         self.core.holdings()
+    }
+
+    /// Reads all that the node holds, so it is for tests and the simulator.
+    pub fn check_invariants(&self) -> Result<(), Broken> {
+        invariants::check(&self.core)
     }
 
     /// The most routing copies that one piece can have at once, if the policy bounds them.

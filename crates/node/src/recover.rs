@@ -10,7 +10,7 @@ use embermesh_store::{Failed, Full, RecordId, Store};
 use crate::clock::{Calendar, Clock};
 use crate::config::Config;
 use crate::core::{Core, flows_to};
-use crate::flow::{Flow, Held};
+use crate::flow::{Flow, Held, Proof};
 use crate::inbox::{Inbox, Ledger};
 use crate::keyring::Keyring;
 use crate::log::Kind;
@@ -190,10 +190,12 @@ impl Core {
         let mut flow = Flow::recovered(pieces, self.now());
         if id.source == self.me {
             // An upload that a crash cut short was never accepted.
-            let unfinished =
-                flow.all().filter(|held| held.origin != Origin::Received && !flow.held.contains(held.onward().end - 1));
+            let unfinished = flow
+                .all()
+                .filter(|held| held.origin != Origin::Received && !flow.held().contains(held.onward().end - 1));
             let unfinished: Ranges = unfinished.map(|held| held.seq).collect();
-            flow.discard(&unfinished, &mut self.vault);
+            flow.holdings.recover_embargo(&unfinished);
+            flow.discard(&unfinished, Proof::NeverAccepted, &mut self.vault);
             flow.keep_all();
         }
         self.flows.insert(id, Box::new(flow));
@@ -273,8 +275,8 @@ impl Core {
             ledger.untold = ledger.queued.intersection(&ledger.tally.expired.union(&ledger.tally.in_doubt));
             ledger.queued.subtract(&ledger.tally.arrived());
             if let Some(flow) = self.flows.get_mut(id) {
-                flow.discard(&ledger.tally.closed(), &mut self.vault);
-                flow.in_doubt = ledger.tally.in_doubt.intersection(&flow.held);
+                flow.discard(&ledger.tally.closed(), Proof::Ledger(&ledger.tally), &mut self.vault);
+                flow.in_doubt = ledger.tally.in_doubt.intersection(flow.held());
             }
         }
     }

@@ -12,7 +12,7 @@ use embermesh_store::Full;
 
 use crate::api::Refusal;
 use crate::core::{Core, flows_to};
-use crate::flow::Flow;
+use crate::flow::{Flow, Proof};
 use crate::status::PIECE_BYTES;
 use crate::wire::Purpose;
 
@@ -95,7 +95,7 @@ impl Core {
             && !self
                 .flows
                 .get(&id)
-                .is_some_and(|flow| flow.held.contains(first) || flow.blocked(self.now()).contains(first))
+                .is_some_and(|flow| flow.held().contains(first) || flow.blocked(self.now()).contains(first))
             && self.vault.can_note(ENTRY_NOTE_BYTES)
             && self.vault.lobby.has_room_for_followers(pieces * PIECE_BYTES as u64);
         if is_open { pieces } else { 0 }
@@ -126,7 +126,7 @@ impl Core {
         };
         can_move_on
             && id.source != self.me
-            && !flow.is_some_and(|flow| flow.held.contains(first))
+            && !flow.is_some_and(|flow| flow.held().contains(first))
             && self.vault.can_note(ENTRY_NOTE_BYTES)
             && ((lobby.has_room_for_front(bytes) && is_the_front())
                 || (lobby.has_room_for_followers(bytes) && may_follow()))
@@ -184,7 +184,7 @@ impl Core {
         let foreign = self.flows.iter().filter(|(id, _)| id.destination != self.me);
         let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
         for (&id, flow) in foreign {
-            let mut spare = flow.held.without(&flow.owed());
+            let mut spare = flow.held().without(&flow.owed());
             let still_useful = spare.extract(&flow.active());
             spares.extend([(false, id, spare), (true, id, still_useful)].into_iter().filter(|one| !one.2.is_empty()));
         }
@@ -194,7 +194,7 @@ impl Core {
                 break;
             }
             self.counters.spares_evicted += pieces.count();
-            self.flows.entry(id).or_default().discard(&pieces, &mut self.vault);
+            self.flows.entry(id).or_default().discard(&pieces, Proof::Spare, &mut self.vault);
             self.dirty.insert(id);
         }
     }
@@ -202,7 +202,7 @@ impl Core {
     /// Whether more unread reports may wait here on their way to `node`, which may be this one.
     pub fn has_room_to_lodge(&self, node: NodeId) -> bool {
         let controls = self.flows.range(flows_to(node)).filter(|(id, _)| id.class == Class::Control);
-        let bytes: u64 = controls.map(|(_, flow)| flow.bytes).sum();
+        let bytes: u64 = controls.map(|(_, flow)| flow.bytes()).sum();
         bytes < self.share(PASSING_SHARE).min(MOST_LODGED_BYTES) && self.fits(MIRRORS, 0).is_ok()
     }
 
@@ -229,8 +229,8 @@ impl Core {
     /// How full the store may be for a neighbour's pieces.
     fn level_for(&self, id: FlowId, purpose: Purpose) -> u64 {
         // Spares make way, so they do not count against a flow that is at its share.
-        let is_at_its_share = |flow: &Flow| flow.bytes >= self.share(ONE_FLOW_SHARE) && purpose == Purpose::Forward;
-        let counted = |flow: &Flow| if is_at_its_share(flow) { flow.bytes_of(&flow.owed()) } else { flow.bytes };
+        let is_at_its_share = |flow: &Flow| flow.bytes() >= self.share(ONE_FLOW_SHARE) && purpose == Purpose::Forward;
+        let counted = |flow: &Flow| if is_at_its_share(flow) { flow.bytes_of(&flow.owed()) } else { flow.bytes() };
         let flow_bytes = self.flows.get(&id).map_or(0, |flow| counted(flow));
         let ends_here = id.destination == self.me;
         match purpose {
@@ -252,12 +252,12 @@ impl Core {
         let ends_here = id.destination == self.me;
         let Some(flow) = self.flows.get(&id) else { return ends_here };
         if ends_here {
-            return flow.held.without(&flow.in_doubt).last().is_none_or(|last| first < last)
+            return flow.held().without(&flow.in_doubt).last().is_none_or(|last| first < last)
                 || is_mid_message(flow, first);
         }
         // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.
         let completes = || {
-            let oldest = flow.custody.first().and_then(|seq| flow.get(seq));
+            let oldest = flow.custody().first().and_then(|seq| flow.get(seq));
             is_mid_message(flow, first) && oldest.is_none_or(|held| first < held.onward().end)
         };
         is_on_its_way && unsent(flow).first().map_or_else(completes, |lowest| first < lowest)
@@ -277,7 +277,7 @@ impl Core {
         // A burst is stored before any of it is listed.
         let is_old = |flow: &Flow| flow.all().next().is_some_and(|held| self.may_predate_loss(held.stamp, 0));
         let doubted = |class, flow: &Flow| match class {
-            Class::Reading if is_old(flow) => flow.bytes,
+            Class::Reading if is_old(flow) => flow.bytes(),
             _ => flow.bytes_of(&flow.in_doubt),
         };
         self.flows.range(flows_to(self.me)).map(|(id, flow)| doubted(id.class, flow)).sum()

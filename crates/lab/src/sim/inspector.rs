@@ -18,6 +18,8 @@ use crate::{EventKind, Log, Msg, Script};
 /// Each look reads a whole disk, so looking at every step costs the square of the traffic.
 const SMALL_RUN_PIECES: u64 = 400;
 const SMALL_RUN_NODES: usize = 16;
+/// Each check of a node's invariants reads all its pieces. Larger runs are checked only at each round.
+const CLOSELY_CHECKED_PIECES: u64 = 5000;
 const ROUNDS: f64 = 30.0;
 const LEAST_ROUND_GAP_S: f64 = 10.0;
 /// About how many messages are followed from holder to holder.
@@ -27,6 +29,8 @@ pub struct Inspector {
     script: Arc<Script>,
     tuning: Tuning,
     every_step: bool,
+    /// The hosts have yet to be told to check their invariants after every step.
+    has_checks_to_start: bool,
     round_gap_s: f64,
     next_round_s: f64,
     /// An old disk brings back copies that had been handed on, so no bound can hold after a rollback.
@@ -49,6 +53,7 @@ impl Inspector {
             script: Arc::clone(script),
             tuning,
             every_step,
+            has_checks_to_start: pieces <= CLOSELY_CHECKED_PIECES && workload.nodes.len() <= SMALL_RUN_NODES,
             round_gap_s,
             next_round_s: if pieces > 0 { round_gap_s } else { f64::INFINITY },
             counts_copies: true,
@@ -60,7 +65,8 @@ impl Inspector {
     }
 
     pub fn wants_a_look(&self, hosts: &[Host], log: &Log) -> bool {
-        self.every_step && (log.events().len() > self.events_read || hosts.iter().any(|host| host.disk_changed))
+        let has_changed = || log.events().len() > self.events_read || hosts.iter().any(|host| host.disk_changed);
+        self.has_checks_to_start || (self.every_step && has_changed())
     }
 
     pub fn next_round_s(&self) -> f64 {
@@ -72,6 +78,9 @@ impl Inspector {
     }
 
     pub fn step(&mut self, t_s: f64, hosts: &mut [Host], log: &Log) -> Result<(), Stuck> {
+        if std::mem::take(&mut self.has_checks_to_start) {
+            hosts.iter_mut().for_each(|host| host.checks_every_step = true);
+        }
         for (host, holdings) in hosts.iter_mut().zip(&mut self.synced) {
             if std::mem::take(&mut host.disk_changed) {
                 *holdings = host.synced_holdings()?;
@@ -92,6 +101,7 @@ impl Inspector {
 
     pub fn round(&mut self, t_s: f64, hosts: &mut [Host], log: &Log) -> Result<(), Stuck> {
         self.next_round_s += self.round_gap_s;
+        hosts.iter().try_for_each(Host::check_invariants)?;
         self.step(t_s, hosts, log)?;
         let one_in = self.closed.len().div_ceil(SIGHTED_MESSAGES).max(1);
         for (holder, holdings) in hosts.iter().filter_map(|host| Some((host.id, host.node()?.holdings()))) {

@@ -95,7 +95,7 @@ impl World<'_> {
     fn has_custodian(&self, message: &Accepted) -> bool {
         let flows = self.hosts.iter().filter_map(|host| host.core.flows.get(&message.id.flow));
         let mut answered_for = Ranges::default();
-        flows.for_each(|flow| answered_for.add(&flow.custody.union(&flow.active()).union(&flow.in_doubt)));
+        flows.for_each(|flow| answered_for.add(&flow.custody().union(&flow.active()).union(&flow.in_doubt)));
         answered_for.covers(message.id.seq..message.id.seq + message.pieces)
     }
 

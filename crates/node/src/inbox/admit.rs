@@ -8,7 +8,7 @@ use super::{Run, largest_of};
 use crate::clock::Age;
 use crate::control::Control;
 use crate::core::{Core, STALL};
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::piece::Piece;
 use crate::room::Arrival;
 use crate::wire::Reason;
@@ -32,7 +32,7 @@ impl Core {
         if floor > ledger.tally.floor {
             ledger.tally.raise_floor(floor);
             let forgotten = Ranges::from(0..floor).without(&ledger.queued);
-            self.flows.entry(id).or_default().discard(&forgotten, &mut self.vault);
+            self.flows.entry(id).or_default().discard(&forgotten, Proof::Floor(floor), &mut self.vault);
             self.reconsider(id);
         }
     }
@@ -92,7 +92,7 @@ impl Core {
     pub(super) fn waiting(&self, id: FlowId, most: usize) -> Vec<Held> {
         let Some(flow) = self.flows.get(&id) else { return Vec::new() };
         let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
-        let waiting = flow.held.without(&placed);
+        let waiting = flow.held().without(&placed);
         flow.whole_messages(&waiting).filter(|held| self.is_in_time(id.class, held)).take(most).copied().collect()
     }
 

@@ -89,7 +89,7 @@ impl Core {
         if !doubted.is_empty() && !self.end_doubt(id, &doubted) {
             return false;
         }
-        self.release(id, &pieces.without(&queued));
+        self.release_expired(id, &pieces.without(&queued));
         if !self.inbox.log.is_open() {
             self.withdraw_unowned(id, &messages);
         }

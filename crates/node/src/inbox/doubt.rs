@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
 
+use super::RECORDED;
 use super::record::Recall;
 use crate::api::{Continuity, Read, Reader, Record, Refusal};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, flows_to};
-use crate::flow::{Flow, Held};
+use crate::flow::{Flow, Held, Proof};
 use crate::notes::{FORMAT_VERSION, Note};
-use crate::wire::{MOST_RANGES, Notice};
+use crate::wire::{MOST_RANGES, SharedNotice};
 
 impl Core {
     /// Whether a former self may have seen what was accepted `earlier_s` before the message with this stamp.
@@ -158,12 +159,14 @@ impl Core {
     }
 
     /// Nobody will send the rest of a message that a lost disk has signed for, so its beginning is dropped.
-    pub fn hear_former_self(&mut self, notice: &Notice) {
-        let id = notice.flow;
+    pub fn hear_former_self(&mut self, notice: &SharedNotice) {
+        let id = notice.0.flow;
         let Some(flow) = self.flows.get(&id).filter(|_| self.inbox.lost_at.is_some()) else { return };
-        let parts = parts_in(flow).intersection(&notice.tally.closed());
-        if !parts.is_empty() && self.keyring.is_genuine_notice(notice) {
-            self.release(id, &parts);
+        let parts = parts_in(flow).intersection(&notice.0.tally.closed());
+        if !parts.is_empty()
+            && let Some(verified) = self.keyring.verify_notice(notice)
+        {
+            self.release(id, &parts, Proof::Notice(&verified));
         }
     }
 
@@ -174,7 +177,7 @@ impl Core {
             let flow = self.flows.entry(id).or_default();
             let is_old = |held: &&Held| held.stamp.at < started_at;
             let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
-            flow.discard(&parts, &mut self.vault);
+            flow.discard(&parts, Proof::Unusable, &mut self.vault);
             self.take_up_again(id, &parts);
         }
     }
@@ -203,7 +206,7 @@ impl Core {
         let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.intersection(pieces)).unwrap_or_default();
         if done && !doubted.is_empty() {
             self.ledger_mut(id).lacked.subtract(&doubted);
-            self.release(id, &doubted);
+            self.release_recorded(id, &doubted);
         }
         done
     }
@@ -229,7 +232,7 @@ impl Core {
         }
         let done = self.skip_in_doubt(id, tasks) && self.cast_doubt(id, &missing);
         if done {
-            self.release(id, &missing);
+            self.release_recorded(id, &missing);
         }
         done
     }
@@ -245,10 +248,15 @@ impl Core {
         let tasks = self.messages_among(id, &unsettled).into_iter().filter(|_| id.class == Class::Task);
         let done = self.skip_in_doubt(id, tasks.collect()) && self.skip(id, self.messages_among(id, &lacked));
         if done {
-            self.release(id, &doubted);
+            self.release_recorded(id, &doubted);
             self.wake_other_epochs(id);
         }
         done
+    }
+
+    fn release_recorded(&mut self, id: FlowId, pieces: &Ranges) {
+        let tally = self.inbox.ledgers.get(&id).map(|ledger| ledger.tally.about(pieces)).unwrap_or_default();
+        self.release(id, pieces, Proof::Ledger(&tally));
     }
 
     /// Tells the application that later tasks will pass these. Their issuer still hears only that they are in doubt.
@@ -257,7 +265,7 @@ impl Core {
             let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
             if fits {
                 let pieces: Ranges = batch.iter().cloned().collect();
-                self.release(id, &pieces);
+                self.release(id, &pieces, Proof::Recorded(RECORDED));
                 self.ledger_mut(id).lacked.subtract(&pieces);
                 self.amend(id, |tally| tally.in_doubt.add(&pieces));
             }
@@ -330,7 +338,7 @@ impl Core {
 
 /// The pieces of messages that are not whole.
 pub(super) fn parts_in(flow: &Flow) -> Ranges {
-    let mut parts = flow.held.clone();
-    flow.whole_messages(&flow.held).for_each(|whole| parts.remove(whole.onward()));
+    let mut parts = flow.held().clone();
+    flow.whole_messages(flow.held()).for_each(|whole| parts.remove(whole.onward()));
     parts
 }

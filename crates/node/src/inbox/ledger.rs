@@ -9,7 +9,7 @@ use super::vouching::Vouching;
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
-use crate::flow::Flow;
+use crate::flow::{Flow, Proof};
 use crate::notes::Note;
 use crate::tally::Tally;
 use crate::vault::{Twins, Vault};
@@ -181,8 +181,8 @@ impl Core {
         self.vault.rewrite(&mut twins, &Note::Ledger { flow: id, tally: tally.clone(), touched });
         self.ledger_mut(id).twins = twins;
         let flow = self.flows.entry(id).or_default();
-        flow.discard(&closed, &mut self.vault);
-        flow.in_doubt = tally.in_doubt.intersection(&flow.held);
+        flow.discard(&closed, Proof::Ledger(&tally), &mut self.vault);
+        flow.in_doubt = tally.in_doubt.intersection(flow.held());
         self.inbox.doubts.add(id, &flow.in_doubt.without(&awaited));
         flow.written = self.vault.ticket();
         self.dirty.insert(id);
@@ -234,7 +234,7 @@ impl Core {
     pub fn retire_ledgers(&mut self) {
         let is_old = |stamp| self.clock.least_age(stamp) > RETIRE_AFTER;
         self.inbox.ledgers.retire(is_old, |id| self.flows.contains_key(&id), &mut self.vault);
-        let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held.is_empty());
+        let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
         self.inbox.ledgers.tidy(self.clock.stamp(Age::default()), is_idle, &mut self.vault);
         self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.get(id).is_some());
     }

@@ -123,3 +123,8 @@ impl Inbox {
         }
     }
 }
+
+/// The inbox's word for [`Proof::Recorded`](crate::flow::Proof), which no other part can give.
+#[derive(Clone, Copy)]
+pub struct Recorded(());
+const RECORDED: Recorded = Recorded(());

@@ -33,7 +33,7 @@ impl Core {
     /// A ledger that is full of holes takes only what follows on from something, which is how they get filled.
     pub(super) fn may_record(&self, id: FlowId, seq: Seq) -> bool {
         let Some(ledger) = self.inbox.ledgers.get(&id) else { return self.may_keep_ledger(id) };
-        let (tally, held) = (&ledger.tally, self.flows.get(&id).map(|flow| &flow.held));
+        let (tally, held) = (&ledger.tally, self.flows.get(&id).map(|flow| flow.held()));
         let sets = [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().chain(held);
         let ranges: u64 = sets.clone().map(|set| set.iter().len() as u64).sum();
         let follows_on = || seq <= tally.floor || sets.clone().any(|set| set.contains(seq - 1));

@@ -7,6 +7,7 @@ use embermesh_store::Full;
 
 use crate::clock::Age;
 use crate::core::{Core, every_epoch_of};
+use crate::flow::Proof;
 use crate::piece::{Piece, Retried, Span, messages_of};
 use crate::room::Arrival;
 use crate::status::PIECE_BYTES;
@@ -144,7 +145,7 @@ impl Core {
     }
 
     fn let_into_lobby(&mut self, id: MessageId, pieces: u64, bytes: u64) {
-        let stored = self.flows.get(&id.flow).map(|flow| flow.held.clone()).unwrap_or_default();
+        let stored = self.flows.get(&id.flow).map(|flow| flow.held().clone()).unwrap_or_default();
         self.vault.lobby.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
     }
 
@@ -172,16 +173,16 @@ impl Core {
         for (first, pieces) in self.vault.lobby.guests_of(id).collect::<Vec<_>>() {
             let has_entry = self.ledger_mut(id).queued.contains(first.seq);
             let flow = self.flows.entry(id).or_default();
-            let is_begun = flow.held.contains(first.seq) || !flow.held.intersection(&pieces).is_empty();
+            let is_begun = flow.held().contains(first.seq) || !flow.held().intersection(&pieces).is_empty();
             let is_attended = flow.dealings.iter().any(|dealing| !dealing.has.is_empty());
             if !(is_begun && (is_attended || has_entry)) {
-                flow.discard(&pieces, &mut self.vault);
+                flow.discard(&pieces, Proof::Unusable, &mut self.vault);
                 self.vault.lobby.see_out(first);
             }
         }
     }
 
     fn pieces_here(&self, id: MessageId, pieces: u64) -> u64 {
-        self.flows.get(&id.flow).map_or(0, |flow| flow.held.intersection(&(id.seq..id.seq + pieces).into()).count())
+        self.flows.get(&id.flow).map_or(0, |flow| flow.held().intersection(&(id.seq..id.seq + pieces).into()).count())
     }
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
+use super::RECORDED;
 use super::served::SERVED_BYTES;
 use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
 use crate::core::{Core, flows_to};
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
 
@@ -196,14 +197,14 @@ impl Core {
 
     fn standing(&mut self, index: u64, id: FlowId, pieces: Range<Seq>) -> Standing {
         let seq = pieces.start;
-        let is_held = self.flows.get(&id).is_some_and(|flow| flow.held.contains(seq));
+        let is_held = self.flows.get(&id).is_some_and(|flow| flow.held().contains(seq));
         match self.inbox.ledgers.get(&id).map(|ledger| &ledger.tally) {
             Some(tally) if tally.in_doubt.contains(seq) && !is_held => return Standing::Skipped,
             Some(tally) if tally.delivered.contains(seq) || tally.in_doubt.contains(seq) => return Standing::Passed,
             Some(tally) if !tally.is_closed(seq) => {}
             _ => return Standing::Skipped,
         }
-        let whole = self.flows.get(&id).filter(|flow| flow.held.covers(pieces));
+        let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces));
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return Standing::Damaged };
         let was_served = index < self.inbox.served.end();
         let was_cut_off = was_served && self.may_have_been_cut_off(&first);
@@ -248,7 +249,7 @@ impl Core {
             self.keep_for_watchers(id, &closed);
         }
         for (id, flow) in self.flows.range(flows_to(self.me)) {
-            let doubted = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.in_doubt.intersection(&flow.held));
+            let doubted = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.in_doubt.intersection(flow.held()));
             self.inbox.doubts.add(*id, &doubted.unwrap_or_default());
         }
     }
@@ -279,7 +280,7 @@ impl Core {
             return false;
         }
         self.note_may_have_run(id, pieces);
-        self.flows.entry(id).or_default().discard(pieces, &mut self.vault);
+        self.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), &mut self.vault);
         self.amend(id, |tally| tally.in_doubt.add(pieces));
         true
     }

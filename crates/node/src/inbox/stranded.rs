@@ -70,7 +70,7 @@ impl Core {
         let pieces = Ranges::from(range.clone());
         let is_placed = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.placed().contains(id.seq));
         let is_begun = flow.among(&pieces).next().is_some();
-        (is_begun && !is_placed && !flow.held.covers(range)).then_some(pieces)
+        (is_begun && !is_placed && !flow.held().covers(range)).then_some(pieces)
     }
 
     /// The numbers of each message that is not whole, and the last of its pieces to have come.

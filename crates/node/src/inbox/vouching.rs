@@ -120,7 +120,7 @@ impl Core {
             _ => asked.map_or(0, |asked| asked.times),
         };
         let repeat_at = now + ASK_AGAIN_AFTER * (1 << times.min(MOST_DOUBLINGS));
-        let tasks = self.flows.get(&id).map(|flow| flow.held.clone().split_lowest(MOST_RANGES)).unwrap_or_default();
+        let tasks = self.flows.get(&id).map(|flow| flow.held().clone().split_lowest(MOST_RANGES)).unwrap_or_default();
         let age_of = |lost_at| self.clock.ages_together(lost_at, self.clock.stamp(Age::default())).0;
         let loss = self.inbox.lost_at.map(|lost_at| (lost_at.at, age_of(lost_at).least));
         let query =

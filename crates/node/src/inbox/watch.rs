@@ -8,11 +8,11 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
-use super::Inbox;
 use super::serve::MOST_PAGE_BYTES;
+use super::{Inbox, RECORDED};
 use crate::api::{Entry, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Sighting, View, Watch};
 use crate::core::{Core, flows_to};
-use crate::flow::{Flow, Held};
+use crate::flow::{Flow, Held, Proof};
 use crate::log::Watcher;
 use crate::vault::Vault;
 
@@ -31,7 +31,7 @@ impl Kept {
     /// Takes `pieces` out of `flow`. Of a message that is over `largest_bytes`, only the first piece is kept.
     fn take(&mut self, id: FlowId, flow: &mut Flow, pieces: &Ranges, largest_bytes: u64, vault: &mut Vault) {
         let mut is_too_large = false;
-        flow.discard_with(pieces, vault, |held, vault| {
+        flow.discard_with(pieces, Proof::Recorded(RECORDED), vault, |held, vault| {
             if held.is_first {
                 is_too_large = u64::from(held.to_end) * u64::from(held.bytes) > largest_bytes;
             }

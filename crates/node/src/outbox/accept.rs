@@ -10,7 +10,7 @@ use super::identity::{Identity, Place, Refused};
 use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::core::{Core, Effect};
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::keys::{Digest, Keyed, digest};
 use crate::notes::{Origin, StoredPiece};
@@ -124,8 +124,8 @@ impl Core {
 
     /// Takes back what has been written of a message that is not accepted. None of that has left.
     pub(super) fn abandon(&mut self, draft: &Draft) {
-        let written = self.flow_mut(draft.id.flow).embargoed.intersection(&draft.pieces().into());
-        self.release(draft.id.flow, &written);
+        let written = self.flow_mut(draft.id.flow).embargoed().intersection(&draft.pieces().into());
+        self.release(draft.id.flow, &written, Proof::NeverAccepted);
         if let Place::Booked(id) = draft.place {
             self.outbox.outflows.entry(id.flow).or_default().numbering.give_back(draft.pieces());
         }
@@ -188,7 +188,7 @@ impl Core {
 
     /// The lowest piece of a flow of this start whose outcome is open, or that may yet be sent.
     pub(super) fn floor_of(&self, flow: FlowId) -> Seq {
-        self.outbox.floor(flow, self.flows.get(&flow).map(|flow| &flow.held))
+        self.outbox.floor(flow, self.flows.get(&flow).map(|flow| flow.held()))
     }
 
     fn draft_at(
@@ -246,7 +246,7 @@ impl Core {
     /// Writes the draft's next piece. On failure the whole draft is abandoned.
     pub(super) fn write_piece(&mut self, draft: &mut Draft, body: &[u8]) -> Result<(), Refusal> {
         let (id, seq, now) = (draft.id.flow, draft.next_seq, self.now());
-        if draft.head.retry.is_some() && self.flows.get(&id).is_some_and(|flow| flow.held.contains(seq)) {
+        if draft.head.retry.is_some() && self.flows.get(&id).is_some_and(|flow| flow.held().contains(seq)) {
             // This piece of the first try has come back, and may be its only copy.
             draft.next_seq += 1;
             return Ok(());
@@ -268,16 +268,14 @@ impl Core {
         let (written, splits) = (self.vault.ticket(), may_split(self.tuning.policy, id.class, 0, 0));
         let age = self.clock.least_age(draft.stamp);
         let flow = self.flow_mut(id);
-        flow.insert(Held::new(&stored, record, bytes));
+        flow.holdings.insert_own(Held::new(&stored, record, bytes));
         flow.note_share(seq, 0, splits);
         let optional = [
             (&mut flow.repairable, draft.mirrors > 0),
             (&mut flow.fresh, is_fresh),
             (&mut flow.unshared, draft.head.retry.is_none()),
         ];
-        let always = [&mut flow.custody, &mut flow.kept, &mut flow.embargoed];
-        let sets = optional.into_iter().filter_map(|(set, applies)| applies.then_some(set)).chain(always);
-        sets.for_each(|set| set.insert_one(seq));
+        optional.into_iter().filter(|(_, applies)| *applies).for_each(|(set, _)| set.insert_one(seq));
         flow.written = written;
         flow.sweep_by(now + Duration::from_millis(draft.head.lifetime_ms.into()).saturating_sub(age));
         Ok(())

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId};
 
+use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Awaited, Told};
 use crate::api::{MAX_LIFETIME, Refusal};
 use crate::clock::{Age, Stamp};
 use crate::core::Core;
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::notes::Origin;
 use crate::piece::{MAX_SEQ, Retried, Span};
 
@@ -19,7 +20,7 @@ impl Core {
         } else if id.flow.source != self.me || id.flow.class == Class::Control {
             return Err(Refusal::UnknownMessage);
         }
-        let flow = self.flows.get(&id.flow).filter(|flow| !flow.embargoed.contains(id.seq));
+        let flow = self.flows.get(&id.flow).filter(|flow| !flow.embargoed().contains(id.seq));
         match flow.and_then(|flow| flow.get(id.seq)).copied() {
             Some(first) if first.is_first => self.give_up(id.flow, &first),
             None if self.may_have_forgotten(id) => self.cancel_forgotten(id),
@@ -36,7 +37,7 @@ impl Core {
             _ => Told::Nothing,
         };
         self.note_awaited(id, first, told, Duration::ZERO);
-        self.flows.entry(id).or_default().discard(&first.onward().into(), &mut self.vault);
+        self.flows.entry(id).or_default().discard(&first.onward().into(), Proof::Concluded(CONCLUDED), &mut self.vault);
         self.inquire_about(MessageId { flow: id, seq: first.seq });
         Ok(())
     }

@@ -159,7 +159,7 @@ impl Core {
         // It may have been found overdue while nobody was to be told.
         flow.overdue.remove(pieces);
         flow.sweep_by(now);
-        flow.mend(Held::new(&stored, record, bytes)).into_iter().for_each(|old| self.vault.remove(old));
+        flow.holdings.replace(Held::new(&stored, record, bytes)).into_iter().for_each(|old| self.vault.remove(old));
         Ok(())
     }
 
@@ -183,7 +183,7 @@ impl Core {
     }
 
     fn knows_of(&self, id: MessageId, pieces: Range<Seq>) -> bool {
-        self.flows.get(&id.flow).is_some_and(|flow| flow.held.covers(pieces))
+        self.flows.get(&id.flow).is_some_and(|flow| flow.held().covers(pieces))
             || self.outbox.awaited.contains_key(&id)
             || matches!(self.outcome_of(id), Some(Outcome::Delivered | Outcome::Expired))
     }
@@ -198,7 +198,7 @@ impl Core {
                 _ => None,
             };
         }
-        let sets = match self.flows.get(&id.flow).filter(|flow| flow.held.contains(id.seq)) {
+        let sets = match self.flows.get(&id.flow).filter(|flow| flow.held().contains(id.seq)) {
             Some(flow) => vec![(&flow.overdue, Outcome::Overdue), (&flow.in_doubt, Outcome::InDoubt)],
             None => {
                 let known = self.outbox.remembered.get(&id.flow)?;

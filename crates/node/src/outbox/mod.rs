@@ -37,6 +37,11 @@ pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 use upload::{Gathering, Upload};
 
+/// The outbox's word for [`Proof::Concluded`](crate::flow::Proof), which no other part can give.
+#[derive(Clone, Copy)]
+pub struct Concluded(());
+const CONCLUDED: Concluded = Concluded(());
+
 /// A flow that this start of the node is numbering.
 #[derive(Debug, Default)]
 struct Outflow {

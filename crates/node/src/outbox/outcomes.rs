@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
+use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Awaited, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Clock;
 use crate::control::Control;
 use crate::core::Core;
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::notes::{Note, Origin};
 use crate::piece::Retried;
 use crate::tally::Tally;
@@ -165,7 +166,11 @@ impl Core {
         for first in flow.whole_messages(in_doubt).filter(is_unwarned).copied().collect::<Vec<_>>() {
             if self.vault.can_note(AWAITED_BYTES) {
                 self.note_awaited(id, &first, Told::GivenUp, Duration::ZERO);
-                self.flows.entry(id).or_default().discard(&first.onward().into(), &mut self.vault);
+                self.flows.entry(id).or_default().discard(
+                    &first.onward().into(),
+                    Proof::Concluded(CONCLUDED),
+                    &mut self.vault,
+                );
             }
         }
     }
@@ -185,10 +190,10 @@ impl Core {
         let Some(flow) = self.flows.get_mut(&id.flow) else { return };
         let pieces = flow.get(id.seq).map(|held| Ranges::from(held.onward())).unwrap_or_default();
         if in_doubt {
-            flow.in_doubt.add(&pieces.intersection(&flow.held));
+            flow.in_doubt.add(&pieces.intersection(flow.held()));
             self.outbox.doubted.entry(id.flow).or_default().0.add(&pieces);
         } else {
-            flow.discard(&pieces, &mut self.vault);
+            flow.discard(&pieces, Proof::Concluded(CONCLUDED), &mut self.vault);
         }
         self.dirty.insert(id.flow);
     }
@@ -196,7 +201,7 @@ impl Core {
     /// If there is no room to write it down, a restart repeats some `in_doubt` reports.
     fn save_doubted(&mut self, id: FlowId, before: &Ranges) {
         let Some((pieces, twins)) = self.outbox.doubted.get_mut(&id) else { return };
-        *pieces = self.flows.get(&id).map(|flow| flow.held.intersection(pieces)).unwrap_or_default();
+        *pieces = self.flows.get(&id).map(|flow| flow.held().intersection(pieces)).unwrap_or_default();
         if pieces.is_empty() {
             self.vault.erase(std::mem::take(twins));
             self.outbox.doubted.remove(&id);

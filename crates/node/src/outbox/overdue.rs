@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
+use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::core::Core;
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::log::MARKS_BYTES;
 use crate::notes::Origin;
 use crate::tally::Tally;
@@ -53,7 +54,7 @@ impl Core {
                 fits
             });
         if finished && let Some(flow) = self.flows.get_mut(&id) {
-            flow.release(pieces, &mut self.vault);
+            flow.release(pieces, Proof::Expiry(&self.clock), &mut self.vault);
         }
         finished
     }
@@ -79,7 +80,7 @@ impl Core {
         }
         // A later task has named these, and its device may be unable to tell by itself when to stop waiting.
         let last_task = self.flows.get(&id).filter(|_| done && id.class == Class::Task);
-        let last_task = last_task.and_then(|flow| flow.held.without(ending).last());
+        let last_task = last_task.and_then(|flow| flow.held().without(ending).last());
         for held in firsts.iter().filter(|held| Some(held.seq) < last_task) {
             self.note_awaited(id, held, Told::Expired, Duration::ZERO);
         }
@@ -103,7 +104,7 @@ impl Core {
         loop {
             let (done, finished) = self.for_each_batch(id, pieces, &mut step);
             if !done.is_empty() {
-                self.flows.entry(id).or_default().discard(&done, &mut self.vault);
+                self.flows.entry(id).or_default().discard(&done, Proof::Concluded(CONCLUDED), &mut self.vault);
                 self.dirty.insert(id);
             }
             if finished || done.is_empty() {

@@ -72,7 +72,8 @@ impl Core {
         let id = query.flow;
         // Only the reader's position can show that this disk is old. New tasks do not wait for ever for that.
         let may_be_old = id.epoch != self.epoch && self.outbox.reports.awaits_its_reader();
-        let has_new_task = self.flows.get(&FlowId { epoch: self.epoch, ..id }).is_some_and(|new| !new.held.is_empty());
+        let has_new_task =
+            self.flows.get(&FlowId { epoch: self.epoch, ..id }).is_some_and(|new| !new.held().is_empty());
         let is_pressed = has_new_task && self.clock.held_for_ms(asked) >= READER_AWAITED_MS;
         if query.tasks.iter().len() > MOST_RANGES || id.class != Class::Task {
             return true;
@@ -93,7 +94,7 @@ impl Core {
         let retries =
             retried.filter_map(|held| Some((held.seq, self.vault.get_piece(held.record)?.piece.head.retry?))).collect();
         let mut open: BTreeMap<Epoch, Ranges> =
-            self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held.clone())).collect();
+            self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held().clone())).collect();
         self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));
         let is_since_loss = |held: &&Held| {
             let (question, task) = self.clock.ages_together(asked, held.stamp);
@@ -101,7 +102,7 @@ impl Core {
             query.loss.is_some_and(|(_, ago_ms)| question.plus(ago_ms).is_surely_older_than(first_try))
         };
         let since_loss = self.flows.range(every_epoch_of(id)).map(|(other, flow)| {
-            (other.epoch, flow.whole_messages(&flow.held).filter(is_since_loss).map(Held::onward).collect())
+            (other.epoch, flow.whole_messages(flow.held()).filter(is_since_loss).map(Held::onward).collect())
         });
         let voucher = Voucher { may_run, open: open.into_iter().collect(), since_loss: since_loss.collect(), retries };
         self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok()

@@ -18,7 +18,7 @@ impl Core {
         neighbour.turns.note_answered(lane, answer.offered_bytes.into());
         self.link_calls.push(LinkCall::Wake(from, lane));
         let flow = self.flows.get_mut(&id)?;
-        let held = answer.refused.as_ref().map(|_| flow.held.clone()).unwrap_or_default();
+        let held = answer.refused.as_ref().map(|_| flow.held().clone()).unwrap_or_default();
         let dealing = flow.dealing_mut(from)?;
         if purpose.moves_custody() && round != dealing.round {
             return None;
@@ -80,7 +80,7 @@ impl Core {
         // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
         flow.unshared.subtract(taken);
         if purpose.moves_custody() {
-            flow.custody.subtract(taken);
+            flow.holdings.hand_over_to_neighbour(taken);
         } else if purpose == Purpose::Mirror {
             self.gain_mirror(id, from, taken);
         }

@@ -35,8 +35,8 @@ impl Flow {
 
     /// These pieces of a file are synced at its destination, which is as good as a custody signal from there.
     fn land(&mut self, pieces: &Ranges) {
-        self.landed.add(&pieces.intersection(&self.held));
-        self.custody.subtract(pieces);
+        self.landed.add(&pieces.intersection(self.held()));
+        self.holdings.hand_over_to_destination(pieces);
         self.unshared.subtract(pieces);
         if let Some(asked) = &mut self.asked {
             asked.is_overtaken |= !asked.pieces.extract(pieces).is_empty();
@@ -156,8 +156,8 @@ impl Core {
         let too_old = self.looks_too_old(id);
         let Some(flow) = self.flows.get_mut(&id) else { return Ranges::default() };
         // A relay may have lied about the age, so a copy that comes by another way takes the place of these.
-        flow.damaged.add(&too_old);
-        let mut pieces = flow.held.without(&flow.damaged);
+        flow.holdings.mark_damaged(&too_old);
+        let mut pieces = flow.held().without(flow.damaged());
         if id.class == Class::Bulk {
             // Word of a file ends custody, so it must be on the disk.
             pieces.subtract(&self.vault.lobby.pieces_of(id));

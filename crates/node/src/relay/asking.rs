@@ -48,7 +48,7 @@ impl Core {
             doubtful.subtract(&asked.pieces);
         }
         // Few copies of a young reading are abroad, and on a path that keeps changing its custodian has no time to spare.
-        let owed = if id.class == Class::Bulk { Ranges::default() } else { doubtful.intersection(&flow.custody) };
+        let owed = if id.class == Class::Bulk { Ranges::default() } else { doubtful.intersection(flow.custody()) };
         let young = flow.among(&owed).rev().take_while(|held| self.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
         flow.vetted.add(&doubtful.extract(&young.union(&flow.fresh)));

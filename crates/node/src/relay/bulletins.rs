@@ -13,6 +13,7 @@ use embermesh_trust::{Certificate, Signature};
 use super::parcels::Contents;
 use super::summary::Watermarks;
 use crate::core::{Core, flows_to};
+use crate::flow::Proof;
 
 /// A partner is asked for a bulletin only if that is fresher by this much.
 const FRESHER_BY_S: u16 = 100;
@@ -119,11 +120,12 @@ impl Core {
         }
         self.relay.bulletins.keep(bulletin, age_s, now);
         for (&id, flow) in self.flows.range_mut(flows_to(post)) {
-            let stale = flow.held.intersection(&Ranges::from(0..self.relay.bulletins.mark(&id))).without(&flow.owed());
+            let stale =
+                flow.held().intersection(&Ranges::from(0..self.relay.bulletins.mark(&id))).without(&flow.owed());
             // One that a neighbour counts on this node for waits for its notice.
             let stale = stale.without(&flow.counted_on());
             if !stale.is_empty() {
-                flow.discard(&stale, &mut self.vault);
+                flow.discard(&stale, Proof::Spare, &mut self.vault);
                 self.dirty.insert(id);
             }
         }
@@ -139,7 +141,7 @@ impl Core {
             && !self.scheme.is_gathered()
             && self.scheme.expected_wait(post, self.now()).is_some_and(|wait| wait < NEAR);
         let mut may_be_stale = self.flows.range(flows_to(post)).filter(|&(id, flow)| {
-            let newest = if self.role == Role::Sensor { flow.stowed.last() } else { flow.held.last() };
+            let newest = if self.role == Role::Sensor { flow.stowed.last() } else { flow.held().last() };
             id.class == Class::Reading && newest.is_some_and(|seq| seq >= self.relay.bulletins.mark(id))
         });
         post != self.me && self.keyring.is_post(post) && (is_near || may_be_stale.nth(LEAST_FLOWS - 1).is_some())

@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use crate::control::Control;
 use crate::core::{Core, every_epoch_of};
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 use crate::notes::Origin;
 use crate::piece::{SealKind, Span};
 
@@ -47,12 +47,12 @@ impl Core {
     pub(super) fn heed_cancellations(&mut self, id: FlowId) {
         if id.class != Class::Control {
             let cancelled = self.relay.cancellations.of(id);
-            if self.flows.get(&id).is_some_and(|flow| !flow.held.intersection(&cancelled).is_empty()) {
+            if self.flows.get(&id).is_some_and(|flow| !flow.held().intersection(&cancelled).is_empty()) {
                 self.drop_cancelled(id, &cancelled);
             }
             return;
         }
-        let held = self.flows.get(&id).map(|flow| flow.held.clone()).unwrap_or_default();
+        let held = self.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
         let unread = self.relay.cancellations.review(id, held);
         let unread: Vec<Held> = self.flows.get(&id).into_iter().flat_map(|flow| flow.among(&unread)).copied().collect();
         for held in unread {
@@ -72,7 +72,7 @@ impl Core {
         let own: Ranges = own.map(|held| held.seq).collect();
         if let Some(flow) = self.flows.get_mut(&id) {
             // The neighbours that have copies stay known, so that the destination's notice still finds them.
-            flow.discard(&cancelled.without(&own), &mut self.vault);
+            flow.discard(&cancelled.without(&own), Proof::Cancellation(cancelled), &mut self.vault);
         }
     }
 

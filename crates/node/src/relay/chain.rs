@@ -5,7 +5,7 @@
 use embermesh_bundle::{FlowId, NodeId, Ranges};
 
 use crate::core::Core;
-use crate::flow::Flow;
+use crate::flow::{Flow, Proof};
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Record};
 
@@ -29,10 +29,10 @@ impl Core {
     /// The successor for `pieces` is gone. Those that were evicted since go back to whoever handed them over.
     pub fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        flow.take_custody(&pieces.intersection(&flow.held), || self.relay.new_round());
+        flow.take_custody(&pieces.intersection(flow.held()), || self.relay.new_round());
         flow.vetted.subtract(pieces);
         flow.cleared.subtract(pieces);
-        let evicted = pieces.without(&flow.held);
+        let evicted = pieces.without(flow.held());
         self.dirty.insert(id);
         self.give_back(id, &evicted);
     }
@@ -67,8 +67,8 @@ impl Core {
     pub fn lose_to_damage(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
         tracing::warn!(?id, count = pieces.count(), "stored pieces are damaged; asking the neighbours for them");
-        flow.damaged.add(&pieces.intersection(&flow.kept));
-        flow.discard(&pieces.without(&flow.kept), &mut self.vault);
+        flow.holdings.mark_damaged(&pieces.intersection(flow.kept()));
+        flow.discard(&pieces.without(flow.kept()), Proof::Unusable, &mut self.vault);
         self.dirty.insert(id);
         self.give_back(id, pieces);
     }

@@ -10,7 +10,7 @@ use embermesh_bundle::{NodeId, Ranges, Role};
 use super::manifests::Listing;
 use super::swaps::Lot;
 use crate::core::Core;
-use crate::flow::Held;
+use crate::flow::{Held, Proof};
 
 /// On a slower link, in µs for 1,000 bytes, the copies would cost the readings more than they gain the tasks.
 const DEAREST_LINK: u32 = 40_000;
@@ -60,7 +60,7 @@ impl Core {
         if self.role != Role::Sensor {
             return usize::MAX;
         }
-        let stock = self.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.held.is_empty());
+        let stock = self.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.held().is_empty());
         MOST_FLOWS.saturating_sub(stock.count())
     }
 
@@ -74,7 +74,11 @@ impl Core {
     pub(super) fn clear_from_depot(&mut self, lots: &[Lot]) {
         for (id, pieces) in lots {
             if let Some(flow) = self.flows.get_mut(id) {
-                flow.discard(&pieces.intersection(&flow.idle()).without(&flow.counted_on()), &mut self.vault);
+                flow.discard(
+                    &pieces.intersection(&flow.idle()).without(&flow.counted_on()),
+                    Proof::Spare,
+                    &mut self.vault,
+                );
                 self.dirty.insert(*id);
             }
         }

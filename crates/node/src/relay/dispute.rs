@@ -8,6 +8,7 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, NodeId, Ranges};
 
 use crate::core::Core;
+use crate::flow::Proof;
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Purpose, Record};
 
@@ -32,9 +33,9 @@ impl Core {
                 disowned.push((dealing.peer, theirs.split_lowest(MOST_RANGES)));
             }
         }
-        flow.damaged.add(&replaceable.intersection(&flow.kept));
+        flow.holdings.mark_damaged(&replaceable.intersection(flow.kept()));
         let condemned = if accuser == id.destination { pieces } else { &replaceable };
-        flow.discard(&condemned.without(&flow.kept), &mut self.vault);
+        flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.vault);
         for (peer, pieces) in disowned {
             self.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
         }
@@ -50,7 +51,7 @@ impl Core {
         }
         dealing.forget(&given);
         dealing.retry_at[Purpose::Forward as usize] = now + RESEND_AFTER;
-        flow.take_custody(&given.intersection(&flow.held), || self.relay.new_round());
+        flow.take_custody(&given.intersection(flow.held()), || self.relay.new_round());
         self.dispute(id, from, &given);
         Some(())
     }

@@ -68,7 +68,7 @@ impl Core {
         }
         // A carrier meets sensors all the time and holds many flows, so it plans only those that one could matter to.
         let concerns_all = may_want_copies || !self.role.is_carrier();
-        let concerned = self.flows.iter().filter(|(_, flow)| concerns_all || !flow.kept.is_empty());
+        let concerned = self.flows.iter().filter(|(_, flow)| concerns_all || !flow.kept().is_empty());
         self.dirty.extend(concerned.map(|(&id, _)| id));
     }
 

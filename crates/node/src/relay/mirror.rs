@@ -121,7 +121,7 @@ impl Outlook<'_> {
 
     fn unpaired(&self, pieces: &Ranges) -> Ranges {
         let mut unpaired =
-            pieces.without(&self.flow.embargoed).without(&self.flow.damaged).without(&self.flow.in_doubt);
+            pieces.without(self.flow.embargoed()).without(self.flow.damaged()).without(&self.flow.in_doubt);
         for dealing in &self.flow.dealings {
             unpaired.subtract(&dealing.mirrors);
             let asked = dealing.open(|purpose| purpose == Purpose::Mirror);
@@ -163,15 +163,10 @@ impl Core {
             flow.keeping = self.vault.write(&Note::Keeping(id));
             flow.written = self.vault.ticket();
         }
-        let mut repairable = Ranges::default();
-        flow.for_each_among(&pieces.without(&flow.kept), |held| {
-            held.mirrors = mirrors.unwrap_or(held.mirrors).min(mirrors_for(id.class));
-            if held.mirrors > 0 {
-                repairable.insert_one(held.seq);
-            }
-        });
+        let new = pieces.without(flow.kept());
+        let repairable = flow.holdings.set_mirrors(&new, |own| mirrors.unwrap_or(own).min(mirrors_for(id.class)));
         flow.repairable.add(&repairable);
-        flow.kept.add(pieces);
+        flow.holdings.keep(pieces);
         flow.absences.iter_mut().filter(|absence| absence.peer == peer).for_each(|one| one.pieces.subtract(pieces));
         flow.deal(peer, self.relay.rounds).mirrors.add(pieces);
         true
@@ -183,7 +178,7 @@ impl Core {
         if !self.vault.lobby.pieces_of(id).intersection(pieces).is_empty() {
             return false;
         }
-        let first_unkept = self.flows.get(&id).and_then(|flow| pieces.without(&flow.kept).first());
+        let first_unkept = self.flows.get(&id).and_then(|flow| pieces.without(flow.kept()).first());
         id.source == self.me || first_unkept.is_none_or(|first| self.admit(id, Purpose::Mirror, first, 0).is_ok())
     }
 
@@ -197,20 +192,14 @@ impl Core {
         }
         flow.absences.retain(|absence| !absence.pieces.is_empty());
         flow.deal(peer, self.relay.rounds).mirrors.add(pieces);
-        let mut exhausted = Ranges::default();
-        flow.for_each_among(&new, |held| {
-            held.mirrors = held.mirrors.saturating_sub(1);
-            if held.mirrors == 0 {
-                exhausted.insert_one(held.seq);
-            }
-        });
-        flow.repairable.subtract(&exhausted);
+        let may_make_more = flow.holdings.set_mirrors(&new, |mirrors| mirrors.saturating_sub(1));
+        flow.repairable.subtract(&new.without(&may_make_more));
     }
 
     pub(super) fn miss_partner(&mut self, id: FlowId, peer: NodeId, mirrored: Ranges) {
         let until = self.now() + REPLACE_AFTER;
         let flow = self.flow_mut(id);
-        let mut pieces = mirrored.intersection(&flow.kept);
+        let mut pieces = mirrored.intersection(flow.kept());
         if pieces.is_empty() {
             return;
         }

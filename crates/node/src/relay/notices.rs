@@ -7,6 +7,8 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 
 use super::wishes::chase_limit;
 use crate::core::{Core, LinkCall, STALL};
+use crate::flow::Proof;
+use crate::keyring::Verified;
 use crate::neighbour::lane_of;
 use crate::wire::{Purpose, SharedNotice};
 
@@ -21,7 +23,7 @@ const PINNED_FOR: Duration = Duration::from_secs(7200);
 #[derive(Default)]
 pub struct NoticeBoard {
     /// Each with when it was pinned.
-    by_flow: BTreeMap<FlowId, (SharedNotice, Instant)>,
+    by_flow: BTreeMap<FlowId, (Verified, Instant)>,
     oldest_first: VecDeque<FlowId>,
 }
 
@@ -33,16 +35,16 @@ impl NoticeBoard {
         }
     }
 
-    fn get(&self, id: FlowId) -> Option<&SharedNotice> {
+    fn get(&self, id: FlowId) -> Option<&Verified> {
         self.by_flow.get(&id).map(|(notice, _)| notice)
     }
 
-    fn pin(&mut self, notice: &SharedNotice, from: NodeId, now: Instant, limit: usize) {
-        let (id, tally) = (notice.0.flow, &notice.0.tally);
+    fn pin(&mut self, notice: &Verified, from: NodeId, now: Instant, limit: usize) {
+        let (id, tally) = (notice.notice().0.flow, notice.tally());
         let is_fresh_doubt = from == id.destination && !tally.in_doubt.is_empty();
         match self.get(id) {
-            Some(old) if tally.tells_more_than(&old.0.tally) => {}
-            Some(old) if is_fresh_doubt && !old.0.tally.tells_more_than(tally) => {}
+            Some(old) if tally.tells_more_than(old.tally()) => {}
+            Some(old) if is_fresh_doubt && !old.tally().tells_more_than(tally) => {}
             Some(_) => return,
             None => self.oldest_first.push_back(id),
         }
@@ -65,14 +67,15 @@ impl Core {
         // A destination that can be reached speaks for itself about its doubts.
         let believes_doubts =
             self.now() - *pinned_at < DOUBT_BELIEVED_FOR && self.router.route(id.destination).is_none();
-        if believes_doubts { notice.0.tally.arrived() } else { notice.0.tally.closed() }
+        if believes_doubts { notice.tally().arrived() } else { notice.tally().closed() }
     }
 
     /// Sends `peer` a notice if one settles any of `pieces`, and returns those that it settles.
     pub(super) fn answer_with_notice(&mut self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
         let settled = self.known_outcomes(id).intersection(pieces);
         if !settled.is_empty()
-            && let Some(notice) = self.own_notice(id).or_else(|| self.relay.board.get(id).cloned())
+            && let Some(notice) =
+                self.own_notice(id).or_else(|| self.relay.board.get(id).map(Verified::notice).cloned())
         {
             self.send_notice(peer, notice);
         }
@@ -83,15 +86,15 @@ impl Core {
     pub fn hear_notice(&mut self, from: NodeId, notice: SharedNotice, chase_for: Option<Duration>) {
         let (id, tally, now) = (notice.0.flow, &notice.0.tally, self.now());
         if id.destination == self.me {
-            return self.hear_former_self(&notice.0);
+            return self.hear_former_self(&notice);
         }
-        let is_pinned = self.relay.board.get(id) == Some(&notice);
-        if !is_pinned && !self.keyring.is_genuine_notice(&notice.0) {
+        let pinned = self.relay.board.get(id).filter(|pinned| *pinned.notice() == notice).cloned();
+        let Some(verified) = pinned.or_else(|| self.keyring.verify_notice(&notice)) else {
             self.counters.rejected += 1;
             return;
-        }
+        };
         if self.tuning.notices {
-            self.relay.board.pin(&notice, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
+            self.relay.board.pin(&verified, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
         }
         let mut settled = tally.arrived().without(&self.bound_for_a_fresher_answer(id, from, &tally.in_doubt));
         if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(chase_limit(id.class))) {
@@ -114,16 +117,16 @@ impl Core {
             return;
         }
         if id.source != self.me && !self.tuning.notices {
-            let mirrored = self.flows.get(&id).map(|flow| flow.kept.intersection(&settled));
+            let mirrored = self.flows.get(&id).map(|flow| flow.kept().intersection(&settled));
             settled = handed_on.union(&mirrored.unwrap_or_default());
         }
         self.pass_notice(id, &settled, Some(from), |_| Some(notice.clone()));
         let Some(flow) = self.flows.get_mut(&id) else { return };
         // What is in doubt is on one disk at its destination, so its keepers go on keeping it.
-        let parked = settled.extract(&tally.in_doubt.intersection(&flow.kept));
+        let parked = flow.holdings.hand_over_in_doubt(&settled, &verified);
         flow.in_doubt.add(&parked);
-        flow.custody.subtract(&parked);
-        self.release(id, &settled);
+        settled.subtract(&parked);
+        self.release(id, &settled, Proof::Notice(&verified));
         if id.source == self.me {
             self.tell_floor(id, tally);
         }

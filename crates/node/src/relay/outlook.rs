@@ -203,7 +203,7 @@ impl<'a> Outlook<'a> {
                     && flow.bytes_of(pieces) < HURRIED_BYTES
                     && dealing.is_none_or(|dealing| dealing.refusals == 0)
                     && pieces.intersection(&flow.attested.pieces).is_empty();
-                let mut unasked = pieces.intersection(if hurries { &flow.custody } else { &flow.unshared });
+                let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.unshared });
                 if dealing.is_none_or(|dealing| dealing.has.intersection(pieces).is_empty()) {
                     unasked.add(&pieces.intersection(&flow.cleared.at(self.core.now())));
                 }
@@ -265,7 +265,7 @@ impl<'a> Outlook<'a> {
 
     fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
         let has_room = || self.id.class.is_urgent() || self.has_come(neighbour.full_until);
-        if !self.hops.is_empty() || self.awaits_meeting || self.flow.held == self.flow.shareless || !has_room() {
+        if !self.hops.is_empty() || self.awaits_meeting || *self.flow.held() == self.flow.shareless || !has_room() {
             return None;
         }
         let (core, id) = (self.core, &self.id);

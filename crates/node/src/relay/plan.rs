@@ -36,7 +36,7 @@ impl Core {
         let now = self.now();
         let is_live = id.destination != self.me && self.router.route(id.destination).is_some();
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        if !flow.held.is_empty() {
+        if !flow.held().is_empty() {
             flow.lingers_until = None;
         } else if *flow.lingers_until.get_or_insert(now + LINGER) <= now {
             flow.dealings.iter_mut().for_each(|dealing| dealing.forget(&Ranges::from(0..u64::MAX)));
@@ -63,7 +63,7 @@ impl Core {
     fn set_alarm(&mut self, id: FlowId, wake_at: Option<Instant>) {
         let now = self.now();
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let is_over = flow.held.is_empty() && flow.dealings.is_empty();
+        let is_over = flow.held().is_empty() && flow.dealings.is_empty();
         let lingering = flow.lingers_until.map(|until| until.max(now + LINGER / 30));
         let alarm = [wake_at, flow.sweep_at, lingering].into_iter().flatten().min().filter(|_| !is_over);
         if alarm != flow.alarm {
@@ -85,7 +85,7 @@ impl Core {
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
         let ripe_at = self.heed_wishes(id);
         let probe_at = self.check_chains(id);
-        let flow = self.flows.get(&id).filter(|flow| !flow.held.is_empty())?;
+        let flow = self.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
         let outlook = Outlook::new(self, id, flow);
         let mut turns: SmallVec<[(NodeId, Tier, Errand, Purpose); 4]> = SmallVec::new();
         for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {

@@ -38,7 +38,7 @@ impl Core {
     pub(super) fn check_chains(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
         let flow = self.flows.get_mut(&id)?;
-        if flow.held.is_empty() || self.router.route(id.destination).is_none() {
+        if flow.held().is_empty() || self.router.route(id.destination).is_none() {
             flow.vigil = None;
             return None;
         }
@@ -108,7 +108,7 @@ impl Core {
         };
         if id.source == self.me && flow.vigil.is_some() {
             // The source probes for itself.
-            probe.pieces.subtract(&flow.held);
+            probe.pieces.subtract(flow.held());
         }
         if !looped.is_empty() {
             tracing::warn!(?id, "holders were waiting for one another");

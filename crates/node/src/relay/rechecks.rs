@@ -32,7 +32,7 @@ impl Core {
             return None;
         };
         // Whoever has just handed these over is counting on this node to move them.
-        flow.in_doubt.subtract(&flow.custody);
+        flow.in_doubt.subtract(flow.holdings.custody());
         let (doubted, route) = (flow.in_doubt.clone(), self.router.route(id.destination));
         if route.is_none() {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), Zeal::Patient, now);

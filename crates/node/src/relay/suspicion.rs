@@ -80,7 +80,7 @@ impl Core {
     pub fn doubts_route(&self, id: FlowId, flow: &Flow) -> bool {
         let is_suspect = |peer| self.neighbours.get(&peer).is_some_and(|neighbour| neighbour.suspect);
         match self.router.route(id.destination) {
-            Some(hop) => !flow.held.is_empty() && is_suspect(hop.via),
+            Some(hop) => !flow.held().is_empty() && is_suspect(hop.via),
             None => flow.dealings.iter().any(|one| is_suspect(one.peer) && !entrusted(one, false).is_empty()),
         }
     }

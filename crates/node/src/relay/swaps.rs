@@ -181,7 +181,7 @@ impl Core {
         for swaps in &mut self.relay.swaps {
             swaps.by_place.retain(|_, swap| {
                 swap.offered.retain(|id, pieces| {
-                    *pieces = self.flows.get(id).map(|flow| flow.held.intersection(pieces)).unwrap_or_default();
+                    *pieces = self.flows.get(id).map(|flow| flow.held().intersection(pieces)).unwrap_or_default();
                     !pieces.is_empty()
                 });
                 now - swap.in_reach_at < REMEMBER_FOR && (!swap.offered.is_empty() || swap.idle_at > now)

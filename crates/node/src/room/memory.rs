@@ -37,7 +37,7 @@ impl Core {
     fn open_messages(&self) -> u64 {
         let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
         let counts = own.map(|(id, flow)| match id.class {
-            Class::Bulk => flow.whole_messages(&flow.held).count(),
+            Class::Bulk => flow.whole_messages(flow.held()).count(),
             _ => flow.piece_count(),
         });
         (counts.sum::<usize>() + self.outbox.awaited.len()) as u64

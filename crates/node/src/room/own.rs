@@ -79,7 +79,7 @@ impl Core {
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
     /// store, since no delivery could make more room for it.
     fn fits_as_own_trickle(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes == 0);
+        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes() == 0);
         if !is_alone && !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) {
             self.seek_for_refused(id.destination);
             return Err(Full::Cap);
@@ -91,7 +91,7 @@ impl Core {
     }
 
     fn urgent_bytes(&self) -> u64 {
-        self.flows.iter().filter(|(one, _)| one.class.is_urgent()).map(|(_, flow)| flow.bytes).sum()
+        self.flows.iter().filter(|(one, _)| one.class.is_urgent()).map(|(_, flow)| flow.bytes()).sum()
     }
 
     /// Only a search shows whether a device can be reached, and otherwise only what is in the store starts one.
@@ -109,7 +109,7 @@ impl Core {
     /// the older ones wait for its operator, and say nothing of the path.
     fn own_bytes_waiting(&self, flow: &Flow) -> u64 {
         if flow.in_doubt.is_empty() {
-            return flow.bytes_of(&flow.held.without(&flow.blocked(self.now())));
+            return flow.bytes_of(&flow.held().without(&flow.blocked(self.now())));
         }
         let recent = flow.all().rev().take_while(|held| self.clock.age(held.stamp).least < RECENT_MS);
         recent.map(|held| u64::from(held.bytes)).sum()

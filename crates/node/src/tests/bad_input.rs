@@ -144,7 +144,7 @@ fn the_reply_to_a_probe_of_a_flow_full_of_holes_fits_in_a_record() {
     let probe = ((flow, Ranges::from(0..3000 << 36)), (NodeId(ROGUE), 0_u8)).to_bytes();
     mesh.rogue().voice.say(NodeId(2), &Record::Probe(Probe::from_bytes(&probe).unwrap()));
     mesh.run_for(60);
-    assert_eq!(mesh.core(2).flows[&flow].held.count(), 3000);
+    assert_eq!(mesh.core(2).flows[&flow].held().count(), 3000);
     assert_eq!((replies.get(), mesh.neighbours(2)), (1, vec![1, ROGUE]));
 }
 

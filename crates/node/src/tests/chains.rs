@@ -7,7 +7,7 @@ use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 
 use super::mesh::Mesh;
-use crate::flow::Flow;
+use crate::flow::{Flow, Proof};
 use crate::tally::Tally;
 use crate::vault::Vault;
 use crate::wire::SharedNotice;
@@ -30,12 +30,12 @@ fn is_mended(damage: impl FnOnce(&mut Flow, &mut Vault)) {
 
 #[test]
 fn one_whose_last_holder_has_lost_the_piece() {
-    is_mended(|flow, vault| flow.discard(&flow.held.clone(), vault));
+    is_mended(|flow, vault| flow.discard(&flow.held().clone(), Proof::Unusable, vault));
 }
 
 #[test]
 fn one_whose_last_two_holders_wait_for_each_other() {
-    is_mended(|flow, _| flow.deal(NodeId(3), 0).shadows = flow.held.clone());
+    is_mended(|flow, _| flow.deal(NodeId(3), 0).shadows = flow.held().clone());
 }
 
 /// An answer to a source speaks only of the pieces that were asked about.

@@ -14,7 +14,7 @@ use crate::clock::Age;
 use crate::keyring::{NOTICE_DOMAIN, tally_digest};
 use crate::piece::{Extension, Head, Piece, Travel};
 use crate::tally::Tally;
-use crate::wire::{Notice, Purpose, Record};
+use crate::wire::{Notice, Purpose, Record, SharedNotice};
 
 /// The upgraded sensor, relay 2 and post 1 in a line, and all that the sensor hears.
 fn line() -> (Mesh, Rc<RefCell<Vec<Record>>>) {
@@ -94,6 +94,7 @@ fn a_notice_keeps_its_unknown_fields_under_its_signature() {
     let (plain, extra) = (mesh.rogue().voice.keyring.sign_notice(flow, Tally::default()), b"new".to_vec());
     let signature = mesh.credentials(ROGUE).sign(&tally_digest(NOTICE_DOMAIN, &flow, &plain.tally, &extra));
     let relayed: Notice = Reader::new(&Notice { extra, signature, ..plain }.to_bytes()).get().unwrap();
-    assert!(mesh.core(1).keyring.is_genuine_notice(&relayed));
-    assert!(!mesh.core(1).keyring.is_genuine_notice(&Notice { extra: Vec::new(), ..relayed }));
+    let mut is_genuine = |notice| mesh.core(1).keyring.verify_notice(&SharedNotice(notice)).is_some();
+    assert!(is_genuine(relayed.clone().into()));
+    assert!(!is_genuine(Notice { extra: Vec::new(), ..relayed }.into()));
 }
