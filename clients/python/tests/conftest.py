@@ -1,8 +1,28 @@
+import shutil
 import tempfile
 from pathlib import Path
 
 import pytest
-from rig import Rig
+from playwright.sync_api import expect, sync_playwright
+from rig import PATIENCE_S, Rig
+
+QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
+
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+
+@pytest.fixture
+def page():
+    chromium = shutil.which("chromium")
+    assert chromium, "install chromium"
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium, args=QUIET).new_page(has_touch=True)
+        page.set_default_timeout(PATIENCE_S * 1000)
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("dialog", lambda dialog: dialog.accept())
+        yield page
+        assert errors == []
 
 
 @pytest.fixture

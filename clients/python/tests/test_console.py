@@ -10,29 +10,12 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from rig import PATIENCE_S, await_growth, eventually
 
 from embermesh import Outgoing, Refused, Result
 
 MARKUP = '<img src=x onerror="document.title=1"><b>bold</b> &amp;'
-QUIET = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
-
-expect.set_options(timeout=PATIENCE_S * 1000)
-
-
-@pytest.fixture
-def page():
-    chromium = shutil.which("chromium")
-    assert chromium, "install chromium"
-    with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=chromium, args=QUIET).new_page(has_touch=True)
-        page.set_default_timeout(PATIENCE_S * 1000)
-        errors = []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("dialog", lambda dialog: dialog.accept())
-        yield page
-        assert errors == []
 
 
 def log_in(page, rig):

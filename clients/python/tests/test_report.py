@@ -4,7 +4,6 @@ import subprocess
 
 from playwright.sync_api import expect
 from rig import BINARY
-from test_console import page  # noqa: F401
 
 # The middle of the map is sensor 2. Sensor 3 is jammed until 40 s.
 PLAN = """
@@ -18,7 +17,7 @@ targets = [{ kind = "reading", percent = 99, within_s = 20 }]
 """
 
 
-def test_a_planner_finds_by_touch_why_a_target_was_missed(page, tmp_path):  # noqa: F811
+def test_a_planner_finds_by_touch_why_a_target_was_missed(page, tmp_path):
     (tmp_path / "plan.toml").write_text(PLAN)
     command = [BINARY, "sim", "plan.toml", "--out", "."]
     run = subprocess.run(command, check=False, cwd=tmp_path, capture_output=True, text=True)

@@ -14,7 +14,7 @@ use embermesh_bundle::{Class, NodeId, Role};
 use embermesh_workload::Message;
 
 use self::chances::{Chance, Chances};
-use self::paths::Paths;
+use self::paths::{Paths, Stretch};
 use crate::check::{Life, Troubles};
 use crate::sim::Whereabouts;
 use crate::{Msg, Record, Script, Wait};
@@ -170,6 +170,16 @@ struct Inquiry<'a> {
     sees_inside: bool,
 }
 
+/// From one look to the next, over which the soonest delivery slipped.
+struct Step<'a> {
+    chance: &'a Chance,
+    holders: &'a BTreeSet<usize>,
+    /// The holders at the next look, if there was one.
+    later: Option<&'a BTreeSet<usize>>,
+    next_s: f64,
+    slips_to_s: f64,
+}
+
 impl Inquiry<'_> {
     fn explain(&self, followed: &Followed, chances: &[Chance]) -> SlowMessage {
         let &Followed { msg, sent, life, end_s, ref moments } = followed;
@@ -199,35 +209,12 @@ impl Inquiry<'_> {
                 let until_s = if is_there { slips_to_s } else { down.map_or(0.0, |down| down.end.min(slips_to_s)) };
                 bill.charge(until_s, bill.reached_s, node, Cause::Application);
             }
-            let holder = Some(self.id(chance.holder));
+            let later = next.map(|(_, later)| later);
+            let step = Step { chance, holders, later, next_s, slips_to_s };
             if chance.arrives_s < next_s {
-                // A path was open before the next look. By then the message may have moved along it.
-                let (from_s, to) = (bill.reached_s, destination);
-                let from = next.filter(|(_, later)| !later.contains(&to)).map_or(holders, |(_, later)| later);
-                let found =
-                    paths.obstacle(from, to, from_s..next_s).or_else(|| paths.obstacle(holders, to, from_s..next_s));
-                let (nearest, obstacle) = found.map_or((holder, None), |(node, cause)| (Some(self.id(node)), cause));
-                let is_brief = slips_to_s.min(end_s) >= end_s && end_s - from_s <= CROSSING_S;
-                let is_moving =
-                    is_brief || sent.kind == Class::Bulk || next.is_some_and(|(_, later)| !later.is_subset(holders));
-                let unexplained =
-                    if is_moving && slips_to_s <= next_s + 1.0 { Cause::Crossing } else { Cause::PathNotTaken };
-                let until_s = if self.sees_inside { slips_to_s } else { next_s };
-                bill.charge_for(
-                    from_s..next_s,
-                    until_s,
-                    nearest.filter(|_| self.sees_inside),
-                    obstacle.unwrap_or(unexplained),
-                );
+                self.charge_open_path(&mut bill, &paths, &sent, &step);
             } else if self.sees_inside {
-                let left_s = chance.last_s.min(next_s);
-                let was_left = chance.last_s <= next_s && next.is_none_or(|(_, later)| !later.contains(&chance.via));
-                let found = paths.obstacle(holders, chance.via, left_s - 1.0..left_s).filter(|_| was_left);
-                let cause = match found {
-                    Some((_, obstacle)) => obstacle.unwrap_or(Cause::NoCopy(self.id(chance.via))),
-                    None => Cause::PathNotTaken,
-                };
-                bill.charge_for(left_s..left_s, slips_to_s, found.map(|(node, _)| self.id(node)).or(holder), cause);
+                self.charge_missed_carrier(&mut bill, &paths, &step);
             }
             bill.charge(slips_to_s, bill.reached_s, None, Cause::Unseen);
         }
@@ -244,6 +231,33 @@ impl Inquiry<'_> {
         let (wait, expired) =
             (Wait::of(&sent, &life, duration_s), life.delivered_s.is_infinite() && end_s < duration_s);
         SlowMessage { msg, sent, wait, expired, delays: bill.delays, stays }
+    }
+
+    /// A path to the destination was open before the next look.
+    fn charge_open_path(&self, bill: &mut Bill, paths: &Stretch, sent: &Message, step: &Step) {
+        let &Step { chance, holders, later, next_s, slips_to_s } = step;
+        let (from_s, to) = (bill.reached_s, self.script.index_of(sent.to));
+        // By then the message may have moved along it.
+        let mut starts = later.filter(|later| !later.contains(&to)).into_iter().chain([holders]);
+        let found = starts.find_map(|from| paths.obstacle(from, to, from_s..next_s));
+        let (nearest, obstacle) = found.unwrap_or((chance.holder, None));
+        let is_arriving = slips_to_s >= bill.end_s && bill.end_s - from_s <= CROSSING_S;
+        let is_moving = is_arriving || sent.kind == Class::Bulk || !holders.contains(&nearest);
+        let unexplained = if is_moving && slips_to_s <= next_s + 1.0 { Cause::Crossing } else { Cause::PathNotTaken };
+        let (until_s, node) = if self.sees_inside { (slips_to_s, Some(self.id(nearest))) } else { (next_s, None) };
+        bill.charge_for(from_s..next_s, until_s, node, obstacle.unwrap_or(unexplained));
+    }
+
+    /// The quickest way needed another node to take a copy before the next look.
+    fn charge_missed_carrier(&self, bill: &mut Bill, paths: &Stretch, step: &Step) {
+        let &Step { chance, holders, later, next_s, slips_to_s } = step;
+        let left_s = chance.last_s.min(next_s);
+        let was_left = chance.last_s <= next_s && later.is_none_or(|later| !later.contains(&chance.via));
+        let (holder, cause) = match paths.obstacle(holders, chance.via, left_s - 1.0..left_s).filter(|_| was_left) {
+            Some((nearest, obstacle)) => (nearest, obstacle.unwrap_or(Cause::NoCopy(self.id(chance.via)))),
+            None => (chance.holder, Cause::PathNotTaken),
+        };
+        bill.charge_for(left_s..left_s, slips_to_s, Some(self.id(holder)), cause);
     }
 
     /// The earlier task that the device was done with last, and when.
