@@ -53,7 +53,8 @@ comes back decides between `delivered` and `in_doubt`. No state is needed for th
 
 The node can also crash between that sync and its reply, and a disk looks the same on both sides of a reply. With only the rule above, 5 of
 8,000 seeds ended `in_doubt` for a message that was merely caught in a reboot. So a page that was in time when the node stopped is given
-again in the first 10 s of the next start, if it is under two minutes late. Beyond that, `in_doubt` stands where `expired` may be true.
+again in the first 10 s of the next start. At first that held for tasks too, up to two minutes late, which made `overdue` false. Now a task
+ends `in_doubt` where `expired` may be true, and the rest come however long the node was off.
 
 A reader that has closed its connection did get pages in this
 way, for up to an hour, so the daemon now tells the node when one leaves.

@@ -329,6 +329,8 @@ impl<B: Batch> Log<B> {
         let before = std::mem::replace(&mut self.marks.acknowledged, index);
         self.set_aside(before, vault);
         self.save_marks(vault);
+        // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
+        self.hold_until_synced(vault);
     }
 
     pub fn kept_from(&self) -> u64 {

@@ -105,16 +105,47 @@ fn a_peek_does_not_take_a_reading_that_has_aged_on_its_way_from_under_the_applic
 }
 
 #[test]
-fn a_reply_that_a_crash_cut_off_is_given_again_after_a_reboot_but_not_after_an_hour() {
-    for (off_s, outcome) in [(40.0, Outcome::Delivered), (HOUR_S, Outcome::InDoubt)] {
+fn an_acknowledgement_that_was_answered_outlives_a_power_cut() {
+    let (mut mesh, tasks) = two_tasks();
+    let first = read(&mut mesh, None, 1);
+    read(&mut mesh, Some(first.next), 0);
+    mesh.act(2, POWER_CUT);
+    let left = read(&mut mesh, None, 10).items;
+    assert!(matches!(&left[..], [(Entry::Message(task), _)] if task.id == tasks[1]), "{left:?}");
+}
+
+#[test]
+fn a_task_whose_reply_a_crash_cut_off_never_starts_late() {
+    for (off_s, outcomes) in [
+        (5.0, &[Outcome::Delivered][..]),
+        (40.0, &[Outcome::Overdue, Outcome::InDoubt]),
+        (HOUR_S, &[Outcome::Overdue, Outcome::InDoubt]),
+    ] {
         let (mut mesh, tasks) = two_tasks();
         read(&mut mesh, None, 1);
         mesh.act(2, [Action::Kill, Action::LoseUnsynced]);
         mesh.run_for(off_s);
         mesh.act(2, [Action::Start, Action::StartApplication]);
         mesh.run_for(120.0);
-        assert_eq!(mesh.was_skipped(tasks[0]), outcome == Outcome::InDoubt);
-        assert_eq!(mesh.outcomes(tasks[0]), [Outcome::Overdue, outcome]);
-        assert_eq!(mesh.outcomes(tasks[1]), [Outcome::Overdue, Outcome::Expired]);
+        let is_late = off_s > 20.0;
+        assert_eq!((mesh.was_skipped(tasks[0]), mesh.outcomes(tasks[0])), (is_late, outcomes.to_vec()));
+        assert_eq!(mesh.outcomes(tasks[1]).last(), Some(if is_late { &Outcome::Expired } else { &Outcome::Delivered }));
+    }
+}
+
+#[test]
+fn a_reading_whose_reply_a_crash_cut_off_is_given_again() {
+    for off_s in [40.0, HOUR_S] {
+        let mut mesh = pair();
+        mesh.connect(1, 2);
+        mesh.act(2, [Action::StopApplication]);
+        let id = mesh.reading(1, 2, 30.0);
+        mesh.run_for(10.0);
+        assert_eq!(read(&mut mesh, None, 1).items.len(), 1);
+        mesh.act(2, [Action::Kill, Action::LoseUnsynced]);
+        mesh.run_for(off_s);
+        mesh.act(2, [Action::Start, Action::StartApplication]);
+        mesh.run_for(120.0);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![id], vec![Outcome::Overdue, Outcome::Delivered]));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! An entry that was served, and is asked for again after its lifetime, is shown as skipped so that it never starts
 //! late. Acknowledging the first serving delivers it. Acknowledging the second leaves it in doubt, never expired.
-//! Only a reply that a crash of the node has just cut off is given again as it was.
+//! Only what is not a task is given again as it was, if a crash of the node may have cut off the reply.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,8 +21,6 @@ use crate::status::PIECE_BYTES;
 pub(super) const MOST_PAGE_BYTES: u64 = 2 << 20;
 /// An application that was reading when its node crashed has asked again this soon after the start.
 const BACK_WITHIN: Duration = Duration::from_secs(10);
-/// Time for a reboot. A task that is later than this may do harm.
-const MOST_LATE_MS: u64 = 120_000;
 
 /// What an entry is at this moment.
 enum Standing {
@@ -207,23 +205,21 @@ impl Core {
         let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces));
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return Standing::Damaged };
         let was_served = index < self.inbox.served.end();
-        let was_cut_off = was_served && self.may_have_been_cut_off(&first);
-        let awaits_the_time = id.class == Class::Task && self.clock.is_unsure_of(first.stamp);
-        if self.is_in_time(id.class, &first) || (was_cut_off && !awaits_the_time) {
+        let was_cut_off = was_served && id.class != Class::Task && self.may_have_been_cut_off(&first);
+        if self.is_in_time(id.class, &first) || was_cut_off {
             self.delivery_of(MessageId { flow: id, seq }).map_or(Standing::Damaged, Standing::Ready)
-        } else if was_served && !was_cut_off && self.is_surely_ending(id.class, &first) {
+        } else if was_served && self.is_surely_ending(id.class, &first) {
             Standing::Late
         } else {
             Standing::Stale
         }
     }
 
-    /// Whether a crash may have cut off the reply that served a message in time, so lately that it can still be finished.
+    /// Whether a crash may have cut off the reply that served a message in time, and this is the read that makes up for it.
     fn may_have_been_cut_off(&self, first: &Held) -> bool {
         let lifetime_ms = u64::from(first.lifetime_ms);
         self.clock.uptime() < BACK_WITHIN
             && self.clock.age_at_last_stop(first.stamp).is_some_and(|age| age.least < lifetime_ms)
-            && self.clock.age(first.stamp).most < lifetime_ms + MOST_LATE_MS
     }
 
     /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.
