@@ -74,6 +74,9 @@ struct SearchArgs {
     /// The seed to explore first. Those from 2000000000 are large meshes under overload
     #[arg(long, value_name = "SEED", default_value_t = 0)]
     first_seed: u64,
+    /// List delays, but fail only on a wrong answer or a loss
+    #[arg(long)]
+    allow_delays: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -172,7 +175,7 @@ fn explore(args: &SearchArgs, tuning: Tuning) -> anyhow::Result<bool> {
     if found.failed > 0 {
         println!("To see one: embermesh sim --replay SEED --shrink");
     }
-    Ok(found.failed == 0)
+    Ok(found.failures.values().all(|failures| failures.is_delay && args.allow_delays))
 }
 
 fn find_case(seed_or_file: &str, tuning: Tuning) -> anyhow::Result<Case> {

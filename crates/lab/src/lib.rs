@@ -21,7 +21,7 @@ mod slowest;
 mod summary;
 
 pub use airspace::{Airspace, Landing};
-pub use application::{Application, Failure};
+pub use application::{Application, Failure, Manners};
 pub use log::Log;
 pub use progress::Progress;
 pub use record::{AirRow, Event, EventKind, Record};

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use embermesh_node::api::{Position, Read, Request, Vantage, Watch};
 
-/// Three of these outlast the shortest lifetimes of the fault search.
-const WORK: Duration = Duration::from_secs(3);
+use super::Manners;
 
-#[derive(Default)]
 pub struct Meddling {
+    manners: Manners,
     /// Each with the time that the application first spends at work.
     calls: VecDeque<(Duration, Call)>,
     pub seen: Option<Vantage>,
@@ -23,13 +22,18 @@ enum Call {
 }
 
 impl Meddling {
+    pub fn new(manners: Manners) -> Self {
+        Self { manners, calls: VecDeque::new(), seen: None }
+    }
+
     /// The application has taken the entries that these positions follow, and will acknowledge them in three parts.
     pub fn handle_page(&mut self, positions: &[Position]) {
         for part in positions.chunks(positions.len().div_ceil(3).max(1)) {
-            let (at_once, last) = (Duration::ZERO, part[part.len() - 1]);
+            let (work, at_once) = (Duration::from_millis(self.manners.work_ms), Duration::ZERO);
+            let look = if self.manners.peeks { Call::Peek(part.len()) } else { Call::Watch };
             self.calls.extend([
-                (WORK, Call::Peek(part.len())),
-                (at_once, Call::Acknowledge(last)),
+                (work, look),
+                (at_once, Call::Acknowledge(part[part.len() - 1])),
                 (at_once, Call::Watch),
             ]);
         }
@@ -45,9 +49,19 @@ impl Meddling {
         })
     }
 
-    /// Returns whether a call was under way.
-    pub fn handle_reply(&mut self) -> bool {
-        self.calls.pop_front().is_some()
+    /// Returns whether a call was under way. An acknowledgement that was refused is made again.
+    pub fn handle_reply(&mut self, is_refusal: bool) -> bool {
+        match self.calls.front_mut() {
+            Some((work, Call::Acknowledge(_))) if is_refusal => *work = Duration::from_secs(1),
+            Some(_) => _ = self.calls.pop_front(),
+            None => return false,
+        }
+        true
+    }
+
+    /// Whether the application now restarts with no position. The node has confirmed all that it acknowledged.
+    pub fn restarts(&self) -> bool {
+        self.manners.forgets && self.calls.is_empty()
     }
 
     /// How long the application works before its next call.

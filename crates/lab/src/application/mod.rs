@@ -3,6 +3,7 @@
 //! It is as simple as a real one may be. It outlives its node's faults, retries a submit under the same booking,
 //! remembers only its two positions, and never filters duplicates.
 
+mod echoes;
 mod meddling;
 mod planner;
 mod reader;
@@ -12,7 +13,9 @@ use std::sync::Arc;
 
 use embermesh_bundle::{Instant, NodeId};
 use embermesh_node::api::{Reply, Request, RequestId};
+use serde::{Deserialize, Serialize};
 
+use self::meddling::Meddling;
 use self::planner::Planner;
 use self::reader::{Inbox, Reports};
 use self::sender::Sender;
@@ -25,6 +28,19 @@ pub enum Failure {
     Unsent,
     /// The node may have acted on it.
     Unanswered,
+}
+
+/// How an impolite application behaves. Each one watches its inbox, and acknowledges a page in parts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Manners {
+    /// How long it works on each part.
+    pub work_ms: u64,
+    /// It looks at its inbox with no position.
+    pub peeks: bool,
+    /// It restarts with no position after each page.
+    pub forgets: bool,
+    /// It submits under keys in place of bookings, and [uses them again](echoes).
+    pub reuses_keys: bool,
 }
 
 /// After any call, take requests from [`Self::poll_request`] until there are none, and then sleep until
@@ -65,9 +81,9 @@ impl Application {
         self.planner.start_clock(zero);
     }
 
-    /// From now on it works slowly, peeks, watches, and acknowledges each page of its inbox in parts.
-    pub fn meddle(&mut self) {
-        self.inbox.meddling.get_or_insert_default();
+    pub fn meddle(&mut self, manners: Manners) {
+        self.inbox.meddling = Some(Meddling::new(manners));
+        self.sender.uses_keys = manners.reuses_keys;
     }
 
     /// While down it hangs up on its reads, and makes no other requests.

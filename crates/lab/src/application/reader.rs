@@ -132,7 +132,8 @@ impl Inbox {
             if let Reply::InboxView(view) = &reply {
                 meddling.seen = Some(view.next);
             }
-            if meddling.handle_reply() {
+            if meddling.handle_reply(matches!(reply, Reply::Refused(_))) {
+                self.cursor.position.take_if(|_| meddling.restarts());
                 self.cursor.retry_at = meddling.work().map(|work| now + work);
                 return;
             }

@@ -1,4 +1,4 @@
-//! Submits messages as they fall due, in order for each destination and kind. Each is booked first.
+//! Submits messages as they fall due, in order for each destination and kind. Each is booked first, or has a key.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -12,6 +12,7 @@ use embermesh_node::api::{
 
 use sha2::{Digest, Sha256};
 
+use super::echoes::Echoes;
 use super::{CHUNK_BYTES, Failure};
 use crate::payload::Payload;
 use crate::{EventKind, Log, Msg, Script, after};
@@ -31,6 +32,8 @@ pub struct Sender {
     ready: VecDeque<LaneKey>,
     resting: VecDeque<(Instant, LaneKey)>,
     calls: Vec<Call>,
+    pub uses_keys: bool,
+    echoes: Echoes,
 }
 
 type LaneKey = (NodeId, Class);
@@ -47,6 +50,7 @@ struct Lane {
 struct Waiting {
     msg: Msg,
     booking: Option<Booking>,
+    has_key: bool,
     /// The first try that the node may have accepted without our hearing of it.
     unanswered_try: Option<Instant>,
     refusal_noted: bool,
@@ -63,8 +67,8 @@ struct Call {
 impl Sender {
     pub fn new(script: Arc<Script>, node: NodeId) -> Self {
         let upcoming = script.first_messages(node).map(|msg| due(&script, msg)).collect();
-        let (lanes, ready, resting, calls) = Default::default();
-        Self { script, node, zero: None, upcoming, lanes, ready, resting, calls }
+        let (lanes, ready, resting, calls, echoes) = Default::default();
+        Self { script, node, zero: None, upcoming, lanes, ready, resting, calls, uses_keys: false, echoes }
     }
 
     pub fn start_clock(&mut self, zero: Instant) {
@@ -77,10 +81,16 @@ impl Sender {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.next_due().into_iter().chain(self.resting.front().map(|&(until, _)| until)).min()
+        [self.next_due(), self.resting.front().map(|&(until, _)| until), self.echoes.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn poll(&mut self, now: Instant, id: RequestId) -> Option<Request> {
+        if let Some(echo) = self.echoes.poll(now, id) {
+            return Some(echo);
+        }
         while self.next_due().is_some_and(|at| at <= now) {
             self.enqueue_next();
         }
@@ -99,6 +109,12 @@ impl Sender {
     }
 
     pub fn handle_reply(&mut self, now: Instant, id: RequestId, reply: Reply, log: &mut Log) {
+        if self.echoes.awaits(id) {
+            return self.echoes.handle_reply(Some(reply));
+        }
+        if let Reply::Submitted(results) = &reply {
+            self.plan_echo(now, id, results);
+        }
         let node = self.node;
         let Some((call, lane)) = self.end_call(id) else { return };
         let rest = match reply {
@@ -117,10 +133,20 @@ impl Sender {
     }
 
     pub fn handle_failure(&mut self, now: Instant, id: RequestId, failure: Failure) {
-        if let Some((call, lane)) = self.end_call(id) {
+        if self.echoes.awaits(id) {
+            self.echoes.handle_reply(None);
+        } else if let Some((call, lane)) = self.end_call(id) {
             let rest = lane.fail(&call, failure);
             self.requeue(now, call.lane, rest);
         }
+    }
+
+    /// The first message of each call has its key used again.
+    fn plan_echo(&mut self, now: Instant, id: RequestId, results: &[Result<Accepted, Refusal>]) -> Option<()> {
+        let first = &self.lanes[&self.calls.iter().find(|call| call.id == id)?.lane].waiting[0];
+        let accepted = results.first()?.as_ref().ok()?;
+        (first.has_key && self.script.message(first.msg).bytes <= MAX_INLINE_BYTES)
+            .then(|| self.echoes.handle_accepted(now, accepted.id, first.submission(&self.script)))
     }
 
     fn next_due(&self) -> Option<Instant> {
@@ -136,7 +162,13 @@ impl Sender {
         if lane.waiting.is_empty() {
             self.ready.push_back((message.to, message.kind));
         }
-        lane.waiting.push_back(Waiting { msg, booking: None, unanswered_try: None, refusal_noted: false });
+        lane.waiting.push_back(Waiting {
+            msg,
+            booking: None,
+            has_key: self.uses_keys,
+            unanswered_try: None,
+            refusal_noted: false,
+        });
     }
 
     fn end_call(&mut self, id: RequestId) -> Option<(Call, &mut Lane)> {
@@ -165,20 +197,16 @@ impl Lane {
             *sent += bytes.len() as u64;
             return Request::ContinueUpload { upload: *upload, bytes };
         }
-        let is_booked = self.waiting[0].booking.is_some();
+        let is_named = self.waiting[0].is_named();
         let (mut room, most) = (CHUNK_BYTES, if self.refused { 1 } else { BATCH_MESSAGES });
         let fits = |waiting: &&Waiting| {
             let len = script.message(waiting.msg).bytes;
-            let fits = len <= room.min(MAX_INLINE_BYTES) && waiting.booking.is_some() == is_booked;
+            let fits = len <= room.min(MAX_INLINE_BYTES) && waiting.is_named() == is_named;
             room = room.saturating_sub(len);
             fits
         };
-        let batch = self.waiting.iter().take(most).take_while(fits).map(|waiting| {
-            let body =
-                Payload::of(script.workload.seed, waiting.msg).bytes(0, script.message(waiting.msg).bytes as usize);
-            Submission { envelope: waiting.envelope(script), body }
-        });
-        match (is_booked, len > MAX_INLINE_BYTES) {
+        let batch = self.waiting.iter().take(most).take_while(fits).map(|waiting| waiting.submission(script));
+        match (is_named, len > MAX_INLINE_BYTES) {
             (false, false) => Request::Book(batch.map(|submission| submission.intent()).collect()),
             (false, true) => Request::Book(vec![self.waiting[0].intent_of_file(script)]),
             (true, false) => Request::Submit(batch.collect()),
@@ -267,13 +295,23 @@ fn due(script: &Script, msg: Msg) -> Reverse<(i64, Msg)> {
 }
 
 impl Waiting {
+    /// Whether a retry would be known for one.
+    fn is_named(&self) -> bool {
+        self.has_key || self.booking.is_some()
+    }
+
+    fn submission(&self, script: &Script) -> Submission {
+        let body = Payload::of(script.workload.seed, self.msg).bytes(0, script.message(self.msg).bytes as usize);
+        Submission { envelope: self.envelope(script), body }
+    }
+
     fn envelope(&self, script: &Script) -> Envelope {
         let message = script.message(self.msg);
         Envelope {
             to: message.to,
             class: message.kind,
             lifetime: Duration::from_secs_f64(message.lifetime_s),
-            key: None,
+            key: self.has_key.then(|| self.msg.to_string()),
             booking: self.booking.map(|booking| booking.for_first_try(self.unanswered_try.is_none())),
             receipt: matches!(message.kind, Class::Task | Class::Bulk),
         }

@@ -5,7 +5,7 @@ use embermesh_bundle::{Class, NodeId};
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::topology::{HOPELESS_LOSS, working_spans};
+use super::topology::{HOPELESS_LOSS, sending_s, working_spans};
 use super::{Case, DOUBT_S, Findings, Promise, SLACK_S};
 use crate::Script;
 
@@ -108,7 +108,7 @@ fn last_chance_s(case: &Case, node: NodeId, lost_s: f64, bytes: u64) -> f64 {
     for contact in workload.contacts.iter().filter(|contact| contact.loss < HOPELESS_LOSS) {
         if (contact.a == node && has_room(contact.b)) || (contact.b == node && has_room(contact.a)) {
             let radio = &workload.radios[contact.radio];
-            let sending_s = 2.0 * 8.0 * own_bytes as f64 / radio.rate_bps as f64 / (1.0 - contact.loss);
+            let sending_s = 2.0 * sending_s(radio, own_bytes, contact.loss);
             for span in working_spans(contact, &case.troubles) {
                 let from_s = span.end.min(lost_s) - SECOND_COPY_S - sending_s;
                 if from_s >= span.start {

@@ -17,6 +17,7 @@ use serde::Serialize;
 
 pub use self::history::Life;
 pub use self::prompt::WITHIN_S;
+pub(crate) use self::topology::sending_s;
 pub(crate) use self::troubles::{RESTART_S, Troubles};
 use crate::{Msg, Record, Script};
 

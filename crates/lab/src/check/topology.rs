@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use embermesh_workload::Contact;
+use embermesh_workload::{Contact, Radio};
 
 use super::troubles::{Span, Troubles, without};
 use crate::Script;
@@ -23,6 +23,12 @@ impl Link {
     pub fn mirrored(&self) -> Self {
         Self { seconds: -self.seconds.end..-self.seconds.start, ..*self }
     }
+}
+
+/// The airtime of `bytes` in full datagrams, with their repeats.
+pub(crate) fn sending_s(radio: &Radio, bytes: u64, loss: f64) -> f64 {
+    let datagrams = bytes as f64 / radio.mtu as f64;
+    (8.0 * bytes as f64 / radio.rate_bps as f64 + datagrams * radio.overhead_us / 1e6) / (1.0 - loss)
 }
 
 /// The parts of a contact in which both of its nodes run.

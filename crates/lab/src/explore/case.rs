@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::drill::{self, Order};
 use crate::check::{Findings, Promise};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
-use crate::{EventKind, Msg, Record, Script, Summary};
+use crate::{EventKind, Manners, Msg, Record, Script, Summary};
 
 /// The end of each case, in which nothing but beacons and keep-alives may be on air.
 pub(super) const QUIET_S: f64 = 60.0;
@@ -63,7 +63,7 @@ pub(super) enum Twist {
         row: usize,
     },
     /// Its application becomes impolite.
-    Meddle(NodeId),
+    Meddle(NodeId, Manners),
     FailWrite(NodeId),
     FailSync(NodeId),
     FillDisk {
@@ -91,6 +91,8 @@ pub struct Symptom {
     /// The same for every case that fails in this way.
     pub name: String,
     pub detail: String,
+    /// Nothing was lost or untrue: something was slow, or would not stop.
+    pub is_delay: bool,
 }
 
 impl Case {
@@ -117,10 +119,11 @@ impl Case {
     pub(super) fn symptoms_and_digest(&self) -> (Vec<Symptom>, u64) {
         let stuck = match catch_unwind(AssertUnwindSafe(|| self.play())) {
             Ok(Ok(trial)) => {
-                let symptoms = trial
-                    .summary
-                    .broken()
-                    .map(|one| Symptom { name: one.what.to_owned(), detail: one.examples[0].clone() });
+                let symptoms = trial.summary.broken().map(|one| Symptom {
+                    name: one.what.to_owned(),
+                    detail: one.examples[0].clone(),
+                    is_delay: matches!(one.promise, Promise::Prompt | Promise::Settles | Promise::Airtime),
+                });
                 return (symptoms.collect(), trial.digest);
             }
             Ok(Err(stuck)) => stuck,
@@ -129,7 +132,14 @@ impl Case {
                 Spotlight::stuck(format!("panicked: {}", text.unwrap_or_default()))
             }
         };
-        (vec![Symptom { name: stuck.cause.replace(|c: char| c.is_ascii_digit(), ""), detail: stuck.to_string() }], 0)
+        (
+            vec![Symptom {
+                name: stuck.cause.replace(|c: char| c.is_ascii_digit(), ""),
+                detail: stuck.to_string(),
+                is_delay: false,
+            }],
+            0,
+        )
     }
 
     pub fn play(&self) -> Result<Trial, Stuck> {
@@ -184,7 +194,7 @@ impl Case {
                     mesh.cancel(self.workload.traffic[..row].iter().map(|row| row.count as Msg).sum())?;
                 }
                 Twist::Cancel { .. } => {}
-                Twist::Meddle(node) => mesh.meddle(node)?,
+                Twist::Meddle(node, manners) => mesh.meddle(node, manners)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
@@ -200,8 +210,7 @@ impl Case {
 
     /// What goes to or comes from a node that lost its disk may stay for good: in doubt, or with nobody to take it.
     pub(super) fn kept_its_disk(&self, node: NodeId) -> bool {
-        let loses = |kind| matches!(kind, FaultKind::Destroy | FaultKind::Wipe | FaultKind::Rollback);
-        !self.workload.faults.iter().any(|fault| fault.node == node && loses(fault.kind))
+        keeps_its_disk(&self.workload, node)
     }
 
     fn settle(&self, mesh: &mut Mesh) -> Result<Findings, Stuck> {
@@ -294,6 +303,11 @@ impl Case {
     }
 }
 
+pub(super) fn keeps_its_disk(workload: &Workload, node: NodeId) -> bool {
+    let loses = |kind| matches!(kind, FaultKind::Destroy | FaultKind::Wipe | FaultKind::Rollback);
+    !workload.faults.iter().any(|fault| fault.node == node && loses(fault.kind))
+}
+
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (workload, Options { commit_time, call_time, .. }) = (&self.workload, self.options);
@@ -306,7 +320,7 @@ impl fmt::Display for Case {
             writeln!(f, "{:?}", self.mischief)?;
         }
         for (radio, index) in workload.radios.iter().zip(0..) {
-            writeln!(f, "radio {index}: {} bit/s, {} ms, MTU {}", radio.rate_bps, radio.delay_ms, radio.mtu)?;
+            writeln!(f, "radio {index}: {radio:?}")?;
         }
         for node in &workload.nodes {
             writeln!(f, "node {}: {}, radios {:?}, {} bytes", node.id, node.role, node.radios, node.storage_bytes)?;

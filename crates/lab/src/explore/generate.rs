@@ -10,9 +10,11 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::case::{Case, Demand, QUIET_S, Twist};
+use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
-use super::{FIRST_DRILL, FIRST_IMPOLITE, FIRST_OVERLOAD, overload};
+use super::{FIRST_DRILL, FIRST_OVERLOAD, overload};
+use crate::Manners;
+use crate::check::sending_s;
 use crate::sim::Options;
 
 const HOUR_S: f64 = 3600.0;
@@ -23,6 +25,9 @@ const SETTLE_S: f64 = 300.0;
 const SPREADING_S: f64 = 1800.0;
 /// A full disk that lasted longer would keep a source waiting for longer than the checker allows.
 const MOST_FULL_S: f64 = 15.0;
+/// How often one node starts, over and above its faults, and in how many cases of a thousand.
+const STARTS: [(u64, u32); 3] = [(0, 968), (50, 30), (2000, 2)];
+const BOOT_EVERY_S: f64 = 1.2;
 
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
@@ -30,7 +35,10 @@ impl Case {
             return overload::draw(seed, Options { tuning, ..Options::default() });
         }
         let mut dice = ChaCha8Rng::seed_from_u64(seed);
-        let heal_s = *[20.0, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty");
+        let starts =
+            *STARTS.choose_weighted(&mut dice, |(_, weight)| *weight).map(|(starts, _)| starts).expect("not empty");
+        let heal_s =
+            [20.0f64, 60.0, 120.0, 300.0].choose(&mut dice).expect("not empty").max(starts as f64 * BOOT_EVERY_S);
         let mut draw = Draw { dice, heal_s, settled_s: 0.0, workload: Workload { seed, ..Workload::default() } };
         draw.mesh();
         let orders = if seed >= FIRST_DRILL { draw.orders() } else { Vec::new() };
@@ -38,6 +46,7 @@ impl Case {
             draw.traffic();
         }
         draw.faults();
+        draw.boots(starts, orders.is_empty());
         draw.workload.contacts = draw.contacts(2 * draw.workload.nodes.len());
         let one_way = if draw.chance(0.3) { draw.contacts(3) } else { Vec::new() };
         let mut twists = draw.twists();
@@ -49,14 +58,19 @@ impl Case {
         // Slow commits and calls widen the windows that a fault must hit.
         let commit_time = Duration::from_millis(draw.pick(&[1, 1, 30, 400]));
         let call_time = Duration::from_micros(draw.pick(&[100, 100, 20_000, 300_000]));
-        let timely =
-            draw.heal() && commit_time.max(call_time).as_millis() < 100 && mischief.most_lateness.as_secs() < 5;
+        let manners = if orders.is_empty() { draw.manners() } else { Vec::new() };
+        let is_slow = |(_, manners): &(NodeId, Manners)| manners.work_ms >= 100;
+        let timely = draw.heal()
+            && commit_time.max(call_time).as_millis() < 100
+            && mischief.most_lateness.as_secs() < 5
+            && !manners.iter().any(is_slow);
+        twists.splice(0..0, manners.into_iter().map(|(node, manners)| (0.0, Twist::Meddle(node, manners))));
         let options = Options { tuning, commit_time, call_time, ..Options::default() };
         if !orders.is_empty() {
             twists.retain(|(_, twist)| matches!(twist, Twist::FailWrite(_) | Twist::FailSync(_)));
             draw.workload.traffic.iter_mut().for_each(|row| row.count = 0);
         }
-        let case = Self {
+        Self {
             workload: draw.workload,
             options,
             heal_s,
@@ -66,15 +80,7 @@ impl Case {
             twists,
             demand: if timely { Demand::Promptly } else { Demand::Eventually },
             orders,
-        };
-        if (FIRST_IMPOLITE..FIRST_DRILL).contains(&seed) { case.made_impolite() } else { case }
-    }
-
-    /// An application that reads with no position could not show its node an old disk, so those nodes keep theirs.
-    fn made_impolite(mut self) -> Self {
-        let nodes = self.workload.nodes.iter().map(|node| node.id).filter(|&node| self.kept_its_disk(node));
-        self.twists.splice(0..0, nodes.map(|node| (0.0, Twist::Meddle(node))).collect::<Vec<_>>());
-        Self { demand: Demand::Eventually, ..self }
+        }
     }
 }
 
@@ -87,6 +93,7 @@ struct Draw {
 
 impl Draw {
     fn mesh(&mut self) {
+        let is_real = self.chance(0.4);
         for index in 0..self.pick(&[1, 1, 2]) {
             let radio = Radio::ideal(
                 &format!("radio{index}"),
@@ -94,6 +101,7 @@ impl Draw {
                 self.pick(&[0.0, 2.0, 5.0, 5.0, 50.0, 300.0, 1000.0]),
                 self.pick(&[240, 576, 1200, 1400]),
             );
+            let radio = if is_real { self.real(radio) } else { radio };
             self.workload.radios.push(radio);
         }
         let (count, sparse) = (self.pick(&[2, 3, 3, 4, 4, 5, 6, 8]), self.chance(0.2));
@@ -107,6 +115,51 @@ impl Draw {
             };
             self.workload.nodes.push(node);
         }
+    }
+
+    fn real(&mut self, ideal: Radio) -> Radio {
+        Radio {
+            shared: self.chance(0.7),
+            overhead_us: self.pick(&[0.0, 100.0, 1000.0, 1000.0, 5000.0]),
+            loss_by_length: self.chance(0.7),
+            queue_ms: self.pick(&[20.0, 200.0, 200.0, 2000.0, 10_000.0]),
+            told_bps: self.pick(&[None, None, Some(2), Some(20)]).map(|times| times * ideal.rate_bps),
+            ..ideal
+        }
+    }
+
+    /// One node starts over and over, as a solar sensor does, and may send a reading each time.
+    fn boots(&mut self, starts: u64, sends: bool) {
+        let ([node, to], kind) = (self.pair(), self.pick(&[FaultKind::Kill, FaultKind::PowerLoss]));
+        for start in 0..starts {
+            let at_s = milliseconds(start as f64 * BOOT_EVERY_S + self.dice.random_range(0.0..0.6));
+            self.workload.faults.push(Fault { at_s, node, kind, for_s: 0.2, value: 0.0 });
+        }
+        if sends && starts > 0 {
+            let (kind, lifetime_s, every_s) = (Class::Reading, self.pick(&[60.0, 30.0 * DAY_S]), BOOT_EVERY_S);
+            self.workload.traffic.push(Traffic {
+                at_s: 0.9,
+                from: node,
+                to,
+                kind,
+                bytes: 40,
+                lifetime_s,
+                count: starts,
+                every_s,
+            });
+        }
+    }
+
+    /// Keys go with a disk, and only a position shows a node its old one. So those habits need a disk that stays.
+    fn manners(&mut self) -> Vec<(NodeId, Manners)> {
+        let (share, mut all) = (self.pick(&[0.0, 0.5, 1.0]), Vec::new());
+        let work_ms = self.pick(&[0, 20, 3000]);
+        for node in self.workload.nodes.clone() {
+            let keeps = keeps_its_disk(&self.workload, node.id);
+            let [peeks, forgets, reuses_keys] = [(); 3].map(|()| self.chance(0.5) && keeps);
+            all.extend(self.chance(share).then_some((node.id, Manners { work_ms, peeks, forgets, reuses_keys })));
+        }
+        all
     }
 
     fn traffic(&mut self) {
@@ -221,13 +274,14 @@ impl Draw {
         nodes.shuffle(&mut self.dice);
         let loss = self.pick(&[0.0, 0.02, 0.02, 0.1, 0.29]);
 
-        let slowest_bps = self.workload.radios.iter().map(|radio| radio.rate_bps).fold(u64::MAX, u64::min);
         let bytes: u64 = self.workload.traffic.iter().map(|row| row.count * (row.bytes + 200)).sum();
-        let one_hop_s = 8.0 * bytes as f64 / slowest_bps as f64 / (1.0 - loss);
+        let one_hop_s = self.workload.radios.iter().map(|radio| sending_s(radio, bytes, loss)).fold(0.0, f64::max);
         let round_trips_s =
             self.workload.radios.iter().map(|radio| radio.delay_ms).fold(0.0, f64::max) * bytes as f64 / 4e6;
+        // On a shared channel the hops take turns.
+        let turns = if self.workload.radios.iter().any(|radio| radio.shared) { nodes.len().min(4) / 2 } else { 1 };
         let settle_s = if nodes.len() < self.workload.nodes.len() { SETTLE_S + SPREADING_S } else { SETTLE_S };
-        let quiet_s = self.heal_s + settle_s + 8.0 * (one_hop_s + round_trips_s);
+        let quiet_s = self.heal_s + settle_s + 8.0 * (turns as f64 * one_hop_s + round_trips_s);
         // Lifetimes of an hour end, and questions are renewed, on the hour. Only silence waits for that.
         let hour_s = ((quiet_s + QUIET_S) / HOUR_S).floor() * HOUR_S;
         let round_up = |s: f64| (s / 10.0).ceil() * 10.0;

@@ -17,8 +17,6 @@ use rayon::prelude::*;
 
 pub use self::case::{Case, Symptom, Trial};
 
-/// The seeds from here on give applications that work slowly, peek, watch, and acknowledge a page in parts.
-pub const FIRST_IMPOLITE: u64 = 500_000_000;
 /// The seeds from here on give drills: cases of orders to groups, and their results.
 pub const FIRST_DRILL: u64 = 1_000_000_000;
 /// The seeds from here on give meshes of 30 to 300 nodes that must recover from an overload.
@@ -45,6 +43,8 @@ pub struct Search {
 #[derive(Debug)]
 pub struct Failures {
     pub count: u64,
+    /// See [`Symptom::is_delay`].
+    pub is_delay: bool,
     /// The seed of the smallest case that showed it.
     pub seed: u64,
     pub detail: String,
@@ -85,7 +85,7 @@ pub fn search(seeds: Range<u64>, tuning: Tuning, mut watch: impl FnMut(&Search))
     for seed in running {
         let detail = "a node is in an endless loop; the last line logged by a replay shows where".to_owned();
         search.tried += u64::from(asked.contains(&seed));
-        search.note(seed, 0, vec![Symptom { name: "never ends".to_owned(), detail }]);
+        search.note(seed, 0, vec![Symptom { name: "never ends".to_owned(), detail, is_delay: false }]);
     }
     search
 }
@@ -98,9 +98,9 @@ enum Report {
 impl Search {
     fn note(&mut self, seed: u64, size: usize, symptoms: Vec<Symptom>) {
         self.failed += u64::from(!symptoms.is_empty());
-        for Symptom { name, detail } in symptoms {
+        for Symptom { name, detail, is_delay } in symptoms {
             let none_yet =
-                Failures { count: 0, seed, detail: String::new(), size: usize::MAX, lowest: BTreeSet::new() };
+                Failures { count: 0, is_delay, seed, detail: String::new(), size: usize::MAX, lowest: BTreeSet::new() };
             let failures = self.failures.entry(name).or_insert(none_yet);
             failures.count += 1;
             failures.lowest.insert(seed);

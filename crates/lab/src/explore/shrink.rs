@@ -9,11 +9,17 @@ use crate::sim::Options;
 /// Simplifies the item at an index, or returns `None` if there is no such item.
 type Cut = fn(&mut Case, usize) -> Option<()>;
 
-const CUTS: [Cut; 11] = [
+const CUTS: [Cut; 12] = [
+    // Thousands of restarts would take too long one at a time.
+    |case, index| {
+        let faults = &mut case.workload.faults;
+        let eighth = faults.len() / 8;
+        (index < 8 && eighth > 1).then(|| _ = faults.drain(index * eighth..(index + 1) * eighth))
+    },
     |case, index| remove(&mut case.orders, index),
     |case, index| case.orders.get_mut(index).map(|order| order.cancel_s = None),
     |case, index| remove(&mut case.twists, index),
-    |case, index| remove(&mut case.workload.faults, index),
+    |case, index| remove(&mut case.workload.faults, index).filter(|()| case.workload.faults.len() < 100),
     |case, index| remove(&mut case.one_way, index),
     // Rows stay, since they number the cancels and make their senders issuers.
     |case, index| case.workload.traffic.get_mut(index).map(|row| row.count = 0),
