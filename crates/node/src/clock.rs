@@ -29,6 +29,9 @@ const UPTIME_PER_SAVE: u128 = 16;
 const CREDIBLE_GAP_MS: u64 = 900_000;
 /// A wall clock that jumps after a start may have been spoilt or put right. If it stays for this long, it was put right.
 const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(900);
+/// A node speaks for this many of its earlier runs, and for a day after each ended.
+const MOST_FORMER_RUNS: usize = 3;
+const FORMER_RUN_TOLD_MS: u64 = 86_400_000;
 
 /// Bounds on how long ago something happened, in milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -92,10 +95,12 @@ pub struct Calendar {
     pub wall_lead_ms: i64,
     pub starts: Starts,
     pub stopwatches: Stopwatches,
+    /// This node's latest runs, each with what its monotonic clock showed at a steady time.
+    pub runs: Vec<((RunName, u64), u64)>,
     /// The steady time at which this was written.
     pub saved_at: u64,
 }
-wire_struct!(Calendar { offset_ms, is_attested, wall_lead_ms, starts, stopwatches, saved_at });
+wire_struct!(Calendar { offset_ms, is_attested, wall_lead_ms, starts, stopwatches, runs, saved_at });
 
 /// The time as one node tells it to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +137,8 @@ pub struct Clock {
     steady_at_start: u64,
     run: RunName,
     calendar: Calendar,
+    /// The stopwatches as they were at this start. New readings may crowd these out of the calendar before they are used.
+    read_before: Stopwatches,
     needs_saving: bool,
     witness: Option<Witness>,
     /// The wall clock less steady time: at the start, and since its last jump.
@@ -148,20 +155,26 @@ impl Clock {
     pub fn start(saved: Option<Calendar>, latest_stamp: u64, now: Now) -> Self {
         let steady_at_start = latest_stamp.max(saved.as_ref().map_or(0, |calendar| calendar.saved_at)) + 1;
         let wall_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
-        let calendar = match saved {
+        let mut calendar = match saved {
             Some(mut calendar) => {
-                calendar.starts.begin(steady_at_start);
+                if let Some(blurred) = calendar.starts.begin(steady_at_start) {
+                    // Such a reading would prove time off from before the forgotten start to what was stamped in it.
+                    calendar.stopwatches.forget(|reading| blurred.contains(&reading.at));
+                }
                 calendar
             }
             None => Calendar::new(wall_ms, Starts::new(Vec::new())),
         };
         let moment = ((now.mono.as_millis(), now.wall_ms), steady_at_start).to_bytes();
         let run = std::array::from_fn(|index| blake3::hash(&moment).as_bytes()[index]);
+        calendar.runs.drain(..calendar.runs.len().saturating_sub(MOST_FORMER_RUNS));
+        calendar.runs.push(((run, now.mono.as_millis()), steady_at_start));
         let mut clock = Self {
             now,
             started: now.mono,
             steady_at_start,
             run,
+            read_before: calendar.stopwatches.clone(),
             calendar,
             needs_saving: true,
             witness: None,
@@ -224,6 +237,25 @@ impl Clock {
         self.witness = Some(Witness { said, tolerance_ms: TOLERANCE_MS + late_ms });
         self.weigh();
         is_news
+    }
+
+    /// The least that the monotonic clocks of this node's earlier runs would show by now.
+    ///
+    /// With these, a neighbour that was off at the same time can prove its own time off, once this node has.
+    pub fn former_runs(&self) -> Vec<(RunName, u64)> {
+        let since_ms = |at| self.held_for_ms(Stamp { at, least: 0, slack: 0 });
+        let recent = self.calendar.runs.windows(2).filter(|pair| since_ms(pair[1].1) < FORMER_RUN_TOLD_MS);
+        recent.map(|pair| pair[0]).map(|((run, shown_ms), at)| (run, shown_ms + since_ms(at))).collect()
+    }
+
+    pub fn hear_former_runs(&mut self, from: (NodeId, Role), runs: &[(RunName, u64)]) {
+        for &(run, shown_ms) in runs.iter().take(MOST_FORMER_RUNS) {
+            let reading = Reading { owner: Some(from), run, shown_ms, at: self.steady_ms(), late_ms: 0 };
+            if let Some(earlier) = self.read_before.of_run(&reading) {
+                self.prove(&earlier, &reading);
+                self.weigh();
+            }
+        }
     }
 
     /// Says that the monotonic clock has run since the machine's boot of this name.
@@ -336,17 +368,13 @@ impl Clock {
     }
 
     fn read_stopwatch(&mut self, reading: Reading) -> bool {
-        let was_full = self.calendar.stopwatches.is_full();
-        let earlier = self.calendar.stopwatches.note(reading);
-        let is_new = earlier.is_none() && (!was_full || reading.owner.is_none());
+        let is_new = self.calendar.stopwatches.note(reading);
         self.needs_saving |= is_new;
-        let Some(earlier) = earlier.filter(|earlier| earlier.at < self.steady_at_start) else { return is_new };
+        let Some(earlier) = self.read_before.of_run(&reading) else { return is_new };
+        self.read_before.forget(|one| *one == earlier);
+        self.prove(&earlier, &reading);
         let (least_ms, most_ms) = reading.time_off_since(&earlier).into_inner();
         let then = *self.calendar.starts.holding(earlier.at);
-        // A neighbour may lie, so it proves no more than this node's own clock allows.
-        let own_ms = self.own_readings().max().unwrap_or(0).saturating_sub_unsigned(then.earliest_ms).max(0);
-        let proven_ms = if reading.owner.is_some() { least_ms.min(own_ms.unsigned_abs()) } else { least_ms };
-        self.calendar.starts.prove(earlier.at, proven_ms);
         (self.needs_saving, self.news.ages) = (true, true);
         let [least_ms, most_ms] = [least_ms, most_ms].map(|ms| ms.saturating_add(then.earliest_ms));
         let is_near =
@@ -360,6 +388,19 @@ impl Clock {
         }
         self.weigh();
         true
+    }
+
+    /// Counts the time off between two readings of one monotonic clock.
+    fn prove(&mut self, earlier: &Reading, reading: &Reading) {
+        let least_ms = *reading.time_off_since(earlier).start();
+        // A neighbour may lie, so it proves no more than this node's own clock allows.
+        let then_ms = self.calendar.starts.holding(earlier.at).earliest_ms;
+        let own_ms = self.own_readings().max().unwrap_or(0).saturating_sub_unsigned(then_ms).max(0);
+        let proven_ms = if reading.owner.is_some() { least_ms.min(own_ms.unsigned_abs()) } else { least_ms };
+        let gain_ms = self.calendar.starts.prove(earlier.at, proven_ms);
+        self.needs_saving |= gain_ms > 0;
+        self.news.ages |= gain_ms > 0;
+        self.news.testimony |= gain_ms > TOLERANCE_MS;
     }
 
     /// Compares the calendar, the wall clock and the witness.
@@ -501,6 +542,6 @@ impl Clock {
 impl Calendar {
     pub fn new(offset_ms: i64, starts: Starts) -> Self {
         let stopwatches = Stopwatches::default();
-        Self { offset_ms, is_attested: false, wall_lead_ms: 0, starts, stopwatches, saved_at: 0 }
+        Self { offset_ms, is_attested: false, wall_lead_ms: 0, starts, stopwatches, runs: Vec::new(), saved_at: 0 }
     }
 }

@@ -11,7 +11,7 @@ use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Va
 use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Signature};
 
-use crate::clock::Testimony;
+use crate::clock::{RunName, Testimony};
 use crate::relay::{Card, Parcel, Probe, Wish};
 use crate::tally::Tally;
 
@@ -134,11 +134,13 @@ impl Record {
 pub struct Hello {
     pub time: Testimony,
     pub monotonic_ms: u64,
+    /// See [`Clock::former_runs`](crate::clock::Clock::former_runs).
+    pub former_runs: Vec<(RunName, u64)>,
     pub card: Card,
     /// A digest of the decrees that the sender holds.
     pub decrees: u64,
 }
-wire_struct!(Hello { time, monotonic_ms, card, decrees });
+wire_struct!(Hello { time, monotonic_ms, former_runs, card, decrees });
 
 /// Why pieces are being sent, and so what the taker promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

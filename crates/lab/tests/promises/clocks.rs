@@ -207,3 +207,30 @@ fn what_is_withheld_is_not_sent_over_and_over() {
     let sent = mesh.status(2).counters.pieces_sent;
     assert!(sent < 1000, "{sent}");
 }
+
+#[test]
+fn time_off_is_proven_through_neighbours_that_were_off_too() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Sensor]);
+    [(1, 3), (3, 4), (4, 5)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    let id = mesh.task(1, 2, 600.0);
+    mesh.run_for(60.0);
+    [1, 3, 4].into_iter().for_each(|node| mesh.act(node, [Kill]));
+    mesh.run_for(HOUR_S);
+    [1, 3, 4].into_iter().for_each(|node| mesh.act(node, [Start]));
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.outcomes(id), [Overdue, Expired]);
+}
+
+#[test]
+fn new_neighbours_do_not_crowd_out_the_one_that_can_prove_time_off() {
+    let mut mesh = Harness::new(&[[Role::Post].as_slice(), &[Role::Sensor; 10]].concat());
+    let id = mesh.task(1, 2, 600.0);
+    mesh.meet(1, 3, 60.0);
+    mesh.act(1, [Kill]);
+    mesh.run_for(HOUR_S);
+    mesh.act(1, [Start]);
+    (4..=11).for_each(|node| mesh.meet(1, node, 20.0));
+    mesh.connect(1, 3);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.outcomes(id), [Overdue, Expired]);
+}

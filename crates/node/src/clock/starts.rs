@@ -3,7 +3,10 @@
 //! Times off are kept as running totals since the first start. A wrong clock in one start then cancels out of every
 //! span that only passes through that start.
 
+use std::ops::Range;
+
 use embermesh_bundle::{wire_enum, wire_struct};
+use smallvec::{SmallVec, smallvec};
 
 use super::TOLERANCE_MS;
 
@@ -27,8 +30,9 @@ wire_enum!(Basis { 0 => Confirmed, 1 => Guessed, 2 => Unknown });
 pub struct Start {
     /// The steady time at which it began.
     pub at: u64,
-    /// Time off, just before this start or later, through which some monotonic clock ran.
+    /// Time off through which some monotonic clock ran: before this start, and before any others up to `proven_to`.
     pub proven_ms: u64,
+    pub proven_to: u64,
     /// Bounds on the total time off up to this start, by wall clocks.
     pub earliest_ms: u64,
     pub latest_ms: u64,
@@ -36,7 +40,7 @@ pub struct Start {
     pub disputed_ms: u64,
     pub basis: Basis,
 }
-wire_struct!(Start { at, proven_ms, earliest_ms, latest_ms, disputed_ms, basis });
+wire_struct!(Start { at, proven_ms, proven_to, earliest_ms, latest_ms, disputed_ms, basis });
 
 /// The time off between two moments, from the surest figure to the most cautious.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,12 +88,12 @@ impl Starts {
         self.get(settled).earliest_ms.saturating_add(proven_ms(&self.later[settled..]))
     }
 
-    pub(super) fn begin(&mut self, at: u64) {
-        if self.later.len() >= MOST_STARTS {
-            self.merge_two(at);
-        }
+    /// Returns the steady times, if any, after which there has been a start that is now forgotten.
+    pub(super) fn begin(&mut self, at: u64) -> Option<Range<u64>> {
+        let blurred = if self.later.len() >= MOST_STARTS { self.merge_two(at) } else { None };
         let earliest_ms = self.present().earliest_ms;
         self.later.push(Start { at, earliest_ms, latest_ms: earliest_ms, basis: Basis::Guessed, ..Start::default() });
+        blurred
     }
 
     /// Takes the present total to lie between two readings, until a second clock settles it.
@@ -115,12 +119,14 @@ impl Starts {
     }
 
     /// Records that the node has been off for `total_ms` since steady time `since`. If it has started several times,
-    /// only what is older than all of those starts is sure to have aged by that much.
-    pub(super) fn prove(&mut self, since: u64, total_ms: u64) {
-        let index = self.index_of(since);
-        if let [next, rest @ ..] = &mut self.later[index..] {
-            next.proven_ms = next.proven_ms.max(total_ms.saturating_sub(proven_ms(rest)));
+    /// only what is older than all of those starts is sure to have aged by that much. Returns how much of it is news.
+    pub(super) fn prove(&mut self, since: u64, total_ms: u64) -> u64 {
+        let (index, present_at) = (self.index_of(since), self.present().at);
+        let gain_ms = total_ms.saturating_sub(proven_ms(&self.later[index..]));
+        if let Some(next) = self.later.get_mut(index).filter(|_| gain_ms > 0) {
+            (next.proven_ms, next.proven_to) = (total_ms, present_at);
         }
+        gain_ms
     }
 
     pub(super) fn time_off(&self, from: u64, to: u64) -> TimeOff {
@@ -157,7 +163,7 @@ impl Starts {
     }
 
     /// Makes one start of two, whose bounds cover both. It picks those whose messages it ages least, in proportion.
-    fn merge_two(&mut self, now: u64) {
+    fn merge_two(&mut self, now: u64) -> Option<Range<u64>> {
         let present_ms = self.present().earliest_ms;
         let blur = |&index: &usize| {
             let (kept, merged) = (self.get(index), &self.later[index]);
@@ -165,7 +171,7 @@ impl Starts {
             let width_ms = merged.latest_ms.min(present_ms).saturating_sub(kept.earliest_ms);
             (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1)
         };
-        let Some(index) = (0..self.later.len() - 1).min_by_key(blur) else { return };
+        let index = (0..self.later.len() - 1).min_by_key(blur)?;
         let merged = self.later.remove(index);
         let next = &mut self.later[index];
         next.disputed_ms = next.disputed_ms.saturating_add(merged.disputed_ms);
@@ -174,10 +180,18 @@ impl Starts {
         }
         let kept = index.checked_sub(1).map_or(&mut self.first, |index| &mut self.later[index]);
         kept.latest_ms = kept.latest_ms.max(merged.latest_ms);
-        kept.proven_ms = kept.proven_ms.saturating_add(merged.proven_ms);
+        kept.proven_ms = proven_ms(&[*kept, merged]);
+        kept.proven_to = kept.proven_to.max(merged.proven_to);
+        Some(kept.at..merged.at)
     }
 }
 
+/// The most time off that the proofs of `starts` add up to. Two that cover the same start never both count.
 fn proven_ms(starts: &[Start]) -> u64 {
-    starts.iter().fold(0, |ms, start| ms.saturating_add(start.proven_ms))
+    let mut from_ms: SmallVec<[u64; MOST_STARTS + 1]> = smallvec![0; starts.len() + 1];
+    for (index, start) in starts.iter().enumerate().rev() {
+        let covered = starts[index + 1..].iter().take_while(|later| later.at <= start.proven_to).count();
+        from_ms[index] = start.proven_ms.saturating_add(from_ms[index + 1 + covered]).max(from_ms[index + 1]);
+    }
+    from_ms[0]
 }

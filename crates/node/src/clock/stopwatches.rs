@@ -44,19 +44,25 @@ pub struct Stopwatches(Vec<Reading>);
 wire_struct!(Stopwatches { 0 });
 
 impl Stopwatches {
-    pub(super) fn is_full(&self) -> bool {
-        self.0.len() >= MOST_STOPWATCHES
+    pub(super) fn forget(&mut self, is_void: impl Fn(&Reading) -> bool) {
+        self.0.retain(|reading| !is_void(reading));
     }
 
-    /// Returns the reading of the same run that it replaces.
-    pub(super) fn note(&mut self, reading: Reading) -> Option<Reading> {
-        let earlier = self.0.iter().position(|one| one.owner == reading.owner).map(|index| self.0.remove(index));
+    /// The reading that is kept of the same clock.
+    pub(super) fn of_run(&self, reading: &Reading) -> Option<Reading> {
+        self.0.iter().copied().find(|one| (one.owner, one.run) == (reading.owner, reading.run))
+    }
+
+    /// Returns whether a restart would miss it.
+    pub(super) fn note(&mut self, reading: Reading) -> bool {
+        let is_new = self.of_run(&reading).is_none() && (self.0.len() < MOST_STOPWATCHES || reading.owner.is_none());
+        self.forget(|one| one.owner == reading.owner);
         self.0.push(reading);
         self.0.sort_by_key(|one| {
             let stays = one.owner.map_or(3, |(_, role)| u8::from(role == Role::Post) + u8::from(!role.is_carrier()));
             std::cmp::Reverse((stays, one.at))
         });
         self.0.truncate(MOST_STOPWATCHES);
-        earlier.filter(|earlier| earlier.run == reading.run)
+        is_new
     }
 }

@@ -255,6 +255,26 @@ fn a_neighbours_small_jump_does_not_move_an_earlier_gap_into_the_last() {
 }
 
 proptest! {
+    #[test]
+    fn time_off_that_several_neighbours_ran_through_counts_once(
+        lives in prop::collection::vec((0..20_000u64, prop::collection::vec(1..4u32, 0..3)), 1..3 * MOST_STARTS),
+    ) {
+        let (mut bench, mut stamps) = (Bench::new(0), Vec::new());
+        for (off_ms, neighbours) in lives {
+            for neighbour in neighbours {
+                let unix_ms = EPOCH_MS + bench.true_ms as i64;
+                let said = Testimony { unix_ms, is_confirmed: true, wall_lead_ms: 0, run: [1; 4] };
+                bench.clock.hear((NodeId(neighbour), Role::Post), said, bench.true_ms, Duration::ZERO);
+            }
+            stamps.push((bench.stamp(), bench.true_ms));
+            for &(stamp, made_ms) in &stamps {
+                // Each start moves steady time on by a millisecond.
+                prop_assert!(bench.clock.age(stamp).least <= bench.true_ms - made_ms + stamps.len() as u64);
+            }
+            bench.restart(off_ms, 0);
+        }
+    }
+
     /// Whatever its neighbours say, even with the same error.
     #[test]
     fn no_wall_clock_is_ever_time_off_for_deletion(

@@ -83,7 +83,7 @@ impl From<OldCalendar> for Calendar {
                 (Basis::Guessed, 0)
             };
             let latest_ms = if gap.is_pooled { u64::MAX } else { total_ms };
-            starts.push(Start { at: gap.at, proven_ms: 0, earliest_ms: total_ms, latest_ms, disputed_ms, basis });
+            starts.push(Start { at: gap.at, earliest_ms: total_ms, latest_ms, disputed_ms, basis, ..Start::default() });
         }
         let (is_attested, wall_lead_ms) = (old.is_attested, old.jumps_ms.0.saturating_add(old.jumps_ms.1));
         Self { is_attested, wall_lead_ms, saved_at: old.saved_at, ..Self::new(offset_ms, Starts::new(starts)) }

@@ -22,7 +22,7 @@ impl Core {
         neighbour.hello_due = false;
         (neighbour.greeted_at, neighbour.told_roaming) = (now, card.profile.roaming);
         let (time, decrees) = (self.clock.testify(), self.keyring.decrees_digest());
-        Some(Hello { time, monotonic_ms: now.as_millis(), card, decrees })
+        Some(Hello { time, monotonic_ms: now.as_millis(), former_runs: self.clock.former_runs(), card, decrees })
     }
 
     /// Keeps long meetings up to date with this node's prospects.
@@ -57,6 +57,7 @@ impl Core {
         let may_want_copies = neighbour.encounter().is_some_and(|other| self.scheme.is_candidate(other));
         neighbour.may_want_copies = may_want_copies;
         let role = neighbour.role;
+        self.clock.hear_former_runs((from, role), &hello.former_runs);
         if self.clock.hear((from, role), hello.time, hello.monotonic_ms, lateness + neighbour.round_trip) {
             self.save_calendar();
         }

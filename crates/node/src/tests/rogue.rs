@@ -126,7 +126,10 @@ impl Voice {
 
     fn greet(&mut self, peer: NodeId) {
         let (time, monotonic_ms) = (Clock::start(None, 0, self.now).testify(), self.now.mono.as_millis());
-        self.say(peer, &Record::Hello(Hello { time, monotonic_ms, card: Card::default(), decrees: 0 }));
+        self.say(
+            peer,
+            &Record::Hello(Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 }),
+        );
     }
 }
 
