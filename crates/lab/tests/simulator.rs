@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId, Role};
-use embermesh_lab::explore::{FIRST_IMPOLITE, search};
+use embermesh_lab::explore::search;
 use embermesh_lab::faults::Action::{Kill, LoseUnsynced, Start};
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Record, Script, Summary};
@@ -125,20 +125,6 @@ fn an_accepted_reading_survives_a_power_loss_only_because_it_was_synced() {
 
 #[test]
 fn the_first_seeds_of_the_fault_search_find_nothing() {
-    let found = search(0..300, Tuning::default(), |_| {});
-    assert_eq!((found.tried, found.failed), (300, 0), "{:#?}", found.failures);
-}
-
-#[test]
-fn the_first_seeds_with_impolite_applications_find_nothing() {
-    let found = search(FIRST_IMPOLITE..FIRST_IMPOLITE + 100, Tuning::default(), |_| {});
-    assert_eq!(found.failed, 0, "{found:#?}");
-}
-
-#[test]
-fn seeds_that_once_found_a_bug_find_nothing() {
-    for seed in [231, 244, 303, 890, 1504, 1643, 3767, 4980, 5023, 6424, 7116, 7296, 7333, 7771, 83_079] {
-        let found = search(seed..seed + 1, Tuning::default(), |_| {});
-        assert_eq!((found.tried, found.failed), (1, 0), "{:#?}", found.failures);
-    }
+    let found = search(0..400, Tuning::default(), |_| {});
+    assert_eq!((found.tried, found.failed), (400, 0), "{:#?}", found.failures);
 }

@@ -220,6 +220,11 @@ impl<B: Batch> Log<B> {
         self.marks.forgiven != Some(position.place) && !self.recognises(position.place)
     }
 
+    /// Whether this disk has served a reader in the start `epoch`.
+    pub fn has_served_in(&self, epoch: Epoch) -> bool {
+        self.marks.starts.iter().any(|start| start.epoch == epoch)
+    }
+
     /// Starts a read, and returns the index before which everything is acknowledged by it.
     pub fn present(&mut self, read: &Read, vault: &mut Vault) -> u64 {
         let place = read.from.map(|position| position.place);
@@ -329,8 +334,6 @@ impl<B: Batch> Log<B> {
         let before = std::mem::replace(&mut self.marks.acknowledged, index);
         self.set_aside(before, vault);
         self.save_marks(vault);
-        // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
-        self.hold_until_synced(vault);
     }
 
     pub fn kept_from(&self) -> u64 {

@@ -39,6 +39,10 @@ macro_rules! cases {
 
 cases! {
     Timings::Many,
+    an_acknowledgement_is_synced_before_its_reply: [32_300_522, 32_300_634],
+    an_old_disk_warns_of_nothing_whose_final_report_has_come_back: [33_418_124, 33_220_168],
+    a_task_from_after_a_rollback_outlives_a_crash_before_the_first_read: [35_415_324],
+    time_off_is_not_counted_twice: [33_220_372],
     a_small_task_may_use_the_room_that_large_ones_leave: [3_624_017],
     arrivals_in_doubt_do_not_take_the_room_that_a_refused_task_waits_for: [2_428_092],
     readings_pass_a_small_full_relay_many_at_a_time: [777_204, 5_258_060],
@@ -47,6 +51,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    the_first_finds_of_the_search_stay_mended: [244, 303, 7771, 83_079],
     a_task_from_after_a_loss_is_not_given_up_with_the_older_ones_that_it_is_listed_with: [410_137, 530_326, 500_111_782],
     a_task_is_cleared_of_a_doubt_that_came_of_a_guessed_age: [107_106, 500_000_108, 500_000_723],
     a_relay_that_drops_a_cancelled_task_still_passes_its_notice_on: [425_898, 524_512],

@@ -261,7 +261,11 @@ impl Core {
             }
         }
         self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
-        self.inbox.log.acknowledge(index, &mut self.vault);
+        if index > self.inbox.log.acknowledged() {
+            self.inbox.log.acknowledge(index, &mut self.vault);
+            // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
+            self.inbox.log.hold_until_synced(&mut self.vault);
+        }
         self.trim_kept();
         by_flow.iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
         Ok(())

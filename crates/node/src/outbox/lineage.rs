@@ -37,6 +37,11 @@ impl Lineage {
         }
     }
 
+    /// The starts that this disk has had since `start`, if that one issued a task.
+    pub fn since(&self, start: Epoch) -> &[Epoch] {
+        &self.earlier[..self.earlier.iter().position(|&one| one == start).unwrap_or(0)]
+    }
+
     /// The starts for a new task to name. Later starts will name this one, if there is room to note it.
     pub fn for_a_task(&mut self, vault: &mut Vault) -> Vec<Epoch> {
         if !self.is_saved && vault.can_note(0) {

@@ -54,8 +54,8 @@ impl Core {
         self.outbox.reports.admit(reader, read, self.clock.now(), &mut self.vault)?;
         self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
+            self.note_outdated(position.place.epoch);
             self.outbox.lineage.learn(position.place.epoch);
-            self.note_outdated();
         }
         let log = &mut self.outbox.reports;
         // Until the application has a position from this start, it cannot show a disk from before it to be old.
@@ -132,7 +132,11 @@ impl Core {
     }
 
     /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.
-    fn note_outdated(&mut self) {
+    ///
+    /// If the disk is a copy from the very start that the application `last_read` in, later starts were never lost.
+    fn note_outdated(&mut self, last_read: Epoch) {
+        let is_a_copy = self.outbox.reports.has_served_in(last_read);
+        let since = if is_a_copy { self.outbox.lineage.since(last_read).to_vec() } else { Vec::new() };
         let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
         let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));
         let open =
@@ -141,7 +145,7 @@ impl Core {
         let epochs: BTreeSet<Epoch> = open.chain(unread).map(|flow| flow.epoch).collect();
         self.outbox.latest_tasks.forget_before(self.epoch, &mut self.vault);
         let (outdated, twins) = &mut self.outbox.outdated;
-        *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch).collect();
+        *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch && !since.contains(&epoch)).collect();
         // Reading is what frees a full store, so it cannot wait for this.
         if self.vault.can_note(outdated.to_bytes().len() + MARKS_BYTES) {
             self.vault.rewrite(twins, &Note::Outdated(outdated.clone()));

@@ -165,13 +165,19 @@ impl Core {
                 || self.outbox.remembered.get(&id.flow).is_some_and(|one| one.is_closed(id.seq))
         };
         let may_warn = |id| read_to.is_some() == log.lost_position().is_some() && log.began_empty() && !has_ended(id);
+        let finals =
+            reports.iter().filter(|(_, report)| matches!(report.outcome, Outcome::Delivered | Outcome::Expired));
+        let ended: Vec<MessageId> = finals.map(|(_, report)| report.id).collect();
         reports
             .retain(|(index, report)| *index >= read_to.unwrap_or(0) && (!is_warning(report) || may_warn(report.id)));
         let reports: Vec<Report> = reports.into_iter().map(|(_, report)| report).collect();
         if log.began_empty() {
             keeping.restored.extend(reports.iter().filter(|report| !is_warning(report)).map(|report| report.id));
         }
-        self.vault.can_note(2 * reports.to_bytes().len())
-            && reports.chunks(PER_BATCH).all(|batch| self.report(batch.to_vec()))
+        let is_done = self.vault.can_note(2 * reports.to_bytes().len())
+            && reports.chunks(PER_BATCH).all(|batch| self.report(batch.to_vec()));
+        // An old disk may still have these as open, and would warn of them.
+        ended.into_iter().filter(|_| is_done).for_each(|id| self.retire(id, false));
+        is_done
     }
 }

@@ -12,7 +12,7 @@ use embermesh_workload::FaultKind;
 use super::Drill;
 use super::device::{Device, result_of};
 use super::post::Errand;
-use crate::check::{DOUBT_S, Promise, RESTART_S};
+use crate::check::{DOUBT_S, Promise, RESTART_S, Troubles};
 
 impl Drill<'_> {
     /// Whatever the post shows is true, at every moment.
@@ -165,8 +165,10 @@ impl Drill<'_> {
             .filter(|fault| fault.node == device && matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback));
         let was_told = self.harness.inbox(device.0).iter().any(|entry| matches!(entry, Entry::Skipped(_)));
         was_told
-            && losses
-                .any(|loss| sent_s <= loss.at_s + loss.for_s + RESTART_S && loss.at_s + loss.for_s + DOUBT_S <= at_s)
+            && losses.any(|loss| {
+                let back_s = Troubles::new(&self.case.workload.faults).after_peace(device, loss.at_s + loss.for_s, 0.0);
+                sent_s <= back_s + RESTART_S && back_s + DOUBT_S <= at_s
+            })
     }
 
     fn earliest_end_s(&self, number: usize) -> f64 {
