@@ -1,5 +1,7 @@
 //! The best that could still be done for a message from where it lay, by the floor's own rules.
 
+use std::collections::BTreeSet;
+
 use super::Followed;
 use crate::Script;
 use crate::check::Troubles;
@@ -37,18 +39,21 @@ impl Chances {
                     table.flood(destination, start_s, end_s, islands);
                 }
                 found.extend(open.take_while(|(t_s, _)| *t_s >= start_s).map(|(t_s, holders)| {
-                    // Of those that do as well, the one that can hold on to it longest is furthest along.
-                    let chances = holders.iter().map(|&holder| table.0[holder]);
-                    let best = chances.min_by(|one, other| {
-                        one.arrives_s.total_cmp(&other.arrives_s).then(other.last_s.total_cmp(&one.last_s))
-                    });
-                    let best = best.expect("a moment has a holder");
+                    let best = table.best(holders, script.index_of(one.sent.from));
                     Chance { arrives_s: best.arrives_s.max(*t_s), ..best }
                 }));
             }
         });
         found.iter_mut().for_each(|chances| chances.reverse());
         found
+    }
+
+    /// Of holders that do as well, the one that can keep it longest is furthest along, and any is further than the source.
+    /// Where none can deliver it, it is the source that waits.
+    fn best(&self, holders: &BTreeSet<usize>, source: usize) -> Chance {
+        let rank = |one: &Chance| (one.arrives_s, -one.last_s, (one.holder == source) == one.arrives_s.is_finite());
+        let chances = holders.iter().map(|&holder| self.0[holder]);
+        chances.reduce(|best, one| if rank(&one) < rank(&best) { one } else { best }).expect("a moment has a holder")
     }
 
     /// Gives every node the best chance of any in its island.
