@@ -124,6 +124,10 @@ impl Greeting {
         (self.sent_at, self.tries, self.send_due) = (now, self.tries.saturating_add(1), false);
     }
 
+    pub fn age(&self, now: Instant) -> Duration {
+        now - self.began
+    }
+
     /// The peer has taken the next step.
     pub fn answered(&mut self, now: Instant, earshots: &mut [Earshot]) {
         if let Some(at) = self.first_sent_at.take().filter(|at| now - *at < LATEST_ANSWER) {

@@ -130,7 +130,7 @@ impl Path {
     }
 
     /// The silence in which so many beacons must have been missed, and not only for a cut.
-    fn overdue_after(&self, beacons: u32) -> Duration {
+    pub fn overdue_after(&self, beacons: u32) -> Duration {
         self.beacon_interval * beacons * 21 / 20 + CUT
     }
 }
@@ -151,6 +151,8 @@ pub struct Peer {
     pub wanted: bool,
     /// A meeting has ended here, and the peer may not know.
     pub is_untold: bool,
+    /// How many meetings in a row have ended before they were up.
+    pub failed_openings: u8,
     pub watched: bool,
     /// Its entry among the link's timers.
     pub timer: Option<Instant>,

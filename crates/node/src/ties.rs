@@ -82,6 +82,12 @@ impl Ties {
         }
         let carriers: BTreeSet<_> = candidates.iter().filter(|one| one.role.is_carrier()).map(|one| one.node).collect();
         core.scheme.count_carriers(carriers.len());
+        for one in candidates.iter().filter(|one| [core.role, one.role] == [Role::Sensor; 2]) {
+            // A sensor that can be reached already is on this island, however late it is heard or met.
+            if link.hears_a_crowd() && !one.is_met && core.router.route(one.node).is_some() {
+                link.take_for_resident(one.node);
+            }
+        }
         core.relay.leader = Some(leader);
         self.rests_until = now + REST_FOR_EACH * candidates.len() as u32;
         self.review_at = self.company.deadline();

@@ -27,6 +27,7 @@ const LONGEST_ROUND: Duration = Duration::from_secs(12);
 /// After a jam a whole crowd lacks mirrors, and its receipts would only be held up by the calls.
 const RECEIPTS_WITHIN: Duration = Duration::from_secs(4);
 const LOSS_REMEMBERED_FOR: Duration = Duration::from_secs(300);
+const ADVERTS_WITHIN_ROUNDS: u32 = 10;
 const MOST_SETBACKS: u32 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,6 +75,10 @@ impl Candidate {
     fn rank(&self) -> Rank {
         let own = self.banner.leader.filter(|leader| leader.node == self.node);
         Rank { role: self.role, is_followed: own.is_some_and(|own| own.is_followed), node: self.node }
+    }
+
+    fn follows_a_hub(&self) -> bool {
+        self.role == Role::Sensor && self.banner.leader.is_some_and(|leader| leader.role != Role::Sensor)
     }
 
     /// What it says that its route to `destination` costs.
@@ -215,7 +220,13 @@ impl Company {
             (Pace::Content, _) => {
                 let spread = scatter(situation.me.node, now.as_micros()) as f32 / u32::MAX as f32;
                 let receipts_may_come = situation.lacks_mirror && situation.nearest_post().is_some();
-                let from = if receipts_may_come { now + RECEIPTS_WITHIN } else { now };
+                // A carrier that passes the edge of an island is soon known all over it, by the meetings that it has.
+                let advert_may_come = situation.leader != situation.me && missing.is_some_and(Candidate::follows_a_hub);
+                let from = match (receipts_may_come, advert_may_come) {
+                    (true, _) => now + RECEIPTS_WITHIN,
+                    (_, true) => now + LONGEST_ROUND.min(ADVERTS_WITHIN_ROUNDS * round),
+                    _ => now,
+                };
                 Pace::Waiting { until: from + (round * (1 << self.setbacks)).mul_f32(0.25 + spread) }
             }
         };
@@ -313,7 +324,8 @@ impl<'a> Choice<'a> {
             }
         }
         self.best_unmet(|one| {
-            let leader = higher(one).filter(|leader| !joined.contains(&leader.node))?;
+            let is_apart = |node| !joined.contains(&node) && situation.cost_to(node).is_none();
+            let leader = higher(one).filter(|leader| is_apart(leader.node))?;
             Some((Reverse(leader.key()), one.cost.saturating_mul(if leader.node == one.node { 1 } else { 2 })))
         })
     }

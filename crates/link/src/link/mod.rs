@@ -28,6 +28,9 @@ use crate::{Dialect, Event, Heard, Lane, LinkReport, RadioReport, RadioSpec, Str
 
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
 const MAX_ABSENT_PEERS: usize = 1024;
+/// How long a new meeting waits for its first answer. Each that has waited in vain doubles it, so many times at most.
+const OPENING_PATIENCE: Duration = Duration::from_secs(4);
+const MOST_FAILED_OPENINGS: u8 = 3;
 /// A neighbour that is back this soon had never left.
 const BRIEF_ABSENCE: Duration = Duration::from_secs(10);
 /// At the share of a radio that a crowd's beacons take, several of them come in the time of this many.
@@ -153,6 +156,12 @@ impl Link {
     /// Of the radio on which the meeting with `peer` sends.
     pub fn link_report(&self, peer: NodeId) -> Option<LinkReport> {
         Some(self.peers.get(&peer)?.meeting.as_ref()?.report(peer, &self.radios))
+    }
+
+    /// Has [`Self::heard_since`] say that a peer was there all along.
+    pub fn take_for_resident(&mut self, peer: NodeId) {
+        let paths = self.peers.get_mut(&peer).into_iter().flat_map(|peer| &mut peer.paths);
+        paths.for_each(|path| path.heard_since = Instant::ZERO);
     }
 
     pub fn last_beacon(&self, peer: NodeId) -> Option<Instant> {
@@ -351,7 +360,7 @@ impl Link {
         radio.crowd = earshot.crowd();
         if !std::mem::replace(&mut path.present, true) {
             self.has_heard_news = true;
-            if self.now - path.heard > BRIEF_ABSENCE {
+            if self.now - path.heard > BRIEF_ABSENCE.max(path.overdue_after(2)) {
                 path.heard_since = self.now;
             }
         }
@@ -379,9 +388,13 @@ impl Link {
             // A padded frame each way for each of so many would take the channel for a minute.
             self.radios[route.radio].links.to(now, id).take_on_trust();
         }
+        let greeted_for = self.peers.get(&id).and_then(|peer| Some(peer.greeting.as_ref()?.age(now)));
         self.note_answer(id);
         self.end_greeting(id);
         if let Some(peer) = self.peers.get_mut(&id) {
+            // If the ends gave up just before late answers came, each new meeting would end the other's for ever.
+            let patience = (3 * greeted_for.unwrap_or_default()).max(OPENING_PATIENCE * (1 << peer.failed_openings));
+            meeting.vigil.challenge(patience.min(OPENING_PATIENCE * (1 << MOST_FAILED_OPENINGS)));
             meeting.follows_handshake = peer.session.as_ref().is_some_and(|session| session.meeting == 0);
             (peer.meeting, peer.is_untold) = (Some(meeting), false);
         }
@@ -390,6 +403,7 @@ impl Link {
     fn end_meeting(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(meeting) = peer.meeting.take() else { return };
+        peer.failed_openings = if meeting.is_up() { 0 } else { MOST_FAILED_OPENINGS.min(peer.failed_openings + 1) };
         meeting.end(id, &mut self.radios, &mut self.events);
         (peer.watched, peer.is_untold) = (false, true);
         // A meeting's number must never be used again under the same keys.
