@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Malformed, MessageId, NodeId, Reader, Seq, Variant, Wire, wire_enum};
+use embermesh_bundle::{Class, FlowId, Instant, Malformed, MessageId, NodeId, Reader, Seq, Variant, Wire, wire_enum};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
-use crate::core::{Core, Effect};
+use crate::context::Source;
+use crate::core::{Core, Effect, STALL};
 use crate::inbox::{Query, Voucher};
 use crate::outbox::{Draft, Lodged};
 use crate::piece::{Marked, SealKind, Span};
@@ -76,7 +77,7 @@ impl Control {
     }
 }
 
-impl Core {
+impl Source<'_> {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
         if task.flow.destination != self.me || task.flow.class != Class::Task || task.flow.source == self.me {
             return Err(Refusal::UnknownMessage);
@@ -110,10 +111,39 @@ impl Core {
         self.after_sync(Effect::LiftEmbargo(draft.id.flow, draft.pieces().into()));
         Ok(draft.id)
     }
+}
 
-    /// Whether a message of this node's has still to reach its destination.
-    pub fn is_holding(&self, id: MessageId) -> bool {
-        self.flows.get(&id.flow).is_some_and(|flow| flow.held().contains(id.seq))
+impl Core {
+    /// Obeys the control messages that have arrived in a flow, and returns when to try again.
+    pub fn obey_controls(&mut self, id: FlowId) -> Option<Instant> {
+        let mut done = true;
+        for first in self.destination().poll_controls(id) {
+            let message = MessageId { flow: id, seq: first.seq };
+            if self.outbox.leaves_unanswered(message) {
+                continue;
+            }
+            let Some((body, _)) = self.destination().read_pieces(id, first.onward()) else { continue };
+            if Control::is_of_a_later_release(&body) {
+                continue;
+            }
+            // The room is checked on both sides, since obeying can use some.
+            let is_obeyed = self.destination().can_amend(id, 32)
+                && self.obey_control(message, &body, first.stamp)
+                && self.destination().handle_obeyed(id, &first);
+            done &= is_obeyed || self.outbox.leaves_unanswered(message);
+        }
+        (!done).then(|| self.now() + STALL)
+    }
+
+    /// Takes in the answer to a question. Returns whether there was room to report it.
+    pub fn hear_outcomes(&mut self, notice: SharedNotice) -> bool {
+        let id = notice.0.flow;
+        let is_reported = self.source().handle_outcomes(id, &notice.0.tally);
+        if is_reported {
+            self.hear_notice(self.me, notice, None);
+            self.source().note_answered(id);
+        }
+        is_reported
     }
 
     /// Acts on a control message. Returns false if it must be tried again later.
@@ -124,12 +154,14 @@ impl Core {
             Ok(Control::Close { flow, spans } | Control::CloseV1 { flow, spans, .. })
                 if between(&flow, sender, self.me) =>
             {
-                self.close(flow, &spans, sent)
+                self.destination().close(flow, &spans, sent)
             }
-            Ok(Control::Floor { flow, floor }) if between(&flow, sender, self.me) => self.hear_floor(flow, floor),
-            Ok(Control::Vouch(query)) if between(&query.flow, self.me, sender) => self.vouch(query, sent),
+            Ok(Control::Floor { flow, floor }) if between(&flow, sender, self.me) => {
+                self.destination().hear_floor(flow, floor)
+            }
+            Ok(Control::Vouch(query)) if between(&query.flow, self.me, sender) => self.source().vouch(query, sent),
             Ok(Control::Vouched { query, voucher }) if between(&query.flow, sender, self.me) => {
-                self.hear_voucher(query, voucher);
+                self.destination().hear_voucher(query, voucher);
                 true
             }
             Err(_) if Control::is_retired(body) => true,
@@ -140,13 +172,13 @@ impl Core {
                 self.hear_outcomes(notice)
             }
             Ok(Control::Finished { task, result }) if between(&task.flow, self.me, sender) => {
-                self.report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
+                self.source().report(vec![Report { id: task, outcome: Outcome::Finished(result) }])
             }
             Ok(Control::Lodge(lodged)) => {
-                self.hear_lodged(sender, lodged);
+                self.source().hear_lodged(sender, lodged);
                 true
             }
-            Ok(Control::Returned(lodged)) => self.hear_own_reports(message, lodged),
+            Ok(Control::Returned(lodged)) => self.source().hear_own_reports(message, lodged),
             Ok(Control::Plan(visits)) => {
                 self.hear_plan(sender, visits, sent);
                 true

@@ -15,7 +15,7 @@ use embermesh_store::{Committed, Failed};
 use crate::api::{Reader, Refusal, Reply, Request, RequestId};
 use crate::clock::{Clock, Stamp};
 use crate::config::Tuning;
-use crate::flow::{Flow, Proof};
+use crate::flow::{Flow, Flows};
 use crate::inbox::Inbox;
 use crate::keyring::Keyring;
 use crate::neighbour::Neighbour;
@@ -29,7 +29,6 @@ use crate::wire::Record;
 
 /// How soon to try again what a full store prevented.
 pub const STALL: Duration = Duration::from_secs(1);
-const CHORES_EVERY: Duration = Duration::from_secs(30);
 
 pub enum LinkCall {
     Wake(NodeId, Lane),
@@ -60,7 +59,7 @@ pub struct Core {
     pub scheme: Box<dyn Scheme>,
     /// When the latest flight plan was published, and its note.
     pub flight_plan: Option<(Stamp, Twins)>,
-    pub flows: BTreeMap<FlowId, Box<Flow>>,
+    pub flows: Flows,
     pub neighbours: BTreeMap<NodeId, Box<Neighbour>>,
     pub outbox: Outbox,
     pub relay: Relay,
@@ -93,52 +92,56 @@ impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
         let at_once = |reply| Ok(Some(reply));
         let answer = match request {
-            Request::Book(intents) => at_once(Reply::Booked(self.book(&intents))),
-            Request::Submit(batch) => Ok(self.submit(id, batch)),
-            Request::BeginUpload { envelope, len } => Ok(self.begin_upload(id, envelope, len)),
-            Request::ContinueUpload { upload, bytes } => Ok(self.continue_upload(id, upload, &bytes)),
+            Request::Book(intents) => at_once(Reply::Booked(self.source().book(&intents))),
+            Request::Submit(batch) => Ok(self.source().submit(id, batch)),
+            Request::BeginUpload { envelope, len } => Ok(self.source().begin_upload(id, envelope, len)),
+            Request::ContinueUpload { upload, bytes } => Ok(self.source().continue_upload(id, upload, &bytes)),
             Request::AbortUpload(upload) => {
-                self.abort_upload(upload);
+                self.source().abort_upload(upload);
                 at_once(Reply::Done)
             }
-            Request::ReadInbox(read) => self.read_inbox(id, &Reader::default(), &read).map(|()| None),
-            Request::ReadInboxAs(reader, read) => self.read_inbox(id, &reader, &read).map(|()| None),
-            Request::WatchInbox(watch) => self.watch_inbox(id, &watch).map(|()| None),
+            Request::ReadInbox(read) => self.destination().read_inbox(id, &Reader::default(), &read).map(|()| None),
+            Request::ReadInboxAs(reader, read) => self.destination().read_inbox(id, &reader, &read).map(|()| None),
+            Request::WatchInbox(watch) => self.destination().watch_inbox(id, &watch).map(|()| None),
             Request::ReadBody { id, offset, max_bytes } => {
-                self.read_body(id, offset, max_bytes).map(Reply::Body).map(Some)
+                self.destination().read_body(id, offset, max_bytes).map(Reply::Body).map(Some)
             }
-            Request::ReadReports(read) => self.read_reports(id, &Reader::default(), &read).map(|()| None),
-            Request::ReadReportsAs(reader, read) => self.read_reports(id, &reader, &read).map(|()| None),
-            Request::WatchReports(watch) => self.watch_reports(id, &watch).map(|()| None),
+            Request::ReadReports(read) => self.source().read_reports(id, &Reader::default(), &read).map(|()| None),
+            Request::ReadReportsAs(reader, read) => self.source().read_reports(id, &reader, &read).map(|()| None),
+            Request::WatchReports(watch) => self.source().watch_reports(id, &watch).map(|()| None),
             Request::Resign(name) => {
-                self.inbox.log.ownership.resign(&name, &mut self.vault);
-                self.outbox.reports.ownership.resign(&name, &mut self.vault);
-                Ok(self.reply_when_synced(id, Reply::Done))
+                self.inbox.handle_resignation(&name, &mut self.vault);
+                self.outbox.handle_resignation(&name, &mut self.vault);
+                Ok(self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::HangUp(read) => {
-                if self.inbox.log.hang_up(read) || self.outbox.reports.hang_up(read) {
-                    self.inbox.served.settle(&mut self.vault);
+                if self.inbox.handle_hang_up(read) || self.outbox.handle_hang_up(read) {
+                    self.inbox.settle_served(&mut self.vault);
                     self.replies.push_back((read, Reply::Done));
                 }
                 at_once(Reply::Done)
             }
-            Request::Cancel(message) => self.cancel(message).map(|()| self.reply_when_synced(id, Reply::Done)),
+            Request::Cancel(message) => {
+                self.source().cancel(message).map(|()| self.shared().reply_when_synced(id, Reply::Done))
+            }
             Request::Finish { task, result } => {
-                self.finish_task(task, result).map(|()| self.reply_when_synced(id, Reply::Done))
+                self.source().finish_task(task, result).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::ListInDoubt { max_entries } => {
-                at_once(Reply::InDoubt(self.in_doubt().take(max_entries).collect()))
+                at_once(Reply::InDoubt(self.inbox.in_doubt(self.me, &self.flows).take(max_entries).collect()))
             }
             Request::SettleDoubt { had, lacks } => {
-                self.settle_doubt(&had, &lacks).map(|()| self.reply_when_synced(id, Reply::Done))
+                self.destination().settle_doubt(&had, &lacks).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::PresentRecord(record) => {
-                self.present_record(*record);
+                self.destination().present_record(*record);
                 at_once(Reply::Done)
             }
-            Request::Publish(decree) => self.publish_decree(*decree).map(|()| self.reply_when_synced(id, Reply::Done)),
+            Request::Publish(decree) => {
+                self.publish_decree(*decree).map(|()| self.shared().reply_when_synced(id, Reply::Done))
+            }
             Request::Plan { carrier, visits } => {
-                self.publish_plan(carrier, visits).map(|()| self.reply_when_synced(id, Reply::Done))
+                self.publish_plan(carrier, visits).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
             Request::Status => at_once(Reply::Status(Box::new(self.status()))),
@@ -146,16 +149,6 @@ impl Core {
         if let Some(reply) = answer.unwrap_or_else(|refusal: Refusal| Some(Reply::Refused(refusal))) {
             self.replies.push_back((id, reply));
         }
-    }
-
-    /// Returns `None`, which is to say that there is no reply yet.
-    pub fn reply_when_synced(&mut self, id: RequestId, reply: Reply) -> Option<Reply> {
-        self.after_sync(Effect::Reply(id, reply));
-        None
-    }
-
-    pub fn after_sync(&mut self, effect: Effect) {
-        self.effects.push_back((self.vault.sync(), effect));
     }
 
     pub fn handle_committed(&mut self, done: Committed) -> Result<(), Failed> {
@@ -168,77 +161,16 @@ impl Core {
                     self.note_stock(id);
                 }
                 Effect::Attest(id, pieces) => self.sign_for(id, pieces),
-                Effect::Publish(id, tally) => self.publish(id, tally),
+                Effect::Publish(id, tally) => self.destination().publish(id, tally),
             }
         }
         self.send_custody_signals();
-        self.show_inbox();
-        self.show_reports();
-        self.evict_spares(0);
-        self.serve_inbox();
-        self.serve_reports();
+        self.destination().show_inbox();
+        self.source().show_reports();
+        self.shared().evict_spares(0);
+        self.destination().serve_inbox();
+        self.source().serve_reports();
         Ok(())
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        let deadlines = [
-            (!self.replies.is_empty()).then(|| self.now()),
-            Some(self.chores_at),
-            self.alarms.first().map(|&(at, _)| at),
-            self.vault.deadline(),
-            self.router.deadline(),
-            self.relay.deadline(),
-            self.outbox.close_at,
-            self.outbox.safekeeping.deadline(),
-            self.outbox.reports.deadline(&self.vault),
-            self.inbox.log.deadline(&self.vault),
-        ];
-        deadlines.into_iter().flatten().min()
-    }
-
-    pub fn handle_timeout(&mut self) {
-        let now = self.now();
-        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|at| at <= now);
-        while let Some(&(_, id)) = self.alarms.first().filter(|(at, _)| *at <= now) {
-            self.alarms.pop_first();
-            self.flow_mut(id).alarm = None;
-        }
-        if is_due(self.router.deadline()) {
-            let is_wanted = |&sought: &NodeId| {
-                self.outbox.refused_until.get(&sought).is_some_and(|&until| until > now)
-                    || self.flows.range(flows_to(sought)).any(|(&id, flow)| {
-                        let awaits_word = !(flow.in_doubt.is_empty() && flow.landed.is_empty());
-                        !flow.active().is_empty() || awaits_word || self.doubts_route(id, flow)
-                    })
-            };
-            let wanted: BTreeSet<NodeId> = self.router.sought(now).filter(is_wanted).collect();
-            self.router.handle_timeout(now, |destination| wanted.contains(&destination));
-        }
-        if is_due(self.relay.deadline()) {
-            self.handle_relay_timeout();
-        }
-        if is_due(self.outbox.close_at) {
-            self.ask_for_outcomes();
-        }
-        if is_due(self.outbox.safekeeping.deadline()) {
-            self.lodge_reports();
-        }
-        if is_due(self.outbox.reports.deadline(&self.vault)) {
-            self.show_reports();
-            self.serve_reports();
-        }
-        if is_due(self.inbox.log.deadline(&self.vault)) {
-            self.show_inbox();
-            self.serve_inbox();
-        }
-        if self.chores_at <= now {
-            self.chores_at = now + CHORES_EVERY;
-            self.save_calendar();
-            self.outbox.keys.forget_old(&self.clock, &mut self.vault);
-            self.retire_ledgers();
-            self.do_watchers_chores();
-            self.do_relay_chores();
-        }
     }
 
     pub fn settle(&mut self) {
@@ -260,19 +192,8 @@ impl Core {
         self.flows.entry(id).or_default()
     }
 
-    /// Deletes pieces that are no use to anyone any more.
-    pub fn release(&mut self, id: FlowId, pieces: &Ranges, proof: Proof) {
-        if let Some(flow) = self.flows.get_mut(&id) {
-            flow.release(pieces, proof, &mut self.vault);
-            self.dirty.insert(id);
-        }
-    }
-
     pub fn tell(&mut self, peer: NodeId, lane: Lane, record: Record) {
-        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
-            neighbour.queue(lane, record);
-            self.link_calls.push(LinkCall::Wake(peer, lane));
-        }
+        self.shared().tell(peer, lane, record);
     }
 
     fn follow_clock(&mut self) {
@@ -280,7 +201,7 @@ impl Core {
         if news.ages {
             self.flows.values_mut().for_each(|flow| flow.sweep_by(now));
             self.dirty.extend(self.flows.keys());
-            self.serve_inbox();
+            self.destination().serve_inbox();
         }
         if news.testimony {
             self.save_calendar();

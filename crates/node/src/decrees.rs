@@ -18,7 +18,7 @@ impl Core {
             return Err(Refusal::ForeignDecree);
         }
         if self.keyring.has_stored(&decree) != Some(true) {
-            self.room_to_note(0)?;
+            self.vault.room_to_note(0)?;
             self.spread(decree, true);
         }
         Ok(())

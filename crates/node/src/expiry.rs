@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Ranges};
 
+use crate::clock::Clock;
+use crate::context::Context;
 use crate::core::{Core, STALL};
 use crate::flow::{Held, Proof};
 use crate::inbox::SKIP_MARGIN_MS;
+use crate::piece::Order;
 
 /// A sweep reads the whole flow, so sweeps of a large one are spaced out.
 const PIECES_SWEPT_A_SECOND: u64 = 200_000;
@@ -19,7 +22,16 @@ const ENDINGS_APART: Duration = Duration::from_millis(200);
 /// A proven age leaves out the time on the way, which on a live path is less than this.
 const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;
 
-impl Core {
+impl Held {
+    /// Whether it may be handed to an application: even the upper bound on its age is within its lifetime.
+    pub fn is_in_time(&self, class: Class, clock: &Clock) -> bool {
+        // A board with no clock of its own resumes from the time at which it stopped, however long ago that was.
+        let may_be_stale = class == Class::Task && clock.is_unsure_of(self.stamp);
+        class == Class::Control || (!may_be_stale && clock.age(self.stamp).most < self.lifetime_ms.into())
+    }
+}
+
+impl<Part> Context<'_, Part> {
     /// A lower bound on an age that no relay can have raised. A wrong clock can only make it smaller.
     pub fn proven_age_ms(&mut self, class: Class, held: &Held) -> u64 {
         let order = (class == Class::Task).then(|| self.order_of(held)).flatten();
@@ -35,16 +47,22 @@ impl Core {
 
     pub fn release_expired(&mut self, id: FlowId, pieces: &Ranges) {
         if let Some(flow) = self.flows.get_mut(&id) {
-            flow.release(pieces, Proof::Expiry(&self.clock), &mut self.vault);
+            flow.release(pieces, Proof::Expiry(self.clock), self.vault);
             self.dirty.insert(id);
         }
     }
 
+    pub fn order_of(&mut self, task: &Held) -> Option<Box<Order>> {
+        self.vault.get_piece(task.record)?.piece.head.order
+    }
+}
+
+impl Core {
     pub fn sweep(&mut self, id: FlowId) {
         let now = self.now();
         let Some(flow) = self.flows.get(&id) else { return };
         let is_own = id.source == self.me && id.class != Class::Control;
-        let promised = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.union(&ledger.tally.in_doubt));
+        let promised = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&ledger.tally.in_doubt));
         let (mut over, mut maybe_over, mut next_ms) = (Ranges::default(), Ranges::default(), None);
         let mut ended = 0;
         let mut said_to_be_over = Vec::new();
@@ -73,7 +91,8 @@ impl Core {
             // Later tasks pass one in doubt as soon as it is dropped.
             let is_doubted = id.class == Class::Task && self.flows[&id].in_doubt.contains(held.seq);
             let margin_ms = if is_doubted { SKIP_MARGIN_MS } else { 0 };
-            match (u64::from(held.lifetime_ms) + margin_ms).saturating_sub(self.proven_age_ms(id.class, &held)) {
+            match (u64::from(held.lifetime_ms) + margin_ms).saturating_sub(self.shared().proven_age_ms(id.class, &held))
+            {
                 0 => over.insert_one(held.seq),
                 left_ms => wake_in(left_ms),
             }
@@ -86,11 +105,11 @@ impl Core {
         // A destination takes a control message of any age.
         flow.withheld = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
         if is_own {
-            finished &= self.raise_overdue(id, &maybe_over) & self.expire_own(id, &over);
+            finished &= self.source().raise_overdue(id, &maybe_over) & self.source().expire_own(id, &over);
         } else if id.destination == self.me {
-            finished &= self.expire_arrivals(id, &over);
+            finished &= self.destination().expire_arrivals(id, &over);
         } else {
-            self.release_expired(id, &over);
+            self.shared().release_expired(id, &over);
         }
         if let Some(flow) = self.flows.get_mut(&id).filter(|_| !finished) {
             flow.sweep_by(now + STALL + Duration::from_millis(pause_ms));

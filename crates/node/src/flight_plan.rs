@@ -27,7 +27,7 @@ impl Core {
             return Err(Refusal::NotAPlanner);
         }
         self.vet_plan(carrier, &visits)?;
-        self.send_control(carrier, &Control::Plan(visits)).map(|_| ())
+        self.source().send_control(carrier, &Control::Plan(visits)).map(|_| ())
     }
 
     pub fn hear_plan(&mut self, sender: NodeId, visits: Vec<Visit>, published: Stamp) {

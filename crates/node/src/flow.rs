@@ -7,6 +7,7 @@
 mod dealing;
 mod holdings;
 
+use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ use crate::wire::Purpose;
 
 pub use dealing::Dealing;
 pub use holdings::{Holdings, Proof};
+
+pub type Flows = BTreeMap<FlowId, Box<Flow>>;
 
 /// The index entry of one stored piece.
 #[derive(Clone, Copy, Debug)]

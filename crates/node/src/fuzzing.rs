@@ -17,7 +17,7 @@ use crate::notes::{Note, StoredPiece};
 use crate::piece::{Head, Order, Piece, Span, Travel, pieces_in};
 use crate::tally::Tally;
 use crate::wire::{Purpose, Record, RunHeader, RunReader, RunWriter, SharedNotice, Terms};
-use crate::{Config, Node, Tuning};
+use crate::{Config, Node, Tuning, timers};
 
 const ROLES: [Role; 4] = [Role::Post, Role::Sensor, Role::Sensor, Role::Truck];
 const PURPOSES: [Purpose; 5] = [Purpose::Forward, Purpose::Lift, Purpose::Move, Purpose::Mirror, Purpose::Copy];
@@ -153,8 +153,8 @@ impl Mesh {
             }
             if let Some(commit) = core.vault.poll_commit(now.mono) {
                 core.handle_committed(commit.run()).unwrap();
-            } else if core.deadline().is_some_and(|at| at <= now.mono) {
-                core.handle_timeout();
+            } else if timers::poll_deadline(core).is_some_and(|at| at <= now.mono) {
+                timers::handle_timeout(core);
             } else {
                 return;
             }

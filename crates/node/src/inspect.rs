@@ -34,7 +34,7 @@ impl Core {
             owed[id.class as usize].bytes += flow.bytes_of(&pieces);
             oldest_ms = oldest_ms.max(age_of_first(&pieces));
             if id.destination == self.me {
-                let cleared = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt));
+                let cleared = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt));
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
                 tasks_behind_a_gap += if id.class == Class::Task { messages_in(flow, &waiting) } else { 0 };
                 continue;
@@ -66,12 +66,12 @@ impl Core {
             owed,
             oldest_owed_s: oldest_ms.map(|ms| ms as f64 / 1000.0),
             on_one_disk,
-            in_doubt: self.in_doubt().count() as u64,
+            in_doubt: self.inbox.in_doubt(self.me, &self.flows).count() as u64,
             tasks_behind_a_gap,
-            inbox_unread: self.inbox.log.unread(),
-            reports_unread: self.outbox.reports.unread(),
-            inbox_owner: self.inbox.log.ownership.name().map(Into::into),
-            reports_owner: self.outbox.reports.ownership.name().map(Into::into),
+            inbox_unread: self.inbox.log().unread(),
+            reports_unread: self.outbox.reports().unread(),
+            inbox_owner: self.inbox.log().ownership.name().map(Into::into),
+            reports_owner: self.outbox.reports().ownership.name().map(Into::into),
             over_capacity,
             time_is_guessed: self.clock.is_guessing(),
             reachable_posts: self.router.reachable_posts().collect(),
@@ -87,7 +87,7 @@ impl Core {
     pub fn trace(&self, id: MessageId) -> Trace {
         let flow = self.flows.get(&id.flow);
         let held = flow.and_then(|flow| flow.get(id.seq));
-        let awaited = self.outbox.awaited.get(&id).map(|(awaited, _)| awaited);
+        let awaited = self.outbox.awaited().get(&id).map(|(awaited, _)| awaited);
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
         let dealings = flow.iter().flat_map(|flow| &flow.dealings);
         let present = dealings.filter(|dealing| dealing.has.contains(id.seq)).map(|dealing| dealing.peer);
@@ -98,9 +98,11 @@ impl Core {
             None if awaited.is_some_and(|one| one.told == Told::GivenUp) => (State::InDoubt, None),
             None if awaited.is_some() => (State::Overdue, Some("its destination to say how it ended".into())),
             None => {
-                let ledger = self.inbox.ledgers.get(&id.flow).map(|ledger| &ledger.tally);
+                let ledger = self.inbox.ledgers().get(&id.flow).map(|ledger| &ledger.tally);
                 (
-                    ledger.or(self.outbox.remembered.get(&id.flow)).map_or(State::Unknown, |tally| state_in(tally, id)),
+                    ledger
+                        .or(self.outbox.remembered().get(&id.flow))
+                        .map_or(State::Unknown, |tally| state_in(tally, id)),
                     None,
                 )
             }
@@ -116,10 +118,10 @@ impl Core {
         }
         if destination == self.me {
             let is_whole = flow.get(seq).is_some_and(|held| flow.held().covers(held.onward()));
-            let reason = match self.inbox.ledgers.get(&id.flow) {
+            let reason = match self.inbox.ledgers().get(&id.flow) {
                 Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
                 _ if !is_whole => "the rest of its pieces",
-                _ if !self.inbox.log.is_open() => "the application's first read since this node started",
+                _ if !self.inbox.log().is_open() => "the application's first read since this node started",
                 _ if id.flow.class == Class::Task => "an earlier task from the same issuer to arrive or expire",
                 _ => "a neighbour to confirm the time",
             };

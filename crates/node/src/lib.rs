@@ -10,6 +10,7 @@
 pub mod api;
 mod clock;
 mod config;
+mod context;
 mod control;
 mod core;
 mod decrees;
@@ -42,6 +43,7 @@ mod tally;
 #[cfg(test)]
 mod tests;
 mod ties;
+mod timers;
 mod vault;
 mod wire;
 

@@ -15,6 +15,7 @@ use crate::invariants::{self, Broken};
 use crate::recover::{self, OpenError};
 use crate::status::{Counters, Holding, RadioStatus, Status, StrangerStatus};
 use crate::ties::Ties;
+use crate::timers;
 use crate::wire::{RecordKind, Tap};
 
 /// After any `handle_` call, drain [`Node::poll_reply`], [`Node::poll_transmit`] and [`Node::poll_commit`] in that
@@ -75,7 +76,7 @@ impl Node {
             self.link.handle_timeout(now.mono);
         }
         self.core.router.set_wall_clock(now.mono, now.wall_ms);
-        self.core.handle_timeout();
+        timers::handle_timeout(&mut self.core);
         self.settle();
     }
 
@@ -112,7 +113,7 @@ impl Node {
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        self.link.poll_deadline().into_iter().chain(self.core.deadline()).chain(self.ties.deadline()).min()
+        self.link.poll_deadline().into_iter().chain(timers::poll_deadline(&self.core)).chain(self.ties.deadline()).min()
     }
 
     /// It may be asked even after a commit has failed.

@@ -9,11 +9,10 @@ use embermesh_store::{Failed, Full, RecordId, Store};
 
 use crate::clock::{Calendar, Clock};
 use crate::config::Config;
-use crate::core::{Core, flows_to};
+use crate::core::Core;
 use crate::flow::{Flow, Held, Proof};
-use crate::inbox::{Inbox, Ledger};
+use crate::inbox::Inbox;
 use crate::keyring::Keyring;
-use crate::log::Kind;
 use crate::notes::version::Survey;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
 use crate::outbox::Outbox;
@@ -119,28 +118,23 @@ impl Core {
         }
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
         notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
-        core.recover_inbox();
-        core.outbox.reports.finish_recovery(&mut core.vault);
-        if core.outbox.reports.unread() > 0 {
-            core.outbox.safekeeping.handle_unread(core.clock.now());
-        }
-        core.outbox.remember_unread_outcomes();
-        let has_lost = !core.inbox.enrolment_twins.is_written() || !notes_are_whole;
+        core.destination().finish_recovery();
+        core.source().finish_recovery();
+        let has_lost = !core.inbox.is_enrolled() || !notes_are_whole;
         if !is_owned || has_lost {
-            core.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
+            core.vault.room_to_note(0).map_err(|_| OpenError::NoRoom)?;
         }
         if !is_owned {
             core.vault.write(&Note::Owner(core.me));
         }
         if has_lost {
-            core.note_loss();
+            core.destination().note_loss();
         } else if version < FORMAT_VERSION && core.vault.has_room_for(32) {
             // A store with no room even for this must still open, since that is how it empties.
-            let mark = Note::Mark { version: FORMAT_VERSION, lost_at: core.inbox.lost_at };
-            core.vault.rewrite(&mut core.inbox.enrolment_twins, &mark);
+            core.inbox.save_enrolment(&mut core.vault);
         }
         core.save_calendar();
-        core.outbox.has_a_past = is_owned || has_lost;
+        core.outbox.note_past(is_owned || has_lost);
         core.vault.sync();
         Ok(core)
     }
@@ -203,11 +197,9 @@ impl Core {
     }
 
     fn recover_note(&mut self, note: Note, twins: Twins) -> Result<(), OpenError> {
+        let Some((note, twins)) = self.destination().recover_note(note, twins) else { return Ok(()) };
+        let Some((note, twins)) = self.source().recover_note(note, twins) else { return Ok(()) };
         match note {
-            Note::Mark { lost_at, .. } => {
-                self.inbox.lost_at = lost_at.into_iter().chain(self.inbox.lost_at).max_by_key(|stamp| stamp.at);
-                self.inbox.enrolment_twins = twins;
-            }
             Note::Census(sum) => self.vault.recover_census(sum, twins),
             Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),
             Note::Owner(_) => {}
@@ -219,65 +211,11 @@ impl Core {
                 }
                 None => self.vault.erase(twins),
             },
-            Note::Lineage(starts) => self.outbox.lineage.recover(starts, twins),
-            Note::LatestTask(task) => self.outbox.latest_tasks.recover(task, twins, &mut self.vault),
-            Note::Grace(reads) => self.inbox.grace.recover(reads, twins, &mut self.vault),
-            Note::Keys(batch) => self.outbox.keys.recover(&batch, twins),
-            Note::Awaited(awaited) => {
-                self.inquire_within(awaited.id.flow, Duration::ZERO);
-                self.outbox.awaited.insert(awaited.id, (awaited, twins));
-            }
-            Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, twins)),
-            Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, twins),
-            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, twins, &mut self.vault),
-            Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
-            Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, &mut self.vault),
-            Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
-            Note::LogOwner { log: Kind::Inbox, owner } => {
-                self.inbox.log.ownership.recover(owner, twins, &mut self.vault)
-            }
-            Note::LogOwner { owner, .. } => self.outbox.reports.ownership.recover(owner, twins, &mut self.vault),
-            Note::LogHistory { log: Kind::Inbox, history } => {
-                self.inbox.log.watchers.recover(history, twins, &mut self.vault)
-            }
-            Note::LogHistory { history, .. } => self.outbox.reports.watchers.recover(history, twins, &mut self.vault),
-            Note::Pack(pack) => self.inbox.ledgers.shelve(pack, twins),
-            Note::Served(index) => self.inbox.served.recover(index, twins, &mut self.vault),
-            Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, twins),
             Note::FlightPlan(plan) => self.follow_plan(&plan, twins),
-            Note::Outdated(mut epochs) => {
-                epochs.append(&mut self.outbox.outdated.0);
-                self.vault.erase(std::mem::replace(&mut self.outbox.outdated, (epochs, twins)).1);
-            }
-            Note::Doubted { flow, pieces } => {
-                let (known, kept) = self.outbox.doubted.entry(flow).or_default();
-                known.add(&pieces);
-                self.vault.erase(std::mem::replace(kept, twins));
-            }
             Note::Placeholder => self.vault.erase(twins),
             Note::Decree(decree) => self.obey(*decree, true),
+            note => unreachable!("{note:?} belongs to no part"),
         }
         Ok(())
-    }
-
-    fn recover_inbox(&mut self) {
-        self.inbox.log.finish_recovery(&mut self.vault);
-        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.ledger_mut(id);
-        }
-        self.recover_readers();
-        let entries =
-            self.inbox.log.unacknowledged().map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
-        for (id, pieces) in entries.collect::<Vec<_>>() {
-            self.ledger_mut(id).queued.insert(pieces);
-        }
-        for (id, ledger) in self.inbox.ledgers.iter_mut() {
-            ledger.untold = ledger.queued.intersection(&ledger.tally.expired.union(&ledger.tally.in_doubt));
-            ledger.queued.subtract(&ledger.tally.arrived());
-            if let Some(flow) = self.flows.get_mut(id) {
-                flow.discard(&ledger.tally.closed(), Proof::Ledger(&ledger.tally), &mut self.vault);
-                flow.in_doubt = ledger.tally.in_doubt.intersection(flow.held());
-            }
-        }
     }
 }

@@ -8,12 +8,18 @@ mod memory;
 mod own;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+use embermesh_routing::Router;
 use embermesh_store::Full;
 
 use crate::api::Refusal;
-use crate::core::{Core, flows_to};
-use crate::flow::{Flow, Proof};
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::core::flows_to;
+use crate::flow::{Flow, Flows, Proof};
+use crate::inbox::Inbox;
+use crate::outbox::Outbox;
 use crate::status::PIECE_BYTES;
+use crate::vault::Vault;
 use crate::wire::Purpose;
 
 /// Levels, in percent of the store.
@@ -73,7 +79,20 @@ impl From<Full> for Refusal {
     }
 }
 
-impl Core {
+/// A look at everything that takes room or is waiting for it. It only answers questions.
+#[derive(Clone, Copy)]
+pub struct Room<'a> {
+    pub me: NodeId,
+    pub memory_bytes: u64,
+    pub clock: &'a Clock,
+    pub vault: &'a Vault,
+    pub router: &'a Router,
+    pub flows: &'a Flows,
+    pub inbox: &'a Inbox,
+    pub outbox: &'a Outbox,
+}
+
+impl Room<'_> {
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
     pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Berth, Full> {
         match self.admit_to_store(id, purpose, first, bytes) {
@@ -95,7 +114,7 @@ impl Core {
             && !self
                 .flows
                 .get(&id)
-                .is_some_and(|flow| flow.held().contains(first) || flow.blocked(self.now()).contains(first))
+                .is_some_and(|flow| flow.held().contains(first) || flow.blocked(self.clock.now()).contains(first))
             && self.vault.can_note(ENTRY_NOTE_BYTES)
             && self.vault.lobby.has_room_for_followers(pieces * PIECE_BYTES as u64);
         if is_open { pieces } else { 0 }
@@ -107,8 +126,8 @@ impl Core {
         let (flow, lobby, piece_bytes) = (self.flows.get(&id), &self.vault.lobby, PIECE_BYTES as u64);
         let can_move_on = if id.destination == self.me {
             // Below this level, a message that cannot be read yet might be taken too.
-            let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.is_arriving(id, first);
-            is_full && self.inbox.log.waiter.is_some()
+            let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.inbox.is_arriving(id, first);
+            is_full && self.inbox.log().waiter.is_some()
         } else if matches!(id.class, Class::Task | Class::Bulk) {
             // These may have to be here whole, for a destination that takes them into memory and so signs for none.
             self.router.route(id.destination).is_some()
@@ -137,7 +156,7 @@ impl Core {
         if ends_here && self.vault.lobby.pieces_of(id).contains(first) {
             return if self.vault.can_note(0) { Ok(()) } else { Err(self.vault.store().limit()) };
         }
-        if ends_here && self.is_arriving(id, first) {
+        if ends_here && self.inbox.is_arriving(id, first) {
             return self.admit_rest(bytes);
         }
         let level = self.level_for(id, purpose);
@@ -174,31 +193,6 @@ impl Core {
         self.fits_beside(0, FILLS_A_GAP, bytes)
     }
 
-    /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
-    pub fn evict_spares(&mut self, needed: u64) {
-        self.trim_kept();
-        let used = |core: &Self| core.vault.store().used_bytes() + needed;
-        if used(self) <= self.share(SPARES_EVICTED_FROM) {
-            return;
-        }
-        let foreign = self.flows.iter().filter(|(id, _)| id.destination != self.me);
-        let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
-        for (&id, flow) in foreign {
-            let mut spare = flow.held().without(&flow.owed());
-            let still_useful = spare.extract(&flow.active());
-            spares.extend([(false, id, spare), (true, id, still_useful)].into_iter().filter(|one| !one.2.is_empty()));
-        }
-        spares.sort_by_key(|&(still_useful, ..)| still_useful);
-        for (_, id, pieces) in spares {
-            if used(self) <= self.share(SPARES_EVICTED_TO) {
-                break;
-            }
-            self.counters.spares_evicted += pieces.count();
-            self.flows.entry(id).or_default().discard(&pieces, Proof::Spare, &mut self.vault);
-            self.dirty.insert(id);
-        }
-    }
-
     /// Whether more unread reports may wait here on their way to `node`, which may be this one.
     pub fn has_room_to_lodge(&self, node: NodeId) -> bool {
         let controls = self.flows.range(flows_to(node)).filter(|(id, _)| id.class == Class::Control);
@@ -214,16 +208,6 @@ impl Core {
         // A disk can be short of room before the cap is.
         let on_the_disk = if store.limit() == Full::Disk { (store.free_bytes() + kept_bytes) / 4 } else { share };
         share.min(below_the_level).min(on_the_disk)
-    }
-
-    /// Checks that one step of bookkeeping fits.
-    pub fn room_to_note(&self, extra_bytes: usize) -> Result<(), Refusal> {
-        if self.vault.can_note(extra_bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
-    }
-
-    /// Checks that an acknowledgement fits. It asks for less than any other step leaves, since it is what frees room.
-    pub fn room_to_acknowledge(&self, bytes: usize) -> Result<(), Refusal> {
-        if self.vault.has_room_for(bytes) { Ok(()) } else { Err(self.vault.store().limit().into()) }
     }
 
     /// How full the store may be for a neighbour's pieces.
@@ -275,7 +259,8 @@ impl Core {
 
     fn bytes_in_doubt(&self) -> u64 {
         // A burst is stored before any of it is listed.
-        let is_old = |flow: &Flow| flow.all().next().is_some_and(|held| self.may_predate_loss(held.stamp, 0));
+        let is_old =
+            |flow: &Flow| flow.all().next().is_some_and(|held| self.inbox.may_predate_loss(held.stamp, 0, self.clock));
         let doubted = |class, flow: &Flow| match class {
             Class::Reading if is_old(flow) => flow.bytes(),
             _ => flow.bytes_of(&flow.in_doubt),
@@ -285,13 +270,13 @@ impl Core {
 
     /// What waits here, and piece `first` cannot overtake.
     fn ahead_of(&self, id: FlowId, flow: &Flow, first: u64) -> Ranges {
-        let blocked = flow.blocked(self.now());
+        let blocked = flow.blocked(self.clock.now());
         if id.class == Class::Task || blocked.contains(first) { unsent(flow) } else { unsent(flow).without(&blocked) }
     }
 
     /// Whether a neighbour's piece `first` would soon be gone again. It overtakes what is blocked.
     fn may_trickle(&self, id: FlowId, first: u64) -> bool {
-        let blocked = |flow: &Flow| flow.blocked(self.now());
+        let blocked = |flow: &Flow| flow.blocked(self.clock.now());
         !self.flows.get(&id).is_some_and(|flow| blocked(flow).contains(first))
             && self.is_passing(id, |flow| flow.bytes_of(&unsent(flow).without(&blocked(flow))))
     }
@@ -306,12 +291,21 @@ impl Core {
         self.router.route(id.destination).is_some() && owed.sum::<u64>() < self.share(PASSING_SHARE)
     }
 
+    /// Whether a whole message for this node may wait in memory. Only a reader that is waiting will soon take it out.
+    pub fn lobby_can_take(&self, bytes: u64) -> bool {
+        self.inbox.log().waiter.is_some() && self.vault.lobby.has_room_for(bytes)
+    }
+
+    fn bytes_kept_for_watchers(&self) -> u64 {
+        self.inbox.kept_bytes() + self.outbox.reports().kept_bytes()
+    }
+
     fn share(&self, percent: u64) -> u64 {
         self.vault.store().capacity_bytes() / 100 * percent
     }
 
     fn fits(&self, level: u64, bytes: u64) -> Result<(), Full> {
-        self.fits_beside(self.bytes_still_to_come(), level, bytes)
+        self.fits_beside(self.inbox.bytes_still_to_come(self.flows), level, bytes)
     }
 
     fn fits_beside(&self, promised_bytes: u64, level: u64, bytes: u64) -> Result<(), Full> {
@@ -340,4 +334,42 @@ fn unsent(flow: &Flow) -> Ranges {
 /// Whether `first` belongs to a message of which part is here, and stays until the whole has been delivered.
 fn is_mid_message(flow: &Flow, first: u64) -> bool {
     flow.among(&(0..first).into()).next_back().is_some_and(|held| held.onward().contains(&first))
+}
+
+/// Making room.
+impl<Part> Context<'_, Part> {
+    /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
+    pub fn evict_spares(&mut self, needed: u64) {
+        self.trim_kept();
+        let used = |core: &Self| core.vault.store().used_bytes() + needed;
+        if used(self) <= self.room().share(SPARES_EVICTED_FROM) {
+            return;
+        }
+        let foreign = self.flows.iter().filter(|(id, _)| id.destination != self.me);
+        let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
+        for (&id, flow) in foreign {
+            let mut spare = flow.held().without(&flow.owed());
+            let still_useful = spare.extract(&flow.active());
+            spares.extend([(false, id, spare), (true, id, still_useful)].into_iter().filter(|one| !one.2.is_empty()));
+        }
+        spares.sort_by_key(|&(still_useful, ..)| still_useful);
+        for (_, id, pieces) in spares {
+            if used(self) <= self.room().share(SPARES_EVICTED_TO) {
+                break;
+            }
+            self.counters.spares_evicted += pieces.count();
+            self.flows.entry(id).or_default().discard(&pieces, Proof::Spare, self.vault);
+            self.dirty.insert(id);
+        }
+    }
+
+    /// Gives up the oldest of what is kept for watchers, until the rest is within its share.
+    pub fn trim_kept(&mut self) {
+        let (inbox, reports) = (self.inbox.log(), self.outbox.reports());
+        if inbox.kept_from() < inbox.acknowledged() || reports.kept_from() < reports.acknowledged() {
+            let quarter = self.room().room_for_watchers() / 4;
+            self.inbox.trim_kept(3 * quarter, self.vault);
+            self.outbox.trim_kept(quarter, self.vault);
+        }
+    }
 }

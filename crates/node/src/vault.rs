@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, MessageId, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Store};
 
+use crate::api::Refusal;
 use crate::lobby::Lobby;
 use crate::notes::{Note, StoredPiece};
 
@@ -164,6 +165,16 @@ impl Vault {
     /// A step must ask first, because it has to write all its notes or none.
     pub fn can_note(&self, extra_bytes: usize) -> bool {
         self.has_room_for(STEP_BYTES / 2 + extra_bytes)
+    }
+
+    /// Checks that one step of bookkeeping fits.
+    pub fn room_to_note(&self, extra_bytes: usize) -> Result<(), Refusal> {
+        if self.can_note(extra_bytes) { Ok(()) } else { Err(self.store().limit().into()) }
+    }
+
+    /// Checks that an acknowledgement fits. It asks for less than any other step leaves, since it is what frees room.
+    pub fn room_to_acknowledge(&self, bytes: usize) -> Result<(), Refusal> {
+        if self.has_room_for(bytes) { Ok(()) } else { Err(self.store().limit().into()) }
     }
 
     pub fn has_room_for(&self, note_bytes: usize) -> bool {

@@ -24,7 +24,7 @@ impl World<'_> {
             }
             _ => return,
         };
-        let ledger = self.hosts[node].core.inbox.ledgers.get(&flow);
+        let ledger = self.hosts[node].core.inbox.ledgers().get(&flow);
         pieces.subtract(&ledger.map(|ledger| ledger.published.arrived()).unwrap_or_default());
         assert_eq!(pieces.without(&self.on_disk(node, flow)), Ranges::default(), "node {node} spoke before it synced");
     }
@@ -101,7 +101,7 @@ impl World<'_> {
 
     /// The issuer may know an outcome a step before its application has read it.
     fn has_unread_expiry(&self, id: MessageId) -> bool {
-        let mut unread = self.hosts[0].core.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch);
+        let mut unread = self.hosts[0].core.outbox.reports().unacknowledged().flat_map(|(stored, _)| &stored.batch);
         unread.any(|report| report.id == id && report.outcome == Outcome::Expired)
     }
 

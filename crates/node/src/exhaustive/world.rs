@@ -12,6 +12,7 @@ use super::application::Application;
 use super::{Scenario, Upset};
 use crate::config::{Config, Tuning};
 use crate::core::Core;
+use crate::timers;
 
 pub const CAP_BYTES: u64 = 1 << 20;
 const FREEZE: Duration = Duration::from_secs(15);
@@ -184,12 +185,13 @@ impl<'a> World<'a> {
     }
 
     fn pass_time(&mut self, limit: Instant) {
-        let deadlines: Vec<_> = self.hosts.iter().map(|host| host.core.deadline().unwrap_or(limit)).collect();
+        let deadlines: Vec<_> =
+            self.hosts.iter().map(|host| timers::poll_deadline(&host.core).unwrap_or(limit)).collect();
         self.now =
             deadlines.iter().fold(limit, |soonest, &at| soonest.min(at)).max(self.now + Duration::from_millis(1));
         for (node, at) in deadlines.into_iter().enumerate() {
             if at <= self.now {
-                self.run(node, Core::handle_timeout);
+                self.run(node, timers::handle_timeout);
             }
         }
     }
@@ -218,7 +220,7 @@ impl<'a> World<'a> {
             said.push(round);
         }
         host.commit = host.commit.take().or_else(|| host.core.vault.poll_commit(now.mono));
-        self.applications[node].in_doubt = host.core.in_doubt().collect();
+        self.applications[node].in_doubt = host.core.inbox.in_doubt(host.core.me, &host.core.flows).collect();
         self.applications[node].hear(host.core.replies.drain(..));
         said.iter().flatten().for_each(|record| self.check_record(node, record));
     }

@@ -2,18 +2,18 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
 use super::{Run, largest_of};
 use crate::clock::Age;
-use crate::control::Control;
-use crate::core::{Core, STALL};
+use crate::context::Destination;
+use crate::core::STALL;
 use crate::flow::{Held, Proof};
 use crate::piece::Piece;
 use crate::room::Arrival;
 use crate::wire::Reason;
 
-impl Core {
+impl Destination<'_> {
     /// Takes a source's word of its floor, when no piece has brought it. Returns false if there is no room to note it.
     pub fn hear_floor(&mut self, id: FlowId, floor: Seq) -> bool {
         if self.inbox.ledgers.get(&id).is_none() {
@@ -32,7 +32,7 @@ impl Core {
         if floor > ledger.tally.floor {
             ledger.tally.raise_floor(floor);
             let forgotten = Ranges::from(0..floor).without(&ledger.queued);
-            self.flows.entry(id).or_default().discard(&forgotten, Proof::Floor(floor), &mut self.vault);
+            self.flows.entry(id).or_default().discard(&forgotten, Proof::Floor(floor), self.vault);
             self.reconsider(id);
         }
     }
@@ -59,33 +59,16 @@ impl Core {
         if !self.may_record(id, piece.seq) {
             return Err(Reason::StoreFull);
         }
-        if !self.is_arriving(id, piece.seq) && !self.vault.lobby.pieces_of(id).contains(piece.seq) {
+        if !self.inbox.is_arriving(id, piece.seq) && !self.vault.lobby.pieces_of(id).contains(piece.seq) {
             self.begin_arrival(id, piece, age)?;
         }
         // The last relay must hold whatever is not signed for, so as little as possible goes to the lobby.
         if self.vault.lobby.pieces_of(id).contains(piece.seq)
-            && self.admit_whole(Arrival::Ordinary, piece.sealed.len() as u64).is_ok()
+            && self.room().admit_whole(Arrival::Ordinary, piece.sealed.len() as u64).is_ok()
         {
             self.vault.lobby.leave_out(id, piece.seq);
         }
         Ok(())
-    }
-
-    /// Moves a flow that ends here as far on as it can go, and returns when to try again.
-    pub fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
-        self.review_arrivals(id);
-        self.review_lobby(id);
-        let retry_at = match id.class {
-            // A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.
-            _ if self.inbox.lost_at.is_some() && self.clock.is_guessing_alone() => None,
-            Class::Control => self.obey_waiting_controls(id),
-            Class::Task if !self.inbox.log.is_open() => None,
-            // Watchers need entries too. None is served, and none ends, before the owner has presented its position.
-            _ if !(self.inbox.log.is_open() || self.inbox.log.watchers.are_expected()) => None,
-            Class::Task => self.admit_tasks(id),
-            Class::Alert | Class::Reading | Class::Bulk => self.admit_unordered(id),
-        };
-        retry_at.into_iter().chain(self.announce(id)).min()
     }
 
     /// The first pieces of the whole messages that have no entry yet and are surely within their lifetimes.
@@ -93,13 +76,7 @@ impl Core {
         let Some(flow) = self.flows.get(&id) else { return Vec::new() };
         let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
         let waiting = flow.held().without(&placed);
-        flow.whole_messages(&waiting).filter(|held| self.is_in_time(id.class, held)).take(most).copied().collect()
-    }
-
-    pub fn is_in_time(&self, class: Class, held: &Held) -> bool {
-        // A board with no clock of its own resumes from the time at which it stopped, however long ago that was.
-        let may_be_stale = class == Class::Task && self.clock.is_unsure_of(held.stamp);
-        class == Class::Control || (!may_be_stale && self.clock.age(held.stamp).most < held.lifetime_ms.into())
+        flow.whole_messages(&waiting).filter(|held| held.is_in_time(id.class, self.clock)).take(most).copied().collect()
     }
 
     /// Gives each message an entry. Returns whether there was room for all.
@@ -120,7 +97,7 @@ impl Core {
             // Entries leave enough room for the acknowledgement that will free them.
             let fits = self.can_amend(id, 16);
             if fits {
-                self.inbox.log.append(run, &mut self.vault);
+                self.inbox.log.append(run, self.vault);
                 self.allow_next_page();
                 let (ledger, pieces) = (self.ledger_mut(id), Ranges::from(run.pieces(0..run.messages.into())));
                 ledger.queued.add(&pieces);
@@ -146,24 +123,37 @@ impl Core {
         self.unless_done(done)
     }
 
-    fn obey_waiting_controls(&mut self, id: FlowId) -> Option<Instant> {
-        let mut done = true;
-        for first in self.waiting(id, usize::MAX) {
-            let message = MessageId { flow: id, seq: first.seq };
-            if self.outbox.safekeeping.is_unanswered(message) {
-                continue;
-            }
-            let Some((body, _)) = self.read_pieces(id, first.onward()) else { continue };
-            if Control::is_of_a_later_release(&body) {
-                continue;
-            }
-            // The room is checked on both sides, since obeying can use some.
-            if self.can_amend(id, 32) && self.obey_control(message, &body, first.stamp) && self.can_amend(id, 1) {
-                self.amend(id, |tally| tally.delivered.insert(first.onward()));
-            } else {
-                done &= self.outbox.safekeeping.is_unanswered(message);
-            }
+    /// Gives entries to the messages of a flow that are ready for them, and returns when to try again.
+    pub fn admit_messages(&mut self, id: FlowId) -> Option<Instant> {
+        self.review_arrivals(id);
+        self.review_lobby(id);
+        match id.class {
+            _ if self.awaits_the_time() => None,
+            Class::Control => None,
+            Class::Task if !self.inbox.log.is_open() => None,
+            // Watchers need entries too. None is served, and none ends, before the owner has presented its position.
+            _ if !(self.inbox.log.is_open() || self.inbox.log.watchers.are_expected()) => None,
+            Class::Task => self.admit_tasks(id),
+            Class::Alert | Class::Reading | Class::Bulk => self.admit_unordered(id),
         }
-        self.unless_done(done)
+    }
+
+    /// The control messages of a flow that are ready to be obeyed. They get no entries.
+    pub fn poll_controls(&self, id: FlowId) -> Vec<Held> {
+        if id.class == Class::Control && !self.awaits_the_time() { self.waiting(id, usize::MAX) } else { Vec::new() }
+    }
+
+    /// Returns whether there was room to record it.
+    pub fn handle_obeyed(&mut self, id: FlowId, first: &Held) -> bool {
+        let fits = self.can_amend(id, 1);
+        if fits {
+            self.amend(id, |tally| tally.delivered.insert(first.onward()));
+        }
+        fits
+    }
+
+    /// A run can overtake the hello that tells how long ago the loss was, and doubt cannot be taken back.
+    fn awaits_the_time(&self) -> bool {
+        self.inbox.lost_at.is_some() && self.clock.is_guessing_alone()
     }
 }

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use embermesh_bundle::{FlowId, Ranges};
 
 use crate::api::Refusal;
+use crate::context::Destination;
 use crate::control::Control;
-use crate::core::Core;
 use crate::wire::SharedNotice;
 
 /// With three sets of this many ranges, an answer is still one piece.
 const MOST_RANGES_TOLD: usize = 64;
 
-impl Core {
+impl Destination<'_> {
     /// The lifetimes of those of `pieces` that are `alive` may not be over.
     pub(super) fn tell_outcomes(&mut self, id: FlowId, pieces: &Ranges, alive: &Ranges) -> Result<(), Refusal> {
         let unread = if alive.is_empty() { Ranges::default() } else { self.unacknowledged_in(id).intersection(alive) };
@@ -25,7 +25,7 @@ impl Core {
         ledger.untold.subtract(pieces);
         ledger.untold.add(&tally.expired.extract(&unread).union(&tally.in_doubt.extract(&unread)));
         let notice = self.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD));
-        self.send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
+        self.source().send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
     }
 
     /// Has their issuer told of those of the tasks that were skipped in doubt, once the application has read that.

@@ -5,14 +5,15 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use crate::clock::Stamp;
-use crate::core::{Core, every_epoch_of};
+use crate::context::Destination;
+use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::piece::Span;
 
 /// More than an honest source can have awaited in one question.
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;
 
-impl Core {
+impl Destination<'_> {
     /// Answers a source's question. Returns false if it has to wait for the application or for room.
     pub fn close(&mut self, id: FlowId, spans: &[Span], asked_at: Stamp) -> bool {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
@@ -128,7 +129,7 @@ impl Core {
             if !self.expire(id, &entries, self.messages_among(id, &entries).len()) {
                 return false;
             }
-            self.inbox.log.revise(&mut self.vault);
+            self.inbox.log.revise(self.vault);
         }
         served.is_empty()
     }

@@ -6,29 +6,40 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
-use super::RECORDED;
 use super::record::Recall;
+use super::{Inbox, RECORDED};
 use crate::api::{Continuity, Read, Reader, Record, Refusal};
-use crate::clock::{Age, Stamp};
-use crate::core::{Core, flows_to};
-use crate::flow::{Flow, Held, Proof};
-use crate::notes::{FORMAT_VERSION, Note};
+use crate::clock::{Age, Clock, Stamp};
+use crate::context::Destination;
+use crate::core::flows_to;
+use crate::flow::{Flow, Flows, Held, Proof};
 use crate::wire::{MOST_RANGES, SharedNotice};
 
-impl Core {
+impl Inbox {
     /// Whether a former self may have seen what was accepted `earlier_s` before the message with this stamp.
-    pub fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32) -> bool {
-        self.inbox.lost_at.is_some_and(|lost_at| {
-            let (loss, message) = self.clock.ages_together(lost_at, stamp);
+    pub fn may_predate_loss(&self, stamp: Stamp, earlier_s: u32, clock: &Clock) -> bool {
+        self.lost_at.is_some_and(|lost_at| {
+            let (loss, message) = clock.ages_together(lost_at, stamp);
             !loss.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))
         })
     }
 
-    /// The same, unless the application's record reaches back that far.
+    pub fn in_doubt<'a>(&'a self, me: NodeId, flows: &'a Flows) -> impl Iterator<Item = MessageId> {
+        let whole = flows.range(flows_to(me)).flat_map(move |(&id, flow)| {
+            let is_lacked = move |seq| self.ledgers.get(&id).is_some_and(|ledger| ledger.lacked.contains(seq));
+            let open = flow.whole_messages(&flow.in_doubt).filter(move |held| !is_lacked(held.seq));
+            open.map(move |held| MessageId { flow: id, seq: held.seq })
+        });
+        whole.chain(self.stranded(flows))
+    }
+}
+
+impl Destination<'_> {
+    /// Whether a former self may have seen it, at a time that the application's record does not reach.
     pub(super) fn may_have_delivered(&self, stamp: Stamp, earlier_s: u32) -> bool {
-        self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, &self.clock)
+        self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, self.clock)
     }
 
     /// Whether a former self may have given an entry to the message that begins with `first`.
@@ -64,7 +75,7 @@ impl Core {
     /// The record counts until this start ends, for what is in doubt now and for what arrives later.
     pub fn present_record(&mut self, record: Record) {
         if self.inbox.lost_at.is_some() {
-            self.inbox.recall.present(record, &self.clock);
+            self.inbox.recall.present(record, self.clock);
             let ids: Vec<FlowId> = self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect();
             ids.iter().for_each(|&id| self.reconsider(id));
             self.dirty.extend(ids);
@@ -83,7 +94,7 @@ impl Core {
             match (handed.contains(first.seq), seen.contains(first.seq)) {
                 (true, _) => had.insert(first.onward()),
                 (false, true) => skipped.insert(first.onward()),
-                (false, false) if recall.covers(first.stamp, first.retried.earlier_s(), &self.clock) => {
+                (false, false) if recall.covers(first.stamp, first.retried.earlier_s(), self.clock) => {
                     lacks.insert(first.onward())
                 }
                 (false, false) => {}
@@ -127,7 +138,7 @@ impl Core {
         if self.inbox.log.waiter.is_some() {
             self.inbox.grace.note_reading(now);
         }
-        self.inbox.grace.left_ms(arrived, now, &mut self.vault)
+        self.inbox.grace.left_ms(arrived, now, self.vault)
     }
 
     /// Ends the doubt about `pieces` within their lifetimes, without settling it.
@@ -151,11 +162,10 @@ impl Core {
         self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
         // Those entries and answers are from before the loss was known, and so prove nothing.
         self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
-        self.inbox.issuers.forget(&mut self.vault);
-        self.inbox.grace.begin_afresh(&mut self.vault);
+        self.inbox.issuers.forget(self.vault);
+        self.inbox.grace.begin_afresh(self.vault);
         self.inbox.recall = Recall::default();
-        let mark = Note::Mark { version: FORMAT_VERSION, lost_at: self.inbox.lost_at };
-        self.vault.rewrite(&mut self.inbox.enrolment_twins, &mark);
+        self.inbox.save_enrolment(self.vault);
     }
 
     /// Nobody will send the rest of a message that a lost disk has signed for, so its beginning is dropped.
@@ -177,8 +187,10 @@ impl Core {
             let flow = self.flows.entry(id).or_default();
             let is_old = |held: &&Held| held.stamp.at < started_at;
             let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
-            flow.discard(&parts, Proof::Unusable, &mut self.vault);
-            self.take_up_again(id, &parts);
+            flow.discard(&parts, Proof::Unusable, self.vault);
+            flow.cleared.subtract(&parts);
+            self.dirty.insert(id);
+            self.give_back(id, &parts);
         }
     }
 
@@ -273,15 +285,6 @@ impl Core {
         })
     }
 
-    pub fn in_doubt(&self) -> impl Iterator<Item = MessageId> {
-        let whole = self.flows.range(flows_to(self.me)).flat_map(move |(&id, flow)| {
-            let is_lacked = move |seq| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.lacked.contains(seq));
-            let open = flow.whole_messages(&flow.in_doubt).filter(move |held| !is_lacked(held.seq));
-            open.map(move |held| MessageId { flow: id, seq: held.seq })
-        });
-        whole.chain(self.stranded())
-    }
-
     /// Ids that are not in doubt are passed over, so that the call can be repeated.
     pub fn settle_doubt(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
         for (ids, was_delivered) in [(had, true), (lacks, false)] {
@@ -302,7 +305,7 @@ impl Core {
         self.settle_stranded(had, lacks)
     }
 
-    /// The caller has checked [`Core::can_amend`].
+    /// The caller has checked [`Destination::can_amend`].
     pub(super) fn enter_from_doubt(&mut self, id: FlowId, firsts: &[Held]) -> bool {
         let entered = self.enter(id, firsts.iter().map(Held::onward));
         let ledger = self.ledger_mut(id);

@@ -8,7 +8,8 @@ use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 use super::vouching::Vouching;
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
-use crate::core::{Core, Effect};
+use crate::context::Destination;
+use crate::core::Effect;
 use crate::flow::{Flow, Proof};
 use crate::notes::Note;
 use crate::tally::Tally;
@@ -24,6 +25,11 @@ const NOTICE_AT_PIECES: u64 = 96;
 const PAGES_APART: Duration = Duration::from_millis(500);
 /// By now no copy of anything in the flow can be alive.
 const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+
+pub enum Announcement {
+    Now { settled: Ranges, next_page_at: Option<Instant> },
+    Later(Instant),
+}
 
 #[derive(Debug)]
 pub struct Ledger {
@@ -115,21 +121,21 @@ impl Ledger {
     }
 }
 
-impl Core {
-    pub fn ledger_mut(&mut self, id: FlowId) -> &mut Ledger {
+impl Destination<'_> {
+    pub(super) fn ledger_mut(&mut self, id: FlowId) -> &mut Ledger {
         let touched = self.clock.stamp(Age::default());
         self.inbox.ledgers.get_or_begin(id, touched)
     }
 
     /// Damage can bring an older version of a ledger back.
-    pub fn recover_ledger(&mut self, id: FlowId, ledger: Ledger) {
+    pub(super) fn recover_ledger(&mut self, id: FlowId, ledger: Ledger) {
         let progress = |ledger: &Ledger| (ledger.touched.at, ledger.tally.closed().count());
         let Some(mut other) = self.inbox.ledgers.replace(id, ledger) else { return };
         let ledger = self.ledger_mut(id);
         if progress(&other) > progress(ledger) {
             std::mem::swap(ledger, &mut other);
         }
-        other.erase(&mut self.vault);
+        other.erase(self.vault);
     }
 
     /// The caller has checked the room.
@@ -144,7 +150,7 @@ impl Core {
     }
 
     /// The flow's ledger has been recovered, since notes are read in the order of their tags.
-    pub fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, twins: Twins) {
+    pub(super) fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, twins: Twins) {
         let (known, kept) = &mut self.ledger_mut(id).may_have_run;
         known.add(pieces);
         let old = std::mem::replace(kept, twins);
@@ -152,7 +158,7 @@ impl Core {
     }
 
     /// Whether there is room to change a ledger in `ranges` places and the log's marks, in one step.
-    pub(super) fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
+    pub fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
         self.vault.can_note(self.ledger_bytes(id, ranges) + self.inbox.log.marks_bytes())
     }
 
@@ -162,7 +168,7 @@ impl Core {
         self.inbox.ledgers.get(&id).map_or(0, bytes) + 12 * ranges + 64
     }
 
-    /// Changes a ledger on disk, and drops the pieces that it closes. The caller has checked [`Core::can_amend`].
+    /// Changes a ledger on disk, and drops the pieces that it closes. The caller has checked [`Destination::can_amend`].
     pub(super) fn amend(&mut self, id: FlowId, change: impl FnOnce(&mut Tally)) {
         let touched = self.clock.stamp(Age::default());
         let awaited = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
@@ -181,7 +187,7 @@ impl Core {
         self.vault.rewrite(&mut twins, &Note::Ledger { flow: id, tally: tally.clone(), touched });
         self.ledger_mut(id).twins = twins;
         let flow = self.flows.entry(id).or_default();
-        flow.discard(&closed, Proof::Ledger(&tally), &mut self.vault);
+        flow.discard(&closed, Proof::Ledger(&tally), self.vault);
         flow.in_doubt = tally.in_doubt.intersection(flow.held());
         self.inbox.doubts.add(id, &flow.in_doubt.without(&awaited));
         flow.written = self.vault.ticket();
@@ -206,14 +212,14 @@ impl Core {
         Some(ledger.notice.get_or_insert_with(sign).clone())
     }
 
-    /// Sends the notice back to those who brought the pieces, or returns when it will.
-    pub(super) fn announce(&mut self, id: FlowId) -> Option<Instant> {
+    /// Whether to send the notice back now to those who brought the pieces.
+    pub fn poll_notice(&mut self, id: FlowId) -> Option<Announcement> {
         let now = self.now();
         let (ledger, flow) = (self.inbox.ledgers.get_mut(&id)?, self.flows.get(&id)?);
         let is_cut = ledger.uncut.is_some();
         if is_cut {
             if let Some(due) = ledger.announced_at.map(|last| last + PAGES_APART).filter(|&due| due > now) {
-                return Some(due);
+                return Some(Announcement::Later(due));
             }
             ledger.turn_page(flow)?;
         }
@@ -224,18 +230,17 @@ impl Core {
         }
         let may_wait = !id.class.is_urgent() && waiting < NOTICE_AT_PIECES;
         if let Some(due) = ledger.announced_at.map(|last| last + NOTICES_APART).filter(|&due| may_wait && due > now) {
-            return Some(due);
+            return Some(Announcement::Later(due));
         }
         ledger.announced_at = Some(now);
-        self.pass_notice(id, &settled, None, |core| core.own_notice(id));
-        is_cut.then(|| now + PAGES_APART)
+        Some(Announcement::Now { settled, next_page_at: is_cut.then(|| now + PAGES_APART) })
     }
 
-    pub fn retire_ledgers(&mut self) {
+    pub(super) fn retire_ledgers(&mut self) {
         let is_old = |stamp| self.clock.least_age(stamp) > RETIRE_AFTER;
-        self.inbox.ledgers.retire(is_old, |id| self.flows.contains_key(&id), &mut self.vault);
+        self.inbox.ledgers.retire(is_old, |id| self.flows.contains_key(&id), self.vault);
         let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
-        self.inbox.ledgers.tidy(self.clock.stamp(Age::default()), is_idle, &mut self.vault);
+        self.inbox.ledgers.tidy(self.clock.stamp(Age::default()), is_idle, self.vault);
         self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.get(id).is_some());
     }
 }

@@ -15,6 +15,7 @@ mod ledgers;
 mod order;
 mod quota;
 mod record;
+mod recover;
 mod reserve;
 mod serve;
 mod served;
@@ -28,14 +29,16 @@ use std::ops::Range;
 
 use embermesh_bundle::{Epoch, FlowId, MessageId, Seq, wire_struct};
 
+use crate::api::RequestId;
 use crate::clock::Stamp;
+use crate::context::Destination;
 use crate::log::{Batch, Kind, Log, Marks};
-use crate::notes::Note;
-use crate::vault::Twins;
+use crate::notes::{FORMAT_VERSION, Note};
+use crate::vault::{Twins, Vault};
 use grace::Grace;
 pub use issuers::Issuer;
 use issuers::Issuers;
-pub use ledger::Ledger;
+pub use ledger::{Announcement, Ledger};
 use ledgers::Ledgers;
 pub use ledgers::Pack;
 pub use order::SKIP_MARGIN_MS;
@@ -86,16 +89,16 @@ impl Batch for Run {
 }
 
 pub struct Inbox {
-    pub log: Log<Run>,
-    pub ledgers: Ledgers,
-    pub issuers: Issuers,
-    pub grace: Grace,
+    log: Log<Run>,
+    ledgers: Ledgers,
+    issuers: Issuers,
+    grace: Grace,
     recall: Recall,
     /// When this node last found that its disk was empty or old.
-    pub lost_at: Option<Stamp>,
+    lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
-    pub enrolment_twins: Twins,
-    pub served: Served,
+    enrolment_twins: Twins,
+    served: Served,
     kept: Kept,
     doubts: Doubts,
     arriving: BTreeMap<MessageId, Arriving>,
@@ -121,6 +124,52 @@ impl Inbox {
             turned_away,
             stranded: BTreeMap::new(),
         }
+    }
+
+    pub fn log(&self) -> &Log<Run> {
+        &self.log
+    }
+
+    pub fn ledgers(&self) -> &Ledgers {
+        &self.ledgers
+    }
+
+    pub fn lost_at(&self) -> Option<Stamp> {
+        self.lost_at
+    }
+
+    pub fn is_enrolled(&self) -> bool {
+        self.enrolment_twins.is_written()
+    }
+
+    pub fn save_enrolment(&mut self, vault: &mut Vault) {
+        vault.rewrite(&mut self.enrolment_twins, &Note::Mark { version: FORMAT_VERSION, lost_at: self.lost_at });
+    }
+
+    pub fn handle_resignation(&mut self, reader: &str, vault: &mut Vault) {
+        self.log.ownership.resign(reader, vault);
+    }
+
+    /// Returns whether `request` was waiting here.
+    pub fn handle_hang_up(&mut self, request: RequestId) -> bool {
+        self.log.hang_up(request)
+    }
+
+    /// Takes back what the disk says may have been served, and was not.
+    pub fn settle_served(&mut self, vault: &mut Vault) {
+        self.served.settle(vault);
+    }
+}
+
+impl Destination<'_> {
+    pub fn handle_timeout(&mut self) {
+        self.show_inbox();
+        self.serve_inbox();
+    }
+
+    pub fn forget_old(&mut self) {
+        self.retire_ledgers();
+        self.review_watchers();
     }
 }
 

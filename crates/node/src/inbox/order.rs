@@ -7,9 +7,10 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq};
 
 use super::issuers::{Descent, Precedence};
-use crate::core::{Core, STALL, every_epoch_of};
+use crate::context::Destination;
+use crate::core::{STALL, every_epoch_of};
 use crate::flow::Held;
-use crate::piece::{Order, Span};
+use crate::piece::Span;
 
 /// By this long after a deadline, the issuer has raised `overdue`.
 pub const SKIP_MARGIN_MS: u64 = 1500;
@@ -25,7 +26,7 @@ enum Turn {
     Waits(Option<Instant>),
 }
 
-impl Core {
+impl Destination<'_> {
     pub(super) fn admit_tasks(&mut self, id: FlowId) -> Option<Instant> {
         let mut wake_at = None;
         while let Some(first) = self.waiting(id, 1).pop() {
@@ -54,10 +55,6 @@ impl Core {
     /// The same issuer's tasks from other epochs may have been waiting for this flow.
     pub(super) fn wake_other_epochs(&mut self, id: FlowId) {
         self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).filter(|&other| other != id));
-    }
-
-    pub fn order_of(&mut self, task: &Held) -> Option<Box<Order>> {
-        self.vault.get_piece(task.record)?.piece.head.order
     }
 
     /// Tells the application that those of `messages` that have no entry never will, and promises their source the same.
@@ -125,7 +122,7 @@ impl Core {
         if !self.can_amend(id, 32) {
             return taken_if(false);
         }
-        self.inbox.issuers.note_run(&descent, &mut self.vault);
+        self.inbox.issuers.note_run(&descent, self.vault);
         taken_if(if is_lacked { self.enter_from_doubt(id, &[*task]) } else { self.enter(id, [task.onward()]) })
     }
 

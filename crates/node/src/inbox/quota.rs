@@ -4,7 +4,7 @@
 use embermesh_bundle::{Class, FlowId, Seq};
 
 use crate::api::{MAX_INLINE_BYTES, MAX_MESSAGE_BYTES};
-use crate::core::Core;
+use crate::context::Destination;
 use crate::status::PIECE_BYTES;
 
 /// The part of the store that the ledgers of one source's starts may take, for each class.
@@ -24,7 +24,7 @@ pub fn largest_of(class: Class) -> u64 {
     }
 }
 
-impl Core {
+impl Destination<'_> {
     pub(super) fn may_keep_ledger(&self, id: FlowId) -> bool {
         let most_bytes = (self.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_BYTES_PER_SOURCE);
         self.inbox.ledgers.bytes_of_every_epoch(id) < most_bytes || self.inbox.ledgers.get(&id).is_some()

@@ -5,11 +5,13 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire};
 use embermesh_store::Full;
 
+use super::Inbox;
 use crate::clock::Age;
-use crate::core::{Core, every_epoch_of};
-use crate::flow::Proof;
+use crate::context::Destination;
+use crate::core::every_epoch_of;
+use crate::flow::{Flows, Proof};
 use crate::piece::{Piece, Retried, Span, messages_of};
-use crate::room::Arrival;
+use crate::room::{Arrival, Room};
 use crate::status::PIECE_BYTES;
 
 /// What storing a piece adds to its head and its sealed body.
@@ -49,30 +51,40 @@ enum Place {
     Lobby,
 }
 
-impl Core {
+impl Need {
+    fn place(self, room: Room) -> Result<Place, Full> {
+        room.admit_whole(self.arrival, self.bytes)
+            .map(|()| Place::Store)
+            .or_else(|full| (self.is_in_turn && room.lobby_can_take(self.bytes)).then_some(Place::Lobby).ok_or(full))
+    }
+}
+
+impl Inbox {
     pub fn is_arriving(&self, id: FlowId, seq: Seq) -> bool {
-        let latest = self.inbox.arriving.range(..=MessageId { flow: id, seq }).next_back();
+        let latest = self.arriving.range(..=MessageId { flow: id, seq }).next_back();
         latest.is_some_and(|(first, arriving)| first.flow == id && seq < first.seq + arriving.pieces)
     }
 
-    pub fn bytes_still_to_come(&self) -> u64 {
+    pub fn bytes_still_to_come(&self, flows: &Flows) -> u64 {
         let missing =
-            |(id, one): (&MessageId, &Arriving)| (one.pieces - self.pieces_here(*id, one.pieces)) * one.bytes_each;
-        self.inbox.arriving.iter().map(missing).sum()
+            |(id, one): (&MessageId, &Arriving)| (one.pieces - pieces_here(flows, *id, one.pieces)) * one.bytes_each;
+        self.arriving.iter().map(missing).sum()
     }
 
     /// The pieces that would be refused again if they were sent.
-    pub fn turned_away(&self, id: FlowId) -> impl Iterator<Item = (Full, Ranges)> {
-        let refused = |one: &TurnedAway| Some((self.place_for(one.need).err()?, one.pieces.clone()));
-        self.inbox.turned_away.get(&id).into_iter().flatten().filter_map(refused)
+    pub fn turned_away<'a>(&'a self, id: FlowId, room: Room<'a>) -> impl Iterator<Item = (Full, Ranges)> {
+        let refused = move |one: &TurnedAway| Some((one.need.place(room).err()?, one.pieces.clone()));
+        self.turned_away.get(&id).into_iter().flatten().filter_map(refused)
     }
 
     /// Those before it are older, and so in doubt too.
-    pub fn last_turned_away_in_doubt(&self, id: FlowId) -> Option<Seq> {
-        let is_refused = |one: &&TurnedAway| one.need.arrival == Arrival::InDoubt && self.place_for(one.need).is_err();
-        self.inbox.turned_away.get(&id)?.iter().filter(is_refused).filter_map(|one| one.pieces.last()).max()
+    pub fn last_turned_away_in_doubt(&self, id: FlowId, room: Room) -> Option<Seq> {
+        let is_refused = |one: &&TurnedAway| one.need.arrival == Arrival::InDoubt && one.need.place(room).is_err();
+        self.turned_away.get(&id)?.iter().filter(is_refused).filter_map(|one| one.pieces.last()).max()
     }
+}
 
+impl Destination<'_> {
     /// Something has moved in this flow, so what was turned away may now be in turn.
     pub(super) fn reconsider(&mut self, id: FlowId) {
         self.inbox
@@ -97,8 +109,8 @@ impl Core {
         }
         let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
         let bytes_each = piece.head.len.div_ceil(pieces) + extra;
-        let bytes =
-            (pieces - self.pieces_here(key, pieces)) * bytes_each + largest_awaited * (PIECE_BYTES as u64 + extra);
+        let bytes = (pieces - pieces_here(self.flows, key, pieces)) * bytes_each
+            + largest_awaited * (PIECE_BYTES as u64 + extra);
         // A task is in doubt only for a minute, which cannot begin until it has room.
         let arrival = if is_doubtful && id.class != Class::Task {
             Arrival::InDoubt
@@ -115,18 +127,12 @@ impl Core {
                 !one.pieces.is_empty()
             });
         }
-        match self.place_for(need).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
+        match need.place(self.room()).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
             Place::Store if pieces > 1 => _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival }),
             Place::Store => {}
             Place::Lobby => self.let_into_lobby(key, pieces, bytes),
         }
         Ok(())
-    }
-
-    fn place_for(&self, need: Need) -> Result<Place, Full> {
-        self.admit_whole(need.arrival, need.bytes)
-            .map(|()| Place::Store)
-            .or_else(|full| (need.is_in_turn && self.lobby_can_take(need.bytes)).then_some(Place::Lobby).ok_or(full))
     }
 
     fn turn_away(&mut self, id: FlowId, message: Range<Seq>, need: Need) {
@@ -153,19 +159,18 @@ impl Core {
     pub(super) fn review_arrivals(&mut self, id: FlowId) {
         let arriving: Vec<_> = self.inbox.arriving.range(messages_of(id)).map(|(&first, &one)| (first, one)).collect();
         for (first, Arriving { pieces, bytes_each, arrival }) in arriving {
-            let here = self.pieces_here(first, pieces);
+            let here = pieces_here(self.flows, first, pieces);
             let bytes = (pieces - here) * bytes_each;
             if [0, pieces].contains(&here) {
                 self.inbox.arriving.remove(&first);
-            } else if arrival != Arrival::InDoubt && self.admit_rest(bytes).is_err() && self.lobby_can_take(bytes) {
+            } else if arrival != Arrival::InDoubt
+                && self.room().admit_rest(bytes).is_err()
+                && self.room().lobby_can_take(bytes)
+            {
                 self.inbox.arriving.remove(&first);
                 self.let_into_lobby(first, pieces, bytes);
             }
         }
-    }
-
-    fn lobby_can_take(&self, bytes: u64) -> bool {
-        self.inbox.log.waiter.is_some() && self.vault.lobby.has_room_for(bytes)
     }
 
     /// Sees out what has been delivered, and what nobody is sending any more.
@@ -176,13 +181,13 @@ impl Core {
             let is_begun = flow.held().contains(first.seq) || !flow.held().intersection(&pieces).is_empty();
             let is_attended = flow.dealings.iter().any(|dealing| !dealing.has.is_empty());
             if !(is_begun && (is_attended || has_entry)) {
-                flow.discard(&pieces, Proof::Unusable, &mut self.vault);
+                flow.discard(&pieces, Proof::Unusable, self.vault);
                 self.vault.lobby.see_out(first);
             }
         }
     }
+}
 
-    fn pieces_here(&self, id: MessageId, pieces: u64) -> u64 {
-        self.flows.get(&id.flow).map_or(0, |flow| flow.held().intersection(&(id.seq..id.seq + pieces).into()).count())
-    }
+fn pieces_here(flows: &Flows, id: MessageId, pieces: u64) -> u64 {
+    flows.get(&id.flow).map_or(0, |flow| flow.held().intersection(&(id.seq..id.seq + pieces).into()).count())
 }

@@ -13,7 +13,8 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use super::RECORDED;
 use super::served::SERVED_BYTES;
 use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
-use crate::core::{Core, flows_to};
+use crate::context::Destination;
+use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
@@ -35,22 +36,22 @@ enum Standing {
     Damaged,
 }
 
-impl Core {
+impl Destination<'_> {
     pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
         let now = self.now();
-        self.inbox.log.admit(reader, read, now, &mut self.vault)?;
-        self.room_to_acknowledge(2 * self.inbox.log.marks_bytes() + SERVED_BYTES)?;
+        self.inbox.log.admit(reader, read, now, self.vault)?;
+        self.vault.room_to_acknowledge(2 * self.inbox.log.marks_bytes() + SERVED_BYTES)?;
         let was_open = self.inbox.log.is_open();
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
-            self.outbox.lineage.learn(read.from.map_or(self.epoch, |position| position.place.epoch));
+            self.outbox.learn_of_start(read.from.map_or(self.epoch, |position| position.place.epoch));
             self.drop_old_parts();
             self.unqueue_since_loss();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
         }
         let read = &self.note_read(reader, read);
-        let index = self.inbox.log.present(read, &mut self.vault);
+        let index = self.inbox.log.present(read, self.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         self.inbox.served.is_disowned = is_late;
         self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
@@ -75,8 +76,8 @@ impl Core {
         let most = log.waiter.as_ref()?.max_entries as u64;
         let first = log.unacknowledged().next().map(|(stored, items)| stored.index + items.start)?;
         let is_needed = most > 0 && self.inbox.served.allowed() < log.end().min(first + most);
-        if is_needed && self.inbox.served.allow(first + most, &mut self.vault) {
-            log.hold_until_synced(&mut self.vault);
+        if is_needed && self.inbox.served.allow(first + most, self.vault) {
+            log.hold_until_synced(self.vault);
         }
         Some(())
     }
@@ -85,7 +86,7 @@ impl Core {
         let most = self.inbox.log.waiter.as_ref()?.max_entries;
         self.allow_next_page();
         let allowed = self.inbox.served.allowed();
-        let entries = self.inbox.log.readable(&self.vault)?.flat_map(|(stored, items)| {
+        let entries = self.inbox.log.readable(self.vault)?.flat_map(|(stored, items)| {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
@@ -123,7 +124,7 @@ impl Core {
 
     fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
         let page = Page { continuity: self.continuity(), ..page };
-        self.inbox.served.handle_page(served_end, &mut self.vault);
+        self.inbox.served.handle_page(served_end, self.vault);
         self.replies.push_back((self.inbox.log.waiter.take()?.request, Reply::Inbox(page)));
         Some(())
     }
@@ -164,7 +165,7 @@ impl Core {
     }
 
     /// The bodies of `pieces` joined, with their message's length and hops. `None` if one is missing or damaged.
-    pub(super) fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, (u64, u8))> {
+    pub fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, (u64, u8))> {
         let (mut body, mut about) = (Vec::new(), (0, u8::MAX));
         for seq in pieces {
             let Some(stored) = self.vault.get_piece(self.piece_here(id, seq)?.record) else {
@@ -206,7 +207,7 @@ impl Core {
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return Standing::Damaged };
         let was_served = index < self.inbox.served.end();
         let was_cut_off = was_served && id.class != Class::Task && self.may_have_been_cut_off(&first);
-        if self.is_in_time(id.class, &first) || was_cut_off {
+        if first.is_in_time(id.class, self.clock) || was_cut_off {
             self.delivery_of(MessageId { flow: id, seq }).map_or(Standing::Damaged, Standing::Ready)
         } else if was_served && self.is_surely_ending(id.class, &first) {
             Standing::Late
@@ -235,10 +236,10 @@ impl Core {
     }
 
     /// Sets aside what was kept for watchers, before the rest of the inbox is recovered.
-    pub fn recover_readers(&mut self) {
+    pub(super) fn recover_readers(&mut self) {
         let log = &self.inbox.log;
         self.inbox.served.finish_recovery(log.end(), log.awaits_its_reader());
-        self.inbox.served.settle(&mut self.vault);
+        self.inbox.served.settle(self.vault);
         let entries = log.items_from(0).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
             let closed = self.ledger_mut(id).tally.closed().intersection(&pieces.into());
@@ -260,11 +261,11 @@ impl Core {
                 return Err(self.vault.store().limit().into());
             }
         }
-        self.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
+        self.vault.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
         if index > self.inbox.log.acknowledged() {
-            self.inbox.log.acknowledge(index, &mut self.vault);
+            self.inbox.log.acknowledge(index, self.vault);
             // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
-            self.inbox.log.hold_until_synced(&mut self.vault);
+            self.inbox.log.hold_until_synced(self.vault);
         }
         self.trim_kept();
         by_flow.iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
@@ -280,7 +281,7 @@ impl Core {
             return false;
         }
         self.note_may_have_run(id, pieces);
-        self.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), &mut self.vault);
+        self.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), self.vault);
         self.amend(id, |tally| tally.in_doubt.add(pieces));
         true
     }

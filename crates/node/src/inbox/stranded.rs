@@ -6,10 +6,12 @@ use std::ops::Range;
 
 use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
+use super::Inbox;
 use super::doubt::parts_in;
 use crate::api::Refusal;
-use crate::core::{Core, flows_to};
-use crate::flow::Held;
+use crate::context::Destination;
+use crate::core::flows_to;
+use crate::flow::{Flows, Held};
 
 /// On a live path the next piece comes well within this.
 const STRANDED_AFTER_MS: u64 = 20_000;
@@ -22,7 +24,24 @@ pub struct Stranded {
     is_lacked: bool,
 }
 
-impl Core {
+impl Inbox {
+    /// Those that the application has still to speak of.
+    pub(super) fn stranded<'a>(&'a self, flows: &'a Flows) -> impl Iterator<Item = MessageId> {
+        let open = self.stranded.iter().filter(|(_, one)| !one.is_lacked);
+        open.filter_map(|(&id, _)| self.pieces_of_stranded(id, flows).map(|_| id))
+    }
+
+    /// Its pieces, unless the message has since become whole or ended.
+    fn pieces_of_stranded(&self, id: MessageId, flows: &Flows) -> Option<Ranges> {
+        let (range, flow) = (self.stranded.get(&id)?.pieces.clone(), flows.get(&id.flow)?);
+        let pieces = Ranges::from(range.clone());
+        let is_placed = self.ledgers.get(&id.flow).is_some_and(|ledger| ledger.placed().contains(id.seq));
+        let is_begun = flow.among(&pieces).next().is_some();
+        (is_begun && !is_placed && !flow.held().covers(range)).then_some(pieces)
+    }
+}
+
+impl Destination<'_> {
     pub fn review_stranded(&mut self) {
         if self.inbox.lost_at.is_none() {
             return;
@@ -43,15 +62,9 @@ impl Core {
         _ = self.settle_stranded(&had, &[]);
     }
 
-    /// Those that the application has still to speak of.
-    pub(super) fn stranded(&self) -> impl Iterator<Item = MessageId> {
-        let open = self.inbox.stranded.iter().filter(|(_, one)| !one.is_lacked);
-        open.filter_map(|(&id, _)| self.pieces_of_stranded(id).map(|_| id))
-    }
-
     pub(super) fn settle_stranded(&mut self, had: &[MessageId], lacks: &[MessageId]) -> Result<(), Refusal> {
         for &id in had {
-            let Some(pieces) = self.pieces_of_stranded(id) else { continue };
+            let Some(pieces) = self.inbox.pieces_of_stranded(id, self.flows) else { continue };
             if !self.can_amend(id.flow, 56) {
                 return Err(self.vault.store().limit().into());
             }
@@ -62,15 +75,6 @@ impl Core {
             self.inbox.stranded.entry(*id).and_modify(|one| one.is_lacked = true);
         }
         Ok(())
-    }
-
-    /// Its pieces, unless the message has since become whole or ended.
-    fn pieces_of_stranded(&self, id: MessageId) -> Option<Ranges> {
-        let (range, flow) = (self.inbox.stranded.get(&id)?.pieces.clone(), self.flows.get(&id.flow)?);
-        let pieces = Ranges::from(range.clone());
-        let is_placed = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.placed().contains(id.seq));
-        let is_begun = flow.among(&pieces).next().is_some();
-        (is_begun && !is_placed && !flow.held().covers(range)).then_some(pieces)
     }
 
     /// The numbers of each message that is not whole, and the last of its pieces to have come.

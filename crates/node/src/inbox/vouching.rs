@@ -12,8 +12,8 @@ use std::time::Duration;
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
 
 use crate::clock::Age;
+use crate::context::Destination;
 use crate::control::Control;
-use crate::core::Core;
 use crate::piece::Retry;
 use crate::wire::MOST_RANGES;
 
@@ -92,7 +92,7 @@ impl Vouching {
     }
 }
 
-impl Core {
+impl Destination<'_> {
     pub fn hear_voucher(&mut self, query: Query, voucher: Voucher) {
         let id = query.flow;
         let is_same_loss = query.loss.map(|(at, _)| at) == self.inbox.lost_at.map(|lost_at| lost_at.at);
@@ -125,7 +125,7 @@ impl Core {
         let loss = self.inbox.lost_at.map(|lost_at| (lost_at.at, age_of(lost_at).least));
         let query =
             Query { flow: id, tasks, start: self.epoch, last_run: self.inbox.issuers.last_start(id.source), loss };
-        if let Ok(question) = self.send_control(id.source, &Control::Vouch(query)) {
+        if let Ok(question) = self.source().send_control(id.source, &Control::Vouch(query)) {
             self.ledger_mut(id).vouching.asked = Some(Asked { question, times: times + 1, repeat_at });
         }
         repeat_at

@@ -11,7 +11,8 @@ use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 use super::serve::MOST_PAGE_BYTES;
 use super::{Inbox, RECORDED};
 use crate::api::{Entry, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Sighting, View, Watch};
-use crate::core::{Core, flows_to};
+use crate::context::Destination;
+use crate::core::flows_to;
 use crate::flow::{Flow, Held, Proof};
 use crate::log::Watcher;
 use crate::vault::Vault;
@@ -85,19 +86,35 @@ impl Doubts {
     }
 }
 
-impl Core {
+impl Inbox {
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept.bytes + self.log.kept_bytes()
+    }
+
+    /// Gives up the oldest of what is kept for watchers, until the rest is within `most_bytes`.
+    pub fn trim_kept(&mut self, most_bytes: u64, vault: &mut Vault) {
+        let most_bytes = if self.log.watchers.are_expected() { most_bytes } else { 0 };
+        while self.kept_bytes() > most_bytes
+            && let Some((run, item)) = self.log.forget_oldest(vault)
+        {
+            self.kept.give_up(run.flow, run.pieces(item..item + 1), vault);
+        }
+    }
+}
+
+impl Destination<'_> {
     pub fn watch_inbox(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
         if !self.inbox.log.watchers.are_expected() {
             self.dirty.extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id));
         }
-        self.inbox.log.watch(request, watch, self.clock.now(), &mut self.vault)?;
+        self.inbox.log.watch(request, watch, self.clock.now(), self.vault)?;
         self.show_inbox();
         Ok(())
     }
 
     /// Answers the watchers that have something to see, or have waited long enough.
     pub fn show_inbox(&mut self) {
-        for watcher in self.inbox.log.watchers.take(&self.vault) {
+        for watcher in self.inbox.log.watchers.take(self.vault) {
             let view = self.view_of_inbox(&watcher);
             if let Some((request, view)) = self.inbox.log.watchers.answer(watcher, view, self.clock.now()) {
                 self.replies.push_back((request, Reply::InboxView(view)));
@@ -105,46 +122,20 @@ impl Core {
         }
     }
 
-    /// Gives up the oldest of what is kept for watchers, until the rest is within its share.
-    pub fn trim_kept(&mut self) {
-        let (inbox, reports) = (&self.inbox, &self.outbox.reports);
-        if inbox.log.kept_from() == inbox.log.acknowledged() && reports.kept_from() == reports.acknowledged() {
-            return;
-        }
-        let room_bytes = self.room_for_watchers();
-        let Inbox { log, kept, .. } = &mut self.inbox;
-        let most_bytes = if log.watchers.are_expected() { room_bytes / 4 * 3 } else { 0 };
-        while kept.bytes + log.kept_bytes() > most_bytes
-            && let Some((run, item)) = log.forget_oldest(&mut self.vault)
-        {
-            kept.give_up(run.flow, run.pieces(item..item + 1), &mut self.vault);
-        }
-        let log = &mut self.outbox.reports;
-        let most_bytes = if log.watchers.are_expected() { room_bytes / 4 } else { 0 };
-        while log.kept_bytes() > most_bytes && log.forget_oldest(&mut self.vault).is_some() {}
-    }
-
-    pub fn bytes_kept_for_watchers(&self) -> u64 {
-        self.inbox.kept.bytes + self.inbox.log.kept_bytes() + self.outbox.reports.kept_bytes()
-    }
-
     /// Sets aside the bodies of `pieces`, which the owner has acknowledged.
     pub(super) fn keep_for_watchers(&mut self, id: FlowId, pieces: &Ranges) {
         if self.inbox.log.watchers.are_expected() {
-            let largest_bytes = self.room_for_watchers() / 2;
+            let largest_bytes = self.room().room_for_watchers() / 2;
             if let Some(flow) = self.flows.get_mut(&id) {
-                self.inbox.kept.take(id, flow, pieces, largest_bytes, &mut self.vault);
+                self.inbox.kept.take(id, flow, pieces, largest_bytes, self.vault);
             }
         }
     }
 
-    pub fn do_watchers_chores(&mut self) {
-        let (now, inbox, reports) = (self.clock.now(), &mut self.inbox.log, &mut self.outbox.reports);
-        let ends = (inbox.end(), reports.end());
-        inbox.watchers.forget_if_gone(ends.0, now, &mut self.vault);
-        reports.watchers.forget_if_gone(ends.1, now, &mut self.vault);
-        self.inbox.doubts.forget_settled(&self.flows);
-        self.trim_kept();
+    pub(super) fn review_watchers(&mut self) {
+        let end = self.inbox.log.end();
+        self.inbox.log.watchers.forget_if_gone(end, self.clock.now(), self.vault);
+        self.inbox.doubts.forget_settled(self.flows);
     }
 
     fn view_of_inbox(&mut self, watcher: &Watcher) -> View<Sighting> {
@@ -157,7 +148,7 @@ impl Core {
         if doubts.is_empty() {
             view.next.doubts = self.inbox.doubts.count;
         }
-        let entries = self.inbox.log.synced_from(view.next.index, &self.vault).flat_map(|(stored, items)| {
+        let entries = self.inbox.log.synced_from(view.next.index, self.vault).flat_map(|(stored, items)| {
             items.map(|item| (stored.index + item + 1, stored.batch.flow, stored.batch.pieces(item..item + 1).start))
         });
         let entries = entries.map(|(next, flow, seq)| (false, (next, MessageId { flow, seq })));

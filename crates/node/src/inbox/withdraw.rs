@@ -6,17 +6,17 @@ use std::ops::Range;
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use super::Run;
-use crate::core::Core;
+use crate::context::Destination;
 use crate::flow::Held;
 
-impl Core {
+impl Destination<'_> {
     /// Withdraws the flow's entries that only a relay's word makes too old. Returns whether there were any.
     pub(super) fn withdraw_stale(&mut self, id: FlowId) -> bool {
         let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else { return false };
         // Until a neighbour has confirmed the time, it may be this node's own guess that is wrong.
         let late = flow
             .whole_messages(&ledger.queued)
-            .filter(|held| !self.clock.is_guessing() && !self.is_in_time(id.class, held));
+            .filter(|held| !self.clock.is_guessing() && !held.is_in_time(id.class, self.clock));
         let late: Vec<Held> = late.copied().collect();
         let stale = late.iter().filter(|held| !self.is_surely_ending(id.class, held)).map(Held::onward).collect();
         self.withdraw(id, stale)
@@ -54,7 +54,7 @@ impl Core {
             return None;
         }
         self.note_may_have_run(id, &self.served_in(id).intersection(&pieces.clone().into()));
-        self.inbox.log.void(indexes, &mut self.vault, Run::slice);
+        self.inbox.log.void(indexes, self.vault, Run::slice);
         let (now, ledger) = (self.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());
         ledger.withdrawn.insert(pieces);

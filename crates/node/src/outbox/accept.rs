@@ -9,7 +9,8 @@ use super::Fingerprint;
 use super::identity::{Identity, Place, Refused};
 use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
-use crate::core::{Core, Effect};
+use crate::context::Source;
+use crate::core::Effect;
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::keys::{Digest, Keyed, digest};
@@ -55,7 +56,7 @@ impl Origin {
     }
 }
 
-impl Core {
+impl Source<'_> {
     pub fn submit(&mut self, request: RequestId, batch: Vec<Submission>) -> Option<Reply> {
         let mut refused = Refused::default();
         let mut written: Vec<(FlowId, Ranges)> = Vec::new();
@@ -98,14 +99,14 @@ impl Core {
         } else if flow.class == Class::Task {
             // A device takes a flow's tasks in the order of their numbers.
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
-            self.outbox.latest_tasks.note_new(id, &mut self.vault);
+            self.outbox.latest_tasks.note_new(id, self.vault);
         }
         self.counters.accepted += 1;
         if flow.class.is_urgent() {
             self.router.renew_search(flow.destination);
         }
         if let Some(key) = key {
-            self.outbox.keys.insert(key, Keyed { id, body }, &self.clock, &mut self.vault);
+            self.outbox.keys.insert(key, Keyed { id, body }, self.clock, self.vault);
         }
         Ok(Accepted { id, is_repeat: false, outcome: None })
     }
@@ -143,7 +144,7 @@ impl Core {
         if refusals == results.len() {
             return Some(Reply::Submitted(results));
         }
-        self.outbox.keys.save(&self.clock, &mut self.vault);
+        self.outbox.keys.save(self.clock, self.vault);
         let reply = self.reply_when_synced(request, Reply::Submitted(results));
         written.into_iter().for_each(|(flow, pieces)| self.after_sync(Effect::LiftEmbargo(flow, pieces)));
         reply
@@ -154,7 +155,7 @@ impl Core {
         let limit_bytes = match class {
             Class::Control => return Err(Refusal::ReservedClass),
             Class::Task if !self.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
-            class => largest_of(class).min(self.largest_message()),
+            class => largest_of(class).min(self.room().largest_message()),
         };
         match class {
             _ if len > limit_bytes => Err(Refusal::TooLarge { limit_bytes }),
@@ -172,7 +173,7 @@ impl Core {
             return Err(Refusal::BadLifetime);
         } else if class == Class::Alert && self.outbox.alerts_paid_until - now >= ALERT_BURST * ALERTS_APART {
             return Err(Refusal::RateLimited);
-        } else if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, &self.vault) {
+        } else if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.vault) {
             return Err(Refusal::TooManyKeys);
         }
         let draft = Draft { origin: Origin::of(envelope), ..self.draft_at(place, to, class, lifetime, len)? };
@@ -209,8 +210,8 @@ impl Core {
         // Later tasks of a retry's own flow may have come back after a lost disk.
         order.iter_mut().for_each(|order| order.after.retain(|span| span.epoch.is_some() || span.first < seq));
         let extra = order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64);
-        self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.refusal_for(full, len))?;
-        self.room_to_note(self.outbox.keys.note_bytes())?;
+        self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
+        self.vault.room_to_note(self.outbox.keys.note_bytes())?;
         // Only the start that numbered a flow knows which of its ids may still be used.
         let (floor, now) = (if retry.is_some() { 0 } else { self.floor_of(flow) }, self.now());
         if retry.is_none() {

@@ -8,8 +8,8 @@ use embermesh_bundle::{FlowId, Instant, MessageId, Seq, wire_enum, wire_struct};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Stamp;
+use crate::context::Source;
 use crate::control::Control;
-use crate::core::Core;
 use crate::flow::Held;
 use crate::notes::Note;
 use crate::piece::{Retried, Span};
@@ -80,7 +80,7 @@ pub struct Inquiry {
     is_outdated: bool,
 }
 
-impl Core {
+impl Source<'_> {
     /// Writes the short note that takes the place of a message. The caller drops its pieces.
     pub(super) fn note_awaited(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
         let id = MessageId { flow, seq: first.seq };
@@ -92,11 +92,11 @@ impl Core {
         self.inquire_within(flow, ask_after);
     }
 
-    pub fn is_given_up(&self, id: MessageId) -> bool {
+    pub(super) fn is_given_up(&self, id: MessageId) -> bool {
         self.outbox.awaited.get(&id).is_some_and(|(one, _)| one.told != Told::Hearsay)
     }
 
-    pub fn inquire_within(&mut self, id: FlowId, delay: Duration) {
+    pub(super) fn inquire_within(&mut self, id: FlowId, delay: Duration) {
         let due = self.now() + delay;
         self.outbox.inquiries.entry(id).or_insert(Inquiry { due, ..Inquiry::default() });
         due.bring_forward(&mut self.outbox.close_at);
@@ -122,7 +122,7 @@ impl Core {
     }
 
     /// An answer may leave some messages open, and asking the same again at once would never end.
-    pub(super) fn note_answered(&mut self, id: FlowId) {
+    pub fn note_answered(&mut self, id: FlowId) {
         match self.outbox.inquiries.get_mut(&id) {
             Some(inquiry) if !inquiry.is_outdated => inquiry.is_answered = true,
             _ => self.inquire_afresh(id),
@@ -138,7 +138,7 @@ impl Core {
     }
 
     /// Asks each destination about what is awaited from it, one question at a time.
-    pub fn ask_for_outcomes(&mut self) {
+    pub(super) fn ask_for_outcomes(&mut self) {
         let now = self.now();
         let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {

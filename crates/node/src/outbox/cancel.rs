@@ -8,12 +8,12 @@ use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Awaited, Told};
 use crate::api::{MAX_LIFETIME, Refusal};
 use crate::clock::{Age, Stamp};
-use crate::core::Core;
+use crate::context::Source;
 use crate::flow::{Held, Proof};
 use crate::notes::Origin;
 use crate::piece::{MAX_SEQ, Retried, Span};
 
-impl Core {
+impl Source<'_> {
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
         if self.is_given_up(id) {
             return Ok(());
@@ -30,14 +30,14 @@ impl Core {
 
     /// Ends a message early. Even if no copy has left, an old disk could bring it back, so the destination decides.
     pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), Refusal> {
-        self.room_to_note(AWAITED_BYTES)?;
+        self.vault.room_to_note(AWAITED_BYTES)?;
         let told = match first.origin {
             Origin::Received => Told::Unknown,
             _ if self.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
             _ => Told::Nothing,
         };
         self.note_awaited(id, first, told, Duration::ZERO);
-        self.flows.entry(id).or_default().discard(&first.onward().into(), Proof::Concluded(CONCLUDED), &mut self.vault);
+        self.flows.entry(id).or_default().discard(&first.onward().into(), Proof::Concluded(CONCLUDED), self.vault);
         self.inquire_about(MessageId { flow: id, seq: first.seq });
         Ok(())
     }
@@ -76,13 +76,13 @@ impl Core {
     fn may_have_forgotten(&self, id: MessageId) -> bool {
         let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.me;
         let is_known = self.outbox.remembered.get(&id.flow).is_some_and(|known| known.is_closed(id.seq));
-        let has_lost = self.inbox.lost_at.is_some() || self.outbox.outdated.1.is_written();
+        let has_lost = self.inbox.lost_at().is_some() || self.outbox.outdated.1.is_written();
         is_possible && self.keyring.me().issuer && id.flow.epoch != self.epoch && has_lost && !is_known
     }
 
     /// Nothing is known of the task but its id, so this ends its first piece, without which it cannot run.
     fn cancel_forgotten(&mut self, id: MessageId) -> Result<(), Refusal> {
-        self.room_to_note(AWAITED_BYTES)?;
+        self.vault.room_to_note(AWAITED_BYTES)?;
         let stamp = self.clock.stamp(Age { guessed: true, ..Age::default() });
         let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
         self.save_awaited(Awaited {

@@ -9,7 +9,8 @@ use super::awaited::{AWAITED_BYTES, Told};
 use super::numbering::Standing;
 use super::{Booking, Fingerprint, Intent};
 use crate::api::{Accepted, Envelope, Outcome, Refusal, Report};
-use crate::core::{Core, every_epoch_of};
+use crate::context::Source;
+use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::keys::{Digest, digest};
 use crate::notes::{Origin, StoredPiece};
@@ -32,7 +33,7 @@ pub enum Identity {
     New(Place),
 }
 
-impl Core {
+impl Source<'_> {
     /// Gives each message an id. Nothing is written: a start's ids are its own, whatever its disk has lost.
     pub fn book(&mut self, intents: &[Intent]) -> Vec<Result<Booking, Refusal>> {
         let (now, booked_s) = (self.now(), self.date_s());
@@ -47,7 +48,7 @@ impl Core {
             self.vet_address(to, class, len)?;
             let verdict = self
                 .admit_own(flow, batch_bytes + stored_bytes(len, 0))
-                .map_err(|full| self.refusal_for(full, batch_bytes + len));
+                .map_err(|full| self.room().refusal_for(full, batch_bytes + len));
             refused.note(to, class, verdict)?;
             let floor = self.floor_of(flow);
             let numbering = &mut self.outbox.outflows.entry(flow).or_default().numbering;
@@ -110,7 +111,7 @@ impl Core {
         class: Class,
         body: Option<Fingerprint>,
     ) -> Result<Option<MessageId>, Refusal> {
-        let Some(keyed) = key.and_then(|key| self.outbox.keys.get(&key, &mut self.vault)) else { return Ok(None) };
+        let Some(keyed) = key.and_then(|key| self.outbox.keys.get(&key, self.vault)) else { return Ok(None) };
         let is_same = (keyed.id.flow.destination, keyed.id.flow.class) == (to, class)
             && keyed.body.zip(body).is_none_or(|(first, this)| first == this);
         if is_same { Ok(Some(keyed.id)) } else { Err(Refusal::KeyInUse { id: keyed.id }) }
@@ -141,13 +142,13 @@ impl Core {
         let came_back =
             self.outbox.awaited.get(&first).filter(|(one, _)| [Told::Hearsay, Told::Unknown].contains(&one.told));
         if let Some(awaited) = came_back.map(|(one, _)| one.clone()) {
-            self.room_to_note(AWAITED_BYTES)?;
+            self.vault.room_to_note(AWAITED_BYTES)?;
             self.save_awaited(super::Awaited { told: Told::Nothing, ..awaited });
         }
         // Only the first piece of a message decides what is reported.
         let held = self.flows.get(&id).and_then(|flow| flow.get(first.seq)).copied();
         let Some(held) = held.filter(|held| held.origin == Origin::Received) else { return Ok(()) };
-        self.room_to_note(held.bytes.into())?;
+        self.vault.room_to_note(held.bytes.into())?;
         let Some(StoredPiece { piece: Piece { seq, head, travel, sealed }, .. }) = self.vault.get_piece(held.record)
         else {
             return Ok(());

@@ -11,6 +11,8 @@ mod numbering;
 mod outcomes;
 mod overdue;
 mod predecessors;
+mod recover;
+mod refused;
 mod reports;
 mod safekeeping;
 mod upload;
@@ -19,12 +21,13 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
-use crate::api::{Outcome, Report};
+use crate::api::{Outcome, Report, RequestId};
+use crate::context::Source;
 use crate::keys::Keys;
 use crate::log::Log;
 use crate::piece::messages_of;
 use crate::tally::Tally;
-use crate::vault::Twins;
+use crate::vault::{Twins, Vault};
 pub use accept::{Draft, PIECE_OVERHEAD};
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
@@ -52,32 +55,32 @@ struct Outflow {
 
 pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
-    pub keys: Keys,
-    pub latest_tasks: LatestTasks,
+    keys: Keys,
+    latest_tasks: LatestTasks,
     /// The last floor that was sent in a message of its own.
     floor_told: Option<(FlowId, Seq)>,
     /// There was a start before this one, of which the disk may have lost all or part.
-    pub has_a_past: bool,
-    pub lineage: Lineage,
+    has_a_past: bool,
+    lineage: Lineage,
     uploads: BTreeMap<MessageId, Upload>,
     gatherings: BTreeMap<MessageId, Gathering>,
     uploads_begun: u64,
     /// Messages whose lifetime is over and whose outcome is not yet known.
-    pub awaited: BTreeMap<MessageId, (Awaited, Twins)>,
+    awaited: BTreeMap<MessageId, (Awaited, Twins)>,
     inquiries: BTreeMap<FlowId, Inquiry>,
-    pub close_at: Option<Instant>,
+    close_at: Option<Instant>,
     /// How recent messages ended, for a trace or a repeat.
-    pub remembered: BTreeMap<FlowId, Tally>,
-    pub reports: Log<Vec<Report>>,
-    pub safekeeping: Safekeeping,
+    remembered: BTreeMap<FlowId, Tally>,
+    reports: Log<Vec<Report>>,
+    safekeeping: Safekeeping,
     /// The starts whose messages a lost disk may already have reported, or issued tasks past.
-    pub outdated: (Vec<Epoch>, Twins),
+    outdated: (Vec<Epoch>, Twins),
     /// The pieces still held whose messages have been reported `in_doubt`.
-    pub doubted: BTreeMap<FlowId, (Ranges, Twins)>,
+    doubted: BTreeMap<FlowId, (Ranges, Twins)>,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
-    pub refused_until: BTreeMap<NodeId, Instant>,
+    refused_until: BTreeMap<NodeId, Instant>,
     /// The bytes of the largest task that was lately refused for lack of room, and until when it counts as waiting.
-    pub refused_task: Option<(u64, Instant)>,
+    refused_task: Option<(u64, Instant)>,
     /// When the alerts sent so far would have been, at the highest steady rate.
     alerts_paid_until: Instant,
 }
@@ -138,5 +141,80 @@ impl Outbox {
         let lowest_open = self.outflows.get(&flow).map_or(0, |outflow| outflow.numbering.lowest_open());
         let awaited = self.awaited_in(flow).next().map(|awaited| awaited.id.seq);
         [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(lowest_open, Seq::min)
+    }
+
+    pub fn reports(&self) -> &Log<Vec<Report>> {
+        &self.reports
+    }
+
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    pub fn awaited(&self) -> &BTreeMap<MessageId, (Awaited, Twins)> {
+        &self.awaited
+    }
+
+    pub fn remembered(&self) -> &BTreeMap<FlowId, Tally> {
+        &self.remembered
+    }
+
+    /// Whether a control message is to stay with its sender for now, as the second copy of unread reports.
+    pub fn leaves_unanswered(&self, message: MessageId) -> bool {
+        self.safekeeping.is_unanswered(message)
+    }
+
+    pub fn note_past(&mut self, has_a_past: bool) {
+        self.has_a_past = has_a_past;
+    }
+
+    /// The application has named a start of this node that a lost disk took with it.
+    pub fn learn_of_start(&mut self, start: Epoch) {
+        self.lineage.learn(start);
+    }
+
+    pub fn handle_resignation(&mut self, reader: &str, vault: &mut Vault) {
+        self.reports.ownership.resign(reader, vault);
+    }
+
+    /// Returns whether `request` was waiting here.
+    pub fn handle_hang_up(&mut self, request: RequestId) -> bool {
+        self.reports.hang_up(request)
+    }
+
+    /// Gives up the oldest reports that are kept for watchers, until the rest are within `most_bytes`.
+    pub fn trim_kept(&mut self, most_bytes: u64, vault: &mut Vault) {
+        let most_bytes = if self.reports.watchers.are_expected() { most_bytes } else { 0 };
+        while self.reports.kept_bytes() > most_bytes && self.reports.forget_oldest(vault).is_some() {}
+    }
+
+    pub fn poll_deadline(&self, vault: &Vault) -> Option<Instant> {
+        [self.close_at, self.safekeeping.deadline(), self.reports.deadline(vault)].into_iter().flatten().min()
+    }
+}
+
+impl Source<'_> {
+    pub fn handle_timeout(&mut self) {
+        let now = self.now();
+        let is_due = |deadline: Option<Instant>| deadline.is_some_and(|at| at <= now);
+        if is_due(self.outbox.close_at) {
+            self.ask_for_outcomes();
+        }
+        if is_due(self.outbox.safekeeping.deadline()) {
+            self.lodge_reports();
+        }
+        if is_due(self.outbox.reports.deadline(self.vault)) {
+            self.show_reports();
+            self.serve_reports();
+        }
+    }
+
+    pub fn forget_old_keys(&mut self) {
+        self.outbox.keys.forget_old(self.clock, self.vault);
+    }
+
+    pub fn forget_gone_watchers(&mut self) {
+        let end = self.outbox.reports.end();
+        self.outbox.reports.watchers.forget_if_gone(end, self.clock.now(), self.vault);
     }
 }

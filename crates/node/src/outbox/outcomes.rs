@@ -9,20 +9,19 @@ use super::awaited::{AWAITED_BYTES, Awaited, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Clock;
+use crate::context::Source;
 use crate::control::Control;
-use crate::core::Core;
 use crate::flow::{Held, Proof};
 use crate::notes::{Note, Origin};
 use crate::piece::Retried;
 use crate::tally::Tally;
-use crate::wire::SharedNotice;
 
 /// Well below what one notice can list, and what the smallest ledger takes.
 const GAPS_WORTH_CLOSING: usize = 64;
 const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;
 
-impl Core {
+impl Source<'_> {
     /// Reports what a notice settles. The caller then releases the pieces, unless there was no room for that.
     ///
     /// A notice does not show that the destination's application knows of an early end, so only an answer settles that.
@@ -34,14 +33,13 @@ impl Core {
         }
         let is_alive = |clock: &Clock, stamp, lifetime_ms: u32| clock.age(stamp).least < lifetime_ms.into();
         let held = self.flows.get(&id).into_iter().flat_map(|flow| flow.among(&ended));
-        let early = held.filter(|held| held.is_first && is_alive(&self.clock, held.stamp, held.lifetime_ms));
+        let early = held.filter(|held| held.is_first && is_alive(self.clock, held.stamp, held.lifetime_ms));
         if !early.copied().collect::<Vec<_>>().iter().all(|held| self.give_up(id, held).is_ok()) {
             return false;
         }
         let mut tally = tally.clone();
         // A task may have been cancelled on a disk that its device then lost, and have run on the next.
-        let may_be_early =
-            |one: &&Awaited| id.class == Class::Task || is_alive(&self.clock, one.stamp, one.lifetime_ms);
+        let may_be_early = |one: &&Awaited| id.class == Class::Task || is_alive(self.clock, one.stamp, one.lifetime_ms);
         let early = self.outbox.awaited_in(id).filter(may_be_early);
         early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
         self.outbox.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
@@ -148,15 +146,12 @@ impl Core {
     }
 
     /// Takes in the answer to a question. Returns whether there was room to report it.
-    pub fn hear_outcomes(&mut self, notice: SharedNotice) -> bool {
-        let id = notice.0.flow;
-        if !self.conclude(id, &notice.0.tally) {
-            return false;
+    pub fn handle_outcomes(&mut self, id: FlowId, tally: &Tally) -> bool {
+        let is_reported = self.conclude(id, tally);
+        if is_reported {
+            self.let_go_of_skipped(id, &tally.in_doubt);
         }
-        self.let_go_of_skipped(id, &notice.0.tally.in_doubt);
-        self.hear_notice(self.me, notice, None);
-        self.note_answered(id);
-        true
+        is_reported
     }
 
     /// An answer calls a task in doubt only once its device has skipped it for good, so its copy is no more use.
@@ -169,7 +164,7 @@ impl Core {
                 self.flows.entry(id).or_default().discard(
                     &first.onward().into(),
                     Proof::Concluded(CONCLUDED),
-                    &mut self.vault,
+                    self.vault,
                 );
             }
         }
@@ -193,7 +188,7 @@ impl Core {
             flow.in_doubt.add(&pieces.intersection(flow.held()));
             self.outbox.doubted.entry(id.flow).or_default().0.add(&pieces);
         } else {
-            flow.discard(&pieces, Proof::Concluded(CONCLUDED), &mut self.vault);
+            flow.discard(&pieces, Proof::Concluded(CONCLUDED), self.vault);
         }
         self.dirty.insert(id.flow);
     }

@@ -11,7 +11,7 @@ use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
-use crate::core::Core;
+use crate::context::Source;
 use crate::flow::{Held, Proof};
 use crate::log::MARKS_BYTES;
 use crate::notes::Origin;
@@ -22,7 +22,7 @@ const ASK_AFTER: Duration = Duration::from_secs(2);
 /// After a start, a neighbour gets this long to correct the clock before a guess raises `overdue`.
 const GUESS_STANDS_AFTER: Duration = Duration::from_secs(25);
 
-impl Core {
+impl Source<'_> {
     /// The lifetimes of `pieces` are over by the best guess, though perhaps not by the lower bound.
     pub fn raise_overdue(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let Some(flow) = self.flows.get(&id) else { return true };
@@ -54,7 +54,7 @@ impl Core {
                 fits
             });
         if finished && let Some(flow) = self.flows.get_mut(&id) {
-            flow.release(pieces, Proof::Expiry(&self.clock), &mut self.vault);
+            flow.release(pieces, Proof::Expiry(self.clock), self.vault);
         }
         finished
     }
@@ -104,7 +104,7 @@ impl Core {
         loop {
             let (done, finished) = self.for_each_batch(id, pieces, &mut step);
             if !done.is_empty() {
-                self.flows.entry(id).or_default().discard(&done, Proof::Concluded(CONCLUDED), &mut self.vault);
+                self.flows.entry(id).or_default().discard(&done, Proof::Concluded(CONCLUDED), self.vault);
                 self.dirty.insert(id);
             }
             if finished || done.is_empty() {

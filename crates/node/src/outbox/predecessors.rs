@@ -7,8 +7,9 @@ use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq};
 use super::awaited::{Awaited, Told};
 use crate::api::Refusal;
 use crate::clock::Stamp;
+use crate::context::Source;
 use crate::control::Control;
-use crate::core::{Core, every_epoch_of};
+use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::inbox::{Query, Voucher};
 use crate::notes::Origin;
@@ -24,7 +25,7 @@ const LOST_TASK_AWAITED_S: u32 = 15;
 /// With the way there and back, this is within the minute for which a lost disk may hold up a task.
 const READER_AWAITED_MS: u64 = 50_000;
 
-impl Core {
+impl Source<'_> {
     /// Lists every task to the same device whose outcome is open, in any epoch.
     pub(super) fn order_for(&mut self, flow: FlowId) -> Result<Order, Refusal> {
         let mut open: Vec<Span> = Vec::new();
@@ -57,7 +58,7 @@ impl Core {
             return Err(Refusal::TooManyUnsettled);
         }
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
-        let mut follows = self.outbox.lineage.for_a_task(&mut self.vault);
+        let mut follows = self.outbox.lineage.for_a_task(self.vault);
         if flow.epoch == self.epoch
             && self.outbox.remembered.get(&flow).is_some_and(|known| !known.delivered.is_empty())
         {

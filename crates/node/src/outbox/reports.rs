@@ -7,7 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{Epoch, MessageId, Wire};
 
 use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Watch};
-use crate::core::Core;
+use crate::context::Source;
 use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
 use crate::notes::Note;
 
@@ -36,7 +36,7 @@ pub(super) fn one_by_one<'a>(
     batches.flat_map(|(stored, items)| items.map(|at| (&stored.batch[at as usize], stored.index + at + 1)))
 }
 
-impl Core {
+impl Source<'_> {
     /// Appends at most [`PER_BATCH`] reports, if there is room.
     pub fn report(&mut self, reports: Vec<Report>) -> bool {
         if reports.is_empty() {
@@ -44,15 +44,15 @@ impl Core {
         }
         let fits = self.vault.can_note(reports.to_bytes().len() + MARKS_BYTES);
         if fits {
-            self.outbox.reports.append(reports, &mut self.vault);
+            self.outbox.reports.append(reports, self.vault);
             self.outbox.safekeeping.handle_unread(self.clock.now());
         }
         fits
     }
 
     pub fn read_reports(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
-        self.outbox.reports.admit(reader, read, self.clock.now(), &mut self.vault)?;
-        self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
+        self.outbox.reports.admit(reader, read, self.clock.now(), self.vault)?;
+        self.vault.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
             self.note_outdated(position.place.epoch);
             self.outbox.lineage.learn(position.place.epoch);
@@ -61,8 +61,8 @@ impl Core {
         // Until the application has a position from this start, it cannot show a disk from before it to be old.
         let wait = if self.outbox.has_a_past && !log.is_open() { Duration::ZERO } else { read.wait };
         let read = &Read { wait, ..*read };
-        let index = log.present(read, &mut self.vault);
-        log.acknowledge(index, &mut self.vault);
+        let index = log.present(read, self.vault);
+        log.acknowledge(index, self.vault);
         self.dirty.extend(self.outbox.safekeeping.handle_read(index).map(|message| message.flow));
         if let Some(displaced) = log.wait(request, read, self.clock.now()) {
             let page = log.empty_page();
@@ -85,17 +85,17 @@ impl Core {
     }
 
     pub fn watch_reports(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
-        self.outbox.reports.watch(request, watch, self.clock.now(), &mut self.vault)?;
+        self.outbox.reports.watch(request, watch, self.clock.now(), self.vault)?;
         self.show_reports();
         Ok(())
     }
 
     /// Answers the watchers that have something to see, or have waited long enough.
     pub fn show_reports(&mut self) {
-        for watcher in self.outbox.reports.watchers.take(&self.vault) {
+        for watcher in self.outbox.reports.watchers.take(self.vault) {
             let log = &self.outbox.reports;
             let mut view = watcher.empty_view(log.kept_from());
-            for (report, after) in one_by_one(log.synced_from(view.next.index, &self.vault)).take(watcher.most) {
+            for (report, after) in one_by_one(log.synced_from(view.next.index, self.vault)).take(watcher.most) {
                 view.next.index = after;
                 view.items.extend((!self.is_withheld(report)).then(|| (report.clone(), view.next)));
             }
@@ -106,7 +106,7 @@ impl Core {
     }
 
     fn readable_reports(&self) -> Option<impl Iterator<Item = (&Report, u64)>> {
-        self.outbox.reports.readable(&self.vault).map(one_by_one)
+        self.outbox.reports.readable(self.vault).map(one_by_one)
     }
 
     /// `overdue` would take back a final report, if the application has had one.
@@ -126,8 +126,8 @@ impl Core {
     /// The application will never acknowledge what it is not shown, unless something follows it.
     fn drop_withheld(&mut self) -> Option<()> {
         let (_, after) = self.readable_reports()?.take_while(|(report, _)| self.is_withheld(report)).last()?;
-        self.room_to_acknowledge(2 * self.outbox.reports.marks_bytes()).ok()?;
-        self.outbox.reports.acknowledge(after, &mut self.vault);
+        self.vault.room_to_acknowledge(2 * self.outbox.reports.marks_bytes()).ok()?;
+        self.outbox.reports.acknowledge(after, self.vault);
         Some(())
     }
 
@@ -143,7 +143,7 @@ impl Core {
             held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id)).map(|id| id.flow);
         let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id.flow);
         let epochs: BTreeSet<Epoch> = open.chain(unread).map(|flow| flow.epoch).collect();
-        self.outbox.latest_tasks.forget_before(self.epoch, &mut self.vault);
+        self.outbox.latest_tasks.forget_before(self.epoch, self.vault);
         let (outdated, twins) = &mut self.outbox.outdated;
         *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch && !since.contains(&epoch)).collect();
         // Reading is what frees a full store, so it cannot wait for this.

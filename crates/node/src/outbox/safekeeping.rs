@@ -12,8 +12,8 @@ use embermesh_trust::Signature;
 
 use super::reports::{PER_BATCH, one_by_one};
 use crate::api::{Outcome, Report};
+use crate::context::Source;
 use crate::control::Control;
-use crate::core::Core;
 
 /// An application that is reading has had a report by now. The wait grows while more and more go unread.
 const LODGED_AFTER: Duration = Duration::from_secs(1);
@@ -77,8 +77,8 @@ impl Safekeeping {
     }
 }
 
-impl Core {
-    pub fn lodge_reports(&mut self) {
+impl Source<'_> {
+    pub(super) fn lodge_reports(&mut self) {
         let (now, log, keeping) = (self.clock.now(), &self.outbox.reports, &mut self.outbox.safekeeping);
         keeping.lodge_at = None;
         if now >= keeping.away.1 && !keeping.away.0.is_empty() {
@@ -104,14 +104,14 @@ impl Core {
     fn lodge(&mut self, reports: Vec<(u64, Report)>) -> Option<()> {
         // One that has long been in earshot is the likeliest to be there after a loss.
         let mut neighbours: Vec<_> =
-            self.neighbours.values().map(|one| (one.role.is_carrier(), one.met_at, one.node)).collect();
+            self.neighbours().map(|one| (one.role.is_carrier(), one.met_at, one.node)).collect();
         neighbours.sort_unstable();
         let failures = self.outbox.safekeeping.failures;
         let &(.., neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
-        if !(self.has_room_to_lodge(self.me) && self.has_room_to_lodge(neighbour)) {
+        if !(self.room().has_room_to_lodge(self.me) && self.room().has_room_to_lodge(neighbour)) {
             return None;
         }
-        self.outbox.reports.note_start(&mut self.vault)?;
+        self.outbox.reports.note_start(self.vault)?;
         let indexes: Ranges = reports.iter().map(|&(index, _)| index).collect();
         let signature = self.keyring.sign_for_itself(&digest(self.epoch, &reports));
         self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.epoch, reports, signature })).ok()?;
@@ -125,7 +125,7 @@ impl Core {
 
     /// With no room it is dropped, and its owner tries another neighbour.
     pub fn hear_lodged(&mut self, owner: NodeId, lodged: Lodged) {
-        if self.has_room_to_lodge(owner) {
+        if self.room().has_room_to_lodge(owner) {
             _ = self.send_control(owner, &Control::Returned(lodged));
         }
     }

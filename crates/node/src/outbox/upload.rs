@@ -8,7 +8,7 @@ use sha2::{Digest as _, Sha256};
 use super::Draft;
 use super::identity::Identity;
 use crate::api::{Accepted, Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
-use crate::core::Core;
+use crate::context::Source;
 use crate::keys::digest;
 use crate::piece::MAX_SEQ;
 use crate::status::PIECE_BYTES;
@@ -39,7 +39,7 @@ pub struct Gathering {
     len: u64,
 }
 
-impl Core {
+impl Source<'_> {
     pub fn begin_upload(&mut self, request: RequestId, envelope: Envelope, len: u64) -> Option<Reply> {
         // Two tries of one message may overlap, so an upload is not named by its message.
         self.outbox.uploads_begun += 1;
@@ -116,7 +116,7 @@ impl Core {
         if let Some(first) = self.id_under(key, envelope.to, envelope.class, Some(body))? {
             return self.repeat(first, envelope);
         }
-        self.room_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
+        self.vault.room_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
         self.write_piece(draft, &upload.partial)?;
         self.accept(draft, key, Some(body))
     }
@@ -143,7 +143,7 @@ impl Core {
         }
         while let Some(draft) = upload.draft.as_mut().filter(|_| !bytes.is_empty()) {
             if upload.partial.len() == PIECE_BYTES {
-                self.room_to_note(PIECE_BYTES)?;
+                self.vault.room_to_note(PIECE_BYTES)?;
                 self.write_piece(draft, &upload.partial)?;
                 upload.partial.clear();
             }

@@ -58,7 +58,7 @@ impl Core {
             let Some(flow) = self.flows.get_mut(&id) else { continue };
             flow.attested.at = now;
             if !refused.is_empty() || flow.dealings.iter().any(|dealing| has_brought(dealing, &pieces)) {
-                self.after_sync(Effect::Attest(id, pieces));
+                self.shared().after_sync(Effect::Attest(id, pieces));
             }
         }
     }
@@ -80,8 +80,11 @@ impl Core {
             return offered;
         }
         offered.subtract(&self.already_here(id));
-        if offered.first().is_some_and(|first| self.admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_ok()) {
-            offered = self.turned_away(id).fold(Ranges::default(), |all, (_, one)| all.union(&one));
+        if offered
+            .first()
+            .is_some_and(|first| self.room().admit(id, Purpose::Forward, first, PIECE_BYTES as u64).is_ok())
+        {
+            offered = self.inbox.turned_away(id, self.room()).fold(Ranges::default(), |all, (_, one)| all.union(&one));
         }
         offered.split_lowest(MOST_RANGES)
     }
@@ -91,7 +94,7 @@ impl Core {
         let here = if id.class == Class::Bulk { self.attestable(id) } else { Ranges::default() };
         let answered = here.intersection(pieces);
         if !answered.is_empty() {
-            self.after_sync(Effect::Attest(id, here));
+            self.shared().after_sync(Effect::Attest(id, here));
         }
         answered
     }
@@ -168,9 +171,11 @@ impl Core {
     /// The pieces for this node that can never be delivered, though their lifetimes may not be over.
     fn looks_too_old(&self, id: FlowId) -> Ranges {
         let flow = self.flows.get(&id).filter(|_| !self.clock.is_guessing());
-        let is_queued = |seq| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
+        let is_queued = |seq| self.inbox.ledgers().get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
         let late = flow.into_iter().flat_map(|flow| flow.all().filter(|held| !flow.in_doubt.contains(held.seq)));
-        late.filter(|held| !is_queued(held.seq) && !self.is_in_time(id.class, held)).map(|held| held.seq).collect()
+        late.filter(|held| !is_queued(held.seq) && !held.is_in_time(id.class, &self.clock))
+            .map(|held| held.seq)
+            .collect()
     }
 }
 

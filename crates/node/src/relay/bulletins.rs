@@ -149,7 +149,7 @@ impl Core {
 
     /// The flows that have changed most lately, each up to its first gap.
     fn own_marks(&self) -> Watermarks {
-        let readings = self.inbox.ledgers.iter().filter(|(id, _)| id.class == Class::Reading);
+        let readings = self.inbox.ledgers().iter().filter(|(id, _)| id.class == Class::Reading);
         let mut recent: Vec<_> = readings
             .map(|(&id, ledger)| (self.clock.least_age(ledger.touched), id, ledger))
             .filter(|&(idle_for, ..)| idle_for < LISTED_FOR)

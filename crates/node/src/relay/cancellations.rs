@@ -58,7 +58,7 @@ impl Core {
         for held in unread {
             let Some((flow, spans)) = self.read_cancellation(id, &held) else { continue };
             if id.source == self.me && held.origin == Origin::Received {
-                self.resume_cancellation(flow, &spans, held.stamp);
+                self.source().resume_cancellation(flow, &spans, held.stamp);
             }
             let pieces = spans.iter().map(Span::pieces).collect();
             self.relay.cancellations.0.entry(id).or_default().cancelled.insert(held.seq, (flow, pieces));

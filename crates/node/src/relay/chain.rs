@@ -4,6 +4,7 @@
 
 use embermesh_bundle::{FlowId, NodeId, Ranges};
 
+use crate::context::Context;
 use crate::core::Core;
 use crate::flow::{Flow, Proof};
 use crate::neighbour::lane_of;
@@ -34,7 +35,7 @@ impl Core {
         flow.cleared.subtract(pieces);
         let evicted = pieces.without(flow.held());
         self.dirty.insert(id);
-        self.give_back(id, &evicted);
+        self.shared().give_back(id, &evicted);
     }
 
     pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
@@ -46,9 +47,11 @@ impl Core {
         self.miss_partner(id, from, mirrored);
         Some(())
     }
+}
 
+impl<Part> Context<'_, Part> {
     /// Tells every neighbour that counts on this node for `pieces` that it does not have them.
-    fn give_back(&mut self, id: FlowId, pieces: &Ranges) {
+    pub fn give_back(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
         let mut returns = Vec::new();
         for dealing in &mut flow.dealings {
@@ -68,7 +71,7 @@ impl Core {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
         tracing::warn!(?id, count = pieces.count(), "stored pieces are damaged; asking the neighbours for them");
         flow.holdings.mark_damaged(&pieces.intersection(flow.kept()));
-        flow.discard(&pieces.without(flow.kept()), Proof::Unusable, &mut self.vault);
+        flow.discard(&pieces.without(flow.kept()), Proof::Unusable, self.vault);
         self.dirty.insert(id);
         self.give_back(id, pieces);
     }

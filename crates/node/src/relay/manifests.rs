@@ -123,7 +123,7 @@ impl Core {
             bytes += wanted.count().min(u32::MAX.into()) * u64::from(manifest.bytes_each);
             if claim.pieces.0.len() >= most_flows
                 || self.is_crowded()
-                || self.admit(id, Purpose::Copy, first, bytes).is_err()
+                || self.room().admit(id, Purpose::Copy, first, bytes).is_err()
             {
                 claim.is_full = true;
                 break;

@@ -179,7 +179,8 @@ impl Core {
             return false;
         }
         let first_unkept = self.flows.get(&id).and_then(|flow| pieces.without(flow.kept()).first());
-        id.source == self.me || first_unkept.is_none_or(|first| self.admit(id, Purpose::Mirror, first, 0).is_ok())
+        id.source == self.me
+            || first_unkept.is_none_or(|first| self.room().admit(id, Purpose::Mirror, first, 0).is_ok())
     }
 
     /// `peer` has confirmed that it mirrors `pieces`.

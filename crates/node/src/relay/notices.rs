@@ -60,7 +60,7 @@ impl NoticeBoard {
 impl Core {
     /// The pieces of a flow that this node can prove need go no further.
     pub(super) fn known_outcomes(&self, id: FlowId) -> Ranges {
-        if let Some(ledger) = self.inbox.ledgers.get(&id) {
+        if let Some(ledger) = self.inbox.ledgers().get(&id) {
             return ledger.published.arrived();
         }
         let Some((notice, pinned_at)) = self.relay.board.by_flow.get(&id) else { return Ranges::default() };
@@ -75,7 +75,7 @@ impl Core {
         let settled = self.known_outcomes(id).intersection(pieces);
         if !settled.is_empty()
             && let Some(notice) =
-                self.own_notice(id).or_else(|| self.relay.board.get(id).map(Verified::notice).cloned())
+                self.destination().own_notice(id).or_else(|| self.relay.board.get(id).map(Verified::notice).cloned())
         {
             self.send_notice(peer, notice);
         }
@@ -86,7 +86,7 @@ impl Core {
     pub fn hear_notice(&mut self, from: NodeId, notice: SharedNotice, chase_for: Option<Duration>) {
         let (id, tally, now) = (notice.0.flow, &notice.0.tally, self.now());
         if id.destination == self.me {
-            return self.hear_former_self(&notice);
+            return self.destination().hear_former_self(&notice);
         }
         let pinned = self.relay.board.get(id).filter(|pinned| *pinned.notice() == notice).cloned();
         let Some(verified) = pinned.or_else(|| self.keyring.verify_notice(&notice)) else {
@@ -109,7 +109,7 @@ impl Core {
         if !handed_on.is_empty() {
             self.acquit(from);
         }
-        if id.source == self.me && !self.conclude_from_notice(id, tally) {
+        if id.source == self.me && !self.source().conclude_from_notice(id, tally) {
             // There is no room to report it yet. Offering the pieces again will bring the notice back.
             self.take_up_again(id, &handed_on);
             let round = self.relay.rounds;
@@ -126,9 +126,9 @@ impl Core {
         let parked = flow.holdings.hand_over_in_doubt(&settled, &verified);
         flow.in_doubt.add(&parked);
         settled.subtract(&parked);
-        self.release(id, &settled, Proof::Notice(&verified));
+        self.shared().release(id, &settled, Proof::Notice(&verified));
         if id.source == self.me {
-            self.tell_floor(id, tally);
+            self.source().tell_floor(id, tally);
         }
         if !tally.in_doubt.is_empty() {
             // These may come again, and a signal that waits for the old copy's sync must not vouch for the new one.

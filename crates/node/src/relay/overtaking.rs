@@ -64,7 +64,7 @@ impl Core {
     /// Goes ahead of a refusal for want of room, and of the destination's word, which also reaches those who were not refused.
     pub(super) fn tell_of_blockage(&mut self, peer: NodeId, id: FlowId) {
         let last = if id.destination == self.me {
-            self.last_turned_away_in_doubt(id)
+            self.inbox.last_turned_away_in_doubt(id, self.room())
         } else {
             let onward = self.router.route(id.destination).filter(|hop| hop.via != peer);
             onward.and_then(|hop| self.flows.get(&id)?.dealing(hop.via)?.blocked(self.now()).last())

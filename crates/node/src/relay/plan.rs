@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::outlook::Outlook;
 use crate::core::{Core, LinkCall};
 use crate::flow::{Finding, Held};
+use crate::inbox::Announcement;
 use crate::neighbour::{Errand, Tier};
 use crate::piece::NO_SHARE;
 use crate::wire::Purpose;
@@ -75,6 +76,20 @@ impl Core {
         if is_over {
             self.flows.remove(&id);
         }
+    }
+
+    /// Moves a flow that ends here as far on as it can go, and returns when to try again.
+    fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
+        let retry_at = [self.destination().admit_messages(id), self.obey_controls(id)];
+        let notice_at = match self.destination().poll_notice(id) {
+            Some(Announcement::Now { settled, next_page_at }) => {
+                self.pass_notice(id, &settled, None, |core| core.destination().own_notice(id));
+                next_page_at
+            }
+            Some(Announcement::Later(at)) => Some(at),
+            None => None,
+        };
+        retry_at.into_iter().flatten().chain(notice_at).min()
     }
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {

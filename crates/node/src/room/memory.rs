@@ -4,8 +4,8 @@
 use embermesh_bundle::Class;
 use embermesh_store::Full;
 
+use super::Room;
 use crate::api::Refusal;
-use crate::core::Core;
 use crate::status::PIECE_BYTES;
 
 // Each is the most that the thing can come to take, while a table grows or the node restarts. A node that took it
@@ -16,13 +16,13 @@ const OPEN_MESSAGE_BYTES: u64 = 512;
 const REPORT_BYTES: u64 = 128;
 const KEY_BYTES: u64 = 80;
 
-impl Core {
+impl Room<'_> {
     /// Whether pieces of `bytes` more keep within `level` percent of the budget.
     pub(super) fn fits_in_memory(&self, level: u64, bytes: u64) -> bool {
         let (records, most_bytes) = (self.vault.store().records(), self.memory_bytes / 100 * level);
         let used_bytes = (records + bytes / PIECE_BYTES as u64) * RECORD_BYTES
-            + self.outbox.reports.unread() * REPORT_BYTES
-            + self.outbox.keys.count() * KEY_BYTES;
+            + self.outbox.reports().unread() * REPORT_BYTES
+            + self.outbox.keys().count() * KEY_BYTES;
         // Counting the open messages reads every flow, so it is put off until it can matter.
         used_bytes + records * OPEN_MESSAGE_BYTES <= most_bytes
             || used_bytes + self.open_messages() * OPEN_MESSAGE_BYTES <= most_bytes
@@ -40,6 +40,6 @@ impl Core {
             Class::Bulk => flow.whole_messages(flow.held()).count(),
             _ => flow.piece_count(),
         });
-        (counts.sum::<usize>() + self.outbox.awaited.len()) as u64
+        (counts.sum::<usize>() + self.outbox.awaited().len()) as u64
     }
 }

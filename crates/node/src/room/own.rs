@@ -1,13 +1,11 @@
 //! Room for this node's own messages, which stay until their receipts come.
 
-use std::time::Duration;
-
-use embermesh_bundle::{Class, FlowId, NodeId};
-use embermesh_routing::Zeal;
+use embermesh_bundle::{Class, FlowId};
 use embermesh_store::Full;
 
+use super::Room;
 use super::{FILLS_A_GAP, HALF_OF_THE_CAP, OWN, PASSING, URGENT};
-use crate::core::Core;
+use crate::context::Source;
 use crate::flow::Flow;
 use crate::outbox::PIECE_OVERHEAD;
 use crate::status::PIECE_BYTES;
@@ -23,46 +21,18 @@ const NOTES_BYTES: u64 = 4 << 10;
 /// What small tasks leave for the keys of a trickle, which stay for an hour: about 200.
 const KEYS_BYTES: u64 = 10 << 10;
 const RECENT_MS: u64 = 30_000;
-/// How long a refused message is taken to be waiting.
-const RETRIED_WITHIN: Duration = Duration::from_secs(30);
-const MOST_SOUGHT: usize = 16;
 
-impl Core {
+impl Room<'_> {
     pub fn largest_message(&self) -> u64 {
         // Each piece of 2 KiB is stored with up to 10% more.
         self.share(OWN) * 9 / 10
     }
 
-    pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let (level, left_bytes) = match id.class {
-            Class::Control => (FILLS_A_GAP, 0),
-            Class::Task | Class::Alert => (URGENT, self.left_by_own_task(bytes)),
-            Class::Reading | Class::Bulk => (OWN, 0),
-        };
-        let fits = |core: &Self| match core.fits(FILLS_A_GAP, bytes + left_bytes) {
-            Err(Full::Cap) => Err(Full::Cap),
-            _ => core.fits(level, bytes),
-        };
-        // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
-        let verdict = fits(self).or_else(|_| self.fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
-            self.evict_spares(bytes);
-            self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self))
-        });
-        if verdict.is_err() && id.class == Class::Task && bytes >= self.refused_task_bytes() {
-            self.outbox.refused_task = Some((bytes, self.now() + RETRIED_WITHIN));
-        }
-        verdict
-    }
-
     /// Whether `bytes` more in doubt, which may stay for weeks, would take the room that a refused task is waiting for.
     pub(super) fn would_shut_out_own_task(&self, bytes: u64) -> bool {
-        let task_bytes = self.refused_task_bytes();
+        let task_bytes = self.outbox.refused_task_bytes(self.clock.now());
         let room_bytes = self.share(OWN).checked_sub(self.bytes_in_doubt() + task_bytes);
         task_bytes > 0 && room_bytes.is_some_and(|room_bytes| bytes > room_bytes)
-    }
-
-    fn refused_task_bytes(&self) -> u64 {
-        self.outbox.refused_task.filter(|&(_, until)| until > self.now()).map_or(0, |(bytes, _)| bytes)
     }
 
     /// In a small store, what lies above the usual level is too few bytes for a trickle and its keys. So tasks that
@@ -73,45 +43,57 @@ impl Core {
         }
         let (trickle_bytes, keys_bytes) =
             if bytes > TRICKLE_BYTES { (TRICKLE_BYTES, NOTES_BYTES) } else { (LEAST_TRICKLE_BYTES, KEYS_BYTES) };
-        trickle_bytes + keys_bytes.saturating_sub(self.outbox.keys.stored_bytes())
-    }
-
-    /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
-    /// store, since no delivery could make more room for it.
-    fn fits_as_own_trickle(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes() == 0);
-        if !is_alone && !self.is_passing(id, |flow| self.own_bytes_waiting(flow)) {
-            self.seek_for_refused(id.destination);
-            return Err(Full::Cap);
-        }
-        // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.
-        let stuck_bytes = self.urgent_bytes() + self.outbox.keys.stored_bytes() + NOTES_BYTES;
-        let level = FILLS_A_GAP.min(PASSING + stuck_bytes / self.share(1).max(1));
-        self.fits(level, bytes + QUESTION_BYTES)
+        trickle_bytes + keys_bytes.saturating_sub(self.outbox.keys().stored_bytes())
     }
 
     fn urgent_bytes(&self) -> u64 {
         self.flows.iter().filter(|(one, _)| one.class.is_urgent()).map(|(_, flow)| flow.bytes()).sum()
     }
 
-    /// Only a search shows whether a device can be reached, and otherwise only what is in the store starts one.
-    fn seek_for_refused(&mut self, destination: NodeId) {
-        let (now, sought) = (self.now(), &mut self.outbox.refused_until);
-        sought.retain(|_, until| *until > now);
-        if self.router.route(destination).is_none() && (sought.len() < MOST_SOUGHT || sought.contains_key(&destination))
-        {
-            sought.insert(destination, now + RETRIED_WITHIN);
-            self.router.seek(destination, self.keyring.is_post(destination), Zeal::Eager, now);
-        }
-    }
-
     /// A node's own messages stay until their receipts come, so all count. But after a destination has lost its disk,
     /// the older ones wait for its operator, and say nothing of the path.
     fn own_bytes_waiting(&self, flow: &Flow) -> u64 {
         if flow.in_doubt.is_empty() {
-            return flow.bytes_of(&flow.held().without(&flow.blocked(self.now())));
+            return flow.bytes_of(&flow.held().without(&flow.blocked(self.clock.now())));
         }
         let recent = flow.all().rev().take_while(|held| self.clock.age(held.stamp).least < RECENT_MS);
         recent.map(|held| u64::from(held.bytes)).sum()
+    }
+}
+
+impl Source<'_> {
+    pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
+        let (level, left_bytes) = match id.class {
+            Class::Control => (FILLS_A_GAP, 0),
+            Class::Task | Class::Alert => (URGENT, self.room().left_by_own_task(bytes)),
+            Class::Reading | Class::Bulk => (OWN, 0),
+        };
+        let fits = |core: &Self| match core.room().fits(FILLS_A_GAP, bytes + left_bytes) {
+            Err(Full::Cap) => Err(Full::Cap),
+            _ => core.room().fits(level, bytes),
+        };
+        // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
+        let verdict = fits(self).or_else(|_| self.room().fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
+            self.evict_spares(bytes);
+            self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self))
+        });
+        if verdict.is_err() && id.class == Class::Task {
+            self.outbox.note_refused_task(bytes, self.clock.now());
+        }
+        verdict
+    }
+
+    /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
+    /// store, since no delivery could make more room for it.
+    fn fits_as_own_trickle(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
+        let is_alone = self.outbox.bytes_reserved() == 0 && self.flows.values().all(|flow| flow.bytes() == 0);
+        if !is_alone && !self.room().is_passing(id, |flow| self.room().own_bytes_waiting(flow)) {
+            self.seek_for_refused(id.destination);
+            return Err(Full::Cap);
+        }
+        // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.
+        let stuck_bytes = self.room().urgent_bytes() + self.outbox.keys().stored_bytes() + NOTES_BYTES;
+        let level = FILLS_A_GAP.min(PASSING + stuck_bytes / self.room().share(1).max(1));
+        self.room().fits(level, bytes + QUESTION_BYTES)
     }
 }

@@ -68,7 +68,7 @@ fn contents(mut node: Node, now: Now) -> String {
         other => format!("{other:?}"),
     });
     let shown: Vec<String> = shown.collect();
-    format!("{holdings:?} {shown:?} lost at {:?}", node.core.inbox.lost_at)
+    format!("{holdings:?} {shown:?} lost at {:?}", node.core.inbox.lost_at())
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn a_power_cut_at_any_write_of_the_first_start_loses_nothing() {
         let (old, credentials) =
             (copy_of(&folder.join("data")), Credentials::load(&folder.join("credentials")).unwrap());
         let uncut = open(&old.snapshot(), &credentials, now).unwrap();
-        assert!(!uncut.holdings().is_empty() && uncut.core.inbox.lost_at.is_some() == (node == 4));
+        assert!(!uncut.holdings().is_empty() && uncut.core.inbox.lost_at().is_some() == (node == 4));
         let expected = contents(uncut, now);
         let is_cut_short = |&steps: &u64| {
             let outcomes = (0..16).map(|seed| {

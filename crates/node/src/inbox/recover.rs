@@ -1,0 +1,56 @@
+//! Rebuilding the inbox from its notes.
+
+use super::Ledger;
+use crate::context::Destination;
+use crate::core::flows_to;
+use crate::flow::Proof;
+use crate::log::Kind;
+use crate::notes::Note;
+use crate::vault::Twins;
+
+impl Destination<'_> {
+    /// Takes a note from the disk if it is the inbox's, and otherwise gives it back.
+    pub fn recover_note(&mut self, note: Note, twins: Twins) -> Option<(Note, Twins)> {
+        match note {
+            Note::Mark { lost_at, .. } => {
+                self.inbox.lost_at = lost_at.into_iter().chain(self.inbox.lost_at).max_by_key(|stamp| stamp.at);
+                self.inbox.enrolment_twins = twins;
+            }
+            Note::Grace(reads) => self.inbox.grace.recover(reads, twins, self.vault),
+            Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, twins)),
+            Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, twins),
+            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, twins, self.vault),
+            Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
+            Note::LogOwner { log: Kind::Inbox, owner } => self.inbox.log.ownership.recover(owner, twins, self.vault),
+            Note::LogHistory { log: Kind::Inbox, history } => {
+                self.inbox.log.watchers.recover(history, twins, self.vault)
+            }
+            Note::Pack(pack) => self.inbox.ledgers.shelve(pack, twins),
+            Note::Served(index) => self.inbox.served.recover(index, twins, self.vault),
+            Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, twins),
+            note => return Some((note, twins)),
+        }
+        None
+    }
+
+    pub fn finish_recovery(&mut self) {
+        self.inbox.log.finish_recovery(self.vault);
+        for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.ledger_mut(id);
+        }
+        self.recover_readers();
+        let entries =
+            self.inbox.log.unacknowledged().map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
+        for (id, pieces) in entries.collect::<Vec<_>>() {
+            self.ledger_mut(id).queued.insert(pieces);
+        }
+        for (id, ledger) in self.inbox.ledgers.iter_mut() {
+            ledger.untold = ledger.queued.intersection(&ledger.tally.expired.union(&ledger.tally.in_doubt));
+            ledger.queued.subtract(&ledger.tally.arrived());
+            if let Some(flow) = self.flows.get_mut(id) {
+                flow.discard(&ledger.tally.closed(), Proof::Ledger(&ledger.tally), self.vault);
+                flow.in_doubt = ledger.tally.in_doubt.intersection(flow.held());
+            }
+        }
+    }
+}

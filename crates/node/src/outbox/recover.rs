@@ -1,0 +1,45 @@
+//! Rebuilding the outbox from its notes.
+
+use std::time::Duration;
+
+use crate::context::Source;
+use crate::notes::Note;
+use crate::vault::Twins;
+
+impl Source<'_> {
+    /// Takes a note from the disk if it is the outbox's, and otherwise gives it back.
+    pub fn recover_note(&mut self, note: Note, twins: Twins) -> Option<(Note, Twins)> {
+        match note {
+            Note::Lineage(starts) => self.outbox.lineage.recover(starts, twins),
+            Note::LatestTask(task) => self.outbox.latest_tasks.recover(task, twins, self.vault),
+            Note::Keys(batch) => self.outbox.keys.recover(&batch, twins),
+            Note::Awaited(awaited) => {
+                self.inquire_within(awaited.id.flow, Duration::ZERO);
+                self.outbox.awaited.insert(awaited.id, (awaited, twins));
+            }
+            Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, self.vault),
+            Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
+            Note::LogOwner { owner, .. } => self.outbox.reports.ownership.recover(owner, twins, self.vault),
+            Note::LogHistory { history, .. } => self.outbox.reports.watchers.recover(history, twins, self.vault),
+            Note::Outdated(mut epochs) => {
+                epochs.append(&mut self.outbox.outdated.0);
+                self.vault.erase(std::mem::replace(&mut self.outbox.outdated, (epochs, twins)).1);
+            }
+            Note::Doubted { flow, pieces } => {
+                let (known, kept) = self.outbox.doubted.entry(flow).or_default();
+                known.add(&pieces);
+                self.vault.erase(std::mem::replace(kept, twins));
+            }
+            note => return Some((note, twins)),
+        }
+        None
+    }
+
+    pub fn finish_recovery(&mut self) {
+        self.outbox.reports.finish_recovery(self.vault);
+        if self.outbox.reports.unread() > 0 {
+            self.outbox.safekeeping.handle_unread(self.clock.now());
+        }
+        self.outbox.remember_unread_outcomes();
+    }
+}

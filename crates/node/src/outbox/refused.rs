@@ -1,0 +1,42 @@
+//! Messages that were refused for want of room. Their application is taken to be trying again.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, NodeId};
+use embermesh_routing::Zeal;
+
+use super::Outbox;
+use crate::context::Source;
+
+/// How long a refused message is taken to be waiting.
+const RETRIED_WITHIN: Duration = Duration::from_secs(30);
+const MOST_SOUGHT: usize = 16;
+
+impl Outbox {
+    pub fn note_refused_task(&mut self, bytes: u64, now: Instant) {
+        if bytes >= self.refused_task_bytes(now) {
+            self.refused_task = Some((bytes, now + RETRIED_WITHIN));
+        }
+    }
+
+    pub fn refused_task_bytes(&self, now: Instant) -> u64 {
+        self.refused_task.filter(|&(_, until)| until > now).map_or(0, |(bytes, _)| bytes)
+    }
+
+    pub fn seeks(&self, destination: NodeId, now: Instant) -> bool {
+        self.refused_until.get(&destination).is_some_and(|&until| until > now)
+    }
+}
+
+impl Source<'_> {
+    /// Only a search shows whether a device can be reached, and otherwise only what is in the store starts one.
+    pub fn seek_for_refused(&mut self, destination: NodeId) {
+        let (now, sought) = (self.now(), &mut self.outbox.refused_until);
+        sought.retain(|_, until| *until > now);
+        if self.router.route(destination).is_none() && (sought.len() < MOST_SOUGHT || sought.contains_key(&destination))
+        {
+            sought.insert(destination, now + RETRIED_WITHIN);
+            self.router.seek(destination, self.keyring.is_post(destination), Zeal::Eager, now);
+        }
+    }
+}
