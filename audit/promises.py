@@ -11,7 +11,8 @@ from .watching import reports_outlive_disks, watchers_see_all
 SECOND_COPY_S = 30
 PATH_S = 60
 DELIVERY_S = 30
-TEMPORARY_CAUSES = {"store_full", "disk_full", "too_many_unsettled", "rate_limited"}
+FULL_CAUSES = {"store_full", "too_many_keys"}
+TEMPORARY_CAUSES = FULL_CAUSES | {"disk_full", "too_many_unsettled", "rate_limited"}
 
 
 def may_be_lost(history: History, story: Story) -> bool:
@@ -119,7 +120,7 @@ def refusals(history: History) -> Findings:
             turned_down.add(event["key"])
         elif event["cause"] not in TEMPORARY_CAUSES or not event["retry"]:
             yield "refused for no documented reason", event
-        elif event["cause"] == "store_full" and event["node"] not in SMALL_STORES:
+        elif event["cause"] in FULL_CAUSES and event["node"] not in SMALL_STORES:
             yield "a large store called itself full", event
         elif event["cause"] == "disk_full" and all(
             each.what != "disk_full"

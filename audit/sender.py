@@ -130,6 +130,9 @@ class Sender:
                 if problem["cause"] not in causes:
                     causes.add(problem["cause"])
                     note("refused", key=message.key, **problem)
+                if problem["cause"] == "too_many_keys" and message.kind == "reading":
+                    # The upgrade step for a program of 0.2.0.
+                    message.books, message.may_be_accepted = True, False
                 if problem["retry"]:
                     again.append(message)
             messages = again
