@@ -19,8 +19,7 @@ DOUBT_MARGIN_S = 10
 DOUBT_S = 60
 # For a device to ask an issuer, along a path.
 WORD_S = 30
-# A reply that a crash cut off is given again so late at most, and so soon after the start.
-GIVEN_AGAIN_S = 120
+# A reply that a crash cut off is given again only so soon after the start.
 REOPENING_S = 10
 
 
@@ -189,8 +188,8 @@ class History:
         ]
 
     def was_given_again(self, story: Story) -> bool:
-        """It came late, as the end of a reply that a crash may have cut off."""
-        return story.asked < story.latest_end + GIVEN_AGAIN_S and any(
+        """It came late, as the end of a reply that a crash may have cut off. No task may."""
+        return not story.is_task and any(
             story.asked < each.end + REOPENING_S and each.what != "pause"
             for each in self.cut_replies(story)
         )

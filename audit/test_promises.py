@@ -237,6 +237,10 @@ class Checks(unittest.TestCase):
         too_late = findings([fault("kill", SENSOR, 14.5, 14.9), doubt], [EXPIRED])
         self.assertIn("in doubt, with no disk lost", too_late)
 
+    def test_no_crash_excuses_a_task_that_starts_late(self) -> None:
+        late = [fault("kill", SENSOR, 5, 14), delivered(15, "short")]
+        self.assertIn("handed over after its lifetime", findings(late, [SKIPPED]))
+
     def test_a_task_that_was_settled_in_time_is_not_skipped(self) -> None:
         skip = [fault("wipe", SENSOR, 5, 6), event(70, "skipped", SENSOR, id="first")]
         by_id = event(8, "settled", SENSOR, had=[], lacks=["first"])
