@@ -9,6 +9,7 @@ mod stopwatches;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -151,13 +152,14 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// `latest_stamp` is the latest steady time in anything that was recovered.
-    pub fn start(saved: Option<Calendar>, latest_stamp: u64, now: Now) -> Self {
+    /// `latest_stamp` is the latest steady time in anything that was recovered. The ages of what was stamped at the
+    /// `precious` times stay exact, however many starts follow.
+    pub fn start(saved: Option<Calendar>, latest_stamp: u64, precious: &BTreeSet<u64>, now: Now) -> Self {
         let steady_at_start = latest_stamp.max(saved.as_ref().map_or(0, |calendar| calendar.saved_at)) + 1;
         let wall_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
         let mut calendar = match saved {
             Some(mut calendar) => {
-                if let Some(blurred) = calendar.starts.begin(steady_at_start) {
+                if let Some(blurred) = calendar.starts.begin(steady_at_start, precious) {
                     // Such a reading would prove time off from before the forgotten start to what was stamped in it.
                     calendar.stopwatches.forget(|reading| blurred.contains(&reading.at));
                 }
@@ -331,6 +333,11 @@ impl Clock {
         let total_ms = self.calendar.starts.confirmed_floor_ms().saturating_add(self.steady_ms());
         let unix_ms = self.calendar.offset_ms.saturating_add_unsigned(total_ms);
         unix_ms.min(self.now.wall_ms)..=unix_ms.max(self.now.wall_ms)
+    }
+
+    /// The likeliest Unix time. It does not follow a jump of the wall clock.
+    pub fn likely_date_ms(&self) -> i64 {
+        self.testify().unix_ms
     }
 
     /// How long until every clock that this node has heard says that a lifetime is over.

@@ -217,19 +217,19 @@ impl<B: Batch> Log<B> {
 
     /// Whether `position` is one that this disk cannot have handed out, and that has not been seen before.
     pub fn is_foreign(&self, position: Position) -> bool {
-        self.marks.forgiven != Some(position.place) && !self.recognises(position.place)
+        self.marks.forgiven != Some(position.reach()) && !self.recognises(position.reach())
     }
 
-    /// Whether this disk has served a reader in the start `epoch`.
-    pub fn has_served_in(&self, epoch: Epoch) -> bool {
-        self.marks.starts.iter().any(|start| start.epoch == epoch)
+    /// The last start that served a reader.
+    pub fn last_served_in(&self) -> Option<Epoch> {
+        self.marks.starts.last().map(|start| start.epoch)
     }
 
     /// Starts a read, and returns the index before which everything is acknowledged by it.
     pub fn present(&mut self, read: &Read, vault: &mut Vault) -> u64 {
-        let place = read.from.map(|position| position.place);
-        let foreign = place.filter(|_| read.from.is_some_and(|position| self.is_foreign(position)));
-        let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != place);
+        let (place, reach) = (read.from.map(|position| position.place), read.from.map(Position::reach));
+        let foreign = reach.filter(|_| read.from.is_some_and(|position| self.is_foreign(position)));
+        let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != reach);
         if foreign.is_some() || !self.is_open() {
             self.marks.forgiven = foreign.or(self.marks.forgiven);
             if !self.is_open() {
@@ -288,7 +288,7 @@ impl<B: Batch> Log<B> {
     }
 
     pub fn position(&self, index: u64) -> Position {
-        Position { place: self.place(index), is_late: false }
+        Position { place: self.place(index), is_late: false, page_end: index }
     }
 
     fn place(&self, index: u64) -> Place {

@@ -13,6 +13,8 @@ pub struct Position {
     pub(crate) place: Place,
     /// Its page passed over what an earlier page had served, because it was too late to serve that again.
     pub(crate) is_late: bool,
+    /// Where its page ended. The application may have the entries up to there in hand, which an old disk cannot know.
+    pub(crate) page_end: u64,
 }
 
 /// How far a watcher has seen. Its text form is opaque too.
@@ -40,12 +42,18 @@ impl Position {
     pub fn start(self) -> Epoch {
         self.place.epoch
     }
+
+    /// The furthest place that the application has been handed.
+    pub(crate) fn reach(self) -> Place {
+        Place { index: self.page_end, ..self.place }
+    }
 }
 
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Place { epoch, revision, index } = self.place;
-        write!(f, "{epoch}.{revision}.{}{index}", if self.is_late { "late" } else { "" })
+        write!(f, "{epoch}.{revision}.{}{index}", if self.is_late { "late" } else { "" })?;
+        if self.page_end > index { write!(f, "of{}", self.page_end) } else { Ok(()) }
     }
 }
 
@@ -59,9 +67,10 @@ impl FromStr for Position {
             let ([epoch, revision, index], _) =
                 parts.split_first_chunk().filter(|_| [3, 9, 15].contains(&parts.len()))?;
             let (index, is_late) = index.strip_prefix("late").map_or((*index, false), |index| (index, true));
+            let (index, page_end) = index.split_once("of").unwrap_or((index, index));
             let place =
                 Place { epoch: epoch.parse().ok()?, revision: revision.parse().ok()?, index: index.parse().ok()? };
-            Some(Self { place, is_late })
+            Some(Self { place, is_late, page_end: page_end.parse().ok().filter(|&end| end >= place.index)? })
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
     }
@@ -120,11 +129,11 @@ mod tests {
     #[test]
     fn a_position_survives_its_text_form_and_one_that_is_cut_short_is_refused() {
         let place = Place { epoch: Epoch::new(7), index: 3, revision: 2 };
-        let late = Position { place, is_late: true };
+        let late = Position { place, is_late: true, page_end: 5 };
         assert_eq!(late.to_string().parse().ok(), Some(late));
-        let text = Position { place, is_late: false }.to_string();
+        let text = Position { place, is_late: false, page_end: 3 }.to_string();
         for text in [format!("{text}.task.9.000000000008.10203040506ff.1.4294967295"), text] {
-            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false }));
+            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false, page_end: 3 }));
             assert!(text.rsplit_once('.').unwrap().0.parse::<Position>().is_err());
         }
     }

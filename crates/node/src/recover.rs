@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Now, Ranges, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Wire};
 use embermesh_routing::Router;
 use embermesh_store::{Failed, Full, RecordId, Store};
 
@@ -98,6 +98,8 @@ impl Core {
         };
         let notes: Vec<_> = notes.into_iter().filter_map(decode).collect();
         let version = survey.verdict()?;
+        let tasks = pieces.iter().filter(|(id, _)| id.class == Class::Task).flat_map(|(_, pieces)| pieces);
+        let tasks: BTreeSet<u64> = tasks.map(|held| held.stamp.at).collect();
         let stamps = pieces.values().flatten().map(|held| held.stamp.at);
         let latest_stamp = stamps.chain(notes.iter().filter_map(|(note, _)| note.steady_ms())).max().unwrap_or(0);
         let calendar: Option<Calendar> = notes.iter().find_map(|(note, _)| match note {
@@ -111,7 +113,8 @@ impl Core {
             .peekable();
         let notes_are_whole =
             if recorded.peek().is_some() { recorded.any(|sum| sum == census) } else { store.damaged_records() == 0 };
-        let mut core = Self::new(config, Vault::new(store, census), Clock::start(calendar, latest_stamp, now), seed);
+        let mut core =
+            Self::new(config, Vault::new(store, census), Clock::start(calendar, latest_stamp, &tasks, now), seed);
         surplus.into_iter().for_each(|record| core.vault.remove(record));
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);

@@ -181,8 +181,9 @@ fn time_off_ends_a_lifetime_at_once_if_a_neighbour_ran_through_it_and_otherwise_
         mesh.meet(1, 2, 20.0);
         let (stale, fresh) = (mesh.task(1, 2, 600.0), mesh.task(1, 2, DAY_S));
         mesh.act(1, [Kill]);
+        mesh.act(2, (!is_witnessed).then_some(Kill));
         mesh.run_for(HOUR_S);
-        mesh.act(2, [Kill, Start].into_iter().filter(|_| !is_witnessed));
+        mesh.act(2, (!is_witnessed).then_some(Start));
         mesh.act(1, [Start]);
         mesh.meet(1, 2, 30.0);
         if !is_witnessed {

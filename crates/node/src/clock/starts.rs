@@ -3,6 +3,7 @@
 //! Times off are kept as running totals since the first start. A wrong clock in one start then cancels out of every
 //! span that only passes through that start.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use embermesh_bundle::{wire_enum, wire_struct};
@@ -89,8 +90,8 @@ impl Starts {
     }
 
     /// Returns the steady times, if any, after which there has been a start that is now forgotten.
-    pub(super) fn begin(&mut self, at: u64) -> Option<Range<u64>> {
-        let blurred = if self.later.len() >= MOST_STARTS { self.merge_two(at) } else { None };
+    pub(super) fn begin(&mut self, at: u64, precious: &BTreeSet<u64>) -> Option<Range<u64>> {
+        let blurred = if self.later.len() >= MOST_STARTS { self.merge_two(at, precious) } else { None };
         let earliest_ms = self.present().earliest_ms;
         self.later.push(Start { at, earliest_ms, latest_ms: earliest_ms, basis: Basis::Guessed, ..Start::default() });
         blurred
@@ -162,14 +163,16 @@ impl Starts {
         self.later[..index].iter().rposition(|start| start.basis != Basis::Guessed).map_or(0, |found| found + 1)
     }
 
-    /// Makes one start of two, whose bounds cover both. It picks those whose messages it ages least, in proportion.
-    fn merge_two(&mut self, now: u64) -> Option<Range<u64>> {
+    /// Makes one start of two, whose bounds cover both. It picks those whose messages it ages least, in proportion,
+    /// and spares those with a `precious` time if it can.
+    fn merge_two(&mut self, now: u64, precious: &BTreeSet<u64>) -> Option<Range<u64>> {
         let present_ms = self.present().earliest_ms;
         let blur = |&index: &usize| {
             let (kept, merged) = (self.get(index), &self.later[index]);
             let age_ms = (now.saturating_sub(merged.at)).saturating_add(present_ms.saturating_sub(merged.earliest_ms));
             let width_ms = merged.latest_ms.min(present_ms).saturating_sub(kept.earliest_ms);
-            (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1)
+            let is_precious = precious.range(kept.at..self.later[index + 1].at).next().is_some();
+            (is_precious, (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1))
         };
         let index = (0..self.later.len() - 1).min_by_key(blur)?;
         let merged = self.later.remove(index);
@@ -188,7 +191,7 @@ impl Starts {
 
 /// The most time off that the proofs of `starts` add up to. Two that cover the same start never both count.
 fn proven_ms(starts: &[Start]) -> u64 {
-    let mut from_ms: SmallVec<[u64; MOST_STARTS + 1]> = smallvec![0; starts.len() + 1];
+    let mut from_ms: SmallVec<[u64; 64]> = smallvec![0; starts.len() + 1];
     for (index, start) in starts.iter().enumerate().rev() {
         let covered = starts[index + 1..].iter().take_while(|later| later.at <= start.proven_to).count();
         from_ms[index] = start.proven_ms.saturating_add(from_ms[index + 1 + covered]).max(from_ms[index + 1]);

@@ -12,6 +12,7 @@ struct Bench {
     true_ms: u64,
     wrong_by_ms: i64,
     latest_stamp: u64,
+    precious: BTreeSet<u64>,
     /// The calendar is saved at the end of each life, not only as of its start.
     saves_late: bool,
 }
@@ -19,7 +20,14 @@ struct Bench {
 impl Bench {
     fn new(wrong_by_ms: i64) -> Self {
         let now = Now { mono: Instant::ZERO, wall_ms: EPOCH_MS + wrong_by_ms };
-        Self { clock: Clock::start(None, 0, now), true_ms: 0, wrong_by_ms, latest_stamp: 0, saves_late: false }
+        Self {
+            clock: Clock::start(None, 0, &[].into(), now),
+            true_ms: 0,
+            wrong_by_ms,
+            latest_stamp: 0,
+            precious: [].into(),
+            saves_late: false,
+        }
     }
 
     fn now(&self) -> Now {
@@ -38,7 +46,7 @@ impl Bench {
         self.clock.needs_saving = true;
         let saved = Calendar { saved_at, ..self.clock.unsaved().unwrap() };
         let saved = Calendar::from_bytes(&saved.to_bytes()).unwrap();
-        self.clock = Clock::start(Some(saved), self.latest_stamp, self.now());
+        self.clock = Clock::start(Some(saved), self.latest_stamp, &self.precious, self.now());
     }
 
     /// Meets a neighbour for the first time.
@@ -95,7 +103,7 @@ fn a_neighbour_that_lies_about_its_monotonic_clock_cannot_age_anything_for_delet
 #[test]
 fn a_lifetime_never_ends_a_fraction_of_a_millisecond_early() {
     let at = |micros: u64| Now { mono: Instant::from_micros(micros), wall_ms: EPOCH_MS + micros as i64 / 1000 };
-    let mut clock = Clock::start(None, 0, at(0));
+    let mut clock = Clock::start(None, 0, &[].into(), at(0));
     clock.tick(at(999));
     let stamp = clock.stamp(Age::default());
     clock.tick(at(1_000_998));
@@ -195,7 +203,7 @@ fn time_that_ran_before_the_calendar_was_saved_needs_no_witness() {
     let mut bench = Bench::new(0);
     let stamp = bench.stamp();
     bench.run(50_000, DAY_MS);
-    let clock = Clock::start(bench.clock.unsaved(), bench.latest_stamp, bench.now());
+    let clock = Clock::start(bench.clock.unsaved(), bench.latest_stamp, &[].into(), bench.now());
     assert!(clock.age(stamp).least >= 50_000);
 }
 
@@ -252,6 +260,17 @@ fn a_neighbours_small_jump_does_not_move_an_earlier_gap_into_the_last() {
     bench.exchange_hellos(&mut other);
     let age = bench.clock.age(stamp);
     assert!(!age.guessed && age.least <= 5001 && (5000..=35_001).contains(&age.most), "{age:?}");
+}
+
+#[test]
+fn a_task_keeps_its_exact_age_through_thousands_of_starts() {
+    let mut bench = Bench::new(0);
+    bench.meet_post(0);
+    (0..1000).for_each(|_| bench.restart(30_000, 0));
+    let stamp = bench.stamp();
+    bench.precious.insert(stamp.at);
+    (0..1000).for_each(|_| bench.restart(30_000, 0));
+    assert!(bench.clock.age(stamp).most.abs_diff(30_000_000) < 100, "{:?}", bench.clock.age(stamp));
 }
 
 proptest! {

@@ -54,6 +54,10 @@ impl Destination<'_> {
         let index = self.inbox.log.present(read, self.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
         self.inbox.served.is_disowned = is_late;
+        let is_own = |position: &Position| !is_late && self.inbox.log.lost_position() != Some(position.reach());
+        if let Some(position) = read.from.filter(is_own).filter(|position| position.page_end > index) {
+            self.inbox.served.handle_page_in_hand(position.page_end, self.vault);
+        }
         self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
         if !was_open {
             for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
@@ -119,6 +123,8 @@ impl Destination<'_> {
                 break;
             }
         }
+        let page_end = items.last().map_or(0, |(_, last)| last.page_end);
+        items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
         self.hand_over(self.inbox.log.page(items, self.now())?, served_end)
     }
 

@@ -63,6 +63,13 @@ impl Served {
         self.settle(vault);
     }
 
+    /// The owner is part of the way through a page that ends here. A disk from just before that page would not know.
+    pub fn handle_page_in_hand(&mut self, end: u64, vault: &mut Vault) {
+        if end > self.end && self.allow(end, vault) {
+            self.handle_page(end, vault);
+        }
+    }
+
     pub fn may_be_in_hand(&self, index: u64) -> bool {
         index < self.end && !self.is_disowned
     }

@@ -36,7 +36,7 @@ pub enum Identity {
 impl Source<'_> {
     /// Gives each message an id. Nothing is written: a start's ids are its own, whatever its disk has lost.
     pub fn book(&mut self, intents: &[Intent]) -> Vec<Result<Booking, Refusal>> {
-        let (now, booked_s) = (self.now(), self.date_s());
+        let (now, booked_s) = (self.now(), seconds(self.clock.likely_date_ms()));
         let (mut refused, mut batch_bytes) = (Refused::default(), 0);
         let mut book = |&Intent { to, class, len, body, ref key }: &Intent| {
             if let Some(id) = self.id_under(key.as_deref().map(digest), to, class, Some(body))? {
@@ -96,7 +96,9 @@ impl Source<'_> {
             Standing::Forgotten if booking.is_first_try() => Err(Refusal::BookingLapsed),
             Standing::Forgotten => {
                 // A clock that has gone back says nothing of how long ago that was.
-                let booked_s_ago = self.date_s().checked_sub(booking.booked_s).map_or(u32::MAX, |seconds| seconds + 1);
+                let booked_s_ago = seconds(*self.clock.date_ms().end())
+                    .checked_sub(booking.booked_s)
+                    .map_or(u32::MAX, |seconds| seconds + 1);
                 let retry = Retry { start: self.epoch, booked_s_ago };
                 Ok(Identity::New(Place::Retried(id, retry)))
             }
@@ -212,10 +214,10 @@ impl Source<'_> {
         };
         sets.into_iter().find(|(set, _)| set.contains(id.seq)).map(|(_, outcome)| outcome)
     }
+}
 
-    fn date_s(&self) -> u32 {
-        (self.clock.date_ms().end() / 1000).clamp(0, i64::from(u32::MAX - 1)) as u32
-    }
+fn seconds(date_ms: i64) -> u32 {
+    (date_ms / 1000).clamp(0, i64::from(u32::MAX - 1)) as u32
 }
 
 /// The refusals in one batch that a later try can overcome. Each holds up the later messages of its destination and

@@ -37,7 +37,15 @@ impl Lineage {
         }
     }
 
-    /// The starts that this disk has had since `start`, if that one issued a task.
+    /// Adds the last start in which this disk served reports, so that it has its place even if it issued no task.
+    pub fn follow(&mut self, start: Epoch) {
+        if !self.earlier.contains(&start) {
+            self.earlier.insert(0, start);
+            self.earlier.truncate(STARTS_NAMED);
+        }
+    }
+
+    /// The starts that have issued tasks on this disk since `start`.
     pub fn since(&self, start: Epoch) -> &[Epoch] {
         &self.earlier[..self.earlier.iter().position(|&one| one == start).unwrap_or(0)]
     }

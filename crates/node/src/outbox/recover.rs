@@ -37,6 +37,7 @@ impl Source<'_> {
 
     pub fn finish_recovery(&mut self) {
         self.outbox.reports.finish_recovery(self.vault);
+        self.outbox.reports.last_served_in().into_iter().for_each(|start| self.outbox.lineage.follow(start));
         if self.outbox.reports.unread() > 0 {
             self.outbox.safekeeping.handle_unread(self.clock.now());
         }

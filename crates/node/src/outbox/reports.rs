@@ -135,7 +135,7 @@ impl Source<'_> {
     ///
     /// If the disk is a copy from the very start that the application `last_read` in, later starts were never lost.
     fn note_outdated(&mut self, last_read: Epoch) {
-        let is_a_copy = self.outbox.reports.has_served_in(last_read);
+        let is_a_copy = self.outbox.reports.last_served_in() == Some(last_read);
         let since = if is_a_copy { self.outbox.lineage.since(last_read).to_vec() } else { Vec::new() };
         let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
         let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));

@@ -125,7 +125,7 @@ impl Voice {
     }
 
     fn greet(&mut self, peer: NodeId) {
-        let (time, monotonic_ms) = (Clock::start(None, 0, self.now).testify(), self.now.mono.as_millis());
+        let (time, monotonic_ms) = (Clock::start(None, 0, &[].into(), self.now).testify(), self.now.mono.as_millis());
         self.say(
             peer,
             &Record::Hello(Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 }),
