@@ -29,7 +29,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     write("input", bytes);
     let file = || scratch.path().join("input");
     drop(Workload::load(&file()));
-    let radio = Radio { name: "field".to_owned(), rate_bps: 9, delay_ms: 9.0, mtu: 999 };
+    let radio = Radio::ideal("field", 9, 9.0, 999);
     let options = Options { radio, loss: 0.0, posts: Vec::new(), readings: 3, tasks: 1, duration_s: None, seed: 1 };
     for input in [
         Input::Ion { plan: file(), max_delay_ms: 1000.0 },

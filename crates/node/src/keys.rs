@@ -104,6 +104,8 @@ pub struct Keys {
     open_number: u32,
     opened_ms: u64,
     is_saved: bool,
+    /// How many keys each note from 0.2.0 has. That release could keep more than the share.
+    inherited: BTreeMap<u32, u64>,
 }
 
 impl Keys {
@@ -127,8 +129,9 @@ impl Keys {
     }
 
     pub fn has_room_for(&self, class: Class, vault: &Vault) -> bool {
-        let share = if class.is_urgent() { URGENT_SHARE } else { SHARE };
-        self.stored_bytes() < vault.store().capacity_bytes() / 100 * share
+        let (share, uncounted) =
+            if class.is_urgent() { (URGENT_SHARE, self.inherited.values().sum()) } else { (SHARE, 0) };
+        self.count().saturating_sub(uncounted) * STORED_KEY_BYTES < vault.store().capacity_bytes() / 100 * share
     }
 
     /// The room that a note needs before one more key is inserted.
@@ -174,6 +177,7 @@ impl Keys {
         if old.map(|(_, (_, twins))| vault.erase(twins)).count() > 0 {
             self.close();
             self.index.retain(|_, number| self.notes.contains_key(number));
+            self.inherited.retain(|number, _| self.notes.contains_key(number));
             self.index.shrink_to(2 * self.index.len());
         }
     }
@@ -181,11 +185,31 @@ impl Keys {
     pub fn recover(&mut self, batch: &KeyBatch, twins: Twins) {
         self.index.extend(batch.keys.iter().map(|&(key, _)| (key, self.open_number)));
         self.notes.insert(self.open_number, (batch.steady_ms, twins));
+        if batch.keys.iter().all(|(_, keyed)| keyed.body.is_none()) {
+            self.inherited.insert(self.open_number, batch.keys.len() as u64);
+        }
         self.close();
     }
 
     fn close(&mut self) {
         self.open.keys.clear();
         self.open_number = self.open_number.wrapping_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embermesh_store::{LogStore, SimDisk};
+
+    use super::*;
+
+    #[test]
+    fn keys_that_came_with_an_upgrade_leave_room_for_an_alerts() {
+        let vault = Vault::new(Box::new(LogStore::open(SimDisk::new(), 128_000).unwrap()), 0);
+        let keyed = Keyed { id: "41-1-reading-00c0ffee1234-7".parse().unwrap(), body: None };
+        let batch = KeyBatch { steady_ms: 0, keys: (0..2000).map(|key| (digest(&key.to_string()), keyed)).collect() };
+        let mut keys = Keys::default();
+        keys.recover(&batch, Twins::default());
+        assert_eq!([Class::Reading, Class::Alert].map(|class| keys.has_room_for(class, &vault)), [false, true]);
     }
 }
