@@ -206,10 +206,11 @@ class History:
         )
 
     def superseded(self, story: Story) -> float:
-        """When a task first ran that was issued after this one went with its issuer's disk."""
+        """This went with its issuer's disk. When a task from after that first ran, or this was retried behind one."""
+        retried = story.last_accepted
         return min(
             (
-                later.when("delivered")
+                min(later.delivered, retried if later.accepted < retried else math.inf)
                 for loss in self.source_forgot(story)
                 for later in self.task_chains.get((story.source, story.destination), ())
                 if story.is_task and later.accepted > loss.end

@@ -25,6 +25,7 @@ class Owner:
         self._positions: dict[str, str] = {}
         self._had: set[str] = set()
         self._skipped: set[str] = set()
+        self._may_repeat: set[str] = set()
         self._listed: set[str] = set()
         self._last_tasks: dict[int, str] = {}
         self._polite_until = self._brisk_until = 0.0
@@ -124,13 +125,8 @@ class Owner:
             self._acknowledge(client, page["next"])
             unacknowledged.clear()
         again = self._read(client, None, wait_s=0)
-        for entry in again["entries"]:
-            if entry["id"] in unacknowledged:
-                self._note("again", id=entry["id"], kind=entry["kind"])
-                self._positions["inbox"] = entry["next"]
-            else:
-                self._take(client, entry, again["asked"])
-        self._positions["inbox"] = again["next"]
+        self._may_repeat |= unacknowledged
+        self._take_all(client, again)
 
     def _nap(self) -> None:
         """Outlasts the short lifetimes, unless it has lately done so."""
@@ -149,7 +145,10 @@ class Owner:
 
     def _take(self, client: Client, entry: Json, asked: float) -> None:
         name = entry["id"]
-        if entry["kind"] == "skipped":
+        if name in self._may_repeat:
+            self._may_repeat.remove(name)
+            self._note("again", id=name, kind=entry["kind"])
+        elif entry["kind"] == "skipped":
             self._note("skipped", id=name)
             self._skipped.add(name)
         else:
