@@ -106,3 +106,13 @@ fn a_carrier_forgets_its_oldest_sessions_and_can_still_meet_their_owners() {
     assert!(needs_handshake(1, 200.0));
     assert!(!needs_handshake(1100, 210.0));
 }
+
+/// As on an overloaded host, whose queues add seconds each way.
+#[test]
+fn strangers_whose_answers_come_seconds_late_meet_once() {
+    for delay_ms in [2000, 2500, 3500] {
+        let mut mesh = Mesh::pair(profile(1_000_000, delay_ms, 1200), 0.0);
+        mesh.run_until(60.0);
+        assert!(mesh.nodes.iter().all(|node| node.ups.len() == 1 && node.downs.is_empty()), "{delay_ms} ms");
+    }
+}
