@@ -2,12 +2,13 @@
 
 from .bookmark import Bookmark, FileBookmark
 from .errors import Error, Refused, Unreachable
-from .model import Accepted, Class, Message, Order, Outgoing, Page, Report, Result, Skipped, View
+from .model import Accepted, Alert, Class, Message, Order, Outgoing, Page, Report, Result, Skipped, View
 from .node import Node
 from .record import Recorder
 
 __all__ = [
     "Accepted",
+    "Alert",
     "Bookmark",
     "Class",
     "Error",

@@ -7,6 +7,7 @@ from typing import Any, Generic, Literal, Self, TypeVar
 from uuid import uuid4
 
 Class = Literal["task", "alert", "reading", "bulk"]
+To = int | Literal["best_post"]
 Json = dict[str, Any]
 T = TypeVar("T")
 
@@ -25,7 +26,8 @@ def encode(body: bytes | str) -> str:
 class Outgoing:
     """A message to send. It keeps the booking that its first try gets, so sending it again yields the same message."""
 
-    to: int
+    to: To
+    """A node's number, or "best_post" to let the node choose a post."""
     body: bytes | str
     class_: Class = "reading"
     lifetime_s: float = DAY_S
@@ -39,6 +41,23 @@ class Outgoing:
     def envelope(self) -> Json:
         envelope = {"to": self.to, "class": self.class_, "lifetime_s": self.lifetime_s, "receipt": self.receipt}
         return {**envelope, "key": self.key, "booking": self.booking or self.tries.get("booking")}
+
+
+@dataclass(frozen=True)
+class Alert:
+    """An alert for all posts. Sending it again yields the same message to each."""
+
+    body: bytes | str
+    lifetime_s: float = DAY_S
+    key: str | None = None
+    bookings: dict[int, str] = field(default_factory=dict)
+    """By post, from `Node.book_alert`. If there are any, the alert goes to those posts only."""
+    _messages: dict[int, Outgoing] = field(default_factory=dict, init=False, repr=False, compare=False)
+
+    def message_to(self, post: int) -> Outgoing:
+        key = self.key and f"{self.key}/{post}"
+        message = Outgoing(post, self.body, "alert", self.lifetime_s, True, key, self.bookings.get(post))
+        return self._messages.setdefault(post, message)
 
 
 class Accepted(str):

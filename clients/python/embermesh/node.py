@@ -12,6 +12,7 @@ from .errors import Refused
 from .model import (
     DAY_S,
     Accepted,
+    Alert,
     Class,
     Json,
     Message,
@@ -21,6 +22,7 @@ from .model import (
     Report,
     Result,
     Skipped,
+    To,
     View,
     encode,
     entry_from,
@@ -75,14 +77,36 @@ class Node:
         """Returns the message with a `booking`. Store that before sending, and no crash can make it two messages."""
         return replace(message, booking=self._sender.book(message))
 
-    def book_file(self, to: int, path: str | os.PathLike[str], *, class_: Class = "bulk") -> str:
+    def send_alert(self, alert: Alert) -> dict[int, Accepted | Refused]:
+        """Sends it to every post under one sync, and returns an id or a refusal for each. It raises if all are refusals.
+
+        It does not wait for room once any has been accepted. Send the same `Alert` again to complete it.
+        """
+        posts = sorted(alert.bookings) or self.posts()
+        answers = self._sender.send_batch([alert.message_to(post) for post in posts], one_will_do=True)
+        if all(isinstance(answer, Refused) for answer in answers):
+            _unless_refused(answers[0])
+        return dict(zip(posts, answers, strict=True))
+
+    def book_alert(self, alert: Alert) -> Alert:
+        """Like `book`. It returns the alert with `bookings` for the posts that it had none for."""
+        unbooked = (post for post in self.posts() if post not in alert.bookings)
+        return replace(
+            alert, bookings=alert.bookings | {post: self._sender.book(alert.message_to(post)) for post in unbooked}
+        )
+
+    def posts(self) -> list[int]:
+        """The posts that this node can send to, whether or not they can be reached now."""
+        return list(self.call("GET", "/v1/posts")["all"])
+
+    def book_file(self, to: To, path: str | os.PathLike[str], *, class_: Class = "bulk") -> str:
         """Returns a `booking` for `send_file`."""
         with open(path, "rb") as file:
             return self._sender.book(Outgoing(to, b"", class_), file)
 
     def send_file(
         self,
-        to: int,
+        to: To,
         path: str | os.PathLike[str],
         *,
         class_: Class = "bulk",

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from typing import BinaryIO
 
 from .errors import Refused, Unreachable
-from .model import Accepted, Json, Outgoing, encode
+from .model import Accepted, Json, Outgoing, To, encode
 from .transport import Transport
 
 Answer = Accepted | Refused
@@ -29,12 +29,14 @@ class Sender:
             raise answer
         return answer
 
-    def send_batch(self, messages: Sequence[Outgoing]) -> list[Answer]:
+    def send_batch(self, messages: Sequence[Outgoing], *, one_will_do: bool = False) -> list[Answer]:
+        """With `one_will_do`, refusals are not waited out once any message has been accepted."""
+
         def submit(tries: list[tuple[Outgoing, Json]]) -> list[Json]:
             batch = [{**envelope, "base64": encode(message.body)} for message, envelope in tries]
             return _results(self._once, "/v1/batches", batch)
 
-        return self._send(messages, [_intent(message) for message in messages], submit)
+        return self._send(messages, [_intent(message) for message in messages], submit, one_will_do)
 
     def send_file(self, message: Outgoing, file: BinaryIO) -> Answer:
         """`file` takes the place of the message's body."""
@@ -45,7 +47,9 @@ class Sender:
 
         return self._send([message], [_intent(message, file)], submit)[0]
 
-    def _send(self, messages: Sequence[Outgoing], intents: list[Json], submit: Submit) -> list[Answer]:
+    def _send(
+        self, messages: Sequence[Outgoing], intents: list[Json], submit: Submit, one_will_do: bool = False
+    ) -> list[Answer]:
         answers: dict[int, Answer] = {}
 
         def refused(holds: Callable[[int, Refused], bool]) -> list[int]:
@@ -67,7 +71,8 @@ class Sender:
                 unsent, silence = sorted(lapsed + refused(lambda _, it: it.retry)), None
                 if not lapsed:
                     break
-            if not unsent:
+            has_one = not silence and any(isinstance(answer, Accepted) for answer in answers.values())
+            if not unsent or (one_will_do and has_one):
                 break
         if silence:
             raise silence
@@ -77,7 +82,7 @@ class Sender:
         """Leaves an answer only for those that cannot be tried now."""
         missing = [at for at, (message, _) in unsent.items() if not (message.booking or message.tries)]
         booked = dict(zip(missing, self._book([unsent[at][1] for at in missing]), strict=True))
-        held_up: dict[tuple[int, str], Refused] = {}
+        held_up: dict[tuple[To, str], Refused] = {}
         for at, (message, _) in unsent.items():
             answers.pop(at, None)
             answer, lane = booked.get(at), (message.to, message.class_)

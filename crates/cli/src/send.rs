@@ -2,24 +2,26 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io::{self, Read, Seek};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use embermesh_bundle::{Class, NodeId};
-use embermesh_client::{intent_of_file, json};
-use embermesh_node::api::{Accepted, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Submission};
+use embermesh_client::{Error, intent_of_file, json};
+use embermesh_node::api::{Accepted, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission};
+use embermesh_node::status::PIECE_BYTES;
 
 use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The destination's node number
-    #[arg(long, short, value_name = "NODE", value_parser = clap::value_parser!(u32).range(1..))]
-    to: u32,
-    /// task, alert, reading or bulk [default: reading, or bulk with --file]
+    /// A node's number, best_post to let the node choose a post, or all_posts for an alert
+    #[arg(long, short, value_name = "NODE")]
+    to: Recipient,
+    /// task, alert, reading or bulk [default: reading, bulk with --file, alert to all_posts]
     #[arg(long, short)]
     class: Option<Class>,
     /// How long it may take to arrive, from 1s to 30d
@@ -32,9 +34,9 @@ pub struct Args {
     #[arg(long, conflicts_with = "booking")]
     book: bool,
     /// Send it under a booking. Repeating that yields the same message, even after a lost disk
-    #[arg(long, value_name = "BOOKING")]
-    booking: Option<Booking>,
-    /// Report its delivery. Tasks always do
+    #[arg(long, value_name = "BOOKING", value_delimiter = ',')]
+    booking: Vec<Booking>,
+    /// Report its delivery. Tasks and alerts to all_posts always do
     #[arg(long)]
     receipt: bool,
     /// Send this file, or standard input for -
@@ -47,10 +49,31 @@ pub struct Args {
     target: Target,
 }
 
+#[derive(Clone, Copy)]
+enum Recipient {
+    One(NodeId),
+    AllPosts,
+}
+
+impl FromStr for Recipient {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.to_lowercase().replace('-', "_").as_str() {
+            "all_posts" => Ok(Self::AllPosts),
+            other => (other.parse().map(|json::To(node)| Self::One(node)))
+                .map_err(|_| "give a node's number, which is 1 or more, or best_post, or all_posts"),
+        }
+    }
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
+    let Recipient::One(to) = args.to else { return alert_all_posts(args) };
+    ensure!(args.booking.len() <= 1, "only an alert to all_posts has several bookings");
+    let booking = args.booking.first().copied();
     let class = args.class.unwrap_or(if args.file.is_some() { Class::Bulk } else { Class::Reading });
-    let Args { to, lifetime, key, booking, receipt, .. } = args;
-    let envelope = Envelope { to: NodeId(to), class, lifetime: *lifetime, key, booking, receipt };
+    let Args { lifetime, key, receipt, .. } = args;
+    let envelope = Envelope { to, class, lifetime: *lifetime, key, booking, receipt };
     let mut message = Submission { envelope, body: args.text.unwrap_or_default().into_vec() };
     args.target.run(async |client| {
         let file =
@@ -89,6 +112,47 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
+/// Prints an id for each post that it was accepted for, and fails if it was refused for any.
+fn alert_all_posts(args: Args) -> Result<ExitCode> {
+    ensure!(args.class.is_none_or(|class| class == Class::Alert), "only an alert can go to all_posts");
+    let mut body = args.text.unwrap_or_default().into_vec();
+    if let Some(path) = &args.file {
+        let read = open_with_length(path).and_then(|file| file.take(PIECE_BYTES as u64 + 1).read_to_end(&mut body));
+        read.with_context(|| path.display().to_string())?;
+    }
+    let mut alert = Alert { body, lifetime: *args.lifetime, key: args.key, bookings: args.booking };
+    let listed = |bookings: &[Booking]| bookings.iter().map(Booking::to_string).collect::<Vec<_>>().join(",");
+    let unless_refused = |first: Option<(NodeId, Refusal)>| {
+        first.map_or(Ok(()), |(post, refusal)| Err(Error::from(refusal)).context(format!("for post {post}")))
+    };
+    args.target.run(async |client| {
+        if args.book {
+            unless_refused(client.book_alert(&mut alert).await?.pop_first())?;
+            let booked: Vec<json::Booked> = alert.bookings.iter().map(|&booking| booking.into()).collect();
+            return args.target.print(&booked, || listed(&alert.bookings));
+        }
+        let answer = if alert.bookings.is_empty() {
+            client.send_alert(&mut alert).await
+        } else {
+            client.submit_alert(alert.clone()).await
+        };
+        if answer.as_ref().is_err_and(Error::is_unanswered) && !alert.bookings.is_empty() {
+            let bookings = listed(&alert.bookings);
+            eprintln!("It may have been accepted. To send it at most once, repeat this with --booking {bookings}");
+        }
+        let results = answer?;
+        for accepted in results.values().flatten() {
+            args.target.print(&json::Accepted::from(accepted.clone()), || accepted.id.to_string())?;
+        }
+        if results.values().all(|result| result.as_ref().is_ok_and(|accepted| accepted.is_repeat)) {
+            eprintln!("A repeat: this alert was accepted before. Nothing new was sent.");
+        }
+        let refusals: Vec<_> = results.into_iter().filter_map(|(post, result)| Some((post, result.err()?))).collect();
+        refusals.iter().skip(1).for_each(|(post, refusal)| eprintln!("error: for post {post}: {refusal}"));
+        unless_refused(refusals.into_iter().next())
+    })
+}
+
 fn warn_of_repeat(accepted: &Accepted) {
     let news = match accepted.outcome {
         _ if !accepted.is_repeat => return,
@@ -103,7 +167,7 @@ fn warn_of_repeat(accepted: &Accepted) {
 
 /// A message's length comes first, so a pipe is spooled to a temporary file.
 fn open_with_length(path: &Path) -> io::Result<File> {
-    let source: Box<dyn io::Read> = if path == Path::new("-") {
+    let source: Box<dyn Read> = if path == Path::new("-") {
         Box::new(io::stdin())
     } else {
         match File::open(path)? {
@@ -113,7 +177,7 @@ fn open_with_length(path: &Path) -> io::Result<File> {
         }
     };
     let mut spool = tempfile::tempfile()?;
-    io::copy(&mut io::Read::take(source, MAX_MESSAGE_BYTES + 1), &mut spool)?;
+    io::copy(&mut source.take(MAX_MESSAGE_BYTES + 1), &mut spool)?;
     spool.rewind()?;
     Ok(spool)
 }

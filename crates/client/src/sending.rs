@@ -1,9 +1,11 @@
 //! Submitting messages: in one call, or under a booking and with retries.
 
+use std::collections::BTreeMap;
 use std::io::SeekFrom;
 use std::time::{Duration, Instant};
 
-use embermesh_node::api::{Accepted, Booking, Envelope, Intent, Refusal, Submission};
+use embermesh_bundle::NodeId;
+use embermesh_node::api::{Accepted, Alert, Booking, Envelope, Intent, Refusal, Submission};
 use sha2::{Digest, Sha256};
 use tokio::io::AsyncSeekExt;
 
@@ -12,6 +14,8 @@ use crate::{Client, Error, json};
 /// Long enough for a node to restart.
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
+
+type ByPost<T> = BTreeMap<NodeId, T>;
 
 impl Client {
     /// Books an id for the message, submits it, and tries again for 10 s if no answer comes.
@@ -59,11 +63,51 @@ impl Client {
     pub async fn submit_batch(&self, batch: Vec<Submission>) -> Result<Vec<Result<Accepted, Refusal>>, Error> {
         let batch = json::Batch { messages: batch.into_iter().map(Into::into).collect() };
         let reply: json::BatchResults = self.0.post("/v1/batches", &batch).await?;
-        let convert = |result| match result {
-            json::BatchResult::Accepted(accepted) => Ok(Ok(accepted.into())),
-            json::BatchResult::Refused { refused } => refusal_in(refused),
-        };
-        reply.results.into_iter().map(convert).collect()
+        reply.results.into_iter().map(verdict_in).collect()
+    }
+
+    /// Like [`Client::send`], with a result for each post. Sending `alert` again completes it where it was refused.
+    pub async fn send_alert(&self, alert: &mut Alert) -> Result<ByPost<Result<Accepted, Refusal>>, Error> {
+        let unbooked = self.book_alert(alert).await?;
+        let mut results: ByPost<_> = unbooked.into_iter().map(|(post, refusal)| (post, Err(refusal))).collect();
+        let began = Instant::now();
+        while !alert.bookings.is_empty() {
+            match self.submit_alert(alert.clone()).await {
+                Err(error) if error.is_unanswered() && began.elapsed() < PATIENCE => tokio::time::sleep(PAUSE).await,
+                Err(Error::Refused(refusal)) => {
+                    results.extend(alert.bookings.iter().map(|one| (one.id().flow.destination, Err(refusal.clone()))));
+                    break;
+                }
+                answer => {
+                    results.extend(answer?);
+                    break;
+                }
+            }
+        }
+        alert
+            .bookings
+            .retain(|booking| results.get(&booking.id().flow.destination) != Some(&Err(Refusal::BookingLapsed)));
+        Ok(results)
+    }
+
+    /// Gives `alert` a booking for each post that it has none for. Returns the refusals.
+    pub async fn book_alert(&self, alert: &mut Alert) -> Result<ByPost<Refusal>, Error> {
+        let messages = self.posts().await?.all.into_iter().map(|post| alert.message_to(post));
+        let intents: Vec<_> = messages.filter(|one| one.envelope.booking.is_none()).map(|one| one.intent()).collect();
+        let mut refusals = ByPost::new();
+        for (result, intent) in self.book(intents.clone()).await?.into_iter().zip(intents) {
+            match result {
+                Ok(booking) => alert.bookings.push(booking),
+                Err(refusal) => _ = refusals.insert(intent.to, refusal),
+            }
+        }
+        Ok(refusals)
+    }
+
+    /// One try. An alert that has bookings goes to their posts only.
+    pub async fn submit_alert(&self, alert: Alert) -> Result<ByPost<Result<Accepted, Refusal>>, Error> {
+        let reply: json::AlertResults = self.0.post("/v1/alerts", &json::Alert::from(alert)).await?;
+        reply.posts.into_iter().map(|(post, result)| Ok((post, verdict_in(result)?))).collect()
     }
 
     async fn send_booked<F: Future<Output = Result<Accepted, Error>>>(
@@ -104,6 +148,13 @@ async fn rewound(file: &std::fs::File) -> Result<tokio::fs::File, Error> {
     let mut file = tokio::fs::File::from_std(file.try_clone().map_err(Error::Local)?);
     file.seek(SeekFrom::Start(0)).await.map_err(Error::Local)?;
     Ok(file)
+}
+
+fn verdict_in(result: json::BatchResult) -> Result<Result<Accepted, Refusal>, Error> {
+    match result {
+        json::BatchResult::Accepted(accepted) => Ok(Ok(accepted.into())),
+        json::BatchResult::Refused { refused } => refusal_in(refused),
+    }
 }
 
 fn refusal_in<T>(problem: json::Problem) -> Result<Result<T, Refusal>, Error> {

@@ -25,7 +25,8 @@ pub fn class_endpoint(node: NodeId, class: Class) -> Eid {
 pub fn node_and_class(endpoint: &Eid) -> Option<(NodeId, Class)> {
     let (Eid::Ipn { fqnn, service_number } | Eid::LegacyIpn { fqnn, service_number }) = endpoint else { return None };
     let &(_, class) = SERVICES.iter().find(|(service, _)| service == service_number)?;
-    (fqnn.allocator_id == 0).then_some((NodeId(fqnn.node_number), class))
+    // No node has the number 0, which the mesh would take to mean the best post.
+    (fqnn.allocator_id == 0 && fqnn.node_number != 0).then_some((NodeId(fqnn.node_number), class))
 }
 
 /// A set of bundle nodes: `ipn:9`, `ipn:100-199`, `ipn:977000.1-5` with an allocator, `dtn://name`, or `*`.

@@ -31,6 +31,8 @@ pub struct Summary {
     pub nodes: usize,
     pub duration_s: f64,
     pub kinds: BTreeMap<Class, Waits>,
+    /// Until the first post had it, for each alert that went to several.
+    pub first_post: Option<RealWaits>,
     /// From when the backlog could first have arrived until the last of it did.
     pub backlog_drain_s: Option<f64>,
     pub air: AirFigures,
@@ -88,6 +90,7 @@ impl Summary {
             nodes: workload.nodes.len(),
             duration_s: workload.duration_s,
             kinds: kinds.map(|&kind| (kind, waits(kind))).collect(),
+            first_post: RealWaits::to_first_post(workload, &lives),
             backlog_drain_s: backlog.map(|(_, life)| (life.delivered_s - life.floor_s).max(0.0)).reduce(f64::max),
             air: AirFigures::of(record, messages()),
             verdicts: promises.into_iter().map(verdict).collect(),
@@ -164,6 +167,13 @@ impl fmt::Display for Summary {
         writeln!(f, "\n\n{FLOOR}")?;
         if self.kinds.values().any(|waits| waits.real.max.at_least) {
             writeln!(f, "A wait marked >= depends on messages that had not arrived when the run ended.")?;
+        }
+        if let Some(RealWaits { due, delivered, p50, p99, max }) = self.first_post {
+            let [p50, p99, max] = [p50, p99, max].map(wait);
+            writeln!(
+                f,
+                "{delivered} of {due} alerts for all posts reached one. The first had it in: p50 {p50}, p99 {p99}, at most {max}."
+            )?;
         }
         if let Some(drain_s) = self.backlog_drain_s {
             writeln!(f, "The last of the backlog arrived {drain_s:.1} s after it had a path.")?;

@@ -20,6 +20,8 @@ pub const MAX_RESULT_BYTES: usize = 512;
 pub const MAX_READER_NAME_BYTES: usize = 200;
 pub const MAX_PLAN_VISITS: usize = 128;
 pub const MAX_PLAN_SPAN: Duration = Duration::from_secs(48 * 3600);
+/// As a message's `to`, leaves the choice of a post to the node. The id names the post. No node has this number.
+pub const BEST_POST: NodeId = NodeId(0);
 
 /// Chosen by the caller, to match a reply with its request. Every request gets exactly one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,6 +76,8 @@ pub enum Request {
     Plan { carrier: NodeId, visits: Vec<Visit> },
     /// Replies `Trace`.
     Trace(MessageId),
+    /// Replies `Posts`.
+    Posts,
     /// Replies `Status`.
     Status,
 }
@@ -100,6 +104,7 @@ pub enum Reply {
     ReportsView(View<Report>),
     InDoubt(Vec<MessageId>),
     Trace(Trace),
+    Posts(Posts),
     Status(Box<Status>),
     Done,
     Refused(Refusal),
@@ -133,6 +138,35 @@ impl Submission {
 impl Envelope {
     pub fn intent(&self, len: u64, body: Fingerprint) -> Intent {
         Intent { to: self.to, class: self.class, len, body, key: self.key.clone() }
+    }
+}
+
+/// The posts that a node can send to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Posts {
+    /// All that are not revoked, apart from this node, whether or not they can be reached. There is at least one.
+    pub all: Vec<NodeId>,
+    /// Where a message for the best post would go now. Null while a node that has just started looks for one.
+    pub best: Option<NodeId>,
+}
+
+/// An alert for all posts. It is one message to each, so each has its own id, custody and reports.
+#[derive(Clone, Debug)]
+pub struct Alert {
+    pub body: Vec<u8>,
+    pub lifetime: Duration,
+    /// The message to each post takes the key `KEY/POST`.
+    pub key: Option<String>,
+    /// At most one for each post.
+    pub bookings: Vec<Booking>,
+}
+
+impl Alert {
+    pub fn message_to(&self, to: NodeId) -> Submission {
+        let key = self.key.as_ref().map(|key| format!("{key}/{to}"));
+        let booking = self.bookings.iter().copied().find(|booking| booking.id().flow.destination == to);
+        let envelope = Envelope { to, class: Class::Alert, lifetime: self.lifetime, key, booking, receipt: true };
+        Submission { envelope, body: self.body.clone() }
     }
 }
 
@@ -189,6 +223,12 @@ pub enum Refusal {
     ReservedClass,
     #[error("a node cannot send a message to itself")]
     ToSelf,
+    #[error("a task must name its device by number")]
+    NoDevice,
+    #[error("this node knows of no post to send to")]
+    NoPost,
+    #[error("this node has only just started, and is still looking for a post")]
+    FindingPost,
     #[error("this node does not hold that message")]
     UnknownMessage,
     #[error("{} owns this log; watch it, or take it over on purpose", reader_called(owner))]
@@ -211,6 +251,7 @@ impl Refusal {
                 | Self::RateLimited
                 | Self::TooManyKeys
                 | Self::TooManyUnused
+                | Self::FindingPost
         )
     }
 }

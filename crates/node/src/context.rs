@@ -1,14 +1,14 @@
 //! What the node lends to its inbox or its outbox for one call.
 //!
 //! Each of the two keeps its state private to its own folder, so the other can use only its public calls. Neither can
-//! reach the relay, the routing policy or the link, and neither can change the clock.
+//! reach the relay or the link, and neither can change the clock or the routing policy.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::marker::PhantomData;
 
 use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges};
 use embermesh_link::Lane;
-use embermesh_routing::Router;
+use embermesh_routing::{Router, Scheme};
 
 use crate::api::{Reply, RequestId};
 use crate::clock::{Clock, Stamp};
@@ -36,6 +36,7 @@ pub struct Context<'a, Part = ()> {
     pub tuning: Tuning,
     memory_bytes: u64,
     pub clock: &'a Clock,
+    pub scheme: &'a dyn Scheme,
     pub keyring: &'a mut Keyring,
     pub vault: &'a mut Vault,
     pub router: &'a mut Router,
@@ -73,6 +74,7 @@ impl Core {
             tuning,
             memory_bytes,
             clock,
+            scheme: &*self.scheme,
             keyring,
             vault,
             router,
@@ -98,7 +100,7 @@ impl Core {
 impl Destination<'_> {
     /// For the control messages that a destination sends.
     pub fn source(&mut self) -> Source<'_> {
-        let Self { me, epoch, tuning, memory_bytes, clock, .. } = *self;
+        let Self { me, epoch, tuning, memory_bytes, clock, scheme, .. } = *self;
         let Self {
             keyring,
             vault,
@@ -120,6 +122,7 @@ impl Destination<'_> {
             tuning,
             memory_bytes,
             clock,
+            scheme,
             keyring,
             vault,
             router,

@@ -144,6 +144,7 @@ impl Core {
                 self.publish_plan(carrier, visits).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
+            Request::Posts => self.source().posts().map(|posts| Some(Reply::Posts(posts))),
             Request::Status => at_once(Reply::Status(Box::new(self.status()))),
         };
         if let Some(reply) = answer.unwrap_or_else(|refusal: Refusal| Some(Reply::Refused(refusal))) {

@@ -76,6 +76,17 @@ impl Keyring {
         }
     }
 
+    /// The other posts that are not revoked, in order.
+    pub fn other_posts(&self) -> Vec<NodeId> {
+        let announced = self.announced.iter().filter(|one| one.role == Role::Post).map(|one| one.node);
+        let mut posts: Vec<NodeId> = self.credentials.posts().chain(announced).collect();
+        let is_valid = |post| self.certificates(post).any(|one| !self.is_revoked(post, one.generation));
+        posts.retain(|&post| post != self.me().node && self.is_post(post) && is_valid(post));
+        posts.sort_unstable();
+        posts.dedup();
+        posts
+    }
+
     /// A plan does not say which of its post's keys signed it, so all that are valid must be an issuer's.
     pub fn may_publish_plans(&self, node: NodeId) -> bool {
         let valid = self.certificates(node).filter(|one| !self.is_revoked(node, one.generation));

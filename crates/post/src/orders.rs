@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::http::StatusCode;
 use embermesh_bundle::{Class, NodeId};
-use embermesh_client::json::{Base64, Message, Seconds};
+use embermesh_client::json::{Base64, Message, Seconds, To};
 use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Refusal, Reply, Request, Submission};
@@ -120,7 +120,7 @@ impl Post {
             _ => return Err(Failure::bad_request("an order needs either `group` or `members`")),
         };
         let message = Message {
-            to: self.me,
+            to: To(self.me),
             class: Class::Task,
             lifetime_s,
             key: None,

@@ -107,6 +107,10 @@ fn headlines(summary: &Summary) -> Markup {
                 @let more = format!("p50 {} · floor p99 {}", wait(waits.real.p50), seconds(waits.floor_s.p99));
                 (tile(&format!("{}: p99 wait", plural(kind)), wait(waits.real.p99), more))
             }
+            @if let Some(first) = summary.first_post {
+                @let more = format!("p50 {} · {} of {} arrived", wait(first.p50), count(first.delivered as u64), count(first.due as u64));
+                (tile("Alerts: p99 to the first post", wait(first.p99), more))
+            }
             (tile("Delivered", count(delivered as u64), format!("of {}", count(due as u64))))
             @if let Some(drain_s) = summary.backlog_drain_s { (tile("The backlog drained in", seconds(drain_s), "once it had a path".to_owned())) }
             (tile("Busiest channel", percent(summary.air.busiest_channel), format!("busiest radio {}", percent(summary.air.busiest_radio))))

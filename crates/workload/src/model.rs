@@ -72,7 +72,7 @@ pub struct Traffic {
     pub at_s: f64,
     pub from: NodeId,
     pub to: NodeId,
-    /// Task, reading or bulk.
+    /// Any but control.
     pub kind: Class,
     pub bytes: u64,
     pub lifetime_s: f64,
@@ -220,6 +220,11 @@ impl Contact {
 }
 
 impl Traffic {
+    /// Whether `next` is this row's alerts again, for a further post. Such rows stand together, in order of post.
+    pub fn is_same_alert(&self, next: &Self) -> bool {
+        self.kind == Class::Alert && self.to < next.to && *next == Self { to: next.to, ..*self }
+    }
+
     /// The row's message of this index, from 0.
     pub fn message(&self, index: u64) -> Message {
         let &Self { from, to, kind, bytes, lifetime_s, .. } = self;
@@ -227,8 +232,8 @@ impl Traffic {
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
-        if !matches!(self.kind, Class::Task | Class::Reading | Class::Bulk) {
-            return Err(format!("`kind` is {}; a workload sends task, reading or bulk", self.kind));
+        if !matches!(self.kind, Class::Task | Class::Alert | Class::Reading | Class::Bulk) {
+            return Err(format!("`kind` is {}; a workload sends task, alert, reading or bulk", self.kind));
         }
         within("at_s", self.at_s, -limits::SECONDS, limits::SECONDS)?;
         within("bytes", self.bytes as f64, 0.0, limits::MESSAGE_BYTES as f64)?;

@@ -1,19 +1,19 @@
 //! Obtaining ids before their messages are submitted.
 
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::{Class, MessageId};
 use embermesh_node::api::{self, Booking, Fingerprint, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::sending::check_address;
-use super::{Base64, Problem, Seconds};
+use super::sending::check_key;
+use super::{Base64, Problem, Seconds, To};
 
 /// A message that is still to be submitted. Give its body as `text` or `base64`, or else give `bytes` and `sha256`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Intent {
-    /// The destination's node number.
-    pub to: NodeId,
+    /// The destination's node number, or `best_post`, which the node then chooses now.
+    pub to: To,
     pub class: Class,
     /// If the node has accepted this message under this key, the booking is for that id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -39,7 +39,7 @@ pub struct Intent {
 impl From<api::Intent> for Intent {
     fn from(api::Intent { to, class, len, body, key }: api::Intent) -> Self {
         let (bytes, sha256) = (Some(len), Some(format!("{:016x}", u64::from_be_bytes(body.0))));
-        Self { to, class, key, text: None, base64: None, bytes, sha256, lifetime_s: None, receipt: None }
+        Self { to: To(to), class, key, text: None, base64: None, bytes, sha256, lifetime_s: None, receipt: None }
     }
 }
 
@@ -47,7 +47,7 @@ impl TryFrom<Intent> for api::Intent {
     type Error = String;
 
     fn try_from(Intent { to, class, key, text, base64, bytes, sha256, .. }: Intent) -> Result<Self, String> {
-        check_address(to, key.as_deref())?;
+        check_key(key.as_deref())?;
         let (len, body) = match (text, base64, bytes, sha256) {
             (Some(text), None, None, None) => (text.len() as u64, Fingerprint::of(text.as_bytes())),
             (None, Some(Base64(body)), None, None) => (body.len() as u64, Fingerprint::of(&body)),
@@ -63,7 +63,7 @@ impl TryFrom<Intent> for api::Intent {
             }
             _ => return Err("a booking needs one of: `text`, `base64`, or `bytes` with `sha256`".into()),
         };
-        Ok(Self { to, class, len, body, key })
+        Ok(Self { to: to.0, class, len, body, key })
     }
 }
 

@@ -1,12 +1,16 @@
 //! Values that JSON has no type for.
 
 use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use embermesh_bundle::NodeId;
+use embermesh_node::api::BEST_POST;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use utoipa::ToSchema;
+use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 /// Bytes, in standard Base64 with padding.
 #[derive(Clone, Debug, PartialEq, Eq, ToSchema)]
@@ -58,3 +62,61 @@ impl TryFrom<f64> for Seconds {
         Duration::try_from_secs_f64(number).map(Self).map_err(|_| format!("{number:?} is not a number of seconds"))
     }
 }
+
+/// A node's number, or `"best_post"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct To(pub NodeId);
+
+const BEST_POST_NAME: &str = "best_post";
+
+impl FromStr for To {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.parse() {
+            Ok(number @ 1..) => Ok(Self(NodeId(number))),
+            _ if text == BEST_POST_NAME => Ok(Self(BEST_POST)),
+            _ => Err("`to` must be a node number, and those start at 1, or `best_post`"),
+        }
+    }
+}
+
+impl Serialize for To {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.0 == BEST_POST { serializer.serialize_str(BEST_POST_NAME) } else { self.0.serialize(serializer) }
+    }
+}
+
+impl<'de> Deserialize<'de> for To {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ToVisitor)
+    }
+}
+
+struct ToVisitor;
+
+impl de::Visitor<'_> for ToVisitor {
+    type Value = To;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a node number or `best_post`")
+    }
+
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<To, E> {
+        self.visit_str(&number.to_string())
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<To, E> {
+        text.parse().map_err(E::custom)
+    }
+}
+
+impl PartialSchema for To {
+    fn schema() -> RefOr<Schema> {
+        let number = ObjectBuilder::new().schema_type(Type::Integer).minimum(Some(1)).maximum(Some(u32::MAX));
+        let best = ObjectBuilder::new().schema_type(Type::String).enum_values(Some([BEST_POST_NAME]));
+        OneOfBuilder::new().item(number).item(best).into()
+    }
+}
+
+impl ToSchema for To {}

@@ -1,5 +1,6 @@
 //! The JSON of the HTTP interface. The node and this client share it, and the OpenAPI document is made from it.
 
+mod alerts;
 mod booking;
 mod fields;
 pub mod limits;
@@ -10,8 +11,9 @@ mod record;
 mod sending;
 mod watching;
 
+pub use alerts::{Alert, AlertResults};
 pub use booking::*;
-pub use fields::{Base64, Seconds};
+pub use fields::{Base64, Seconds, To};
 pub use plans::{Plan, Visit};
 pub use problem::Problem;
 pub use receiving::*;

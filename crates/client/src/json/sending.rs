@@ -1,19 +1,19 @@
 //! What an application submits, and the replies.
 
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::{Class, MessageId};
 use embermesh_node::api::{self, Booking, Envelope, Outcome, Refusal, Submission};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::limits::MAX_KEY_BYTES;
-use super::{Base64, Problem, Seconds};
+use super::{Base64, Problem, Seconds, To};
 
 /// A message to send. Give its body as either `text` or `base64`.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Message {
-    /// The destination's node number.
-    pub to: NodeId,
+    /// The destination's node number, or `best_post` to let the node choose a post.
+    pub to: To,
     pub class: Class,
     pub lifetime_s: Seconds,
     /// A retry under the same key yields the same message, for an hour and on the same disk.
@@ -49,12 +49,16 @@ impl TryFrom<Message> for Submission {
     fn try_from(
         Message { to, class, lifetime_s, key, booking, first_try, receipt, text, base64 }: Message,
     ) -> Result<Self, String> {
-        let body = match (text, base64) {
-            (Some(text), None) => text.into_bytes(),
-            (None, Some(Base64(bytes))) => bytes,
-            _ => return Err("a message needs either `text` or `base64`, and not both".into()),
-        };
+        let body = body_of(text, base64)?;
         Ok(Self { envelope: FileQuery { to, class, lifetime_s, key, booking, first_try, receipt }.try_into()?, body })
+    }
+}
+
+pub(super) fn body_of(text: Option<String>, base64: Option<Base64>) -> Result<Vec<u8>, String> {
+    match (text, base64) {
+        (Some(text), None) => Ok(text.into_bytes()),
+        (None, Some(Base64(bytes))) => Ok(bytes),
+        _ => Err("a message needs either `text` or `base64`, and not both".into()),
     }
 }
 
@@ -63,9 +67,9 @@ impl TryFrom<Message> for Submission {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct FileQuery {
-    /// The destination's node number.
-    #[param(value_type = u64, minimum = 1)]
-    pub to: NodeId,
+    /// The destination's node number, or `best_post` to let the node choose a post.
+    #[param(inline)]
+    pub to: To,
     #[param(value_type = String, pattern = "^(task|alert|reading|bulk)$", example = "bulk")]
     pub class: Class,
     #[param(value_type = f64)]
@@ -86,7 +90,7 @@ pub struct FileQuery {
 impl From<Envelope> for FileQuery {
     fn from(Envelope { to, class, lifetime, key, booking, receipt }: Envelope) -> Self {
         let first_try = booking.is_some_and(|booking| booking.is_first_try());
-        Self { to, class, lifetime_s: Seconds(lifetime), key, booking, first_try, receipt }
+        Self { to: To(to), class, lifetime_s: Seconds(lifetime), key, booking, first_try, receipt }
     }
 }
 
@@ -96,16 +100,13 @@ impl TryFrom<FileQuery> for Envelope {
     fn try_from(
         FileQuery { to, class, lifetime_s, key, booking, first_try, receipt }: FileQuery,
     ) -> Result<Self, String> {
-        check_address(to, key.as_deref())?;
+        check_key(key.as_deref())?;
         let booking = booking.map(|booking| booking.for_first_try(first_try));
-        Ok(Self { to, class, lifetime: lifetime_s.0, key, booking, receipt })
+        Ok(Self { to: to.0, class, lifetime: lifetime_s.0, key, booking, receipt })
     }
 }
 
-pub(super) fn check_address(to: NodeId, key: Option<&str>) -> Result<(), String> {
-    if to == NodeId(0) {
-        return Err("`to` must be a node number, and those start at 1".into());
-    }
+pub(super) fn check_key(key: Option<&str>) -> Result<(), String> {
     // An empty key is usually an unset variable.
     if key.is_some_and(|key| key.is_empty() || key.len() > MAX_KEY_BYTES) {
         return Err(format!("`key` must have from 1 to {MAX_KEY_BYTES} bytes"));

@@ -27,6 +27,8 @@ fn routes(node: Handle) -> Router {
         .route("/v1/bookings", post(sending::book))
         .route("/v1/messages", post(sending::submit))
         .route("/v1/batches", post(sending::submit_batch))
+        .route("/v1/alerts", post(sending::alert_all_posts))
+        .route("/v1/posts", get(state::posts))
         .route("/v1/files", post(files::upload))
         .route("/v1/inbox", get(receiving::inbox))
         .route("/v1/reports", get(receiving::reports))
@@ -54,6 +56,8 @@ fn routes(node: Handle) -> Router {
         sending::book,
         sending::submit,
         sending::submit_batch,
+        sending::alert_all_posts,
+        state::posts,
         files::upload,
         receiving::inbox,
         receiving::reports,

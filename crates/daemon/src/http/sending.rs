@@ -4,11 +4,13 @@ use axum::extract::State;
 use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
 use embermesh_client::json::{
-    Accepted, Batch, BatchResults, BookingResults, Done, Intents, Message, Plan, Publication, TaskResult,
+    Accepted, Alert, AlertResults, Batch, BatchResults, BookingResults, Done, Intents, Message, Plan, Publication,
+    TaskResult,
 };
-use embermesh_node::api::{Reply, Request};
+use embermesh_node::api::{self, Refusal, Reply, Request};
+use embermesh_node::status::PIECE_BYTES;
 
-use super::{Failure, Json, Path};
+use super::{Failure, Json, Path, state};
 use crate::Handle;
 
 /// Obtain ids for messages that are still to be submitted
@@ -40,6 +42,31 @@ pub async fn submit(State(node): State<Handle>, Json(message): Json<Message>) ->
 pub async fn submit_batch(State(node): State<Handle>, Json(batch): Json<Batch>) -> Result<Json<BatchResults>, Failure> {
     match node.call(Request::Submit(each_of(batch.messages)?)).await? {
         Reply::Submitted(results) => Ok(Json(BatchResults { results: results.into_iter().map(Into::into).collect() })),
+        other => Err(other.into()),
+    }
+}
+
+/// Submit an alert for all posts
+///
+/// It becomes one message to each post, under one sync, and each asks for a receipt. If the node refuses them all for
+/// one cause, the call fails. If it refuses some, repeat the call under the same key or bookings.
+#[utoipa::path(post, path = "/v1/alerts", request_body = Alert, responses((status = 200, body = AlertResults), Failure))]
+pub async fn alert_all_posts(
+    State(node): State<Handle>,
+    Json(alert): Json<Alert>,
+) -> Result<Json<AlertResults>, Failure> {
+    let alert = api::Alert::try_from(alert).map_err(Failure::bad_request)?;
+    let booked: Vec<NodeId> = alert.bookings.iter().map(|booking| booking.id().flow.destination).collect();
+    // Each post takes a copy of the body, so its length is checked first.
+    if alert.body.len() > PIECE_BYTES {
+        return Err(Refusal::TooLarge { limit_bytes: PIECE_BYTES as u64 }.into());
+    }
+    let posts = if booked.is_empty() { state::posts(State(node.clone())).await?.0.all } else { booked };
+    match node.call(Request::Submit(posts.iter().map(|&post| alert.message_to(post)).collect())).await? {
+        Reply::Submitted(results) => match results.first() {
+            Some(Err(refusal)) if results.iter().all(|other| *other == results[0]) => Err(refusal.clone().into()),
+            _ => Ok(Json(posts.into_iter().zip(results).collect())),
+        },
         other => Err(other.into()),
     }
 }

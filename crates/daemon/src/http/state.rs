@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{Reply, Request};
+use embermesh_node::api::{Posts, Reply, Request};
 use embermesh_node::status::{Status, Trace};
 
 use super::{Failure, Json, Path};
@@ -25,6 +25,15 @@ pub async fn status(State(node): State<Handle>) -> Result<Json<Box<Status>>, Fai
 pub async fn trace(State(node): State<Handle>, Path(id): Path<MessageId>) -> Result<Json<Trace>, Failure> {
     match node.call(Request::Trace(id)).await? {
         Reply::Trace(trace) => Ok(Json(trace)),
+        other => Err(other.into()),
+    }
+}
+
+/// The posts that this node can send to, and which is best now
+#[utoipa::path(get, path = "/v1/posts", responses((status = 200, body = Posts), Failure))]
+pub async fn posts(State(node): State<Handle>) -> Result<Json<Posts>, Failure> {
+    match node.call(Request::Posts).await? {
+        Reply::Posts(posts) => Ok(Json(posts)),
         other => Err(other.into()),
     }
 }

@@ -1,6 +1,6 @@
 //! How long messages waited.
 
-use embermesh_workload::Message;
+use embermesh_workload::{Message, Traffic, Workload};
 use serde::Serialize;
 
 use crate::check::Life;
@@ -56,6 +56,25 @@ impl Wait {
 }
 
 impl RealWaits {
+    /// `None` if no alert goes to several posts.
+    pub(super) fn to_first_post(workload: &Workload, mut lives: &[Life]) -> Option<Self> {
+        let mut waits = Vec::new();
+        for rows in workload.traffic.chunk_by(Traffic::is_same_alert) {
+            let count = rows[0].count as usize;
+            let lives = lives.split_off(..rows.len() * count).expect("each message has a life");
+            for index in (0..count).take_while(|_| rows.len() > 1) {
+                let (sent, copies) = (rows[0].message(index as u64), lives[index..].iter().step_by(count));
+                let first = copies.min_by(|one, other| one.delivered_s.total_cmp(&other.delivered_s));
+                waits.extend(
+                    first
+                        .filter(|_| sent.at_s < workload.duration_s)
+                        .map(|life| Wait::of(&sent, life, workload.duration_s)),
+                );
+            }
+        }
+        (!waits.is_empty()).then(|| Self::of(waits))
+    }
+
     pub fn of(mut waits: Vec<Wait>) -> Self {
         waits.sort_unstable_by(|one, other| one.seconds.total_cmp(&other.seconds));
         let Some(last) = waits.len().checked_sub(1) else { return Self::default() };

@@ -22,8 +22,6 @@ use crate::status::PIECE_BYTES;
 /// What a flow sends beyond this rate is backlog, however new it is.
 const FRESH_BYTES: u64 = 6 << 10;
 const FRESH_WINDOW: Duration = Duration::from_secs(5);
-const ALERTS_APART: Duration = Duration::from_secs(1);
-const ALERT_BURST: u32 = 30;
 /// What storing a piece adds to its body, apart from a certificate or a list of predecessors.
 pub const PIECE_OVERHEAD: u64 = 128;
 
@@ -168,17 +166,22 @@ impl Source<'_> {
     /// Checks an application's envelope, and gives the message its numbers.
     pub(super) fn vet(&mut self, envelope: &Envelope, len: u64, place: Place) -> Result<Draft, Refusal> {
         let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.now());
+        let to = match place {
+            Place::Next => self.resolve(to, class)?,
+            Place::Booked(id) | Place::Retried(id, _) => id.flow.destination,
+        };
+        let post = (class == Class::Alert && self.keyring.is_post(to)).then_some(to);
         self.vet_address(to, class, len)?;
         if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
             return Err(Refusal::BadLifetime);
-        } else if class == Class::Alert && self.outbox.alerts_paid_until - now >= ALERT_BURST * ALERTS_APART {
+        } else if class == Class::Alert && !self.outbox.alert_limit.allows(post, now) {
             return Err(Refusal::RateLimited);
         } else if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.vault) {
             return Err(Refusal::TooManyKeys);
         }
         let draft = Draft { origin: Origin::of(envelope), ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
-            self.outbox.alerts_paid_until = self.outbox.alerts_paid_until.max(now) + ALERTS_APART;
+            self.outbox.alert_limit.charge(post, now);
         }
         Ok(draft)
     }

@@ -43,9 +43,9 @@ impl Source<'_> {
                 return Ok(Booking::new(id, len, body, booked_s));
             }
             refused.holds_up(to, class)?;
-            let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
+            let flow = FlowId { destination: self.resolve(to, class)?, source: self.me, class, epoch: self.epoch };
             // An id that is booked for a full store would most likely stay unused.
-            self.vet_address(to, class, len)?;
+            self.vet_address(flow.destination, class, len)?;
             let verdict = self
                 .admit_own(flow, batch_bytes + stored_bytes(len, 0))
                 .map_err(|full| self.room().refusal_for(full, batch_bytes + len));
@@ -71,8 +71,9 @@ impl Source<'_> {
     ) -> Result<Identity, Refusal> {
         let (to, class) = (envelope.to, envelope.class);
         if let Some(booking) = envelope.booking {
-            let flow = FlowId { destination: to, source: self.me, class, ..booking.id.flow };
-            if (flow, len) != (booking.id.flow, booking.len) || body.is_some_and(|body| body != booking.body) {
+            let flow = FlowId { source: self.me, class, ..booking.id.flow };
+            let fits = (flow, len) == (booking.id.flow, booking.len) && self.may_mean(to, flow.destination);
+            if !fits || body.is_some_and(|body| body != booking.body) {
                 return Err(Refusal::WrongBooking);
             }
         }
@@ -114,7 +115,8 @@ impl Source<'_> {
         body: Option<Fingerprint>,
     ) -> Result<Option<MessageId>, Refusal> {
         let Some(keyed) = key.and_then(|key| self.outbox.keys.get(&key, self.vault)) else { return Ok(None) };
-        let is_same = (keyed.id.flow.destination, keyed.id.flow.class) == (to, class)
+        let is_same = self.may_mean(to, keyed.id.flow.destination)
+            && keyed.id.flow.class == class
             && keyed.body.zip(body).is_none_or(|(first, this)| first == this);
         if is_same { Ok(Some(keyed.id)) } else { Err(Refusal::KeyInUse { id: keyed.id }) }
     }

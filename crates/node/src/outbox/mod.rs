@@ -10,6 +10,7 @@ mod lineage;
 mod numbering;
 mod outcomes;
 mod overdue;
+mod posts;
 mod predecessors;
 mod recover;
 mod refused;
@@ -36,6 +37,7 @@ use latest::LatestTasks;
 use lineage::Lineage;
 pub use lineage::STARTS_NAMED;
 use numbering::Numbering;
+use posts::AlertLimit;
 pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 use upload::{Gathering, Upload};
@@ -81,8 +83,7 @@ pub struct Outbox {
     refused_until: BTreeMap<NodeId, Instant>,
     /// The bytes of the largest task that was lately refused for lack of room, and until when it counts as waiting.
     refused_task: Option<(u64, Instant)>,
-    /// When the alerts sent so far would have been, at the highest steady rate.
-    alerts_paid_until: Instant,
+    alert_limit: AlertLimit,
 }
 
 impl Outbox {
@@ -107,7 +108,7 @@ impl Outbox {
             doubted: BTreeMap::new(),
             refused_until: BTreeMap::new(),
             refused_task: None,
-            alerts_paid_until: Instant::ZERO,
+            alert_limit: AlertLimit::default(),
         }
     }
 

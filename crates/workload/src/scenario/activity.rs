@@ -1,10 +1,12 @@
 //! What the applications send, and what breaks.
 
+use embermesh_bundle::{Class, NodeId, Role};
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::fleet::Fleet;
 use super::spec::{FaultSpec, TrafficSpec};
+use super::values::Selector;
 use super::{Scenario, Stream};
 use crate::limits::{self, Allowance};
 use crate::span::to_millisecond;
@@ -23,21 +25,44 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Traffic>, Error
     for (index, entry) in scenario.spec.traffic.iter().enumerate() {
         let (spec, at_entry) = (entry.get_ref(), |cause| scenario.error(entry, cause));
         let mut random = scenario.random(Stream::Traffic, index);
-        let (senders, receivers) = (fleet.select(&spec.from)?, fleet.select(&spec.to)?);
-        let pairs = fleet.pairs(&senders, &receivers, spec.pairs, &mut random).map_err(at_entry)?;
+        let senders = fleet.select(&spec.from)?;
+        let all_posts = all_posts(spec, fleet).map_err(at_entry)?;
+        let pairs = match all_posts {
+            Some(_) => senders.iter().map(|&sender| [sender; 2]).collect(),
+            None => fleet.pairs(&senders, &fleet.select(&spec.to)?, spec.pairs, &mut random).map_err(at_entry)?,
+        };
         let timetable =
             timetable(spec, pairs, scenario.duration_s, &mut random, &mut rows_allowed).map_err(at_entry)?;
         for Series { pair, at_s, count, every_s } in timetable {
             let [from, to] = pair.map(|index| fleet.members[index].node.id);
             let bytes = spec.bytes.draw(&mut random).round() as u64;
-            let row =
-                Traffic { at_s, from, to, kind: spec.kind.0, bytes, lifetime_s: spec.lifetime_s.0, count, every_s };
-            row.check().and_then(|()| messages_allowed.spend(count as usize)).map_err(at_entry)?;
-            rows.push(row);
+            let (kind, lifetime_s) = (spec.kind.0, spec.lifetime_s.0);
+            let receivers = all_posts.as_deref().unwrap_or(std::slice::from_ref(&to));
+            rows_allowed.spend(receivers.len() - 1).map_err(at_entry)?;
+            for &to in receivers.iter().filter(|&&to| to != from) {
+                let row = Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s };
+                row.check().and_then(|()| messages_allowed.spend(count as usize)).map_err(at_entry)?;
+                rows.push(row);
+            }
         }
     }
     rows.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     Ok(rows)
+}
+
+/// The posts in order, if this traffic goes to all of them at once.
+fn all_posts(spec: &TrafficSpec, fleet: &Fleet) -> Result<Option<Vec<NodeId>>, String> {
+    if !matches!(spec.to.get_ref(), Selector::Name(name) if name == "all_posts") {
+        return Ok(None);
+    }
+    let posts = fleet.members.iter().filter(|member| member.node.role == Role::Post);
+    let mut posts: Vec<NodeId> = posts.map(|member| member.node.id).collect();
+    posts.sort_unstable();
+    match spec.kind.0 {
+        Class::Alert if posts.is_empty() => Err("`to` is all_posts, but there is no post".to_owned()),
+        Class::Alert => Ok(Some(posts)),
+        kind => Err(format!("only an alert can go to all_posts, and `kind` is {kind}")),
+    }
 }
 
 fn timetable(

@@ -1,0 +1,189 @@
+//! Alerts for all posts, and readings for the best.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_lab::faults::Action;
+use embermesh_lab::sim::{Harness, Mesh, Options};
+use embermesh_lab::{Script, Summary};
+use embermesh_node::api::{Alert, BEST_POST, Entry, Envelope, Outcome, Posts, Refusal, Reply, Request, Submission};
+use embermesh_workload::Workload;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const DAY: Duration = Duration::from_secs(86_400);
+const POWER_CUT: [Action; 3] = [Action::Kill, Action::LoseUnsynced, Action::Start];
+const WIPE: [Action; 3] = [Action::Kill, Action::Erase, Action::Start];
+
+fn posts(mesh: &mut Harness, node: u32) -> Posts {
+    let Reply::Posts(posts) = mesh.call(node, Request::Posts) else { panic!() };
+    posts
+}
+
+fn alert(mesh: &mut Harness, node: u32, body: &[u8]) -> Vec<Submission> {
+    let alert = Alert { body: body.to_vec(), lifetime: DAY, key: None, bookings: Vec::new() };
+    posts(mesh, node).all.into_iter().map(|post| alert.message_to(post)).collect()
+}
+
+fn reading(body: &[u8], key: Option<&str>) -> Submission {
+    let key = key.map(str::to_owned);
+    let envelope = Envelope { to: BEST_POST, class: Class::Reading, lifetime: DAY, key, booking: None, receipt: false };
+    Submission { envelope, body: body.to_vec() }
+}
+
+fn submit(mesh: &mut Harness, node: u32, batch: &[Submission]) -> Result<Vec<MessageId>, Refusal> {
+    let Reply::Submitted(results) = mesh.call(node, Request::Submit(batch.to_vec())) else { panic!() };
+    results.into_iter().map(|result| Ok(result?.id)).collect()
+}
+
+fn book(mesh: &mut Harness, node: u32, mut batch: Vec<Submission>) -> Result<Vec<Submission>, Refusal> {
+    let Reply::Booked(results) = mesh.call(node, Request::Book(batch.iter().map(Submission::intent).collect())) else {
+        panic!()
+    };
+    for (message, result) in batch.iter_mut().zip(results) {
+        message.envelope.booking = Some(result?);
+    }
+    Ok(batch)
+}
+
+fn chosen(mesh: &mut Harness, node: u32) -> u32 {
+    submit(mesh, node, &[reading(b"41 C", None)]).unwrap()[0].flow.destination.0
+}
+
+#[test]
+fn an_alert_reaches_the_post_in_reach_at_once_and_the_other_when_it_can() {
+    let mut mesh = Harness::new(&[Post, Post, Sensor]);
+    mesh.connect(2, 3);
+    let messages = alert(&mut mesh, 3, b"fire");
+    let ids = submit(&mut mesh, 3, &messages).unwrap();
+    mesh.run_for(30.0);
+    assert_eq!((mesh.outcomes(ids[0]), mesh.outcomes(ids[1])), (vec![], vec![Outcome::Delivered]));
+    mesh.connect(1, 2);
+    mesh.run_for(90.0);
+    assert_eq!([mesh.delivered(1), mesh.delivered(2)], [[ids[0]], [ids[1]]]);
+}
+
+#[test]
+fn an_alert_for_forty_posts_counts_as_one_toward_the_limit() {
+    let mut mesh = Harness::new(&[vec![Sensor; 3], vec![Post; 40]].concat());
+    let messages = alert(&mut mesh, 1, b"fire");
+    (0..30).for_each(|_| assert_eq!(submit(&mut mesh, 1, &messages).unwrap().len(), 40));
+    let to_sensors = (0..40).map(|turn| mesh.send(1, 2 + turn % 2, Class::Alert, b"", 60.0)).filter(Result::is_ok);
+    assert!((30..=31).contains(&to_sensors.count()), "other destinations share one allowance");
+    assert_eq!((0..2).find_map(|_| submit(&mut mesh, 1, &messages).err()), Some(Refusal::RateLimited));
+}
+
+#[test]
+fn readings_move_to_another_post_when_the_nearest_is_evacuated_and_retries_do_not() {
+    let mut mesh = Harness::new(&[Post, Post, Sensor, Sensor, Sensor]);
+    [(2, 3), (3, 4), (4, 5), (5, 1)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    mesh.run_for(60.0);
+    assert_eq!((chosen(&mut mesh, 3), chosen(&mut mesh, 5)), (2, 1));
+    let tried =
+        [vec![reading(b"keyed", Some("k"))], book(&mut mesh, 3, vec![reading(b"booked", None)]).unwrap()].concat();
+    let ids = submit(&mut mesh, 3, &tried).unwrap();
+    mesh.act(2, [Action::Kill]);
+    mesh.run_for(60.0);
+    let moved = submit(&mut mesh, 3, &[reading(b"later", None)]).unwrap()[0];
+    mesh.run_for(30.0);
+    assert!(mesh.delivered(1).contains(&moved));
+    assert_eq!(submit(&mut mesh, 3, &tried), Ok(ids.clone()));
+    mesh.act(3, POWER_CUT);
+    assert_eq!(submit(&mut mesh, 3, &tried), Ok(ids));
+}
+
+#[test]
+fn a_sensor_with_no_path_chooses_the_post_that_its_carrier_serves() {
+    let mut mesh = Harness::new(&[Post, Post, Drone, Sensor]);
+    for (a, b) in [(2, 3), (3, 4)].repeat(2) {
+        mesh.connect(a, b);
+        mesh.run_for(30.0);
+        mesh.cut(a, b);
+        mesh.run_for(60.0);
+    }
+    assert_eq!(chosen(&mut mesh, 4), 2);
+    mesh.act(4, POWER_CUT);
+    assert_eq!(submit(&mut mesh, 4, &[reading(b"", None)]), Err(Refusal::FindingPost));
+    mesh.run_for(10.0);
+    assert_eq!(chosen(&mut mesh, 4), 2, "what waits on its disk shows the choice");
+}
+
+#[test]
+fn a_lone_post_is_chosen_at_once_and_has_none_to_choose() {
+    let mut mesh = Harness::new(&[Post, Sensor]);
+    assert_eq!(posts(&mut mesh, 2), Posts { all: vec![NodeId(1)], best: Some(NodeId(1)) });
+    assert_eq!(submit(&mut mesh, 1, &[reading(b"", None)]), Err(Refusal::NoPost));
+}
+
+/// Sources crash and lose their disks in the middle of calls, links come and go, and every call is repeated at the end.
+#[test]
+fn through_a_storm_each_post_has_each_alert_once_and_one_post_has_each_reading() {
+    for seed in 0..100 {
+        let (mut dice, mut calls) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        let mut mesh = Harness::new(&[Post, Post, Post, Drone, Sensor, Sensor]);
+        for turn in 0..40u8 {
+            let (a, b, source) = (dice.random_range(1..=3), dice.random_range(4..=6), dice.random_range(4..=6));
+            match dice.random_range(0..8) {
+                0 => mesh.connect_with_loss(a, b, 0.1),
+                1 if b != source => mesh.connect_with_loss(b, source, 0.1),
+                2 => (1..=6).filter(|&other| other != b).for_each(|other| mesh.cut(b, other)),
+                3 => mesh.act(a, POWER_CUT),
+                4 if !calls.is_empty() => {
+                    let (source, batch): &(u32, Vec<Submission>) = &calls[dice.random_range(0..calls.len())];
+                    submit(&mut mesh, *source, batch).unwrap();
+                }
+                _ => {
+                    let batch =
+                        if dice.random() { alert(&mut mesh, source, &[turn]) } else { vec![reading(&[turn], None)] };
+                    if let Ok(batch) = book(&mut mesh, source, batch) {
+                        mesh.mesh().request(NodeId(source), Request::Submit(batch.clone())).unwrap();
+                        mesh.run_for([0.0, 0.001, 0.01, 1.0][dice.random_range(0..4)]);
+                        mesh.act(source, [&POWER_CUT[..], &WIPE, &[]][dice.random_range(0..3)].iter().copied());
+                        calls.push((source, batch));
+                    }
+                }
+            }
+            mesh.run_for(dice.random_range(0.0..8.0));
+        }
+        (1..6).for_each(|node| mesh.connect(node, node + 1));
+        calls.iter().for_each(|(source, batch)| _ = submit(&mut mesh, *source, batch).unwrap());
+        mesh.run_for(300.0);
+        for (_, batch) in &calls {
+            let is_it =
+                |entry: &&Entry| matches!(entry, Entry::Message(one) if one.body.as_ref() == Some(&batch[0].body));
+            let mut times = [1, 2, 3].map(|post| mesh.inbox(post).iter().filter(is_it).count());
+            times.sort_unstable();
+            assert_eq!(times, if batch.len() > 1 { [1, 1, 1] } else { [0, 0, 1] }, "seed {seed}: {batch:?}");
+        }
+    }
+}
+
+#[test]
+fn a_scenario_gives_the_wait_until_the_first_post_has_an_alert() {
+    let load = |kind: &str| {
+        let scenario = format!(
+            r#"
+            duration_s = 300
+            radios.field = {{ rate_bps = 250000, delay_ms = 5, mtu = 1200 }}
+            nodes = [{{ role = "post", count = 3 }}, {{ role = "sensor" }}]
+            contacts = [{{ radio = "field", a = 3, b = 4 }}]
+            traffic = [{{ kind = "{kind}", from = 4, to = "all_posts", bytes = 80, lifetime_s = 3600, every_s = 50, until_s = 200 }}]
+            "#
+        );
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join("plan.toml"), scenario).unwrap();
+        Workload::load(&folder.path().join("plan.toml"))
+    };
+    assert!(load("reading").unwrap_err().to_string().contains("only an alert can go to all_posts"));
+    let script = Arc::new(Script::new(load("alert").unwrap()));
+    let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
+    mesh.run_until(300.0).unwrap();
+    let (record, inside) = mesh.finish().unwrap();
+    let summary = Summary::new(&script, &record, Some(&inside));
+    let (all, first) = (summary.kinds[&Class::Alert].real, summary.first_post.unwrap());
+    assert_eq!([all.due, all.delivered, first.due, first.delivered], [12, 4, 4, 4]);
+    assert!(summary.kept() && all.max.at_least && !first.max.at_least && first.max.seconds < 30.0, "{summary}");
+}

@@ -1,0 +1,67 @@
+//! Sending to the posts without naming one: which is best, and how fast alerts may go to each.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId};
+
+use crate::api::{BEST_POST, Posts, Refusal};
+use crate::context::Source;
+use crate::core::every_epoch_of;
+
+/// A choice is final, so a node that has just started gives its neighbours this long to tell it of a post.
+const FINDING: Duration = Duration::from_secs(10);
+const ALERTS_APART: Duration = Duration::from_secs(1);
+const ALERT_BURST: u32 = 30;
+
+/// Limits the rate of alerts. Each post has an allowance of its own, so an alert for all posts counts as one however
+/// many there are. All other destinations share the allowance of `None`.
+#[derive(Debug, Default)]
+pub struct AlertLimit {
+    /// When the alerts sent so far would have been, at the highest steady rate.
+    paid_until: BTreeMap<Option<NodeId>, Instant>,
+}
+
+impl AlertLimit {
+    pub fn allows(&self, post: Option<NodeId>, now: Instant) -> bool {
+        self.paid_until.get(&post).is_none_or(|&until| until - now < ALERT_BURST * ALERTS_APART)
+    }
+
+    pub fn charge(&mut self, post: Option<NodeId>, now: Instant) {
+        let until = self.paid_until.entry(post).or_insert(now);
+        *until = now.max(*until) + ALERTS_APART;
+    }
+}
+
+impl Source<'_> {
+    pub fn posts(&self) -> Result<Posts, Refusal> {
+        let (all, now) = (self.keyring.other_posts(), self.now());
+        let reached = || all.iter().filter_map(|&post| Some((self.router.route(post)?.cost, post))).min();
+        let heard_of = || all.iter().filter_map(|&post| Some((self.scheme.expected_wait(post, now)?, post))).min();
+        // With no news, what waits on the disk is the only trace of an earlier choice.
+        let has_waiting = |&&destination: &&NodeId| {
+            let readings = FlowId { destination, source: self.me, class: Class::Reading, epoch: self.epoch };
+            self.flows.range(every_epoch_of(readings)).any(|(_, flow)| flow.all().next().is_some())
+        };
+        let first = all.first().ok_or(Refusal::NoPost)?;
+        let may_guess = all.len() == 1 || self.clock.uptime() >= FINDING;
+        let best = (reached().map(|(_, post)| post))
+            .or_else(|| heard_of().map(|(_, post)| post))
+            .or_else(|| may_guess.then(|| *all.iter().find(has_waiting).unwrap_or(first)));
+        Ok(Posts { all, best })
+    }
+
+    /// The destination of a new message that is addressed `to`.
+    pub(super) fn resolve(&self, to: NodeId, class: Class) -> Result<NodeId, Refusal> {
+        match (to, class) {
+            (BEST_POST, Class::Task) => Err(Refusal::NoDevice),
+            (BEST_POST, _) => self.posts()?.best.ok_or(Refusal::FindingPost),
+            _ => Ok(to),
+        }
+    }
+
+    /// Whether an earlier try of a message that is addressed `to` can have been given this `destination`.
+    pub(super) fn may_mean(&self, to: NodeId, destination: NodeId) -> bool {
+        to == destination || (to == BEST_POST && self.keyring.is_post(destination))
+    }
+}
