@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_lab::explore::{FIRST_ALARM, search};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Mesh, Options};
 use embermesh_lab::{Script, Summary};
+use embermesh_node::Tuning;
 use embermesh_node::api::{Alert, BEST_POST, Entry, Envelope, Outcome, Posts, Refusal, Reply, Request, Submission};
 use embermesh_workload::Workload;
 use rand::{Rng, SeedableRng};
@@ -186,4 +188,10 @@ fn a_scenario_gives_the_wait_until_the_first_post_has_an_alert() {
     let (all, first) = (summary.kinds[&Class::Alert].real, summary.first_post.unwrap());
     assert_eq!([all.due, all.delivered, first.due, first.delivered], [12, 4, 4, 4]);
     assert!(summary.kept() && all.max.at_least && !first.max.at_least && first.max.seconds < 30.0, "{summary}");
+}
+
+#[test]
+fn the_first_seeds_with_alerts_for_all_posts_find_nothing() {
+    let found = search(FIRST_ALARM..FIRST_ALARM + 40, Tuning::default(), |_| {});
+    assert_eq!((found.tried, found.failed), (40, 0), "{:#?}", found.failures);
 }

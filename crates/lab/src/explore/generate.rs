@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
-use super::{FIRST_DRILL, FIRST_OVERLOAD, overload};
+use super::{FIRST_ALARM, FIRST_DRILL, FIRST_OVERLOAD, overload};
 use crate::Manners;
 use crate::check::sending_s;
 use crate::sim::Options;
@@ -45,6 +45,9 @@ impl Case {
         let orders = if seed >= FIRST_DRILL { draw.orders() } else { Vec::new() };
         if orders.is_empty() {
             draw.traffic();
+        }
+        if (FIRST_ALARM..FIRST_DRILL).contains(&seed) {
+            draw.alarms();
         }
         draw.faults();
         draw.boots(starts, orders.is_empty());
@@ -193,6 +196,20 @@ impl Draw {
                 let lifetime_s = self.pick(&[5.0, 20.0, 60.0, HOUR_S, 30.0 * DAY_S]);
                 self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s });
             }
+        }
+    }
+
+    /// Makes more of the nodes posts, and has some nodes alert them all.
+    fn alarms(&mut self) {
+        self.workload.nodes.iter_mut().step_by(2).for_each(|node| node.role = Role::Post);
+        let posts = self.workload.nodes.iter().filter(|node| node.role == Role::Post);
+        let posts: Vec<NodeId> = posts.map(|node| node.id).collect();
+        for _ in 0..self.dice.random_range(1..=3) {
+            let (from, at_s, kind) = (self.pair()[0], self.moment(), Class::Alert);
+            let (bytes, count) = (self.pick(&[40, 300, 2048]), self.pick(&[1, 1, 3]));
+            let lifetime_s = self.pick(&[5.0, 60.0, HOUR_S, 30.0 * DAY_S]);
+            let row = |&to| Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s: 0.0 };
+            self.workload.traffic.extend(posts.iter().filter(|&&post| post != from).map(row));
         }
     }
 
