@@ -49,6 +49,8 @@ pub struct LinkReport {
     /// The longest frame that is sent, if longer ones have failed.
     pub frame_limit: Option<usize>,
     pub round_trip: Duration,
+    /// Long frames have failed it, or have yet to pass.
+    pub is_poor: bool,
 }
 
 /// One of the two ordered streams of records in each direction of a meeting.

@@ -41,6 +41,8 @@ pub struct Neighbour {
     /// Microseconds of airtime for 1,000 bytes.
     pub cost: u32,
     pub round_trip: Duration,
+    /// Its link fails long frames.
+    pub is_poor: bool,
     pub met_at: Instant,
     /// When it came into earshot.
     pub heard_since: Instant,
@@ -85,6 +87,7 @@ impl Neighbour {
             role,
             cost,
             round_trip,
+            is_poor: false,
             met_at: now,
             heard_since: now,
             used_at: now,

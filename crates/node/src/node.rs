@@ -165,10 +165,12 @@ impl Node {
             let mut has_changed = !self.core.dirty.is_empty();
             while let Some(event) = self.link.poll_event() {
                 has_changed = true;
-                let met = if let Event::Up { peer, .. } = event { Some(peer) } else { None };
+                let priced =
+                    if let Event::Up { peer, .. } | Event::Cost { peer, .. } = event { Some(peer) } else { None };
                 self.core.handle_link_event(event);
-                if let Some(neighbour) = met.and_then(|peer| self.core.neighbours.get_mut(&peer)) {
+                if let Some(neighbour) = priced.and_then(|peer| self.core.neighbours.get_mut(&peer)) {
                     neighbour.heard_since = self.link.heard_since(neighbour.node).unwrap_or(neighbour.met_at);
+                    neighbour.is_poor = self.link.link_report(neighbour.node).is_some_and(|link| link.is_poor);
                 }
             }
             self.core.settle();

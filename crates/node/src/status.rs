@@ -145,7 +145,7 @@ pub struct LinkStatus {
 }
 
 impl From<LinkReport> for LinkStatus {
-    fn from(LinkReport { radio, loss, frame_limit, round_trip }: LinkReport) -> Self {
+    fn from(LinkReport { radio, loss, frame_limit, round_trip, .. }: LinkReport) -> Self {
         Self { radio, loss: loss.into(), frame_limit_bytes: frame_limit, round_trip_ms: round_trip.as_secs_f64() * 1e3 }
     }
 }

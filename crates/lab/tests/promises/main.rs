@@ -20,6 +20,7 @@ mod readers;
 mod records;
 mod reports;
 mod served;
+mod slow_links;
 mod slow_recovery;
 mod stranded;
 mod tasks;

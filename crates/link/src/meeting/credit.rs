@@ -73,7 +73,7 @@ impl Credit {
         };
         // Where asking for credit takes long, part of the allowance is kept for urgent records.
         let (worthwhile, kept) = match lane {
-            _ if round_trip <= LONG_ROUND_TRIP => (self.allowance / 2, 0),
+            _ if round_trip <= LONG_ROUND_TRIP || self.asked == Some(Lane::Urgent) => (self.allowance / 2, 0),
             Lane::Urgent => (0, 0),
             Lane::Normal => (self.allowance / 4, self.allowance / 4),
         };

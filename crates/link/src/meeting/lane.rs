@@ -87,6 +87,10 @@ impl SendLane {
         self.lost.add(&Ranges::from(self.beyond_base(range)).without(&self.acked));
     }
 
+    pub fn echo(&mut self, range: Range<u64>) {
+        self.echoes.add(&Ranges::from(self.beyond_base(range)).without(&self.acked));
+    }
+
     pub fn acknowledge(&mut self, range: Range<u64>) {
         let range = self.beyond_base(range);
         self.lost.remove(range.clone());

@@ -115,6 +115,7 @@ impl Meeting {
         let quality = radios[self.send_radio].links.get(peer);
         LinkReport {
             radio: self.send_radio,
+            is_poor: radios[self.send_radio].cost_to(peer) > 3 * radios[self.send_radio].channel.cost(0.0),
             loss: quality.map_or(0.0, |quality| quality.loss()),
             frame_limit: quality.and_then(|quality| quality.limit()),
             round_trip: self.recovery.round_trip.map_or(Duration::ZERO, |round_trip| round_trip.smoothed),

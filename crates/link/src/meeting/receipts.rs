@@ -109,11 +109,12 @@ impl Receipts {
     }
 
     /// Adds what has arrived to `terms`, or leaves them out if they go without saying.
-    pub fn report(&mut self, now: Instant, terms: Detail) -> Ack {
+    pub fn report(&mut self, now: Instant, terms: Detail, lead: u64) -> Ack {
         let unbroken = u64::from(self.seen.0.trailing_ones()) >= Ack::BRIEF_DEPTH.min(self.largest);
         let is_usual = unbroken && terms.open && terms.crowd == self.reported_crowd && !self.reordering;
         let is_brief = is_usual && self.pair.is_none() && !self.is_timed && self.unnamed() <= Ack::BRIEF_DEPTH;
-        let depth = if self.reordering { Runs::DEPTH } else { self.largest - self.reported[0] + 1 };
+        // The sender waits a few round trips for a frame that may be late, and must hear of it meanwhile.
+        let depth = self.largest - self.reported[0] + 1 + if self.reordering { 6 * lead } else { 0 };
         self.reported.rotate_left(1);
         self.reported[REPEATS - 1] = self.largest;
         (self.reported_at, self.reported_crowd) = (Some(now), terms.crowd);

@@ -15,6 +15,9 @@ const LONGEST_SAMPLE: Duration = Duration::from_secs(6);
 /// A delay that outlasts this, though the governor has slowed the radio, is the path's own and no queue.
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 
+/// On a path that reorders, a missing frame is first echoed, and is taken for lost after this many times as long.
+const LATENESS: u32 = 4;
+
 /// Above this share of frames lost, it pays to spend airtime on not stalling.
 pub const HEAVY_LOSS: f32 = 0.1;
 /// About how many frames an estimate of loss spans.
@@ -26,8 +29,7 @@ pub struct Sent {
     pub radio: usize,
     pub bytes: usize,
     pub reply: Reply,
-    /// It waited behind the frame before it, so its round trip is too long.
-    pub follows: bool,
+    pub is_echoed: bool,
     /// By lane. Both are empty in a probe.
     pub carried: [Range<u64>; 2],
 }
@@ -110,7 +112,6 @@ impl Recovery {
         let newest =
             self.in_flight.range(..covered).next_back().filter(|frame| frame.number == largest && arrived(frame));
         let newest = newest.filter(|frame| [frame.radio, index] == [self.radio; 2]);
-        let newest = newest.filter(|frame| !frame.follows || self.round_trip.is_none());
         if let Some((sent_at, bytes)) = newest.map(|frame| (frame.at, frame.bytes)) {
             let (elapsed, tolerance) = (now - sent_at, radio.channel.tolerance());
             if let Some(detail) = &ack.detail {
@@ -138,7 +139,12 @@ impl Recovery {
         for place in 0..covered {
             let frame = &self.in_flight[place];
             let lost = !arrived(frame);
-            if lost && now < frame.at + grace {
+            if lost && now < frame.at + grace * LATENESS {
+                // It may yet come, so it goes again only if nothing else waits.
+                if now >= frame.at + grace && !frame.is_echoed {
+                    lanes.iter_mut().zip(frame.carried.clone()).for_each(|(lane, range)| lane.echo(range));
+                    self.in_flight[place].is_echoed = true;
+                }
                 self.in_flight.swap(kept, place);
                 kept += 1;
                 continue;

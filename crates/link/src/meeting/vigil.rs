@@ -144,7 +144,7 @@ impl Vigil {
             (BRISK_INTERVAL * (2 * self.probes.min(8) + 1)).min(LAZIEST_INTERVAL).max(silence / 8)
         };
         let usual = usual.max(pace.spacing * (8 + self.probes.min(64)) / 8).min(LONGEST_PAUSE);
-        let spacing = pace.spacing.max(pace.timeout / 8);
+        let spacing = pace.spacing.max(pace.timeout / 4);
         // The first probe usually follows plain loss, so it gets the time for an answer and no more.
         let interval = if self.probes == 0 && !pace.lossy { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
         if self.give_up_at.is_none() {

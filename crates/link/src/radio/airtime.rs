@@ -26,6 +26,8 @@ const WINDOW: Duration = Duration::from_secs(10);
 const SHARE: f64 = 0.885;
 /// Radios that share a channel with others as busy are busy for half of the time at most.
 const FULL: f32 = 0.65;
+/// Acknowledgements alone take less of a radio than this.
+const ONE_WAY: f32 = 0.12;
 /// How much unused airtime can be made up later. The larger sum is for radios that can be stopped quickly.
 const SAVINGS: Nanos = 120 * MILLISECOND;
 const DEEP_SAVINGS: Nanos = 800 * MILLISECOND;
@@ -98,6 +100,12 @@ impl Airtime {
     }
 
     pub fn retune(&mut self, now: Instant, channel: Channel) {
+        let [was, is] = [self.channel, channel].map(|channel| channel.airtime(self.channel.frame_bytes));
+        if 4 * is > 5 * was {
+            // What the radio has lately carried took longer than was counted, and some of it is still queued.
+            self.ledger.stretch(is, was);
+            self.queue = nanos(now) + (self.queue.saturating_sub(nanos(now)) * is / was).min(MOST_DEBT);
+        }
         self.channel = channel;
         self.allow_for(now, Duration::ZERO);
     }
@@ -107,9 +115,23 @@ impl Airtime {
         self.ledger.load(nanos(now), span.as_nanos() as Nanos)
     }
 
-    /// Whether the radio's own traffic is enough to explain a queue.
-    pub fn is_full(&self, now: Instant) -> bool {
-        self.load(now, Duration::from_nanos((16 * self.channel.frame).max(150 * MILLISECOND))) > FULL
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.recent_load(now) > FULL
+    }
+
+    /// Whether the radio is both sending and receiving data.
+    pub fn goes_both_ways(&self, now: Instant) -> bool {
+        let sending = self.governor.usage(now);
+        sending.min(self.recent_load(now) - sending) > ONE_WAY
+    }
+
+    fn recent_load(&self, now: Instant) -> f32 {
+        self.load(now, Duration::from_nanos((16 * self.channel.frame).max(150 * MILLISECOND)))
+    }
+
+    /// When the radio will have sent all that it was given.
+    pub fn clear_at(&self) -> Instant {
+        instant(self.queue)
     }
 
     /// Lowers the share by what can still arrive after the gates have closed.

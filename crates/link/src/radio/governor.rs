@@ -99,7 +99,7 @@ impl Governor {
         self.grows_from = now + (now - sent_at).min(MEMORY);
     }
 
-    fn usage(&self, now: Instant) -> f32 {
+    pub fn usage(&self, now: Instant) -> f32 {
         // Not `exp`, which differs between platforms.
         self.usage / (1.0 + (now - self.sent_at).as_secs_f32() / USAGE_SPAN_S)
     }

@@ -39,6 +39,18 @@ impl Ledger {
         self.total_us += added;
     }
 
+    /// Scales the past, which was counted at the wrong rate. A slot that overflows spills into the next.
+    pub fn stretch(&mut self, times: u64, over: u64) {
+        let mut spill = 0;
+        for place in 1..=SLOTS {
+            let slot = &mut self.slots[(self.current as usize + place) % SLOTS];
+            let micros = u64::from(*slot) * times / over.max(1) + spill;
+            *slot = micros.min(if place == SLOTS { 4 * SLOT } else { SLOT } / 1000) as u32;
+            spill = micros - u64::from(*slot);
+        }
+        self.total_us = self.slots.iter().sum();
+    }
+
     /// As far as the present slot allows.
     pub fn take_back(&mut self, airtime: Nanos) {
         let slot = &mut self.slots[self.current as usize % SLOTS];

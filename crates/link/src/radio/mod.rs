@@ -153,13 +153,18 @@ impl Radio {
     /// that the link's own two radios explain, so the governor hears only of others.
     pub fn answered(&mut self, now: Instant, sent_at: Instant, bytes: usize, delay: Duration, peer_is_full: bool) {
         let queueing = delay.saturating_sub(Duration::from_nanos(self.channel.airtime_of_frames(bytes)));
-        let is_explained = peer_is_full || self.airtime.is_full(now);
+        let is_explained = peer_is_full || self.is_full(now);
         self.airtime.governor.answered(
             now,
             sent_at,
             if is_explained { Duration::ZERO } else { queueing },
             &self.channel,
         );
+    }
+
+    /// Whether frames must wait for this radio's other traffic. One flow alone never waits for itself, however fast.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.airtime.is_busy(now) && (self.airtime.goes_both_ways(now) || self.waiting(Turn::Grant) > 1)
     }
 
     /// A frame has crossed the link to a neighbour, or failed to.

@@ -132,8 +132,8 @@ impl Quality {
         if bytes <= SHORT_BYTES {
             return;
         }
-        // The rival guesses are that data is lost about as short frames are, and that half of the rest is lost too.
-        let by_chance = (1.5 * self.short.share + 0.05).min(1.0);
+        // The rival guesses are that data is lost about as usual, and that half of the rest is lost too.
+        let by_chance = (1.5 * self.usual_loss() + 0.05).min(1.0);
         if lost {
             self.evidence += ((1.0 + by_chance) / (2.0 * by_chance)).ln();
             self.lost_bytes = bytes as u16;
@@ -164,13 +164,19 @@ impl Quality {
         }
     }
 
+    /// What is lost at any length. A moderate loss that has long been steady is taken to be so too.
+    fn usual_loss(&self) -> f32 {
+        let steady = if self.data.frames >= 48.0 { self.data.share.min(0.25) } else { 0.0 };
+        self.short.share.max(steady)
+    }
+
     fn resize(&mut self, limit: Option<u16>) {
         (self.limit, self.evidence, self.passes) = (limit, 0.0, if limit.is_none() { PASSES } else { 0 });
     }
 
     fn put_off_trials(&mut self) {
         // Chance loss fails trials too, and must not keep a link's frames short for long.
-        let most = if self.short.share > HEAVY_SHORT_LOSS { 4 * TRIALS_APART.start() } else { *TRIALS_APART.end() };
+        let most = if self.usual_loss() > HEAVY_SHORT_LOSS / 2.0 { 4 * TRIALS_APART.start() } else { *TRIALS_APART.end() };
         self.trials_apart = (2 * self.trials_apart).min(most);
         (self.until_trial, self.passes) = (self.trials_apart, 0);
     }

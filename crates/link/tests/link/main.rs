@@ -7,6 +7,7 @@ mod discovery;
 mod lanes;
 mod mesh;
 mod radios;
+mod real;
 mod security;
 mod strangers;
 mod unheard;

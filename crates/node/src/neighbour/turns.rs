@@ -99,9 +99,10 @@ impl Pipe {
         span.as_micros() as u64 * 1000 / u64::from(self.cost.max(1))
     }
 
-    /// How far offers may run ahead of their answers, and of the data that they lead to.
+    /// How far offers may run ahead of their answers, and of the data that they lead to. An answer can wait a
+    /// round trip for credit, and another for a repeat.
     fn window(self) -> u64 {
-        self.bytes_in(2 * self.round_trip + Duration::from_millis(100))
+        self.bytes_in(4 * self.round_trip + Duration::from_millis(100))
     }
 }
 

@@ -17,6 +17,8 @@ use crate::wire::Purpose;
 pub(super) const FRESH_FOR_MS: u64 = 28_000;
 /// Depth limits rise with age, and are looked at again this often.
 pub(super) const SHARES_REVIEWED_EVERY: Duration = Duration::from_secs(20);
+/// A better way than a poor link is usually found in seconds, and a backlog would waste the air meanwhile.
+const POOR_LINK_WAIT: Duration = Duration::from_secs(12);
 /// A flow with no pieces is remembered this long, to pass its notices back.
 const LINGER: Duration = Duration::from_secs(1800);
 
@@ -106,6 +108,10 @@ impl Core {
         for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
             for &tier in Tier::of(id.class) {
                 let Some(step) = outlook.step(neighbour, tier) else { continue };
+                let can_wait = matches!(tier, Tier::Backlog | Tier::Bulk) && step.purpose == Purpose::Forward;
+                if can_wait && neighbour.is_poor && !outlook.has_come(neighbour.met_at + POOR_LINK_WAIT) {
+                    continue;
+                }
                 turns.extend(outlook.ranks(tier, &step).map(|tier| (neighbour.node, tier, step.errand, step.purpose)));
             }
         }
