@@ -78,7 +78,9 @@ impl Meeting {
             self.addressed_by = number;
             self.answer_on(radio, radios);
         }
-        if let Some(pair) = frame.flags.follows.then(|| self.receipts.time_pair(now, number, radio, bytes)).flatten() {
+        if let Some(pair) =
+            frame.flags.follows.then(|| self.receipts.time_pair(now, number, (radio, &radios[radio]), bytes)).flatten()
+        {
             radios[radio].measure(now, pair);
         }
         if newest {

@@ -42,6 +42,8 @@ pub struct Meeting {
     cost: Option<u32>,
     pub send_radio: usize,
     receive_radio: usize,
+    /// The radio among whose meetings this one counts.
+    counted_on: Option<usize>,
     /// A radio that has been probed in place of `send_radio`.
     tried_radio: Option<usize>,
     /// Where the next acknowledgement goes, if a probe came there after frames on a quicker radio had overtaken it.
@@ -81,6 +83,7 @@ impl Meeting {
             cost: None,
             send_radio: radio,
             receive_radio: radio,
+            counted_on: None,
             tried_radio: None,
             late_probe_radio: None,
             last_number: 0,
@@ -175,6 +178,7 @@ impl Meeting {
 
     pub fn end(mut self, peer: NodeId, radios: &mut [Radio], events: &mut VecDeque<Event>) {
         self.grant.cancel(&mut radios[self.receive_radio]);
+        self.counted_on.into_iter().for_each(|radio| radios[radio].meetings -= 1);
         if self.is_up() {
             events.push_back(Event::Down { peer });
         }

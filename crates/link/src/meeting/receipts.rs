@@ -48,9 +48,17 @@ impl Receipts {
         (number > 0 && back.is_none_or(|back| back < Runs::DEPTH && !self.seen.has(back))).then_some(number)
     }
 
-    /// Times a frame that was queued behind the one before it, if both have come by the same radio.
-    pub fn time_pair(&mut self, now: Instant, number: u64, radio: usize, bytes: usize) -> Option<Pair> {
-        let is_pair = self.largest > 0 && number == self.largest + 1 && radio == self.largest_radio;
+    /// Times a frame that was queued behind the one before it, if one radio has heard both and nothing between.
+    pub fn time_pair(
+        &mut self,
+        now: Instant,
+        number: u64,
+        (index, radio): (usize, &Radio),
+        bytes: usize,
+    ) -> Option<Pair> {
+        let is_pair = self.largest > 0
+            && number == self.largest + 1
+            && (index, radio.airtime.heard_before) == (self.largest_radio, self.largest_at);
         let gap_us = u32::try_from((now - self.largest_at).as_micros()).ok().filter(|_| is_pair)?;
         self.pair = Some(Pair { bytes: u16::try_from(bytes).ok()?, gap_us });
         self.pair
@@ -87,6 +95,7 @@ impl Receipts {
             Reply::Now => self.reported_at.map_or(now, |at| at + self.answer_spacing(radio)),
             _ => now,
         };
+        let due = self.reported_at.map_or(due, |at| due.max(at + radio.ack_spacing(now)));
         due.bring_forward(&mut self.ack_due);
     }
 

@@ -12,7 +12,7 @@ use crate::wire::{Ack, Reply};
 
 /// More than the longest delay both ways and a full queue on the slowest radio.
 const LONGEST_SAMPLE: Duration = Duration::from_secs(6);
-/// A delay that outlasts this, though the governor has slowed the radio, is the path's own and no queue.
+/// A steady delay that outlasts this, though the governor has slowed the radio, is the path's own and no queue.
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 
 /// On a path that reorders, a missing frame is first echoed, and is taken for lost after this many times as long.
@@ -117,7 +117,9 @@ impl Recovery {
             if let Some(detail) = &ack.detail {
                 let is_first = self.round_trip.is_none();
                 let delay = self.sample(now, elapsed, Duration::from_millis(detail.delay_ms.get().into()), tolerance);
-                if !is_first {
+                if is_first {
+                    radio.first_answered(elapsed);
+                } else {
                     radio.answered(now, sent_at, bytes, delay, detail.full);
                 }
             } else if self.round_trip.is_some_and(|round_trip| elapsed < round_trip.smoothed) {
@@ -181,7 +183,7 @@ impl Recovery {
         let delay = net - estimate.min;
         if delay < tolerance {
             estimate.prompt_at = now;
-        } else if now > estimate.prompt_at + LONGEST_QUEUE {
+        } else if now > estimate.prompt_at + LONGEST_QUEUE && estimate.variation < tolerance / 4 {
             (estimate.min, estimate.prompt_at) = (net.min(estimate.smoothed), now);
         }
         delay

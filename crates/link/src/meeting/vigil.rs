@@ -49,6 +49,7 @@ pub struct Vigil {
     began: Instant,
     /// Whether a new frame has come from the peer since then.
     is_heard: bool,
+    is_stirred: bool,
     /// When the first of them should have been answered.
     overdue_at: Instant,
     suspects_cut: bool,
@@ -113,6 +114,13 @@ impl Vigil {
         self.challenge(patience);
     }
 
+    /// Whether answers are overdue from a peer that seems to be there. A backlog's probes only take the place of its
+    /// frames, so they are excused for as long as a short cut lasts.
+    pub fn is_ignored(&self, now: Instant, is_up: bool, backlog: bool) -> bool {
+        let is_excused = now < self.overdue_at || backlog && now < self.began + Duration::from_secs(2);
+        self.probes > 0 && !is_excused && (!is_up || self.is_heard || self.is_stirred)
+    }
+
     /// Puts off giving up. Probes go on thinning out.
     pub fn hold_on(&mut self, now: Instant) {
         self.give_up_at = Some(now + PATIENCE);
@@ -120,7 +128,8 @@ impl Vigil {
 
     /// The peer was heard. If it was being probed, the cut may be over.
     pub fn stir(&mut self) {
-        self.probe_due |= self.probes > 0;
+        self.is_stirred = self.probes > 0;
+        self.probe_due |= self.is_stirred;
     }
 
     /// A new frame has come from the peer. If it is being probed, its answers may be only slow, so it gets twice as long.

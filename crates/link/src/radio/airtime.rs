@@ -62,6 +62,9 @@ pub struct Airtime {
     stretch: u64,
     booking_stretch: u64,
     longest_round_trip: RecentMax<Duration>,
+    /// When the last datagram came in, and the one before it.
+    pub heard_at: Instant,
+    pub heard_before: Instant,
     pub tide: Tide,
     pub governor: Governor,
     /// When this node's backlog will have stalled, unless another frame of it follows.
@@ -88,6 +91,8 @@ impl Airtime {
             stretch: 0,
             booking_stretch: 0,
             longest_round_trip: RecentMax::default(),
+            heard_at: now,
+            heard_before: now,
             tide: Tide::default(),
             governor: Governor::new(now),
             stalls_at: 0,
@@ -154,6 +159,7 @@ impl Airtime {
 
     /// Whatever was queued while a datagram came in had to wait for it.
     pub fn heard(&mut self, now: Instant, airtime: Nanos) {
+        self.heard_before = std::mem::replace(&mut self.heard_at, now);
         if self.queue > nanos(now) {
             self.queue = (self.queue + airtime).min(nanos(now) + 2 * self.channel.frame + QUEUE_AHEAD).max(self.queue);
         }
@@ -172,6 +178,10 @@ impl Airtime {
             self.book(now, 2 * airtime);
             self.fear(now, airtime);
         }
+    }
+
+    pub fn is_full_of_calls(&self, now: Instant) -> bool {
+        self.calls > nanos(now)
     }
 
     pub fn spend(&mut self, now: Instant, airtime: Nanos) {

@@ -17,8 +17,9 @@ const MEMORY: usize = 9;
 const PAIRS_APART: Duration = Duration::from_secs(1);
 /// With pairs of one length only, up to this much of their excess is taken for the price of a frame.
 const USUAL_PRICE: Nanos = 2 * MILLISECOND;
-/// No supported radio takes longer over a frame. A longer gap was a pause.
-const LONGEST_GAP: Nanos = 1000 * MILLISECOND;
+/// No radio is slower than half the slowest that is supported, or has a higher price. A longer gap had another cause.
+const SLOWEST_BYTE: Nanos = 800_000;
+const HIGHEST_PRICE: Nanos = 20 * MILLISECOND;
 
 /// The latest pairs of one length.
 #[derive(Default)]
@@ -76,7 +77,7 @@ impl Gauge {
     /// Takes a pair that was timed at either end of a link, and returns the radio as it now seems.
     pub fn measure(&mut self, Pair { bytes, gap_us }: Pair) -> Channel {
         let excess = (Nanos::from(gap_us) * 1000).saturating_sub(self.told.airtime(bytes.into()));
-        if excess < LONGEST_GAP {
+        if excess < HIGHEST_PRICE + Nanos::from(bytes) * SLOWEST_BYTE {
             let is_short = usize::from(bytes) * 4 < self.told.frame_bytes;
             if is_short { &mut self.short } else { &mut self.long }.add(excess, bytes);
         }
@@ -95,6 +96,6 @@ impl Gauge {
                 (excess - per_byte * (bytes + Channel::FRAMING_BYTES as f64), per_byte)
             }
         };
-        self.told.slowed(price as Nanos, (per_byte * 1000.0) as u64)
+        self.told.slowed(price as Nanos, (per_byte.min(SLOWEST_BYTE as f64 / 2.0) * 1000.0) as u64)
     }
 }

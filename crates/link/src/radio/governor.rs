@@ -17,8 +17,10 @@ const WITNESSES: usize = 3;
 const CUT: f32 = 0.75;
 /// The square root of the share grows by this much each second: from a hundredth to a quarter takes 5 s.
 const GROWTH: f32 = 0.08;
-/// However late the answers, a full frame may go this often.
-const SLOWEST: Duration = Duration::from_secs(1);
+/// However late the answers, a frame may go this often.
+const SLOWEST: Duration = Duration::from_secs(8);
+/// However late the answers, all in earshot may send for this much of the time together.
+const LEAST_TOGETHER: f32 = 0.1;
 /// Lateness that no newer answer confirms is forgotten after this.
 const MEMORY: Duration = Duration::from_secs(3);
 /// The span over which the node's own sending is averaged.
@@ -28,6 +30,7 @@ pub struct Governor {
     /// The share of the time for which the node may send, as of `grows_from`.
     share: f32,
     grows_from: Instant,
+    growth: f32,
     cut_at: Instant,
     /// When what has been sent is paid for.
     paid_at: Instant,
@@ -45,6 +48,7 @@ impl Governor {
         Self {
             share: 1.0,
             grows_from: now,
+            growth: GROWTH,
             cut_at: now,
             paid_at: now,
             usage: 0.0,
@@ -59,7 +63,7 @@ impl Governor {
     }
 
     pub fn share(&self, now: Instant) -> f32 {
-        (self.share.sqrt() + GROWTH * (now - self.grows_from).as_secs_f32()).powi(2).min(1.0)
+        (self.share.sqrt() + self.growth * (now - self.grows_from).as_secs_f32()).powi(2).min(1.0)
     }
 
     /// How long the radio's frames have lately been queueing.
@@ -80,23 +84,31 @@ impl Governor {
     }
 
     /// A frame that was sent at `sent_at` has been answered, `delay` later than it could have been.
-    pub fn answered(&mut self, now: Instant, sent_at: Instant, delay: Duration, channel: &Channel) {
+    pub fn answered(&mut self, now: Instant, sent_at: Instant, delay: Duration, channel: &Channel, crowd: u32) {
         self.delays.rotate_left(1);
         (self.delays[WITNESSES - 1], self.delays_at) = (delay, now);
-        let share = self.share(now);
         if self.queueing(now) <= channel.tolerance() {
-            (self.share, self.grows_from) = (share, now);
-            return;
-        }
-        // Frames that left before the last cut say nothing about it.
-        self.share = if sent_at <= self.cut_at {
-            share
+            (self.share, self.grows_from) = (self.share(now), now);
         } else {
-            self.cut_at = now;
-            let least = (channel.frame as f32 / SLOWEST.as_nanos() as f32).min(1.0);
-            (share.min(self.usage(now)) * CUT).max(least)
-        };
+            self.cut(now, sent_at, channel, crowd);
+        }
+    }
+
+    /// What was sent at `sent_at` has been answered late, or not at all.
+    pub fn cut(&mut self, now: Instant, sent_at: Instant, channel: &Channel, crowd: u32) {
+        self.share = self.share(now);
+        // A slow radio takes longer to show a queue, and a crowd grows together.
+        self.growth = GROWTH / (channel.frame as f32 / 15e6 * crowd as f32 / 8.0).max(1.0).sqrt();
+        // Frames that left before the last cut say nothing about it.
+        if sent_at > self.cut_at {
+            let least = (channel.frame as f32 / 1e9).min(LEAST_TOGETHER / crowd.max(1) as f32);
+            (self.share, self.cut_at) = ((self.share.min(self.usage(now)) * CUT).max(least), now);
+        }
         self.grows_from = now + (now - sent_at).min(MEMORY);
+    }
+
+    pub fn has_cut_lately(&self, now: Instant) -> bool {
+        self.share < 1.0 && now < self.cut_at + 4 * MEMORY
     }
 
     pub fn usage(&self, now: Instant) -> f32 {

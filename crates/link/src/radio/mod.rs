@@ -9,6 +9,7 @@ mod hearing;
 mod ledger;
 mod quality;
 mod recent;
+mod strain;
 mod tide;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ pub use self::channel::Channel;
 use self::gauge::Gauge;
 use self::hearing::Hearing;
 use self::quality::Links;
+use self::strain::Strain;
 use crate::handshake::HANDSHAKE_BYTES;
 use crate::meeting::EAGER_INTERVAL;
 use crate::wire::{CALL_BYTES, Call, Pair};
@@ -62,6 +64,11 @@ pub struct Radio {
     pub channel: Channel,
     gauge: Gauge,
     pub links: Links,
+    strain: Strain,
+    /// The shortest round trip on any of its links.
+    promptest: Duration,
+    /// The meetings that began on it. Only they can send to it.
+    pub meetings: u32,
     pub airtime: Airtime,
     pub beacons: Beacons,
     pub hearing: Hearing,
@@ -74,6 +81,7 @@ pub struct Radio {
     send_streak: u8,
     grant_streak: u8,
     greeted_at: Instant,
+    greeted_last: bool,
     /// Who gets the next turn, to complete a pair; and whether the present turn is such a one.
     pair_for: Option<NodeId>,
     pub completes_pair: bool,
@@ -86,6 +94,9 @@ impl Radio {
             channel,
             gauge: Gauge::new(spec),
             links: Links::new(now),
+            strain: Strain::default(),
+            promptest: Duration::MAX,
+            meetings: 0,
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, now),
             hearing: Hearing::default(),
@@ -95,6 +106,7 @@ impl Radio {
             send_streak: 0,
             grant_streak: 0,
             greeted_at: Instant::ZERO,
+            greeted_last: false,
             pair_for: None,
             completes_pair: false,
         }
@@ -131,13 +143,21 @@ impl Radio {
     }
 
     pub fn measure(&mut self, now: Instant, pair: Pair) {
-        self.channel = self.gauge.measure(pair);
-        self.airtime.retune(now, self.channel);
+        // Calls would come between every pair. The radio would then seem too full to send, and never be measured again.
+        if !self.airtime.is_full_of_calls(now) {
+            self.channel = self.gauge.measure(pair);
+            self.airtime.retune(now, self.channel);
+        }
     }
 
     /// Has the peer's next frame go at once, behind the one that is being composed.
     pub fn pair_with(&mut self, peer: NodeId) {
         self.pair_for = Some(peer);
+    }
+
+    /// Whether its settings say that a few frames too many would overflow its queue.
+    pub fn is_told_slow(&self) -> bool {
+        self.gauge.told().is_slow()
     }
 
     /// Whether the gauge needs a pair of data frames now.
@@ -153,13 +173,32 @@ impl Radio {
     /// that the link's own two radios explain, so the governor hears only of others.
     pub fn answered(&mut self, now: Instant, sent_at: Instant, bytes: usize, delay: Duration, peer_is_full: bool) {
         let queueing = delay.saturating_sub(Duration::from_nanos(self.channel.airtime_of_frames(bytes)));
-        let is_explained = peer_is_full || self.is_full(now);
-        self.airtime.governor.answered(
-            now,
-            sent_at,
-            if is_explained { Duration::ZERO } else { queueing },
-            &self.channel,
-        );
+        let queueing = if peer_is_full || self.is_full(now) { Duration::ZERO } else { queueing };
+        self.airtime.governor.answered(now, sent_at, queueing, &self.channel, self.crowd);
+        if queueing <= self.channel.tolerance() {
+            self.strain.answered_in_time();
+        }
+    }
+
+    /// A meeting's first round trip has only the radio's other links to be compared with.
+    pub fn first_answered(&mut self, round_trip: Duration) {
+        self.promptest = self.promptest.min(round_trip);
+        if round_trip - self.promptest <= self.channel.tolerance() {
+            self.strain.answered_in_time();
+        }
+    }
+
+    /// The least time until a meeting's next probe, given the `usual` for its crowd.
+    pub fn probed(&mut self, now: Instant, usual: Duration, timeout: Duration, is_repeat: bool) -> Duration {
+        if is_repeat {
+            self.strain.repeated_probe(now, self.airtime.heard_at, usual);
+            if self.strain.is_high(now) && now < self.airtime.heard_at + timeout {
+                let sent_at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(timeout);
+                self.airtime.governor.cut(now, sent_at, &self.channel, self.crowd);
+            }
+        }
+        // A probe that joins a queue only makes it longer.
+        self.strain.stretch(now, usual).max(self.airtime.governor.queueing(now))
     }
 
     /// Whether frames must wait for this radio's other traffic. One flow alone never waits for itself, however fast.
@@ -167,8 +206,26 @@ impl Radio {
         self.airtime.is_busy(now) && (self.airtime.goes_both_ways(now) || self.waiting(Turn::Grant) > 1)
     }
 
+    /// Whether queues, here or on the way, are likely to be overflowing.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.strain.is_high(now) || self.airtime.governor.has_cut_lately(now)
+    }
+
+    /// The least time between a meeting's bare acknowledgements. One does for all that has come meanwhile.
+    pub fn ack_spacing(&self, now: Instant) -> Duration {
+        if self.is_congested(now) {
+            self.airtime.governor.queueing(now).min(Duration::from_secs(2))
+        } else {
+            Duration::ZERO
+        }
+    }
+
     /// A frame has crossed the link to a neighbour, or failed to.
     pub fn note_frame(&mut self, now: Instant, peer: NodeId, bytes: usize, lost: bool) {
+        // A full queue drops long frames first. That is no fault of the link's, and repricing it would only add adverts.
+        if self.is_congested(now) && lost {
+            return;
+        }
         let to_survey = self.links.note(now, peer, bytes, lost, &self.channel);
         self.queues[Turn::Control.index()].extend(to_survey);
     }
@@ -226,6 +283,7 @@ impl Radio {
         } else {
             return None;
         };
+        self.greeted_last = turn == Turn::Greeting || turn == Turn::Control && self.greeted_last;
         Some((turn, self.queues[turn.index()].pop_front()?))
     }
 
@@ -270,11 +328,13 @@ impl Radio {
         self.airtime.wait(now, self.waiting(Turn::Grant), self.waiting(Turn::Send) > 0)
     }
 
-    /// Greetings go first, but with their replies they take half of the radio at most while data waits.
+    /// While data waits, greetings have every other turn: no fewer, and no more.
     fn greeting_gate(&self) -> Instant {
-        let is_contested = self.waiting(Turn::Send) + self.waiting(Turn::Grant) > 0;
-        let pause = if is_contested { 4 * self.channel.airtime(HANDSHAKE_BYTES) } else { 0 };
-        self.airtime.normal_gate().max(self.greeted_at + Duration::from_nanos(pause))
+        if self.greeted_last && self.waiting(Turn::Send) + self.waiting(Turn::Grant) > 0 {
+            return Instant::from_micros(u64::MAX);
+        }
+        let handshake = Duration::from_nanos(self.channel.airtime(HANDSHAKE_BYTES));
+        self.airtime.normal_gate().max(self.greeted_at + (self.strain.stretch(self.greeted_at, handshake) - handshake))
     }
 
     fn grant_gate(&self, lane: Lane) -> Instant {

@@ -176,7 +176,8 @@ impl Quality {
 
     fn put_off_trials(&mut self) {
         // Chance loss fails trials too, and must not keep a link's frames short for long.
-        let most = if self.usual_loss() > HEAVY_SHORT_LOSS / 2.0 { 4 * TRIALS_APART.start() } else { *TRIALS_APART.end() };
+        let most =
+            if self.usual_loss() > HEAVY_SHORT_LOSS / 2.0 { 4 * TRIALS_APART.start() } else { *TRIALS_APART.end() };
         self.trials_apart = (2 * self.trials_apart).min(most);
         (self.until_trial, self.passes) = (self.trials_apart, 0);
     }
