@@ -1,0 +1,45 @@
+# Measuring radios, and slowing them
+
+## The problem
+
+The link trusted its settings. With a price of 1 ms on each frame, real-day saturated 22 radios. On `overrated` tasks took 117 s. Nothing slowed
+a node whose channel was full. Figures are from `sim`, on seeds 1 to 3.
+
+## The gauge
+
+Round trips cannot tell the price of a frame from the delay of the path, and the gap between two frames that were queued together can.
+
+- *Timing any frame that followed another closely.* Eight senders interleaved, each seemed eight times as slow, and the hub fell to 12% busy. Pairs are now sent on purpose.
+- *Believing any gap.* Two late frames made a radio seem to carry 1 kbit/s, and a crowd's beacons made one seem too full to send. Neither was ever measured again.
+  An estimate that silences its own source needs bounds.
+
+## Sensing load: by delay, or by hearing it
+
+In the second way each beacon says how much its sender sends, and all scale down when the sum passes 85% (`experiments/heard-load.patch`).
+
+| | neither | by delay (chosen) | by hearing |
+| --- | --- | --- | --- |
+| two pairs on one channel: fullest 10 s; urgent p99 | 100%; 0.16 s | 88%; 0.10 s | 89%; 0.04 s |
+| four pairs | 100%; 3.4 s | 88%; 0.17 s | 94%; 0.24 s |
+| real-storm: drain; tasks' p99 | 1.57; 1.45 s (seed 1) | 1.58; 0.97 s | 1.48; 1.85 s |
+| heal-storm: drain | 1.27 | 1.27 | 1.96 |
+
+A node cannot hear whether its channel is shared, so hearing slows radios that have room. Beacons are also too rare to keep queues short.
+
+Delay alone took flap from 277 s to 348, since frames wait for a busy relay. A delay is now excused if either end is full. At first that let one fast
+pair keep 80% of a channel, so an end counts as full only with traffic both ways, or several senders. A cut to 85% with faster growth drains
+real-storm in 1.47, with tasks at 1.18 s. Batches of eight, and a tolerance of four frames, gained nothing. Without `Hold`, fresh readings took 3.7 s, against 2.1.
+
+## When no answer comes
+
+The governor steers by answers, and a channel full of probes brings none. Sixty sensors with no post delivered 605 readings of 18,000. With one
+strain for all of a radio's probes, all arrive. Counting probes to peers that had left delayed a carrier's partings, so only peers that are heard count.
+
+It is not enough. Of 36 large meshes in the fault search, 11 did not recover before it, and 6 still do not. Those that were read are shared channels of 50 kbit/s, full of
+frames under 30 bytes, with half of them dropped. Acknowledgements, grants and requests for credit still bypass the governor, and a meeting that begins in a queue takes the queue for its
+shortest round trip. Those are the next things to try. A mesh held to 15,000 datagrams a second also still fails.
+
+## Long round trips
+
+On `satellite` each small request for credit booked 1.3 s of the truck's radio, which then stood idle. Credit there is now earned, and the drain went from 2.5 to about 2.
+Readings, notices and framing need 78 s of a link whose floor is 57 s, so 1.6 is the best possible at 86%. A larger allowance made it worse, and letting grants wait for a ride changed nothing.
