@@ -39,6 +39,10 @@ It is not enough. Of 36 large meshes in the fault search, 11 did not recover bef
 frames under 30 bytes, with half of them dropped. Acknowledgements, grants and requests for credit still bypass the governor, and a meeting that begins in a queue takes the queue for its
 shortest round trip. Those are the next things to try. A mesh held to 15,000 datagrams a second also still fails.
 
+The cliff remains too: 49 nodes in earshot deliver 52 readings a second at half of the channel's rate, and 3 at its full rate. Capping each node's share in a throng, growing it more slowly and
+counting varying round trips as a queue (`experiments/throng-cap.patch`) ended the drops there and kept tasks under 0.6 s at ten times capacity. But readings were no better, `camp` delivered a quarter of
+its readings, and flap took 300 s. The three changes were not tried apart.
+
 ## Long round trips
 
 On `satellite` each small request for credit booked 1.3 s of the truck's radio, which then stood idle. Credit there is now earned, and the drain went from 2.5 to about 2.

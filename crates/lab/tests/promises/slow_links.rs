@@ -8,7 +8,7 @@ use embermesh_radio::Mischief;
 
 use crate::*;
 
-const LARGE: [u8; 65_536] = [1; 65_536];
+static LARGE: [u8; 65_536] = [1; 65_536];
 
 fn slow_mesh(roles: &[Role], seed: u64, delay_ms: f64, mtu: usize) -> Harness {
     let mut workload = Harness::workload(roles);
