@@ -132,6 +132,9 @@ impl Core {
         }
         if has_lost {
             core.destination().note_loss();
+            if !is_owned && core.flows.is_empty() {
+                core.source().note_empty_disk();
+            }
         } else if version < FORMAT_VERSION && core.vault.has_room_for(32) {
             // A store with no room even for this must still open, since that is how it empties.
             core.inbox.save_enrolment(&mut core.vault);

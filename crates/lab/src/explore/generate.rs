@@ -28,7 +28,6 @@ const MOST_FULL_S: f64 = 15.0;
 /// How often one node starts, over and above its faults, and in how many cases of a thousand.
 const STARTS: [(u64, u32); 3] = [(0, 969), (50, 30), (2000, 1)];
 const BOOT_EVERY_S: f64 = 1.2;
-const STORE_BYTES_A_START: u64 = 500;
 
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
@@ -138,10 +137,6 @@ impl Draw {
         for start in 0..starts {
             let at_s = milliseconds(start as f64 * BOOT_EVERY_S + self.dice.random_range(0.0..0.6));
             self.workload.faults.push(Fault { at_s, node, kind, for_s: 0.2, value: 0.0 });
-        }
-        // The others must remember each start for as long as its messages may live, which takes room.
-        for other in self.workload.nodes.iter_mut().filter(|other| other.id != node) {
-            other.storage_bytes = other.storage_bytes.max(starts * STORE_BYTES_A_START);
         }
         if sends && starts > 0 {
             let (kind, lifetime_s, every_s) = (Class::Reading, self.pick(&[60.0, 30.0 * DAY_S]), BOOT_EVERY_S);

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
-use embermesh_node::api::Outcome::{Delivered, Expired};
+use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
 
@@ -67,4 +67,14 @@ fn an_issuer_can_cancel_a_task_that_it_lost_with_its_disk() {
         assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![ran, next], true));
         assert_eq!((mesh.outcomes(ran), mesh.outcomes(lost)), (vec![Delivered, Delivered], vec![]));
     }
+}
+
+#[test]
+fn a_cancelled_task_is_overdue_on_time_though_its_issuer_has_just_rebooted_alone() {
+    let mut mesh = pair();
+    mesh.act(1, POWER_CUT);
+    let id = mesh.task(1, 2, 8.0);
+    mesh.call(1, Request::Cancel(id));
+    mesh.run_for(9.0);
+    assert_eq!(mesh.outcomes(id), [Overdue]);
 }

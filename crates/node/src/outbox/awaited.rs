@@ -170,12 +170,14 @@ impl Source<'_> {
 
     /// A message that was cancelled with no answer, or given up in doubt, is `overdue` when its lifetime would have ended.
     fn warn_of_cancelled(&mut self, id: FlowId) {
-        let is_due =
-            |one: &&Awaited| one.is_owed_a_warning() && self.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0;
+        let is_sure = |one: &Awaited| self.guess_stands() || !self.clock.is_unsure_of(one.stamp);
+        let is_due = |one: &&Awaited| {
+            one.is_owed_a_warning() && is_sure(one) && self.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0
+        };
         let due: Vec<Awaited> = self.outbox.awaited_in(id).filter(is_due).cloned().collect();
         for batch in due.chunks(PER_BATCH / 4) {
             let reports = batch.iter().map(|one| Report { id: one.id, outcome: Outcome::Overdue }).collect();
-            if !(self.guess_stands() && self.vault.can_note(batch.len() * AWAITED_BYTES) && self.report(reports)) {
+            if !(self.vault.can_note(batch.len() * AWAITED_BYTES) && self.report(reports)) {
                 return;
             }
             for one in batch {

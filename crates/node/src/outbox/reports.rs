@@ -131,6 +131,11 @@ impl Source<'_> {
         Some(())
     }
 
+    /// Nothing on an empty disk is outdated. That is noted, since the node may restart before the application has read.
+    pub fn note_empty_disk(&mut self) {
+        self.vault.rewrite(&mut self.outbox.outdated.1, &Note::Outdated(Vec::new()));
+    }
+
     /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.
     ///
     /// If the disk is a copy from the very start that the application `last_read` in, later starts were never lost.
@@ -143,6 +148,10 @@ impl Source<'_> {
             held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id)).map(|id| id.flow);
         let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id.flow);
         let epochs: BTreeSet<Epoch> = open.chain(unread).map(|flow| flow.epoch).collect();
+        let began_empty = self.outbox.outdated.1.is_written() && self.outbox.reports.last_served_in().is_none();
+        if began_empty && !epochs.contains(&last_read) {
+            return;
+        }
         self.outbox.latest_tasks.forget_before(self.epoch, self.vault);
         let (outdated, twins) = &mut self.outbox.outdated;
         *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch && !since.contains(&epoch)).collect();
