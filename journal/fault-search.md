@@ -248,3 +248,19 @@ is [mended](lost-keys.md#a-clock-that-had-already-jumped).
 
 Five of 100,000 failed at 5c0bad4, and none was traced. 9409527, 9433427, 9447994 and 9497599 are still on air at the end, the first with 84 kB
 in its last minute. In 9441580 a 64 KiB task is never accepted.
+
+## Impolite applications, real radios and many starts
+
+Seeds before this section are of an earlier generator. Those that the tests use are kept as scripts.
+
+The polite search failed 5 of 30,000 seeds. With these three added it failed 150 of 90,000.
+
+| seeds | what was wrong | mended by |
+| --- | --- | --- |
+| 35 of 90,000, such as 32300522 | **Delivered twice.** The reply to an acknowledgement came before its sync, and the application kept no position. | The reply waits. Doing so for reports too used up the reserve of a full disk, and a repeated report is harmless. |
+| 36300860, 37208558 | **Expired, but delivered.** An application acknowledged part of a page to a disk from before that page, which could not tell that it was old. | A position says where its page ended. |
+| 33220372, 35205479 | **Ended early,** with right clocks. | [Counting time off once](only-running-time-deletes.md#three-faults-in-the-proofs). |
+| 33418124, 33220168 | `overdue` after `expired`. An old disk got its reports back, and kept the messages open. | A restored final report retires its message. |
+| 35415324, 38323252 | A live task skipped, or no `overdue`. The node crashed after a loss and before the first read, and took what it had accepted since for part of an old disk. | The disk notes that it began empty, and its lineage places the last start that was read. |
+| 36409237 | A live task skipped in doubt. Its booking was dated by a clock that had jumped. | The calendar dates it. |
+| 1033426903, 35209180 | One end began a meeting every 7 s for ever, and the other never did. | The link's patience for an opening. |

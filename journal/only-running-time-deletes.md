@@ -34,6 +34,21 @@ so 100 stale readings crossed the link 60 times in an hour. Not sending them at 
 never heard that its task had been delivered. They are sent once, and their chain is not probed. That takes the set `withheld`,
 because `overdue` is a report, exists only at a source, and cannot be taken back.
 
+## Three faults in the proofs
+
+Once the fault search restarted a node 50 times, a reading ended 6 s early with every clock right. One neighbour had proved the time off over four
+starts, another that of the last, and both were added. A proof now records the starts that it covers, and an age is the best chain of proofs that do not overlap.
+
+`chaos` with outages of 100 to 200 s then made 149 tasks late, by the reference judge. The post had been off, and could not prove it. New neighbours pushed
+the old readings out of the six places, and the neighbours that it remembered had lost power too. Now the readings from before a start are kept through it, and a hello
+says what the sender's last three runs would show by now. That is a lower bound that rests on proofs alone, so it spreads from any node that stayed up. None
+of the 149 is late. One timeline for the fleet would also serve a node that wakes among strangers, but every change of its name would cost a round of hellos.
+
+Merging starts blurred a task's age enough to put it in doubt. Starts that hold a task are now merged last.
+
+Believing any time off up to 30 days on a node that has met nobody was tried, and taken back. It withholds a live reading whose clock was an hour behind and
+was then set, which looks just the same.
+
 ## What cannot be decided
 
 Both machines reboot. One clock says that ten minutes have passed, and the other 20 s. Either the first is ahead, or the second has

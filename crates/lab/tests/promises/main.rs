@@ -1,4 +1,4 @@
-//! The node's promises, each shown on a few simulated nodes. `docs/guarantees.md` says which test shows which.
+//! The node's promises, each shown on a few simulated nodes. `docs/guarantees.md` states them.
 
 mod bookings;
 mod cancels;
