@@ -105,6 +105,23 @@ fn a_peek_does_not_take_a_reading_that_has_aged_on_its_way_from_under_the_applic
 }
 
 #[test]
+fn an_old_disk_does_not_take_a_task_that_was_passed_as_skipped_for_delivered() {
+    let (mut mesh, tasks) = two_tasks();
+    read(&mut mesh, None, 10);
+    mesh.run_for(1.0);
+    mesh.act(2, [Action::Snapshot(0)]);
+    mesh.cut(1, 2);
+    mesh.run_for(60.0);
+    let again = read(&mut mesh, None, 10);
+    assert_eq!(again.items.iter().map(|(entry, _)| entry.clone()).collect::<Vec<_>>(), tasks.map(Entry::Skipped));
+    let after = read(&mut mesh, Some(again.next), 0).next;
+    mesh.act(2, [Action::Kill, Action::Restore(0), Action::Start]);
+    read(&mut mesh, Some(after), 0);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(tasks.map(|id| mesh.outcomes(id)), [(); 2].map(|()| vec![Outcome::Overdue, Outcome::InDoubt]));
+}
+
+#[test]
 fn an_acknowledgement_that_was_answered_outlives_a_power_cut() {
     let (mut mesh, tasks) = two_tasks();
     let first = read(&mut mesh, None, 1);

@@ -283,12 +283,14 @@ impl Destination<'_> {
         if pieces.is_empty() {
             return true;
         }
-        if !self.vault.has_room_for(2 * self.ledger_bytes(id, pieces.iter().len())) {
+        if !self.vault.has_room_for(2 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes()) {
             return false;
         }
         self.note_may_have_run(id, pieces);
         self.flows.entry(id).or_default().discard(pieces, Proof::Recorded(RECORDED), self.vault);
         self.amend(id, |tally| tally.in_doubt.add(pieces));
+        // A disk from before this would take any later position for an acknowledgement of the first serving.
+        self.inbox.log.revise(self.vault);
         true
     }
 
