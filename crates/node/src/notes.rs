@@ -82,7 +82,10 @@ pub enum Note {
     /// The starts for new tasks to name.
     Lineage(Vec<Epoch>),
     /// A task of the last start that issued any to its device.
-    LatestTask(MessageId),
+    LatestTask {
+        task: MessageId,
+        after_loss: Option<u64>,
+    },
     /// The steady times of the reads from which tasks that a lost disk holds up count their minute.
     Grace(Vec<u64>),
 }
@@ -112,7 +115,7 @@ wire_enum!(Note {
     50 => Issuer(issuer),
     51 => Grace(reads),
     60 => Calendar(calendar),
-    70 => LatestTask(task),
+    70 => LatestTask { task, after_loss },
 });
 
 impl Note {

@@ -445,3 +445,21 @@ fn the_survivors_of_a_backlog_with_mixed_lifetimes_all_arrive() {
         assert_eq!(mesh.delivered(2).len(), 20_000, "{restarts}");
     }
 }
+
+/// Only the position in the inbox shows that the disk is old.
+#[test]
+fn a_retry_on_an_old_disk_is_not_given_up_for_that_disks_own_tasks() {
+    let mut mesh = pair();
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, POWER_CUT);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.send(2, 1, Class::Reading, b"moves the inbox's position", DAY_S).unwrap();
+    mesh.meet(1, 2, 30.0);
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.run_for(2.0);
+    let retried = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.delivered(2), [first, retried]);
+}

@@ -97,7 +97,7 @@ impl Source<'_> {
         } else if flow.class == Class::Task {
             // A device takes a flow's tasks in the order of their numbers.
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
-            self.outbox.latest_tasks.note_new(id, self.vault);
+            self.outbox.latest_tasks.note_new(id, self.inbox.lost_at(), self.vault);
         }
         self.counters.accepted += 1;
         if flow.class.is_urgent() {

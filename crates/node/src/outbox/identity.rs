@@ -173,7 +173,10 @@ impl Source<'_> {
         // A lost disk may have answered its first try, and then it comes before all that has been accepted since.
         let may_be_lost = self.may_predate_loss(first.stamp, first.retried.earlier_s())
             || self.outbox.outdated.0.contains(&task.flow.epoch);
-        if self.outbox.latest_tasks.has_passed(task, may_be_lost) {
+        let latest = &self.outbox.latest_tasks;
+        if latest.has_later_than(task)
+            || (may_be_lost && latest.has_tasked_since(self.inbox.lost_at(), task, self.epoch))
+        {
             return true;
         }
         let firsts =

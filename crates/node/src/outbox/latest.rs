@@ -4,30 +4,39 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Epoch, MessageId, NodeId};
 
+use crate::clock::Stamp;
 use crate::notes::Note;
 use crate::vault::{Twins, Vault};
+
+struct Noted {
+    task: MessageId,
+    /// The steady time of the last loss that was known when it was accepted.
+    after_loss: Option<u64>,
+    twins: Twins,
+}
 
 #[derive(Default)]
 pub struct LatestTasks {
     /// Of this start, retries included.
     accepted: BTreeMap<NodeId, MessageId>,
-    /// The first new task of the last start that issued any. One note for each start and device is enough.
-    noted: BTreeMap<NodeId, (MessageId, Twins)>,
+    /// A new task of the last start that issued any. One note for each start and device is enough.
+    noted: BTreeMap<NodeId, Noted>,
 }
 
 impl LatestTasks {
-    pub fn recover(&mut self, task: MessageId, twins: Twins, vault: &mut Vault) {
-        self.noted.insert(task.flow.destination, (task, twins)).into_iter().for_each(|(_, old)| vault.erase(old));
+    pub fn recover(&mut self, task: MessageId, after_loss: Option<u64>, twins: Twins, vault: &mut Vault) {
+        let replaced = self.noted.insert(task.flow.destination, Noted { task, after_loss, twins });
+        replaced.into_iter().for_each(|old| vault.erase(old.twins));
     }
 
-    pub fn note_new(&mut self, task: MessageId, vault: &mut Vault) {
-        let device = task.flow.destination;
+    pub fn note_new(&mut self, task: MessageId, lost_at: Option<Stamp>, vault: &mut Vault) {
+        let (device, after_loss) = (task.flow.destination, lost_at.map(|stamp| stamp.at));
         self.accepted.insert(device, task);
-        let (noted, twins) = self.noted.entry(device).or_insert((task, Twins::default()));
-        let is_saved = twins.is_written() && noted.flow == task.flow;
+        let noted = self.noted.entry(device).or_insert(Noted { task, after_loss, twins: Twins::default() });
+        let is_saved = noted.twins.is_written() && (noted.task.flow, noted.after_loss) == (task.flow, after_loss);
+        (noted.task, noted.after_loss) = (task, after_loss);
         if !is_saved && vault.can_note(0) {
-            *noted = task;
-            vault.rewrite(twins, &Note::LatestTask(task));
+            vault.rewrite(&mut noted.twins, &Note::LatestTask { task, after_loss });
         }
     }
 
@@ -39,19 +48,24 @@ impl LatestTasks {
         }
     }
 
-    /// Whether a task that must follow `retry` has been accepted. If its first try `may_be_lost` with a disk, every
-    /// new task that this disk knows of came after it.
-    pub fn has_passed(&self, retry: MessageId, may_be_lost: bool) -> bool {
-        let device = retry.flow.destination;
-        let is_later_in_flow = |latest: &MessageId| latest.flow == retry.flow && latest.seq > retry.seq;
-        self.accepted.get(&device).is_some_and(is_later_in_flow)
-            || self.noted.get(&device).is_some_and(|(noted, _)| may_be_lost && noted.flow != retry.flow)
+    /// Whether a later task of the same flow has been accepted.
+    pub fn has_later_than(&self, retry: MessageId) -> bool {
+        self.accepted
+            .get(&retry.flow.destination)
+            .is_some_and(|latest| latest.flow == retry.flow && latest.seq > retry.seq)
+    }
+
+    /// Whether another start than that of `retry` has given its device a new task since the last loss. What an old disk
+    /// noted before it was known to be old does not count.
+    pub fn has_tasked_since(&self, lost_at: Option<Stamp>, retry: MessageId, this_start: Epoch) -> bool {
+        self.noted.get(&retry.flow.destination).is_some_and(|Noted { task, after_loss, .. }| {
+            task.flow != retry.flow && (task.flow.epoch == this_start || *after_loss == lost_at.map(|stamp| stamp.at))
+        })
     }
 
     /// The disk has turned out to be an old one, so what earlier starts noted on it came before the loss.
     pub fn forget_before(&mut self, this_start: Epoch, vault: &mut Vault) {
-        self.noted
-            .extract_if(.., |_, (task, _)| task.flow.epoch != this_start)
-            .for_each(|(_, (_, twins))| vault.erase(twins));
+        let earlier = self.noted.extract_if(.., |_, noted| noted.task.flow.epoch != this_start);
+        earlier.for_each(|(_, noted)| vault.erase(noted.twins));
     }
 }

@@ -11,7 +11,9 @@ impl Source<'_> {
     pub fn recover_note(&mut self, note: Note, twins: Twins) -> Option<(Note, Twins)> {
         match note {
             Note::Lineage(starts) => self.outbox.lineage.recover(starts, twins),
-            Note::LatestTask(task) => self.outbox.latest_tasks.recover(task, twins, self.vault),
+            Note::LatestTask { task, after_loss } => {
+                self.outbox.latest_tasks.recover(task, after_loss, twins, self.vault)
+            }
             Note::Keys(batch) => self.outbox.keys.recover(&batch, twins),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
