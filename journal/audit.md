@@ -382,17 +382,17 @@ beside them. The original faults are unchanged, but for one sensor whose reports
 
 | what happened | it takes | state |
 | --- | --- | --- |
-| A task that never ran was reported `delivered`. | Its first reply is lost, the disk is copied, it is acknowledged as `skipped`, and the copy comes back. The next page's position has lost the mark that said so. | open |
+| A task that never ran was reported `delivered`. | Its first reply is lost, the disk is copied, it is acknowledged as `skipped`, and the copy comes back. The next page's position has lost the mark that said so. | mended |
 | A task from before its issuer's rollback ran after one from after it. | A retry of its booking behind the newer one. After a wipe it is skipped, but not after two. | open |
 | New tasks waited behind a gap to the end of the run. | The same steps, to a device that had just been wiped (seed 53). | open |
-| A new task was skipped at once, with no later one. | A retry just after its issuer's rollback (seed 33). | open |
+| A new task was skipped at once, with no later one. | A retry just after its issuer's rollback (seed 33). | mended in `c8917c9`; not audited since |
 | Unread final reports died with their disk. | A full 128 kB source (seeds 33, 44 and 55). | open |
 | The issuer or its mirror kept tasks that had been skipped in doubt. | The issuer is down, replaced or rolled back when the minute ends. One run in four. | open |
-| A watcher missed an `overdue`, and was not told. | Not traced (seeds 23 and 51). | open |
+| A watcher missed an `overdue`, and was not told. | A replaced issuer retries a task, and `in_doubt` follows at once (seeds 23 and 51). | open |
 | A fresh task waited 150 s on a steady link, behind an `overdue` one. | Every machine loses power for 150 s, with right clocks. | open |
 | A task is withheld, and `trace` blames the link. | Both ends reboot, one with its clock ahead, and no third node is up. | open |
 | A task was handed over 87 s after its lifetime, and after `overdue`. | A crash 5 s after it was first served. | mended |
-| A cancelled task had no `overdue` at its end. | Its issuer has rebooted and met nobody. | F4STATE |
+| A cancelled task had no `overdue` at its end. | Its issuer has rebooted and met nobody. | mended |
 | Keyed alerts were refused after an upgrade. | A 128 kB store that 0.2.0 had filled with keys. | mended |
 
 A process that restarts keeps its machine's boot id, so neither the audit nor `run` tries a real reboot. The cases above that need one
@@ -426,4 +426,5 @@ stopped, and the node got SIGHUP.
 | The search waits 600 s for a case, not 60. | Outdated by meshes of 300. | It finds the same hangs, later. |
 | The two tests of `floods.rs` went, and two follow the new record. | Their code went. | Yes: `names.rs` and `many_searches_at_once…` cover them. |
 | The post's tests need no reader, and `recv` keeps a large body. GPX, number and settings cases follow what is now read. | Outdated by those fixes. | Yes. Each refusal that went has another in its place. |
+| In `time_off_ends_a_lifetime…` the device is off for the whole hour. | Wrong: having run through it, it now proves the time off. | Yes. The assertions are the same. |
 | The link's tests. | | No limit, timing or seed has changed. They follow new signatures. |
