@@ -178,7 +178,10 @@ fn duty_after_a_loss(case: &Case, task: &Story, full_s: f64) -> Option<Duty> {
 
 /// From when a lost disk at either end may hold the message up.
 fn own_trouble_s(case: &Case, story: &Story) -> f64 {
-    case.troubles.source_lost_s(story).min(case.troubles.destination_lost_s(story))
+    let is_still_there =
+        story.sent.kind != Class::Task && story.life.accepted_s.is_finite() && case.troubles.source_keeps(story);
+    let source_lost_s = if is_still_there { f64::INFINITY } else { case.troubles.source_lost_s(story) };
+    source_lost_s.min(case.troubles.destination_lost_s(story))
 }
 
 /// What the earlier tasks of its issuer may rightly do to one.
@@ -197,10 +200,9 @@ fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
         let (mut trouble_s, mut turn_s) = (f64::INFINITY, f64::NEG_INFINITY);
         for task in queue {
             held_up.insert(task.msg, HeldUp { trouble_s, is_unbounded: trouble_s == f64::NEG_INFINITY, turn_s });
-            let (life, troubles) = (task.life, &case.troubles);
+            let life = task.life;
             turn_s = turn_s.max(life.delivered_s.min(life.skipped_s));
-            let both_forgot = troubles.source_lost_s(&task).max(troubles.destination_lost_s(&task)).is_finite();
-            if both_forgot || life.receipt_s.min(life.expired_s) >= own_trouble_s(case, &task) {
+            if life.receipt_s.min(life.expired_s) >= own_trouble_s(case, &task) {
                 trouble_s = trouble_s.min(own_trouble_s(case, &task));
             }
             if is_large(case, &task) {

@@ -114,8 +114,18 @@ impl Troubles {
     pub(super) fn destination_lost_s(&self, story: &Story) -> f64 {
         let node = story.sent.to;
         let mut losses = self.of(node).filter(|trouble| trouble.loses_disk());
-        let back_s = |loss: &Trouble| self.after_peace(node, loss.span.end, RESTART_S) + self.unmeasured_s;
-        losses.find(|loss| story.life.offered_s <= back_s(loss)).map_or(f64::INFINITY, |loss| loss.span.start)
+        losses
+            .find(|loss| story.life.offered_s <= self.back_s(node, loss))
+            .map_or(f64::INFINITY, |loss| loss.span.start)
+    }
+
+    /// Whether every loss of the node's disk is surely over by `at_s`.
+    pub fn has_recovered(&self, node: NodeId, at_s: f64) -> bool {
+        self.of(node).filter(|trouble| trouble.loses_disk()).all(|loss| self.back_s(node, loss) < at_s)
+    }
+
+    fn back_s(&self, node: NodeId, loss: &Trouble) -> f64 {
+        self.after_peace(node, loss.span.end, RESTART_S) + self.unmeasured_s
     }
 
     fn of(&self, node: NodeId) -> impl Iterator<Item = &Trouble> {

@@ -12,7 +12,7 @@ use embermesh_workload::{Contact, Fault, FaultKind, Workload};
 use serde::{Deserialize, Serialize};
 
 use super::drill::{self, Order};
-use crate::check::{Findings, Promise};
+use crate::check::{Findings, Promise, Troubles};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
 use crate::{EventKind, Manners, Msg, Record, Script, Summary};
 
@@ -261,14 +261,15 @@ impl Case {
     }
 
     fn check_outcomes(&self, script: &Script, record: &Record, findings: &mut Findings) {
-        let mut first_s = HashMap::new();
+        let (mut first_s, troubles) = (HashMap::new(), Troubles::new(&script.workload.faults));
         for event in record.events.iter().filter(|event| event.t_s <= self.settled_s) {
             first_s.entry((event.msg, event.kind as usize)).or_insert(event.t_s);
         }
         let when = |msg, kind: EventKind| first_s.get(&(Some(msg), kind as usize)).copied();
         let happened = |msg, kind| when(msg, kind).is_some();
         for (sent, msg) in self.workload.messages().zip(0..) {
-            if !(self.kept_its_disk(sent.from) && self.kept_its_disk(sent.to) && happened(msg, EventKind::Accepted)) {
+            let is_spared = [sent.from, sent.to].into_iter().all(|node| troubles.has_recovered(node, sent.at_s));
+            if !(is_spared && happened(msg, EventKind::Accepted)) {
                 continue;
             }
             let example = || format!("message {msg}: {:?}", script.message(msg));
