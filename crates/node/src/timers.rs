@@ -7,7 +7,7 @@ use embermesh_bundle::{Instant, NodeId};
 
 use crate::core::{Core, flows_to};
 
-const CHORES_EVERY: Duration = Duration::from_secs(30);
+pub const CHORES_EVERY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 enum Timer {

@@ -30,6 +30,7 @@ impl World<'_> {
     }
 
     pub fn check_step(&self) {
+        self.hosts.iter().for_each(|host| crate::invariants::check(&host.core).unwrap());
         let destination_was_wiped = self.wiped == Some(self.hosts.len() - 1);
         let (accepted, mut last_run) = (&self.applications[0].accepted, None);
         for (index, message) in accepted.iter().enumerate() {

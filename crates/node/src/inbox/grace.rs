@@ -4,7 +4,7 @@
 use crate::notes::Note;
 use crate::vault::{Twins, Vault};
 
-const GRACE_MS: u64 = 60_000;
+pub const GRACE_MS: u64 = 60_000;
 /// Reads are noted this coarsely, which bounds their number.
 const GRAIN_MS: u64 = 500;
 

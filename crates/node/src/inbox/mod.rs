@@ -35,6 +35,7 @@ use crate::context::Destination;
 use crate::log::{Batch, Kind, Log, Marks};
 use crate::notes::{FORMAT_VERSION, Note};
 use crate::vault::{Twins, Vault};
+pub use grace::GRACE_MS;
 use grace::Grace;
 pub use issuers::Issuer;
 use issuers::Issuers;

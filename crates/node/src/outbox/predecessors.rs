@@ -11,7 +11,7 @@ use crate::context::Source;
 use crate::control::Control;
 use crate::core::every_epoch_of;
 use crate::flow::Held;
-use crate::inbox::{Query, Voucher};
+use crate::inbox::{GRACE_MS, Query, Voucher};
 use crate::notes::Origin;
 use crate::piece::{Order, Retried, Span};
 use crate::wire::MOST_RANGES;
@@ -23,7 +23,7 @@ const MOST_UNSETTLED: usize = 10_000;
 /// A task that came back after a lost disk may wait for one that nobody has any more. New tasks pass it after this.
 const LOST_TASK_AWAITED_S: u32 = 15;
 /// With the way there and back, this is within the minute for which a lost disk may hold up a task.
-const READER_AWAITED_MS: u64 = 50_000;
+const READER_AWAITED_MS: u64 = GRACE_MS - 10_000;
 
 impl Source<'_> {
     /// Lists every task to the same device whose outcome is open, in any epoch.

@@ -13,7 +13,8 @@ const FULL_FOR: Duration = Duration::from_secs(60);
 impl Core {
     pub(super) fn hear_answer(&mut self, from: NodeId, answer: Answer) -> Option<()> {
         let (Terms { flow: id, purpose, round }, now) = (answer.terms, self.now());
-        let (neighbour, lane) = (self.neighbours.get_mut(&from)?, lane_of(id.class));
+        let (neighbour, lane) =
+            (self.neighbours.get_mut(&from).expect("records come only within a meeting"), lane_of(id.class));
         neighbour.mirror_asked_at = None;
         neighbour.turns.note_answered(lane, answer.offered_bytes.into());
         self.link_calls.push(LinkCall::Wake(from, lane));
@@ -68,9 +69,9 @@ impl Core {
         Some(())
     }
 
-    fn note_taken(&mut self, from: NodeId, Terms { flow: id, purpose, .. }: Terms, taken: &Ranges) -> Option<()> {
-        let flow = self.flows.get_mut(&id)?;
-        let dealing = flow.dealing_mut(from)?;
+    fn note_taken(&mut self, from: NodeId, Terms { flow: id, purpose, .. }: Terms, taken: &Ranges) {
+        let flow = self.flows.get_mut(&id).expect("pieces were open in this flow");
+        let dealing = flow.dealing_mut(from).expect("pieces were open with this neighbour");
         dealing.has.add(taken);
         match purpose {
             Purpose::Forward | Purpose::Lift => dealing.succeeds.add(taken),
@@ -84,7 +85,6 @@ impl Core {
         } else if purpose == Purpose::Mirror {
             self.gain_mirror(id, from, taken);
         }
-        Some(())
     }
 }
 

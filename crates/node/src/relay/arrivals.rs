@@ -14,11 +14,14 @@ use crate::core::{Core, Effect, flows_to};
 use crate::flow::{Dealing, Finding, Flow};
 use crate::neighbour::lane_of;
 use crate::status::PIECE_BYTES;
+use crate::timers::CHORES_EVERY;
 use crate::wire::{MOST_RANGES, Notice, Purpose, Record, SharedNotice};
 
-const ATTEST_EVERY: Duration = Duration::from_secs(55);
+/// Every second round of the node's chores, even if that comes a little early.
+pub(super) const ATTEST_EVERY: Duration = CHORES_EVERY.saturating_mul(2).saturating_sub(Duration::from_secs(5));
+const _: () = assert!(2 * CHORES_EVERY.as_secs() < SILENCE.as_secs(), "an honest relay would become a suspect");
 /// Word that comes sooner than this after the last goes only to those who asked, so it cannot go round a loop.
-const NEWS_AFTER: Duration = Duration::from_secs(27);
+const NEWS_AFTER: Duration = Duration::from_secs(ATTEST_EVERY.as_secs() / 2);
 /// With no route to ask along, the arrived part of a file is kept off carriers for this long.
 const BELIEVED_UNASKED_FOR: Duration = Duration::from_secs(600);
 /// Longer than the waits of a giver that is refused.

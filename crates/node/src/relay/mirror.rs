@@ -185,7 +185,7 @@ impl Core {
 
     /// `peer` has confirmed that it mirrors `pieces`.
     pub(super) fn gain_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let flow = self.flows.get_mut(&id).expect("pieces were open in this flow");
         // A partner that has come back, or that chose this node at the same moment, is no new disk.
         let mut new = pieces.without(&flow.deal(peer, self.relay.rounds).mirrors);
         for absence in flow.absences.iter_mut().filter(|absence| absence.peer == peer) {

@@ -131,9 +131,7 @@ impl Core {
             self.source().tell_floor(id, tally);
         }
         if !tally.in_doubt.is_empty() {
-            // These may come again, and a signal that waits for the old copy's sync must not vouch for the new one.
-            let signals = self.relay.signals.iter_mut().filter(|((.., terms), _)| terms.flow == id);
-            signals.for_each(|(_, pieces)| pieces.subtract(&settled));
+            self.relay.signals.handle_dropped(id, &settled);
         }
     }
 

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
 
+use super::arrivals::ATTEST_EVERY;
 use crate::core::Core;
 use crate::flow::{Dealing, Flow};
 use crate::neighbour::lane_of;
+use crate::timers::CHORES_EVERY;
 use crate::wire::Record;
 
-/// Longer than the time between two [words](super::arrivals) of the destination's.
-const BELIEVED_FOR: Duration = Duration::from_secs(90);
+/// It lasts until the destination next signs for its [arrivals](super::arrivals), which waits for the node's chores.
+const BELIEVED_FOR: Duration = ATTEST_EVERY.saturating_add(CHORES_EVERY).saturating_add(Duration::from_secs(5));
 /// About what the smallest relay lets pass when it is full.
 const OVERTAKING_BYTES: u64 = 4 << 10;
 

@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
 
-use crate::core::{Core, LinkCall};
-
 /// A neighbour that is back this soon had never gone.
 const FALSE_ALARM_WITHIN: Duration = Duration::from_secs(30);
 const PATIENT_FOR: Duration = Duration::from_secs(600);
@@ -30,7 +28,7 @@ impl Partings {
     }
 
     /// Returns whether `peer` may be abandoned now, and if so takes it that it is.
-    fn allow(&mut self, peer: NodeId, now: Instant) -> bool {
+    pub fn allow(&mut self, peer: NodeId, now: Instant) -> bool {
         let is_allowed = now >= self.patient_until;
         if is_allowed {
             self.abandoned_at.retain(|_, at| now - *at < FALSE_ALARM_WITHIN);
@@ -38,16 +36,6 @@ impl Partings {
             self.patient_until = now + APART;
         }
         is_allowed
-    }
-}
-
-impl Core {
-    /// Waiting out a cut pays only if there is no other way, or if neither end can have moved out of earshot.
-    pub(super) fn consider_abandoning(&mut self, peer: NodeId) {
-        let can_move = self.role.is_carrier() || self.neighbours.get(&peer).is_some_and(|one| one.role.is_carrier());
-        if can_move && self.router.can_do_without(peer) && self.relay.partings.allow(peer, self.clock.now()) {
-            self.link_calls.push(LinkCall::Abandon(peer));
-        }
     }
 }
 

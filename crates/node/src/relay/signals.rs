@@ -1,63 +1,82 @@
-//! Custody signals, which wait until the pieces that they vouch for are synced.
+//! Custody signals. A signal lets its receiver stop answering for pieces, so none goes before they are synced here.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
-use crate::config::Custody;
-use crate::core::Core;
-use crate::vault::Ticket;
-use crate::wire::{Answer, Purpose, Terms};
+use crate::flow::Flows;
+use crate::vault::{Ticket, Vault};
+use crate::wire::{Answer, Terms};
 
 /// How long a relay on a live path waits for a notice before it syncs and takes custody.
 const NOTICE_MAY_COME_WITHIN: Duration = Duration::from_secs(1);
-/// A destination with more neighbours than this waits as long for its own notice, which spares its radio two frames.
-const BUSY_FROM: usize = 16;
-/// Unless more than this came at once, and their sender needs the signal to go on.
-const FEW_PIECES: u64 = 4;
 
-impl Core {
-    pub(super) fn signal_after_sync(&mut self, written: Ticket, peer: NodeId, terms: Terms, pieces: &Ranges) {
-        let is_busy_end = terms.flow.destination == self.me && self.neighbours.len() > BUSY_FROM;
-        if is_busy_end && terms.flow.class != Class::Bulk && pieces.count() <= FEW_PIECES {
-            self.relay.held_signals.push(((written, peer, terms), pieces.clone()));
-            self.relay.signals_at.get_or_insert(self.clock.now() + NOTICE_MAY_COME_WITHIN);
-            return self.vault.demand(written);
-        }
-        self.relay.signals.entry((written, peer, terms)).or_default().add(pieces);
-        let can_wait = terms.purpose == Purpose::Forward && self.tuning.custody == Custody::AtBreaks;
-        if can_wait && self.router.route(terms.flow.destination).is_some() {
-            self.relay.signals_at.get_or_insert(self.clock.now() + NOTICE_MAY_COME_WITHIN);
-        } else {
-            self.vault.demand(written);
+#[derive(Default)]
+pub struct Signals {
+    /// By the commit that each waits for, and whom it is for.
+    waiting: BTreeMap<(Ticket, NodeId, Terms), Ranges>,
+    /// Those that wait for `sync_at` even once they are synced, since this node's own notice may make them needless.
+    delayed: Vec<((Ticket, NodeId, Terms), Ranges)>,
+    /// When to sync for those that a notice has not made needless by then.
+    sync_at: Option<Instant>,
+}
+
+impl Signals {
+    /// `peer` is to be signalled once `written` is synced. The caller demands that commit, or calls [`Self::sync_soon`].
+    pub fn handle_taken(&mut self, written: Ticket, peer: NodeId, terms: Terms, pieces: &Ranges) {
+        self.waiting.entry((written, peer, terms)).or_default().add(pieces);
+    }
+
+    /// The same, but not before a notice has had time to go instead.
+    pub fn handle_taken_here(&mut self, written: Ticket, peer: NodeId, terms: Terms, pieces: &Ranges, now: Instant) {
+        self.delayed.push(((written, peer, terms), pieces.clone()));
+        self.sync_soon(now);
+    }
+
+    pub fn sync_soon(&mut self, now: Instant) {
+        self.sync_at.get_or_insert(now + NOTICE_MAY_COME_WITHIN);
+    }
+
+    /// These pieces were dropped and may come again. A signal that waits for the old copy's sync says nothing of the new.
+    pub fn handle_dropped(&mut self, id: FlowId, dropped: &Ranges) {
+        let of_flow = self.waiting.iter_mut().filter(|((.., terms), _)| terms.flow == id);
+        of_flow.for_each(|(_, pieces)| pieces.subtract(dropped));
+    }
+
+    pub fn handle_parting(&mut self, peer: NodeId) {
+        self.waiting.retain(|&(_, to, _), _| to != peer);
+        self.delayed.retain(|&((_, to, _), _)| to != peer);
+    }
+
+    pub fn handle_timeout(&mut self, flows: &Flows, vault: &mut Vault) {
+        self.sync_at = None;
+        self.delayed.drain(..).for_each(|(key, pieces)| self.waiting.entry(key).or_default().add(&pieces));
+        self.waiting.retain(|&(_, peer, terms), pieces| !unsettled(flows, peer, terms.flow, pieces).is_empty());
+        if let Some((&(latest, ..), _)) = self.waiting.last_key_value() {
+            vault.demand(latest);
         }
     }
 
-    /// Sends the custody signals whose pieces are now synced.
-    pub fn send_custody_signals(&mut self) {
-        while let Some(entry) = self.relay.signals.first_entry().filter(|entry| self.vault.is_synced(entry.key().0)) {
-            let ((_, peer, terms), pieces) = entry.remove_entry();
-            let taken = self.still_unsettled(peer, terms.flow, &pieces);
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        self.sync_at
+    }
+
+    /// The next signal whose pieces are synced, and whom it is for.
+    pub fn poll_signal(&mut self, flows: &Flows, vault: &Vault) -> Option<(NodeId, Answer)> {
+        loop {
+            let synced = self.waiting.first_entry().filter(|entry| vault.is_synced(entry.key().0))?;
+            let ((_, peer, terms), pieces) = synced.remove_entry();
+            let taken = unsettled(flows, peer, terms.flow, &pieces);
             if !taken.is_empty() {
-                self.send_answer(peer, Answer { taken, ..Answer::new(terms) });
+                return Some((peer, Answer { taken, ..Answer::new(terms) }));
             }
         }
     }
+}
 
-    pub(super) fn sync_for_signals(&mut self) {
-        let mut signals = std::mem::take(&mut self.relay.signals);
-        self.relay.held_signals.drain(..).for_each(|(key, pieces)| signals.entry(key).or_default().add(&pieces));
-        signals.retain(|&(_, peer, terms), pieces| !self.still_unsettled(peer, terms.flow, pieces).is_empty());
-        if let Some((&(ticket, ..), _)) = signals.last_key_value() {
-            self.vault.demand(ticket);
-        }
-        self.relay.signals = signals;
-        self.send_custody_signals();
-    }
-
-    /// A signal is needless for pieces whose notice has gone to that neighbour meanwhile.
-    fn still_unsettled(&self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
-        let dealing = self.flows.get(&id).and_then(|flow| flow.dealing(peer));
-        dealing.map(|dealing| dealing.has.intersection(pieces)).unwrap_or_default()
-    }
+/// A signal is needless for pieces whose notice has gone to that neighbour meanwhile.
+fn unsettled(flows: &Flows, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
+    let dealing = flows.get(&id).and_then(|flow| flow.dealing(peer));
+    dealing.map(|dealing| dealing.has.intersection(pieces)).unwrap_or_default()
 }

@@ -152,6 +152,7 @@ impl Mesh {
             }
             self.drain(node);
         }
+        self.hosts.values().for_each(|host| host.node.check_invariants().unwrap());
     }
 
     pub fn inject(&mut self, Datagram { from, to, mut bytes }: Datagram) {
