@@ -105,7 +105,7 @@ wire_struct!(Calendar { offset_ms, is_attested, wall_lead_ms, starts, stopwatche
 
 /// The time as one node tells it to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Testimony {
+pub struct TimeReport {
     /// By its calendar, or by its own best guess if that waits for a second clock.
     unix_ms: i64,
     is_confirmed: bool,
@@ -113,13 +113,13 @@ pub struct Testimony {
     /// Names the monotonic clock that its hello reads.
     run: RunName,
 }
-wire_struct!(Testimony { unix_ms, is_confirmed, wall_lead_ms, run });
+wire_struct!(TimeReport { unix_ms, is_confirmed, wall_lead_ms, run });
 
 /// The last neighbour's time. It is kept, because this node's own clock may be set right later.
 #[derive(Clone, Copy, Debug)]
-struct Witness {
+struct NeighbourTime {
     /// With `unix_ms` less this node's steady time.
-    said: Testimony,
+    said: TimeReport,
     tolerance_ms: u64,
 }
 
@@ -127,7 +127,7 @@ struct Witness {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct News {
     pub ages: bool,
-    pub testimony: bool,
+    pub time_report: bool,
 }
 
 /// A *total* here is the time off since the node's first start, as some clock would have it.
@@ -141,7 +141,7 @@ pub struct Clock {
     /// The stopwatches as they were at this start. New readings may crowd these out of the calendar before they are used.
     read_before: Stopwatches,
     needs_saving: bool,
-    witness: Option<Witness>,
+    neighbour_time: Option<NeighbourTime>,
     /// The wall clock less steady time: at the start, and since its last jump.
     first_wall_ms: i64,
     last_wall_ms: i64,
@@ -179,7 +179,7 @@ impl Clock {
             read_before: calendar.stopwatches.clone(),
             calendar,
             needs_saving: true,
-            witness: None,
+            neighbour_time: None,
             first_wall_ms: wall_ms,
             last_wall_ms: wall_ms,
             jumped_at: None,
@@ -214,13 +214,13 @@ impl Clock {
         }
     }
 
-    pub fn testify(&self) -> Testimony {
+    pub fn report_time(&self) -> TimeReport {
         let total_ms = if self.is_guessing() { self.own_guess() } else { Some(self.total_ms()) };
         let date_ms = total_ms.map_or(self.last_wall_ms, |ms| self.calendar.offset_ms.saturating_add_unsigned(ms));
         let wall_lead_ms =
             Some(self.last_wall_ms.saturating_sub(date_ms)).filter(|ms| ms.unsigned_abs() >= 1000).unwrap_or(0);
         let is_confirmed = self.calendar.is_attested && !self.is_guessing();
-        Testimony {
+        TimeReport {
             unix_ms: date_ms.saturating_add_unsigned(self.steady_ms()),
             is_confirmed,
             wall_lead_ms,
@@ -231,12 +231,12 @@ impl Clock {
     /// Weighs a neighbour's time and the reading of its monotonic clock, both heard up to `delay` late.
     ///
     /// Returns whether the calendar has news that a restart would need.
-    pub fn hear(&mut self, from: (NodeId, Role), said: Testimony, monotonic_ms: u64, delay: Duration) -> bool {
+    pub fn hear(&mut self, from: (NodeId, Role), said: TimeReport, monotonic_ms: u64, delay: Duration) -> bool {
         let (at, late_ms) = (self.steady_ms(), delay.as_millis() as u64);
         let is_news =
             self.read_stopwatch(Reading { owner: Some(from), run: said.run, shown_ms: monotonic_ms, at, late_ms });
-        let said = Testimony { unix_ms: said.unix_ms.saturating_sub_unsigned(at), ..said };
-        self.witness = Some(Witness { said, tolerance_ms: TOLERANCE_MS + late_ms });
+        let said = TimeReport { unix_ms: said.unix_ms.saturating_sub_unsigned(at), ..said };
+        self.neighbour_time = Some(NeighbourTime { said, tolerance_ms: TOLERANCE_MS + late_ms });
         self.weigh();
         is_news
     }
@@ -296,7 +296,7 @@ impl Clock {
 
     /// It is guessing, and has met nobody who could have put it right.
     pub fn is_guessing_alone(&self) -> bool {
-        self.is_guessing() && self.witness.is_none()
+        self.is_guessing() && self.neighbour_time.is_none()
     }
 
     /// Whether a gap that no neighbour has confirmed lies between `stamp` and now. It may be of any length.
@@ -337,7 +337,7 @@ impl Clock {
 
     /// The likeliest Unix time. It does not follow a jump of the wall clock.
     pub fn likely_date_ms(&self) -> i64 {
-        self.testify().unix_ms
+        self.report_time().unix_ms
     }
 
     /// How long until every clock that this node has heard says that a lifetime is over.
@@ -391,7 +391,7 @@ impl Clock {
             let own_ms = self.own_totals().find(is_near).map(|ms| ms.clamp(least_ms, most_ms));
             let disputed_ms = if reading.owner.is_some() && own_ms.is_none() { self.beyond_own(most_ms) } else { 0 };
             self.calendar.starts.settle(own_ms.unwrap_or(most_ms), disputed_ms, Basis::Confirmed);
-            self.news.testimony = true;
+            self.news.time_report = true;
         }
         self.weigh();
         true
@@ -407,12 +407,12 @@ impl Clock {
         let gain_ms = self.calendar.starts.prove(earlier.at, proven_ms);
         self.needs_saving |= gain_ms > 0;
         self.news.ages |= gain_ms > 0;
-        self.news.testimony |= gain_ms > TOLERANCE_MS;
+        self.news.time_report |= gain_ms > TOLERANCE_MS;
     }
 
     /// Compares the calendar, the wall clock and the witness.
     fn weigh(&mut self) {
-        let Some(Witness { said, tolerance_ms }) = self.witness else { return self.guess(None) };
+        let Some(NeighbourTime { said, tolerance_ms }) = self.neighbour_time else { return self.guess(None) };
         let (theirs, wall) = (self.total_by(said.unix_ms), self.total_by(self.last_wall_ms));
         let agree = |one: i64, other: i64| one.abs_diff(other) <= tolerance_ms;
         let their_wall = theirs.saturating_add(said.wall_lead_ms);
@@ -489,7 +489,7 @@ impl Clock {
     }
 
     fn tell_and_save(&mut self) {
-        (self.needs_saving, self.news.testimony) = (true, true);
+        (self.needs_saving, self.news.time_report) = (true, true);
     }
 
     fn total_ms(&self) -> u64 {

@@ -24,7 +24,7 @@ use crate::outbox::Outbox;
 use crate::relay::Relay;
 use crate::status::Counters;
 use crate::tally::Tally;
-use crate::vault::{Ticket, Twins, Vault};
+use crate::vault::{NoteSlot, Ticket, Vault};
 use crate::wire::Record;
 
 /// How soon to try again what a full store prevented.
@@ -52,13 +52,13 @@ pub struct Core {
     pub tuning: Tuning,
     pub memory_bytes: u64,
     pub clock: Clock,
-    pub calendar_twins: Twins,
+    pub calendar_slot: NoteSlot,
     pub keyring: Keyring,
     pub vault: Vault,
     pub router: Router,
     pub scheme: Box<dyn Scheme>,
     /// When the latest flight plan was published, and its note.
-    pub flight_plan: Option<(Stamp, Twins)>,
+    pub flight_plan: Option<(Stamp, NoteSlot)>,
     pub flows: Flows,
     pub neighbours: BTreeMap<NodeId, Box<Neighbour>>,
     pub outbox: Outbox,
@@ -204,7 +204,7 @@ impl Core {
             self.dirty.extend(self.flows.keys());
             self.destination().serve_inbox();
         }
-        if news.testimony {
+        if news.time_report {
             self.save_calendar();
             for (&peer, neighbour) in &mut self.neighbours {
                 neighbour.hello_due = true;
@@ -215,7 +215,7 @@ impl Core {
 
     pub fn save_calendar(&mut self) {
         if let Some(calendar) = self.clock.unsaved().filter(|_| self.vault.can_note(1024)) {
-            self.vault.rewrite(&mut self.calendar_twins, &Note::Calendar(calendar));
+            self.vault.rewrite(&mut self.calendar_slot, &Note::Calendar(calendar));
             self.vault.sync();
             self.clock.mark_saved();
         }

@@ -103,7 +103,7 @@ impl Core {
         // A message that is still being accepted has no lifetime to speak of yet.
         let mut finished = over.extract(flow.embargoed()).union(&maybe_over.extract(flow.embargoed())).is_empty();
         // A destination takes a control message of any age.
-        flow.withheld = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
+        flow.too_old = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
         if is_own {
             finished &= self.source().raise_overdue(id, &maybe_over) & self.source().expire_own(id, &over);
         } else if id.destination == self.me {

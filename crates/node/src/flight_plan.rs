@@ -12,7 +12,7 @@ use crate::clock::Stamp;
 use crate::control::Control;
 use crate::core::Core;
 use crate::notes::Note;
-use crate::vault::Twins;
+use crate::vault::NoteSlot;
 
 #[derive(Clone, Debug)]
 pub struct FlightPlan {
@@ -26,12 +26,12 @@ impl Core {
         if !self.keyring.may_publish_plans(self.me) {
             return Err(Refusal::NotAPlanner);
         }
-        self.vet_plan(carrier, &visits)?;
+        self.check_plan(carrier, &visits)?;
         self.source().send_control(carrier, &Control::Plan(visits)).map(|_| ())
     }
 
     pub fn hear_plan(&mut self, sender: NodeId, visits: Vec<Visit>, published: Stamp) {
-        if !self.keyring.may_publish_plans(sender) || self.vet_plan(self.me, &visits).is_err() {
+        if !self.keyring.may_publish_plans(sender) || self.check_plan(self.me, &visits).is_err() {
             self.counters.rejected += 1;
             return;
         }
@@ -45,12 +45,12 @@ impl Core {
         let plan = FlightPlan { published, visits };
         // With no room it is still followed, until the next restart.
         let has_room = self.vault.can_note(plan.to_bytes().len());
-        let twins = if has_room { self.vault.write(&Note::FlightPlan(plan.clone())) } else { Twins::default() };
-        self.follow_plan(&plan, twins);
+        let slot = if has_room { self.vault.write(&Note::FlightPlan(plan.clone())) } else { NoteSlot::default() };
+        self.follow_plan(&plan, slot);
     }
 
-    pub fn follow_plan(&mut self, plan: &FlightPlan, twins: Twins) {
-        if let Some((_, replaced)) = self.flight_plan.replace((plan.published, twins)) {
+    pub fn follow_plan(&mut self, plan: &FlightPlan, slot: NoteSlot) {
+        if let Some((_, replaced)) = self.flight_plan.replace((plan.published, slot)) {
             self.vault.erase(replaced);
         }
         // Only the upper bound includes the time for which this node has just been switched off.
@@ -58,7 +58,7 @@ impl Core {
         self.scheme.follow_plan(&plan.visits, age, self.clock.now());
     }
 
-    fn vet_plan(&self, carrier: NodeId, visits: &[Visit]) -> Result<(), Refusal> {
+    fn check_plan(&self, carrier: NodeId, visits: &[Visit]) -> Result<(), Refusal> {
         let fault_of = |&Visit { post, from_s, until_s }: &Visit| {
             if !self.keyring.is_post(post) {
                 Some(format!("node {post} is not a post"))

@@ -4,7 +4,7 @@
 //! answers for it, and becomes so again when that neighbour is lost. So each connected chain of holders has
 //! exactly one that acts, and a break is mended by the node next to it.
 
-mod dealing;
+mod exchange;
 mod holdings;
 
 use std::collections::BTreeMap;
@@ -15,15 +15,15 @@ use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
 
 use crate::clock::Stamp;
-use crate::fleeting::Fleeting;
+use crate::expiring::ExpiringRanges;
 use crate::invariants::{Broken, require, require_within};
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{NO_SHARE, Retried};
-use crate::relay::{Enquiry, Stall, Vigil};
-use crate::vault::{Ticket, Twins, Vault};
+use crate::relay::{ChainCheck, OpenQuestion, Stall};
+use crate::vault::{NoteSlot, Ticket, Vault};
 use crate::wire::Purpose;
 
-pub use dealing::Dealing;
+pub use exchange::Exchange;
 pub use holdings::{Holdings, Proof};
 
 pub type Flows = BTreeMap<FlowId, Box<Flow>>;
@@ -72,7 +72,7 @@ impl Held {
 
 /// Pieces of which something was found to be true, and when.
 #[derive(Debug, Default)]
-pub struct Finding {
+pub struct DatedRanges {
     pub pieces: Ranges,
     pub at: Instant,
 }
@@ -96,35 +96,35 @@ pub struct Flow {
     /// Their source has raised `overdue`.
     pub overdue: Ranges,
     /// Too old by the wall clocks, which may yet be put right. They are kept, but their chain is not checked.
-    pub withheld: Ranges,
+    pub too_old: Ranges,
     /// They came by the only copy in motion, and have gone nowhere since.
-    pub unshared: Ranges,
+    pub sole_copy: Ranges,
     /// Young readings, which go ahead of any backlog.
     pub fresh: Ranges,
     /// A hub left these on this sensor, for another to collect.
     pub stowed: Ranges,
     /// Known to be still wanted since the present route appeared.
-    pub vetted: Ranges,
+    pub still_wanted: Ranges,
     /// A go-ahead for these has just passed, so nobody else is sending them.
-    pub cleared: Fleeting,
-    pub asked: Option<Enquiry>,
+    pub cleared: ExpiringRanges,
+    pub asked: Option<OpenQuestion>,
     /// At the depth limit, which rises with age.
-    pub spent: Finding,
+    pub spent: DatedRanges,
     /// The part of `spent` that has no share of the copies at all.
-    pub shareless: Ranges,
+    pub no_share: Ranges,
     /// The destination signed for these, unread or refused.
-    pub attested: Finding,
+    pub attested: DatedRanges,
     /// The part of a file that is attested, and so is sent nowhere until that is due to be checked again.
-    pub landed: Ranges,
+    pub at_destination: Ranges,
     pub stall: Option<Stall>,
-    pub vigil: Option<Box<Vigil>>,
+    pub chain_check: Option<Box<ChainCheck>>,
     /// Since when offers have been put off for another neighbour's, with nothing arriving.
     pub put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
     pub reseals: bool,
-    pub dealings: Vec<Dealing>,
+    pub exchanges: Vec<Exchange>,
     pub absences: Vec<Absence>,
-    pub keeping: Twins,
+    pub keeping: NoteSlot,
     /// Covers everything stored for this flow so far.
     pub written: Ticket,
     pub sweep_at: Option<Instant>,
@@ -148,8 +148,8 @@ impl Flow {
     pub fn recovered(pieces: Vec<Held>, now: Instant) -> Self {
         let holdings = Holdings::recovered(pieces);
         Self {
-            shareless: holdings.all().filter(|held| held.depth == NO_SHARE).map(|held| held.seq).collect(),
-            spent: Finding { pieces: holdings.held().clone(), at: Instant::ZERO },
+            no_share: holdings.all().filter(|held| held.depth == NO_SHARE).map(|held| held.seq).collect(),
+            spent: DatedRanges { pieces: holdings.held().clone(), at: Instant::ZERO },
             holdings,
             sweep_at: Some(now),
             ..Self::default()
@@ -176,20 +176,20 @@ impl Flow {
         mut dispose: impl FnMut(Held, &mut Vault),
     ) {
         let removed = self.holdings.remove(pieces, proof, |held| dispose(held, vault));
-        let marks = [&mut self.repairable, &mut self.overdue, &mut self.in_doubt, &mut self.withheld];
+        let marks = [&mut self.repairable, &mut self.overdue, &mut self.in_doubt, &mut self.too_old];
         let hints = [
-            &mut self.unshared,
+            &mut self.sole_copy,
             &mut self.fresh,
             &mut self.stowed,
-            &mut self.vetted,
+            &mut self.still_wanted,
             &mut self.spent.pieces,
-            &mut self.shareless,
+            &mut self.no_share,
         ];
         marks.into_iter().chain(hints).for_each(|set| set.subtract(&removed));
-        for dealing in &mut self.dealings {
+        for exchange in &mut self.exchanges {
             // What was on its way may have arrived, and then the neighbour needs the notice.
-            dealing.has.add(&dealing.open(|_| true).intersection(&removed));
-            dealing.withdraw(&removed);
+            exchange.has.add(&exchange.open(|_| true).intersection(&removed));
+            exchange.withdraw(&removed);
         }
         self.absences.retain_mut(|absence| {
             absence.pieces.subtract(&removed);
@@ -203,7 +203,7 @@ impl Flow {
     /// Deletes pieces that nobody needs any more, and all memory of them.
     pub fn release(&mut self, pieces: &Ranges, proof: Proof, vault: &mut Vault) {
         self.discard(pieces, proof, vault);
-        self.dealings.iter_mut().for_each(|dealing| dealing.forget(pieces));
+        self.exchanges.iter_mut().for_each(|exchange| exchange.forget(pieces));
     }
 
     /// Checks which combinations of a piece's sets are legal, beyond those that [`Holdings`] states.
@@ -211,15 +211,15 @@ impl Flow {
         self.holdings.check(id.destination == me)?;
         let (held, kept, spent) = (("held", self.held()), ("kept", self.kept()), ("spent", &self.spent.pieces));
         let of_held = [
-            ("withheld", &self.withheld),
-            ("unshared", &self.unshared),
+            ("too_old", &self.too_old),
+            ("sole_copy", &self.sole_copy),
             ("fresh", &self.fresh),
             ("stowed", &self.stowed),
             ("in_doubt", &self.in_doubt),
             spent,
         ];
         of_held.into_iter().try_for_each(|set| require_within(set, held))?;
-        require_within(("shareless", &self.shareless), spent)?;
+        require_within(("no_share", &self.no_share), spent)?;
         require_within(("repairable", &self.repairable), kept)?;
         require_within(("overdue", &self.overdue), kept)?;
         self.absences.iter().try_for_each(|absence| require_within(("absence", &absence.pieces), kept))?;
@@ -229,10 +229,10 @@ impl Flow {
             require(self.keeping.is_written() != self.kept().is_empty(), "the disk says whether this is a mirror")?;
             require(self.embargoed().is_empty() && self.overdue.is_empty(), "only a source embargoes or warns")?;
         }
-        for dealing in &self.dealings {
-            require_within(("succeeds", &dealing.succeeds), ("has", &dealing.has))?;
-            require(dealing.succeeds.intersection(self.custody()).is_empty(), "custody is here or with a successor")?;
-            for transfer in &dealing.transfers {
+        for exchange in &self.exchanges {
+            require_within(("succeeds", &exchange.succeeds), ("has", &exchange.has))?;
+            require(exchange.succeeds.intersection(self.custody()).is_empty(), "custody is here or with a successor")?;
+            for transfer in &exchange.transfers {
                 require_within(("wanted", &transfer.wanted), ("open", &transfer.open))?;
                 require_within(("open", &transfer.open), held)?;
                 require(transfer.open.intersection(self.embargoed()).is_empty(), "nothing leaves before it is synced")?;
@@ -247,7 +247,7 @@ impl Flow {
             self.spent.pieces.insert_one(seq);
         }
         if depth == NO_SHARE {
-            self.shareless.insert_one(seq);
+            self.no_share.insert_one(seq);
         }
     }
 
@@ -257,15 +257,15 @@ impl Flow {
 
     /// The pieces that no neighbour in earshot is known to have.
     pub fn on_one_disk(&self) -> Ranges {
-        self.dealings.iter().fold(self.sendable(), |alone, dealing| alone.without(&dealing.has))
+        self.exchanges.iter().fold(self.sendable(), |alone, exchange| alone.without(&exchange.has))
     }
 
     pub fn active(&self) -> Ranges {
-        let mut active = self.sendable().without(&self.landed);
-        for dealing in &self.dealings {
-            active.subtract(&dealing.succeeds);
-            active.subtract(&dealing.shadows);
-            for transfer in dealing.transfers.iter().filter(|one| one.purpose.moves_custody()) {
+        let mut active = self.sendable().without(&self.at_destination);
+        for exchange in &self.exchanges {
+            active.subtract(&exchange.succeeds);
+            active.subtract(&exchange.answers_for);
+            for transfer in exchange.transfers.iter().filter(|one| one.purpose.moves_custody()) {
                 active.subtract(&transfer.open);
             }
         }
@@ -283,32 +283,32 @@ impl Flow {
     /// both be released by the other's answer.
     pub fn take_custody(&mut self, pieces: &Ranges, mut new_round: impl FnMut() -> u32) {
         self.holdings.take_custody(pieces);
-        for dealing in &mut self.dealings {
-            dealing.succeeds.subtract(pieces);
-            dealing.shadows.subtract(pieces);
-            if !dealing.open(Purpose::moves_custody).intersection(pieces).is_empty() {
-                dealing.transfers.retain(|transfer| !transfer.purpose.moves_custody());
-                dealing.round = new_round();
+        for exchange in &mut self.exchanges {
+            exchange.succeeds.subtract(pieces);
+            exchange.answers_for.subtract(pieces);
+            if !exchange.open(Purpose::moves_custody).intersection(pieces).is_empty() {
+                exchange.transfers.retain(|transfer| !transfer.purpose.moves_custody());
+                exchange.round = new_round();
             }
         }
     }
 
-    pub fn dealing(&self, peer: NodeId) -> Option<&Dealing> {
-        self.dealings.iter().find(|dealing| dealing.peer == peer)
+    pub fn exchange(&self, peer: NodeId) -> Option<&Exchange> {
+        self.exchanges.iter().find(|exchange| exchange.peer == peer)
     }
 
-    pub fn dealing_mut(&mut self, peer: NodeId) -> Option<&mut Dealing> {
-        self.dealings.iter_mut().find(|dealing| dealing.peer == peer)
+    pub fn exchange_mut(&mut self, peer: NodeId) -> Option<&mut Exchange> {
+        self.exchanges.iter_mut().find(|exchange| exchange.peer == peer)
     }
 
-    /// The dealing with `peer`, begun in `round` if there is none.
-    pub fn deal(&mut self, peer: NodeId, round: u32) -> &mut Dealing {
-        let index = self.dealings.iter().position(|dealing| dealing.peer == peer).unwrap_or_else(|| {
-            self.dealings.reserve_exact(1);
-            self.dealings.push(Dealing::new(peer, round));
-            self.dealings.len() - 1
+    /// The exchange with `peer`, begun in `round` if there is none.
+    pub fn open_exchange(&mut self, peer: NodeId, round: u32) -> &mut Exchange {
+        let index = self.exchanges.iter().position(|exchange| exchange.peer == peer).unwrap_or_else(|| {
+            self.exchanges.reserve_exact(1);
+            self.exchanges.push(Exchange::new(peer, round));
+            self.exchanges.len() - 1
         });
-        &mut self.dealings[index]
+        &mut self.exchanges[index]
     }
 
     pub fn sweep_by(&mut self, at: Instant) {

@@ -18,7 +18,7 @@ impl Core {
             flow: id,
             held: flow.held().clone(),
             owed: flow.owed(),
-            copies: flow.held().without(&flow.shareless),
+            copies: flow.held().without(&flow.no_share),
         };
         self.flows.iter().filter(|(_, flow)| !flow.held().is_empty()).map(|(&id, flow)| holding(id, flow)).collect()
     }
@@ -89,8 +89,8 @@ impl Core {
         let held = flow.and_then(|flow| flow.get(id.seq));
         let awaited = self.outbox.awaited().get(&id).map(|(awaited, _)| awaited);
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
-        let dealings = flow.iter().flat_map(|flow| &flow.dealings);
-        let present = dealings.filter(|dealing| dealing.has.contains(id.seq)).map(|dealing| dealing.peer);
+        let exchanges = flow.iter().flat_map(|flow| &flow.exchanges);
+        let present = exchanges.filter(|exchange| exchange.has.contains(id.seq)).map(|exchange| exchange.peer);
         let absences = flow.iter().flat_map(|flow| &flow.absences);
         let absent = absences.filter(|absence| absence.pieces.contains(id.seq)).map(|absence| absence.peer);
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
@@ -127,18 +127,18 @@ impl Core {
             };
             return (State::Arrived, Some(reason.into()));
         }
-        let successor = flow.dealings.iter().find(|dealing| dealing.succeeds.contains(seq));
+        let successor = flow.exchanges.iter().find(|exchange| exchange.succeeds.contains(seq));
         let reason = match (successor, self.router.route(destination)) {
-            (Some(dealing), _) => format!("a receipt; node {} has custody", dealing.peer),
+            (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to node {destination}, or a carrier"),
         };
         // Only a neighbour's word counts: a piece that was sent may have gone into a dead link.
         let has_gone_on = !flow.custody().contains(seq) && !flow.embargoed().contains(seq)
             || flow
-                .dealings
+                .exchanges
                 .iter()
-                .any(|one| [&one.succeeds, &one.shadows, &one.mirrors].iter().any(|set| set.contains(seq)))
+                .any(|one| [&one.succeeds, &one.answers_for, &one.mirrors].iter().any(|set| set.contains(seq)))
             || flow.absences.iter().any(|absence| absence.pieces.contains(seq));
         let state = if flow.overdue.contains(seq) {
             State::Overdue

@@ -37,9 +37,10 @@ pub fn check(core: &Core) -> Result<(), Broken> {
     for (&id, flow) in &core.flows {
         let of_flow = |broken: Broken| Broken { detail: format!("{} in {id:?}", broken.detail), ..broken };
         flow.check(id, core.me).map_err(of_flow)?;
-        for dealing in &flow.dealings {
-            require(core.neighbours.contains_key(&dealing.peer), "a dealing ends with its meeting").map_err(of_flow)?;
-            *watchers.entry(dealing.peer).or_default() += usize::from(dealing.watched);
+        for exchange in &flow.exchanges {
+            require(core.neighbours.contains_key(&exchange.peer), "an exchange ends with its meeting")
+                .map_err(of_flow)?;
+            *watchers.entry(exchange.peer).or_default() += usize::from(exchange.watched);
         }
     }
     let is_counted = core.neighbours.values().all(|one| one.watchers == watchers.get(&one.node).map_or(0, |&n| n));

@@ -94,7 +94,7 @@ impl Keyring {
     }
 
     /// Whether a task for `node` could ever be answered, as far as this node can tell. Only a post has the whole roster.
-    pub fn vet_device(&self, node: NodeId) -> Result<(), Refusal> {
+    pub fn check_device(&self, node: NodeId) -> Result<(), Refusal> {
         match self.certificates(node).map(|one| one.generation).max() {
             _ if self.me().role != Role::Post => Ok(()),
             None => Err(Refusal::UnknownNode),

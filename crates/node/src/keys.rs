@@ -9,7 +9,7 @@ use embermesh_bundle::{Class, Malformed, MessageId, Reader, Wire};
 use crate::clock::Clock;
 use crate::notes::Note;
 use crate::outbox::Fingerprint;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 /// Counted while the node runs, so a long outage does not use it up.
 const KEPT_FOR_MS: u64 = 3_600_000;
@@ -98,7 +98,7 @@ pub struct Keys {
     /// The number of the note that has each key.
     index: HashMap<Digest, u32>,
     /// Each with the time of its last key.
-    notes: BTreeMap<u32, (u64, Twins)>,
+    notes: BTreeMap<u32, (u64, NoteSlot)>,
     /// The note that new keys join, and the time of its first.
     open: KeyBatch,
     open_number: u32,
@@ -162,9 +162,9 @@ impl Keys {
             return;
         }
         (self.open.steady_ms, self.is_saved) = (clock.steady_ms(), true);
-        let (at_ms, twins) = self.notes.entry(self.open_number).or_default();
+        let (at_ms, slot) = self.notes.entry(self.open_number).or_default();
         *at_ms = self.open.steady_ms;
-        vault.rewrite(twins, &Note::Keys(self.open.clone()));
+        vault.rewrite(slot, &Note::Keys(self.open.clone()));
         if self.open.keys.len() >= GATHERED {
             self.close();
             self.opened_ms = clock.steady_ms();
@@ -174,7 +174,7 @@ impl Keys {
     pub fn forget_old(&mut self, clock: &Clock, vault: &mut Vault) {
         assert!(self.is_saved(), "keys are saved before their request ends");
         let old = self.notes.extract_if(.., |_, (at_ms, _)| clock.steady_ms() > *at_ms + KEPT_FOR_MS);
-        if old.map(|(_, (_, twins))| vault.erase(twins)).count() > 0 {
+        if old.map(|(_, (_, slot))| vault.erase(slot)).count() > 0 {
             self.close();
             self.index.retain(|_, number| self.notes.contains_key(number));
             self.inherited.retain(|number, _| self.notes.contains_key(number));
@@ -182,9 +182,9 @@ impl Keys {
         }
     }
 
-    pub fn recover(&mut self, batch: &KeyBatch, twins: Twins) {
+    pub fn recover(&mut self, batch: &KeyBatch, slot: NoteSlot) {
         self.index.extend(batch.keys.iter().map(|&(key, _)| (key, self.open_number)));
-        self.notes.insert(self.open_number, (batch.steady_ms, twins));
+        self.notes.insert(self.open_number, (batch.steady_ms, slot));
         if batch.keys.iter().all(|(_, keyed)| keyed.body.is_none()) {
             self.inherited.insert(self.open_number, batch.keys.len() as u64);
         }
@@ -209,7 +209,7 @@ mod tests {
         let keyed = Keyed { id: "41-1-reading-00c0ffee1234-7".parse().unwrap(), body: None };
         let batch = KeyBatch { steady_ms: 0, keys: (0..2000).map(|key| (digest(&key.to_string()), keyed)).collect() };
         let mut keys = Keys::default();
-        keys.recover(&batch, Twins::default());
+        keys.recover(&batch, NoteSlot::default());
         assert_eq!([Class::Reading, Class::Alert].map(|class| keys.has_room_for(class, &vault)), [false, true]);
     }
 }

@@ -14,10 +14,11 @@ mod context;
 mod control;
 mod core;
 mod decrees;
+mod escape_buffer;
 #[cfg(test)]
 mod exhaustive;
+mod expiring;
 mod expiry;
-mod fleeting;
 mod flight_plan;
 mod flow;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -27,7 +28,6 @@ mod inspect;
 mod invariants;
 mod keyring;
 mod keys;
-mod lobby;
 mod log;
 mod neighbour;
 mod node;

@@ -15,7 +15,7 @@ use embermesh_bundle::{Epoch, Instant, Wire, wire_enum, wire_struct};
 use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use crate::notes::Note;
 use crate::position::Place;
-use crate::vault::{Ticket, Twins, Vault};
+use crate::vault::{NoteSlot, Ticket, Vault};
 pub use history::History;
 pub use owner::Owner;
 use owner::Ownership;
@@ -64,7 +64,7 @@ wire_struct!(Marks { acknowledged, end, revision, starts, is_sealed, forgiven })
 pub struct Stored<B> {
     pub index: u64,
     pub batch: B,
-    twins: Twins,
+    slot: NoteSlot,
     written: Ticket,
 }
 
@@ -90,14 +90,14 @@ pub struct Waiter {
 pub struct Log<B> {
     epoch: Epoch,
     marks: Marks,
-    marks_twins: Twins,
+    marks_slot: NoteSlot,
     is_seal_unsaved: bool,
     began_empty: bool,
     batches: VecDeque<Stored<B>>,
     /// The first item that watchers can still see.
-    kept_from: u64,
+    retained_from: u64,
     /// What the batches that are wholly acknowledged take in the store.
-    kept_bytes: u64,
+    retained_bytes: u64,
     /// No position is handed out before this is synced.
     ready: Ticket,
     pub waiter: Option<Waiter>,
@@ -107,16 +107,16 @@ pub struct Log<B> {
 
 impl<B: Batch> Log<B> {
     pub fn new(epoch: Epoch) -> Self {
-        let (marks, marks_twins, batches, ready, ownership) = Default::default();
+        let (marks, marks_slot, batches, ready, ownership) = Default::default();
         Self {
             epoch,
             marks,
-            marks_twins,
+            marks_slot,
             is_seal_unsaved: false,
             began_empty: true,
             batches,
-            kept_from: 0,
-            kept_bytes: 0,
+            retained_from: 0,
+            retained_bytes: 0,
             ready,
             waiter: None,
             ownership,
@@ -125,23 +125,23 @@ impl<B: Batch> Log<B> {
     }
 
     /// Damage can bring older marks back, and batches that were acknowledged.
-    pub fn recover_marks(&mut self, marks: Marks, twins: Twins, vault: &mut Vault) {
+    pub fn recover_marks(&mut self, marks: Marks, slot: NoteSlot, vault: &mut Vault) {
         let progress = |marks: &Marks| (marks.acknowledged, marks.revision, marks.starts.len());
         if progress(&marks) < progress(&self.marks) {
-            return vault.erase(twins);
+            return vault.erase(slot);
         }
         self.marks = Marks { end: self.marks.end.max(marks.end), ..marks };
-        vault.erase(std::mem::replace(&mut self.marks_twins, twins));
+        vault.erase(std::mem::replace(&mut self.marks_slot, slot));
     }
 
-    pub fn recover_batch(&mut self, index: u64, batch: B, twins: Twins) {
+    pub fn recover_batch(&mut self, index: u64, batch: B, slot: NoteSlot) {
         self.marks.end = self.marks.end.max(index + batch.len());
-        self.batches.push_back(Stored { index, batch, twins, written: Ticket::default() });
+        self.batches.push_back(Stored { index, batch, slot, written: Ticket::default() });
     }
 
     pub fn finish_recovery(&mut self, vault: &mut Vault) {
         self.batches.make_contiguous().sort_unstable_by_key(|stored| stored.index);
-        self.kept_from = self.batches.front().map_or(u64::MAX, |first| first.index).min(self.marks.acknowledged);
+        self.retained_from = self.batches.front().map_or(u64::MAX, |first| first.index).min(self.marks.acknowledged);
         self.set_aside(0, vault);
         self.began_empty = self.marks.end == 0;
         if let Some(last) = self.marks.starts.last_mut().filter(|_| !self.marks.is_sealed) {
@@ -322,9 +322,9 @@ impl<B: Batch> Log<B> {
             self.save_marks(vault);
         }
         self.watchers.handle_append(self.marks.end, vault);
-        let (index, twins) = (self.marks.end, vault.write(&batch.to_note(self.marks.end)));
+        let (index, slot) = (self.marks.end, vault.write(&batch.to_note(self.marks.end)));
         self.marks.end += batch.len();
-        self.batches.push_back(Stored { index, batch, twins, written: vault.sync() });
+        self.batches.push_back(Stored { index, batch, slot, written: vault.sync() });
     }
 
     pub fn acknowledge(&mut self, index: u64, vault: &mut Vault) {
@@ -336,17 +336,17 @@ impl<B: Batch> Log<B> {
         self.save_marks(vault);
     }
 
-    pub fn kept_from(&self) -> u64 {
-        self.kept_from
+    pub fn retained_from(&self) -> u64 {
+        self.retained_from
     }
 
-    pub fn kept_bytes(&self) -> u64 {
-        self.kept_bytes
+    pub fn retained_bytes(&self) -> u64 {
+        self.retained_bytes
     }
 
     /// Gives up the oldest acknowledged item, and returns it as a batch and a place in that.
     pub fn forget_oldest(&mut self, vault: &mut Vault) -> Option<(B, u64)> {
-        let (stored, items) = self.items_from(self.kept_from).next()?;
+        let (stored, items) = self.items_from(self.retained_from).next()?;
         let (index, batch) = (stored.index + items.start, stored.batch.clone());
         (index < self.marks.acknowledged).then(|| self.forget_before(index + 1, vault))?;
         Some((batch, items.start))
@@ -364,15 +364,15 @@ impl<B: Batch> Log<B> {
         let at = self.batches.partition_point(|stored| stored.end() <= indexes.start);
         let Some(old) = self.batches.remove(at) else { return };
         for items in [indexes.end - old.index..old.batch.len(), 0..indexes.start - old.index] {
-            if !items.is_empty() && old.index + items.end > self.kept_from {
+            if !items.is_empty() && old.index + items.end > self.retained_from {
                 let (index, batch) = (old.index + items.start, slice(&old.batch, items));
-                let twins = vault.write(&batch.to_note(index));
+                let slot = vault.write(&batch.to_note(index));
                 let is_acknowledged = index + batch.len() <= self.marks.acknowledged;
-                self.batches.insert(at, Stored { index, batch, twins, written: old.written });
-                self.kept_bytes += if is_acknowledged { self.batches[at].bytes() } else { 0 };
+                self.batches.insert(at, Stored { index, batch, slot, written: old.written });
+                self.retained_bytes += if is_acknowledged { self.batches[at].bytes() } else { 0 };
             }
         }
-        vault.erase(old.twins);
+        vault.erase(old.slot);
         self.revise(vault);
     }
 
@@ -395,22 +395,22 @@ impl<B: Batch> Log<B> {
     /// The items from `from` on have been acknowledged. They stay if the log is watched.
     fn set_aside(&mut self, from: u64, vault: &mut Vault) {
         let passed = self.items_from(from).take_while(|(stored, _)| stored.end() <= self.marks.acknowledged);
-        self.kept_bytes += passed.map(|(stored, _)| stored.bytes()).sum::<u64>();
+        self.retained_bytes += passed.map(|(stored, _)| stored.bytes()).sum::<u64>();
         if !self.watchers.are_expected() {
             self.forget_before(self.marks.acknowledged, vault);
         }
     }
 
     fn forget_before(&mut self, index: u64, vault: &mut Vault) {
-        self.kept_from = index;
+        self.retained_from = index;
         while let Some(stored) = self.batches.pop_front_if(|stored| stored.end() <= index) {
-            self.kept_bytes -= stored.bytes();
-            vault.erase(stored.twins);
+            self.retained_bytes -= stored.bytes();
+            vault.erase(stored.slot);
         }
     }
 
     fn save_marks(&mut self, vault: &mut Vault) {
         self.is_seal_unsaved = false;
-        vault.rewrite(&mut self.marks_twins, &B::marks_note(self.marks.clone()));
+        vault.rewrite(&mut self.marks_slot, &B::marks_note(self.marks.clone()));
     }
 }

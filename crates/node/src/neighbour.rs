@@ -21,13 +21,13 @@ const USUALLY_QUEUED: usize = 4;
 
 /// What the neighbour said in its last hello, and when.
 #[derive(Debug)]
-pub struct Greeting {
+pub struct LastHello {
     pub profile: Profile,
     pub monotonic_ms: u64,
     pub heard_at: Instant,
 }
 
-impl Greeting {
+impl LastHello {
     /// The least that the neighbour's monotonic clock can read now.
     pub fn clock_ms(&self, now: Instant) -> u64 {
         self.monotonic_ms.saturating_add((now - self.heard_at).as_millis() as u64)
@@ -51,7 +51,7 @@ pub struct Neighbour {
     pub told_needed: bool,
     /// What the neighbour has said of that.
     pub needs_meeting: bool,
-    pub greeting: Option<Greeting>,
+    pub last_hello: Option<LastHello>,
     pub may_want_copies: bool,
     /// It had no room for copies, so none of any flow are offered until then.
     pub full_until: Instant,
@@ -93,7 +93,7 @@ impl Neighbour {
             used_at: now,
             told_needed: true,
             needs_meeting: true,
-            greeting: None,
+            last_hello: None,
             may_want_copies: false,
             full_until: now,
             hello_due: true,
@@ -115,13 +115,13 @@ impl Neighbour {
     }
 
     pub fn encounter(&self) -> Option<Encounter<'_>> {
-        let greeting = self.greeting.as_ref()?;
-        Some(Encounter { peer: self.node, role: self.role, profile: &greeting.profile })
+        let last_hello = self.last_hello.as_ref()?;
+        Some(Encounter { peer: self.node, role: self.role, profile: &last_hello.profile })
     }
 
     /// It is likely to stay in earshot of a fixed node.
     pub fn stays_put(&self) -> bool {
-        !self.role.is_carrier() || self.greeting.as_ref().is_some_and(|greeting| !greeting.profile.roaming)
+        !self.role.is_carrier() || self.last_hello.as_ref().is_some_and(|last_hello| !last_hello.profile.roaming)
     }
 
     /// How many bytes the link carries in `span`.

@@ -9,7 +9,7 @@ use embermesh_trust::Decree;
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp};
 use crate::flight_plan::FlightPlan;
-use crate::inbox::{Issuer, Pack, Run};
+use crate::inbox::{EntryRange, Issuer, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
 use crate::outbox::Awaited;
@@ -23,7 +23,7 @@ pub const FORMAT_VERSION: u16 = 2;
 #[derive(Clone, Debug)]
 pub enum Note {
     /// Written at enrolment, so that an empty folder shows as a loss.
-    Mark {
+    Enrolment {
         version: u16,
         lost_at: Option<Stamp>,
     },
@@ -42,7 +42,7 @@ pub enum Note {
     InboxMarks(Marks),
     InboxRun {
         index: u64,
-        run: Run,
+        run: EntryRange,
     },
     ReportMarks(Marks),
     Reports {
@@ -68,9 +68,9 @@ pub enum Note {
     Pack(Pack),
     Decree(Box<Decree>),
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
-    Census(u32),
+    NotesChecksum(u32),
     FlightPlan(FlightPlan),
-    /// Stands for a piece in the [lobby](crate::lobby).
+    /// Stands for a piece in the [escape buffer](crate::escape_buffer).
     Placeholder,
     /// The application has read reports that this disk has lost, perhaps of messages from these starts.
     Outdated(Vec<Epoch>),
@@ -90,7 +90,7 @@ pub enum Note {
     Grace(Vec<u64>),
 }
 wire_enum!(Note {
-    1 => Mark { version, lost_at },
+    1 => Enrolment { version, lost_at },
     2 => Owner(node),
     4 => Keeping(flow),
     7 => Ledger { flow, tally, touched },
@@ -99,7 +99,7 @@ wire_enum!(Note {
     11 => ReportMarks(marks),
     12 => Reports { index, reports },
     13 => Decree(decree),
-    14 => Census(sum),
+    14 => NotesChecksum(sum),
     15 => FlightPlan(plan),
     16 => Placeholder,
     18 => Outdated(epochs),
@@ -122,7 +122,7 @@ impl Note {
     /// A hash of the note's `bytes` if a message could be delivered wrongly without it, and otherwise zero.
     pub fn fingerprint(&self, bytes: &[u8]) -> u32 {
         let counts = match bytes[0] {
-            tag @ ..=v1::LAST_TAG => v1::IN_CENSUS.contains(&tag),
+            tag @ ..=v1::LAST_TAG => v1::IN_CHECKSUM.contains(&tag),
             _ => matches!(
                 self,
                 Self::Served(_)
@@ -142,7 +142,7 @@ impl Note {
     /// The steady time in the note, which the clock must start after.
     pub fn steady_ms(&self) -> Option<u64> {
         match self {
-            Self::Mark { lost_at, .. } => lost_at.map(|stamp| stamp.at),
+            Self::Enrolment { lost_at, .. } => lost_at.map(|stamp| stamp.at),
             Self::Keys(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
             Self::Pack(pack) => Some(pack.packed.at),

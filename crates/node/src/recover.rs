@@ -19,7 +19,7 @@ use crate::outbox::Outbox;
 use crate::piece::NO_SHARE;
 use crate::relay::Relay;
 use crate::status::{Counters, Holding};
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -45,7 +45,7 @@ pub fn enrol(store: &mut dyn Store) -> Result<(), OpenError> {
     if store.used_bytes() > 0 {
         return Err(OpenError::NotEmpty);
     }
-    let mark = Note::Mark { version: FORMAT_VERSION, lost_at: None }.to_bytes();
+    let mark = Note::Enrolment { version: FORMAT_VERSION, lost_at: None }.to_bytes();
     for _ in 0..2 {
         store.put(&mark).map_err(|_: Full| OpenError::NoRoom)?;
     }
@@ -59,20 +59,20 @@ pub fn holdings_on(store: &mut dyn Store) -> Vec<Holding> {
         let held: Ranges = pieces.iter().map(|held| held.seq).collect();
         Holding { flow, owed: held.clone(), held, copies: Ranges::default() }
     };
-    Contents::read(store).pieces.into_iter().map(holding).collect()
+    DiskContents::read(store).pieces.into_iter().map(holding).collect()
 }
 
 #[derive(Default)]
-struct Contents {
+struct DiskContents {
     pieces: BTreeMap<FlowId, Vec<Held>>,
     /// By their bytes, which is how the two copies of each find one another.
-    notes: BTreeMap<Vec<u8>, Twins>,
+    notes: BTreeMap<Vec<u8>, NoteSlot>,
     /// Third and later copies.
     surplus: Vec<RecordId>,
     survey: Survey,
 }
 
-impl Contents {
+impl DiskContents {
     fn read(store: &mut dyn Store) -> Self {
         let mut contents = Self::default();
         store.scan(&mut |record, bytes| {
@@ -90,11 +90,11 @@ impl Contents {
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let Contents { pieces, notes, surplus, mut survey } = Contents::read(&mut *store);
-        let decode = |(bytes, mut twins): (Vec<u8>, Twins)| {
+        let DiskContents { pieces, notes, surplus, mut survey } = DiskContents::read(&mut *store);
+        let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
-            twins.fingerprint = note.fingerprint(&bytes);
-            Some((note, twins))
+            slot.fingerprint = note.fingerprint(&bytes);
+            Some((note, slot))
         };
         let notes: Vec<_> = notes.into_iter().filter_map(decode).collect();
         let version = survey.verdict()?;
@@ -106,21 +106,28 @@ impl Core {
             Note::Calendar(calendar) => Some(calendar.clone()),
             _ => None,
         });
-        let census = notes.iter().fold(0, |sum: u32, (_, twins)| sum.wrapping_add(twins.fingerprint));
+        let notes_checksum = notes.iter().fold(0, |sum: u32, (_, slot)| sum.wrapping_add(slot.fingerprint));
         let mut recorded = notes
             .iter()
-            .filter_map(|(note, _)| if let Note::Census(sum) = note { Some(*sum) } else { None })
+            .filter_map(|(note, _)| if let Note::NotesChecksum(sum) = note { Some(*sum) } else { None })
             .peekable();
-        let notes_are_whole =
-            if recorded.peek().is_some() { recorded.any(|sum| sum == census) } else { store.damaged_records() == 0 };
-        let mut core =
-            Self::new(config, Vault::new(store, census), Clock::start(calendar, latest_stamp, &tasks, now), seed);
+        let notes_are_whole = if recorded.peek().is_some() {
+            recorded.any(|sum| sum == notes_checksum)
+        } else {
+            store.damaged_records() == 0
+        };
+        let mut core = Self::new(
+            config,
+            Vault::new(store, notes_checksum),
+            Clock::start(calendar, latest_stamp, &tasks, now),
+            seed,
+        );
         surplus.into_iter().for_each(|record| core.vault.remove(record));
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);
         }
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
-        notes.into_iter().try_for_each(|(note, twins)| core.recover_note(note, twins))?;
+        notes.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
         core.destination().finish_recovery();
         core.source().finish_recovery();
         let has_lost = !core.inbox.is_enrolled() || !notes_are_whole;
@@ -157,7 +164,7 @@ impl Core {
             tuning: config.tuning,
             memory_bytes: config.memory_bytes,
             clock,
-            calendar_twins: Twins::default(),
+            calendar_slot: NoteSlot::default(),
             keyring: Keyring::new(config.credentials),
             vault,
             router: Router::new(me, role, (random >> 48) as u16),
@@ -202,23 +209,23 @@ impl Core {
         self.dirty.insert(id);
     }
 
-    fn recover_note(&mut self, note: Note, twins: Twins) -> Result<(), OpenError> {
-        let Some((note, twins)) = self.destination().recover_note(note, twins) else { return Ok(()) };
-        let Some((note, twins)) = self.source().recover_note(note, twins) else { return Ok(()) };
+    fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Result<(), OpenError> {
+        let Some((note, slot)) = self.destination().recover_note(note, slot) else { return Ok(()) };
+        let Some((note, slot)) = self.source().recover_note(note, slot) else { return Ok(()) };
         match note {
-            Note::Census(sum) => self.vault.recover_census(sum, twins),
+            Note::NotesChecksum(sum) => self.vault.recover_notes_checksum(sum, slot),
             Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),
             Note::Owner(_) => {}
-            Note::Calendar(_) => self.vault.erase(std::mem::replace(&mut self.calendar_twins, twins)),
+            Note::Calendar(_) => self.vault.erase(std::mem::replace(&mut self.calendar_slot, slot)),
             Note::Keeping(id) => match self.flows.get_mut(&id) {
                 Some(flow) => {
                     flow.keep_all();
-                    flow.keeping = twins;
+                    flow.keeping = slot;
                 }
-                None => self.vault.erase(twins),
+                None => self.vault.erase(slot),
             },
-            Note::FlightPlan(plan) => self.follow_plan(&plan, twins),
-            Note::Placeholder => self.vault.erase(twins),
+            Note::FlightPlan(plan) => self.follow_plan(&plan, slot),
+            Note::Placeholder => self.vault.erase(slot),
             Note::Decree(decree) => self.obey(*decree, true),
             note => unreachable!("{note:?} belongs to no part"),
         }

@@ -51,7 +51,7 @@ const WINDOW_PIECES: u64 = 16;
 const FRONT_SHARE: u64 = 20;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
-/// What the placeholders of pieces in the lobby must leave for an entry, besides what any step asks for.
+/// What the placeholders of pieces in the escape buffer must leave for an entry, besides what any step asks for.
 const ENTRY_NOTE_BYTES: usize = 640;
 
 /// What a message is to its destination. One in doubt may stay for weeks, so all but a few stop below the node's own.
@@ -64,10 +64,10 @@ pub enum Arrival {
 
 /// Where a neighbour's piece can go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Berth {
+pub enum Placement {
     Store,
     /// It is not signed for, so its giver keeps custody.
-    Lobby,
+    EscapeBuffer,
 }
 
 impl From<Full> for Refusal {
@@ -94,11 +94,15 @@ pub struct Room<'a> {
 
 impl Room<'_> {
     /// Whether to take `bytes` of a flow from a neighbour, starting at piece `first`.
-    pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Berth, Full> {
+    pub fn admit(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<Placement, Full> {
         match self.admit_to_store(id, purpose, first, bytes) {
-            Ok(()) => Ok(Berth::Store),
-            Err(_) if purpose == Purpose::Forward && self.may_pass_through(id, first, bytes) => Ok(Berth::Lobby),
-            Err(_) if bytes < 2 * PIECE_BYTES as u64 && self.window(id, purpose, first) > 0 => Ok(Berth::Lobby),
+            Ok(()) => Ok(Placement::Store),
+            Err(_) if purpose == Purpose::Forward && self.may_pass_through(id, first, bytes) => {
+                Ok(Placement::EscapeBuffer)
+            }
+            Err(_) if bytes < 2 * PIECE_BYTES as u64 && self.window(id, purpose, first) > 0 => {
+                Ok(Placement::EscapeBuffer)
+            }
             Err(full) => Err(full),
         }
     }
@@ -106,7 +110,7 @@ impl Room<'_> {
     /// How many more pieces from `first` on may pass through memory, wherever they stand in their flow. Those that have
     /// got stuck there count, or a blocked backlog would fill it.
     pub fn window(&self, id: FlowId, purpose: Purpose, first: u64) -> u64 {
-        let pieces = WINDOW_PIECES.saturating_sub(self.vault.lobby.pieces_of(id).count());
+        let pieces = WINDOW_PIECES.saturating_sub(self.vault.escape_buffer.pieces_of(id).count());
         let is_open = purpose == Purpose::Forward
             && matches!(id.class, Class::Reading | Class::Task)
             && ![id.source, id.destination].contains(&self.me)
@@ -116,14 +120,14 @@ impl Room<'_> {
                 .get(&id)
                 .is_some_and(|flow| flow.held().contains(first) || flow.blocked(self.clock.now()).contains(first))
             && self.vault.can_note(ENTRY_NOTE_BYTES)
-            && self.vault.lobby.has_room_for_followers(pieces * PIECE_BYTES as u64);
+            && self.vault.escape_buffer.has_room_for_followers(pieces * PIECE_BYTES as u64);
         if is_open { pieces } else { 0 }
     }
 
     /// What can move on needs no room in the store. So whatever has filled that, and whatever it is waiting for, the
     /// front of a flow still moves.
     fn may_pass_through(&self, id: FlowId, first: u64, bytes: u64) -> bool {
-        let (flow, lobby, piece_bytes) = (self.flows.get(&id), &self.vault.lobby, PIECE_BYTES as u64);
+        let (flow, escape_buffer, piece_bytes) = (self.flows.get(&id), &self.vault.escape_buffer, PIECE_BYTES as u64);
         let can_move_on = if id.destination == self.me {
             // Below this level, a message that cannot be read yet might be taken too.
             let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.inbox.is_arriving(id, first);
@@ -147,13 +151,13 @@ impl Room<'_> {
             && id.source != self.me
             && !flow.is_some_and(|flow| flow.held().contains(first))
             && self.vault.can_note(ENTRY_NOTE_BYTES)
-            && ((lobby.has_room_for_front(bytes) && is_the_front())
-                || (lobby.has_room_for_followers(bytes) && may_follow()))
+            && ((escape_buffer.has_room_for_front(bytes) && is_the_front())
+                || (escape_buffer.has_room_for_followers(bytes) && may_follow()))
     }
 
     fn admit_to_store(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
         let ends_here = id.destination == self.me;
-        if ends_here && self.vault.lobby.pieces_of(id).contains(first) {
+        if ends_here && self.vault.escape_buffer.pieces_of(id).contains(first) {
             return if self.vault.can_note(0) { Ok(()) } else { Err(self.vault.store().limit()) };
         }
         if ends_here && self.inbox.is_arriving(id, first) {
@@ -202,11 +206,11 @@ impl Room<'_> {
 
     /// How much may be kept for watchers now.
     pub fn room_for_watchers(&self) -> u64 {
-        let (store, kept_bytes) = (self.vault.store(), self.bytes_kept_for_watchers());
-        let below_the_level = (self.share(WATCHERS_UNDER) + kept_bytes).saturating_sub(store.used_bytes());
+        let (store, retained_bytes) = (self.vault.store(), self.retained_bytes());
+        let below_the_level = (self.share(WATCHERS_UNDER) + retained_bytes).saturating_sub(store.used_bytes());
         let share = self.share(WATCHERS_SHARE).min(MOST_FOR_WATCHERS_BYTES);
         // A disk can be short of room before the cap is.
-        let on_the_disk = if store.limit() == Full::Disk { (store.free_bytes() + kept_bytes) / 4 } else { share };
+        let on_the_disk = if store.limit() == Full::Disk { (store.free_bytes() + retained_bytes) / 4 } else { share };
         share.min(below_the_level).min(on_the_disk)
     }
 
@@ -292,12 +296,12 @@ impl Room<'_> {
     }
 
     /// Whether a whole message for this node may wait in memory. Only a reader that is waiting will soon take it out.
-    pub fn lobby_can_take(&self, bytes: u64) -> bool {
-        self.inbox.log().waiter.is_some() && self.vault.lobby.has_room_for(bytes)
+    pub fn escape_buffer_can_take(&self, bytes: u64) -> bool {
+        self.inbox.log().waiter.is_some() && self.vault.escape_buffer.has_room_for(bytes)
     }
 
-    fn bytes_kept_for_watchers(&self) -> u64 {
-        self.inbox.kept_bytes() + self.outbox.reports().kept_bytes()
+    fn retained_bytes(&self) -> u64 {
+        self.inbox.retained_bytes() + self.outbox.reports().retained_bytes()
     }
 
     fn share(&self, percent: u64) -> u64 {
@@ -313,8 +317,7 @@ impl Room<'_> {
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
         let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
-        if store.used_bytes() + bytes > self.share(level) + self.bytes_kept_for_watchers()
-            || !self.fits_in_memory(level, bytes)
+        if store.used_bytes() + bytes > self.share(level) + self.retained_bytes() || !self.fits_in_memory(level, bytes)
         {
             Err(Full::Cap)
         } else if store.free_bytes() < bytes + kept_back {
@@ -327,7 +330,7 @@ impl Room<'_> {
 
 /// What waits here to be passed on. To offer again what was refused does not mean that it is going.
 fn unsent(flow: &Flow) -> Ranges {
-    let refused_before = flow.dealings.iter().map(|one| one.open(Purpose::moves_custody).intersection(&one.refused));
+    let refused_before = flow.exchanges.iter().map(|one| one.open(Purpose::moves_custody).intersection(&one.refused));
     refused_before.fold(flow.active(), |all, pieces| all.union(&pieces))
 }
 
@@ -340,7 +343,7 @@ fn is_mid_message(flow: &Flow, first: u64) -> bool {
 impl<Part> Context<'_, Part> {
     /// Deletes copies that nobody was promised, if the store is getting full or `needed` bytes must fit.
     pub fn evict_spares(&mut self, needed: u64) {
-        self.trim_kept();
+        self.trim_retained();
         let used = |core: &Self| core.vault.store().used_bytes() + needed;
         if used(self) <= self.room().share(SPARES_EVICTED_FROM) {
             return;
@@ -364,12 +367,12 @@ impl<Part> Context<'_, Part> {
     }
 
     /// Gives up the oldest of what is kept for watchers, until the rest is within its share.
-    pub fn trim_kept(&mut self) {
+    pub fn trim_retained(&mut self) {
         let (inbox, reports) = (self.inbox.log(), self.outbox.reports());
-        if inbox.kept_from() < inbox.acknowledged() || reports.kept_from() < reports.acknowledged() {
+        if inbox.retained_from() < inbox.acknowledged() || reports.retained_from() < reports.acknowledged() {
             let quarter = self.room().room_for_watchers() / 4;
-            self.inbox.trim_kept(3 * quarter, self.vault);
-            self.outbox.trim_kept(quarter, self.vault);
+            self.inbox.trim_retained(3 * quarter, self.vault);
+            self.outbox.trim_retained(quarter, self.vault);
         }
     }
 }

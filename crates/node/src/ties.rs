@@ -137,7 +137,7 @@ fn candidate(link: &Link, core: &Core, heard: Heard) -> Option<Candidate> {
 
 fn close_idle(link: &mut Link, core: &mut Core) {
     let now = core.now();
-    // Hubs in a gathering would go on trading wishes.
+    // Hubs in a gathering would go on trading summary vectors.
     let has_too_many = core.neighbours.len() > MOST_KEPT_IDLE || core.scheme.is_gathered();
     let idle =
         core.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR && (has_too_many || !one.needs_meeting));
@@ -145,7 +145,7 @@ fn close_idle(link: &mut Link, core: &mut Core) {
         let is_relied_on = core
             .flows
             .values()
-            .filter_map(|flow| flow.dealing(peer))
+            .filter_map(|flow| flow.exchange(peer))
             .any(|one| one.watched || !(one.mirrors.is_empty() && one.succeeds.is_empty()));
         if is_relied_on || core.neighbours[&peer].needs_meeting {
             say_whether_needed(core, peer, is_relied_on);

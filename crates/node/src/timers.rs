@@ -65,7 +65,7 @@ impl Timer {
                 core.source().forget_old_keys();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
-                core.shared().trim_kept();
+                core.shared().trim_retained();
                 core.do_relay_chores();
             }
             Self::Commit => {}
@@ -90,7 +90,7 @@ pub fn handle_timeout(core: &mut Core) {
 fn wants_route(core: &Core, destination: NodeId) -> bool {
     core.outbox.seeks(destination, core.now())
         || core.flows.range(flows_to(destination)).any(|(&id, flow)| {
-            let awaits_word = !(flow.in_doubt.is_empty() && flow.landed.is_empty());
+            let awaits_word = !(flow.in_doubt.is_empty() && flow.at_destination.is_empty());
             !flow.active().is_empty() || awaits_word || core.doubts_route(id, flow)
         })
 }

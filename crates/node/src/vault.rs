@@ -6,7 +6,7 @@ use embermesh_bundle::{Instant, MessageId, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Store};
 
 use crate::api::Refusal;
-use crate::lobby::Lobby;
+use crate::escape_buffer::EscapeBuffer;
 use crate::notes::{Note, StoredPiece};
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
@@ -20,13 +20,13 @@ pub struct Ticket(u64);
 
 /// Where a note is. It is written twice, because a damaged piece can be fetched again and a note cannot.
 #[derive(Debug, Default)]
-pub struct Twins {
+pub struct NoteSlot {
     records: [Option<RecordId>; 2],
     /// See [`Note::fingerprint`].
     pub fingerprint: u32,
 }
 
-impl Twins {
+impl NoteSlot {
     /// Returns the record that it displaces, if there were two already.
     pub fn adopt(&mut self, record: RecordId) -> Option<RecordId> {
         self.records.rotate_right(1);
@@ -40,7 +40,7 @@ impl Twins {
 
 pub struct Vault {
     store: Box<dyn Store>,
-    pub lobby: Lobby,
+    pub escape_buffer: EscapeBuffer,
     begun: Ticket,
     synced: Ticket,
     /// The latest commit that something waits for.
@@ -49,24 +49,24 @@ pub struct Vault {
     tidy_at: Option<Instant>,
     buffer: Vec<u8>,
     /// The sum of all notes' fingerprints.
-    census: u32,
-    saved_census: (Option<u32>, Twins),
+    notes_checksum: u32,
+    saved_notes_checksum: (Option<u32>, NoteSlot),
 }
 
 impl Vault {
-    pub fn new(store: Box<dyn Store>, census: u32) -> Self {
+    pub fn new(store: Box<dyn Store>, notes_checksum: u32) -> Self {
         let none = Ticket::default();
         Self {
             store,
-            lobby: Lobby::default(),
+            escape_buffer: EscapeBuffer::default(),
             begun: none,
             synced: none,
             demanded: none,
             untidy: false,
             tidy_at: None,
             buffer: Vec::new(),
-            census,
-            saved_census: Default::default(),
+            notes_checksum,
+            saved_notes_checksum: Default::default(),
         }
     }
 
@@ -105,7 +105,7 @@ impl Vault {
         if self.begun > self.synced || !(due || self.store.wants_commit()) {
             return None;
         }
-        self.save_census();
+        self.save_notes_checksum();
         (self.begun, self.untidy, self.tidy_at) = (self.ticket(), false, None);
         Some(self.store.begin_commit())
     }
@@ -121,27 +121,31 @@ impl Vault {
         self.buffer.clear();
         stored.encode(&mut self.buffer);
         self.untidy = true;
-        if !self.lobby.pieces_of(stored.flow).contains(stored.piece.seq) {
+        if !self.escape_buffer.pieces_of(stored.flow).contains(stored.piece.seq) {
             return Ok((self.store.put(&self.buffer)?, self.buffer.len()));
         }
         let record = self.store.put(&Note::Placeholder.to_bytes())?;
-        self.lobby.records.insert(record, self.buffer.clone());
+        self.escape_buffer.records.insert(record, self.buffer.clone());
         Ok((record, self.buffer.len()))
     }
 
-    /// Like [`Vault::put_piece`], for a piece that passes through the lobby by itself.
+    /// Like [`Vault::put_piece`], for a piece that passes through the escape buffer by itself.
     pub fn put_lone_piece(&mut self, stored: &StoredPiece) -> Result<(RecordId, usize), Full> {
         self.buffer.clear();
         stored.encode(&mut self.buffer);
         self.untidy = true;
         let record = self.store.put(&Note::Placeholder.to_bytes())?;
-        self.lobby.let_in_lone(MessageId { flow: stored.flow, seq: stored.piece.seq }, record, self.buffer.clone());
+        self.escape_buffer.let_in_lone(
+            MessageId { flow: stored.flow, seq: stored.piece.seq },
+            record,
+            self.buffer.clone(),
+        );
         Ok((record, self.buffer.len()))
     }
 
     /// `None` if the record is damaged.
     pub fn get_piece(&mut self, record: RecordId) -> Option<StoredPiece<'_>> {
-        match self.lobby.records.get(&record) {
+        match self.escape_buffer.records.get(&record) {
             Some(bytes) => self.buffer.clone_from(bytes),
             None => self.store.get(record, &mut self.buffer).ok()?,
         }
@@ -149,13 +153,13 @@ impl Vault {
     }
 
     /// `None` if both copies are damaged.
-    pub fn read(&mut self, twins: &Twins) -> Option<Note> {
-        twins.records.iter().flatten().find(|&&record| self.store.get(record, &mut self.buffer).is_ok())?;
+    pub fn read(&mut self, slot: &NoteSlot) -> Option<Note> {
+        slot.records.iter().flatten().find(|&&record| self.store.get(record, &mut self.buffer).is_ok())?;
         crate::notes::v1::read(&self.buffer).ok()
     }
 
     pub fn remove(&mut self, record: RecordId) {
-        self.lobby.remove(record);
+        self.escape_buffer.remove(record);
         self.store.remove(record);
         self.untidy = true;
     }
@@ -182,13 +186,13 @@ impl Vault {
         self.store.free_bytes() >= needed || self.store.free_bytes_with_reserve() >= needed
     }
 
-    /// Writes `note` in place of whatever `twins` held. The caller has checked [`Vault::can_note`].
-    pub fn rewrite(&mut self, twins: &mut Twins, note: &Note) {
-        let old = std::mem::replace(twins, self.write(note));
+    /// Writes `note` in place of whatever `slot` held. The caller has checked [`Vault::can_note`].
+    pub fn rewrite(&mut self, slot: &mut NoteSlot, note: &Note) {
+        let old = std::mem::replace(slot, self.write(note));
         self.erase(old);
     }
 
-    pub fn write(&mut self, note: &Note) -> Twins {
+    pub fn write(&mut self, note: &Note) -> NoteSlot {
         self.buffer.clear();
         note.encode(&mut self.buffer);
         self.untidy = true;
@@ -196,27 +200,28 @@ impl Vault {
         let records =
             [(); 2].map(|()| Some(self.store.put_from_reserve(&self.buffer).expect("room for a note was checked")));
         let fingerprint = note.fingerprint(&self.buffer);
-        self.census = self.census.wrapping_add(fingerprint);
-        Twins { records, fingerprint }
+        self.notes_checksum = self.notes_checksum.wrapping_add(fingerprint);
+        NoteSlot { records, fingerprint }
     }
 
-    pub fn erase(&mut self, twins: Twins) {
-        self.census = self.census.wrapping_sub(twins.fingerprint);
-        twins.records.into_iter().flatten().for_each(|record| self.remove(record));
+    pub fn erase(&mut self, slot: NoteSlot) {
+        self.notes_checksum = self.notes_checksum.wrapping_sub(slot.fingerprint);
+        slot.records.into_iter().flatten().for_each(|record| self.remove(record));
     }
 
-    pub fn recover_census(&mut self, census: u32, twins: Twins) {
-        let (_, replaced) = std::mem::replace(&mut self.saved_census, (Some(census), twins));
+    pub fn recover_notes_checksum(&mut self, notes_checksum: u32, slot: NoteSlot) {
+        let (_, replaced) = std::mem::replace(&mut self.saved_notes_checksum, (Some(notes_checksum), slot));
         self.erase(replaced);
     }
 
-    /// Keeps the census on disk true, or absent if there is no room for it.
-    fn save_census(&mut self) {
-        if self.saved_census.0 != Some(self.census) {
-            let (_, old) = std::mem::take(&mut self.saved_census);
+    /// Keeps the notes' checksum on disk true, or absent if there is no room for it.
+    fn save_notes_checksum(&mut self) {
+        if self.saved_notes_checksum.0 != Some(self.notes_checksum) {
+            let (_, old) = std::mem::take(&mut self.saved_notes_checksum);
             self.erase(old);
             if self.has_room_for(8) {
-                self.saved_census = (Some(self.census), self.write(&Note::Census(self.census)));
+                self.saved_notes_checksum =
+                    (Some(self.notes_checksum), self.write(&Note::NotesChecksum(self.notes_checksum)));
             }
         }
     }

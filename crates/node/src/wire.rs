@@ -11,8 +11,8 @@ use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Va
 use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Signature};
 
-use crate::clock::{RunName, Testimony};
-use crate::relay::{Card, Parcel, Probe, Wish};
+use crate::clock::{RunName, TimeReport};
+use crate::relay::{Card, Parcel, Probe, SummaryVector};
 use crate::tally::Tally;
 
 pub use kind::{RecordKind, Tap};
@@ -56,7 +56,7 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
-    Wish(Wish),
+    SummaryVector(SummaryVector),
     Parcel(Parcel),
     /// Passed back: the pieces that the tally calls delivered are at their destination, unread, and it has no room for
     /// those that it calls in doubt. It releases nothing.
@@ -88,7 +88,7 @@ wire_enum!(Record {
     8 => Decree(decree),
     9 => Question { flow, pieces },
     10 => GoAhead { flow, pieces },
-    11 => Wish(wish),
+    11 => SummaryVector(summary),
     12 => Parcel(parcel),
     13 => Arrived(word),
     14 => Disowned { flow, pieces },
@@ -125,14 +125,14 @@ impl Record {
 
     /// Losing one of these costs only a copy.
     pub fn is_expendable(&self) -> bool {
-        matches!(self, Self::Wish(_) | Self::Parcel(_))
+        matches!(self, Self::SummaryVector(_) | Self::Parcel(_))
     }
 }
 
 /// Opens a meeting, and is repeated when something in it has changed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
-    pub time: Testimony,
+    pub time: TimeReport,
     pub monotonic_ms: u64,
     /// See [`Clock::former_runs`](crate::clock::Clock::former_runs).
     pub former_runs: Vec<(RunName, u64)>,
@@ -275,9 +275,9 @@ impl Wire for SharedNotice {
 pub struct RunHeader {
     pub terms: Terms,
     /// No other node can be sending these, so the taker may pass them on without asking first.
-    pub unshared: bool,
+    pub sole_copy: bool,
     pub fresh: bool,
     /// The taker's monotonic clock read at least this when the ages were written, which bounds their transit.
     pub takers_ms: u64,
 }
-wire_struct!(RunHeader { terms, unshared, fresh, takers_ms });
+wire_struct!(RunHeader { terms, sole_copy, fresh, takers_ms });

@@ -52,19 +52,19 @@ impl Bench {
     /// Meets a neighbour for the first time.
     fn meet(&mut self, wrong_by_ms: i64, is_confirmed: bool) {
         let (unix_ms, run) = (EPOCH_MS + self.true_ms as i64 + wrong_by_ms, (self.true_ms as u32).to_le_bytes());
-        let said = Testimony { unix_ms, is_confirmed, wall_lead_ms: 0, run };
+        let said = TimeReport { unix_ms, is_confirmed, wall_lead_ms: 0, run };
         self.clock.hear((NodeId(2), Role::Sensor), said, self.true_ms, Duration::ZERO);
     }
 
     /// Meets the one neighbour that is never off.
     fn meet_post(&mut self, says_ms: u64) {
-        let said = Testimony { unix_ms: EPOCH_MS + says_ms as i64, is_confirmed: true, wall_lead_ms: 0, run: [1; 4] };
+        let said = TimeReport { unix_ms: EPOCH_MS + says_ms as i64, is_confirmed: true, wall_lead_ms: 0, run: [1; 4] };
         self.clock.hear((NodeId(1), Role::Post), said, says_ms, Duration::ZERO);
     }
 
     fn exchange_hellos(&mut self, other: &mut Self) {
         for _ in 0..3 {
-            let (mine, theirs) = (self.clock.testify(), other.clock.testify());
+            let (mine, theirs) = (self.clock.report_time(), other.clock.report_time());
             self.clock.hear((NodeId(3), Role::Sensor), theirs, other.true_ms, Duration::ZERO);
             other.clock.hear((NodeId(3), Role::Sensor), mine, self.true_ms, Duration::ZERO);
         }
@@ -144,7 +144,7 @@ fn a_newcomer_with_the_same_wrong_clock_cannot_move_an_attested_calendar() {
     bench.meet(0, true);
     bench.run(1000, -40 * DAY_MS);
     bench.meet(-40 * DAY_MS, false);
-    assert!(bench.clock.testify().is_confirmed && bench.clock.testify().unix_ms == EPOCH_MS + 1000);
+    assert!(bench.clock.report_time().is_confirmed && bench.clock.report_time().unix_ms == EPOCH_MS + 1000);
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn two_wild_clocks_do_not_raise_overdue_after_a_short_restart() {
 }
 
 #[test]
-fn time_that_ran_before_the_calendar_was_saved_needs_no_witness() {
+fn time_that_ran_before_the_calendar_was_saved_needs_no_neighbour_time() {
     let mut bench = Bench::new(0);
     let stamp = bench.stamp();
     bench.run(50_000, DAY_MS);
@@ -226,7 +226,7 @@ fn clocks_that_are_set_alike_after_a_power_cut_are_believed_in_the_end_but_delet
     one.exchange_hellos(other);
     let age = one.clock.age(stamp);
     assert!(!age.guessed && age.least <= wait_ms + 1001 && age.most >= one.true_ms, "{age:?}");
-    assert!(one.clock.testify().is_confirmed && one.clock.testify().unix_ms == EPOCH_MS + one.true_ms as i64);
+    assert!(one.clock.report_time().is_confirmed && one.clock.report_time().unix_ms == EPOCH_MS + one.true_ms as i64);
 }
 
 #[test]
@@ -240,7 +240,7 @@ fn two_clocks_that_jump_alike_vouch_for_no_wrong_date() {
         }
         let [one, other] = &mut benches;
         one.exchange_hellos(other);
-        let said = one.clock.testify();
+        let said = one.clock.report_time();
         assert!(
             !said.is_confirmed || said.unix_ms.abs_diff(EPOCH_MS + one.true_ms as i64) < 10,
             "{has_met_before} {restarts}"
@@ -282,7 +282,7 @@ proptest! {
         for (off_ms, neighbours) in lives {
             for neighbour in neighbours {
                 let unix_ms = EPOCH_MS + bench.true_ms as i64;
-                let said = Testimony { unix_ms, is_confirmed: true, wall_lead_ms: 0, run: [1; 4] };
+                let said = TimeReport { unix_ms, is_confirmed: true, wall_lead_ms: 0, run: [1; 4] };
                 bench.clock.hear((NodeId(neighbour), Role::Post), said, bench.true_ms, Duration::ZERO);
             }
             stamps.push((bench.stamp(), bench.true_ms));

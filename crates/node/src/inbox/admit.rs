@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges, Seq};
 
-use super::{Run, largest_of};
+use super::{EntryRange, largest_of};
 use crate::clock::Age;
 use crate::context::Destination;
 use crate::core::STALL;
@@ -38,7 +38,7 @@ impl Destination<'_> {
     }
 
     /// Checks a piece that has reached its destination, before it is stored.
-    pub fn vet_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
+    pub fn check_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Reason> {
         if piece.head.len > largest_of(id.class) || !self.keyring.is_genuine(&id, piece) {
             self.counters.rejected += 1;
             return Err(Reason::Invalid);
@@ -59,14 +59,14 @@ impl Destination<'_> {
         if !self.may_record(id, piece.seq) {
             return Err(Reason::StoreFull);
         }
-        if !self.inbox.is_arriving(id, piece.seq) && !self.vault.lobby.pieces_of(id).contains(piece.seq) {
+        if !self.inbox.is_arriving(id, piece.seq) && !self.vault.escape_buffer.pieces_of(id).contains(piece.seq) {
             self.begin_arrival(id, piece, age)?;
         }
-        // The last relay must hold whatever is not signed for, so as little as possible goes to the lobby.
-        if self.vault.lobby.pieces_of(id).contains(piece.seq)
+        // The last relay must hold whatever is not signed for, so as little as possible goes to the escape buffer.
+        if self.vault.escape_buffer.pieces_of(id).contains(piece.seq)
             && self.room().admit_whole(Arrival::Ordinary, piece.sealed.len() as u64).is_ok()
         {
-            self.vault.lobby.leave_out(id, piece.seq);
+            self.vault.escape_buffer.leave_out(id, piece.seq);
         }
         Ok(())
     }
@@ -81,7 +81,7 @@ impl Destination<'_> {
 
     /// Gives each message an entry. Returns whether there was room for all.
     pub(super) fn enter(&mut self, id: FlowId, messages: impl IntoIterator<Item = Range<Seq>>) -> bool {
-        let mut runs: Vec<Run> = Vec::new();
+        let mut runs: Vec<EntryRange> = Vec::new();
         for message in messages {
             let pieces_each = (message.end - message.start) as u32;
             match runs.last_mut() {
@@ -90,7 +90,7 @@ impl Destination<'_> {
                 {
                     run.messages += 1;
                 }
-                _ => runs.push(Run { flow: id, first: message.start, messages: 1, pieces_each }),
+                _ => runs.push(EntryRange { flow: id, first: message.start, messages: 1, pieces_each }),
             }
         }
         runs.into_iter().all(|run| {
@@ -126,7 +126,7 @@ impl Destination<'_> {
     /// Gives entries to the messages of a flow that are ready for them, and returns when to try again.
     pub fn admit_messages(&mut self, id: FlowId) -> Option<Instant> {
         self.review_arrivals(id);
-        self.review_lobby(id);
+        self.review_escape_buffer(id);
         match id.class {
             _ if self.awaits_the_time() => None,
             Class::Control => None,

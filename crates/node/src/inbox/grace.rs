@@ -2,7 +2,7 @@
 //! application's first read after the task arrived, and is running time that adds up across restarts.
 
 use crate::notes::Note;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 pub const GRACE_MS: u64 = 60_000;
 /// Reads are noted this coarsely, which bounds their number.
@@ -13,21 +13,21 @@ const GRAIN_MS: u64 = 500;
 pub struct Grace {
     /// The reads with which some task's minute began, in order.
     beginnings: Vec<u64>,
-    twins: Twins,
+    slot: NoteSlot,
     last_read: Option<u64>,
     /// Some task's minute has yet to begin.
     awaits_a_read: bool,
 }
 
 impl Grace {
-    pub fn recover(&mut self, beginnings: Vec<u64>, twins: Twins, vault: &mut Vault) {
+    pub fn recover(&mut self, beginnings: Vec<u64>, slot: NoteSlot, vault: &mut Vault) {
         self.beginnings = beginnings;
-        vault.erase(std::mem::replace(&mut self.twins, twins));
+        vault.erase(std::mem::replace(&mut self.slot, slot));
     }
 
     /// A new loss gives every task a new minute.
     pub fn begin_afresh(&mut self, vault: &mut Vault) {
-        vault.erase(std::mem::take(self).twins);
+        vault.erase(std::mem::take(self).slot);
     }
 
     /// An earlier read is still waiting for its answer.
@@ -60,7 +60,7 @@ impl Grace {
         self.beginnings.push(began);
         // Without room, a restart begins the minute again.
         if vault.can_note(8 * self.beginnings.len()) {
-            vault.rewrite(&mut self.twins, &Note::Grace(self.beginnings.clone()));
+            vault.rewrite(&mut self.slot, &Note::Grace(self.beginnings.clone()));
         }
         began
     }

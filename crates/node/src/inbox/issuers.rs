@@ -10,7 +10,7 @@ use embermesh_bundle::{Class, Epoch, FlowId, NodeId, wire_struct};
 use crate::notes::Note;
 use crate::outbox::STARTS_NAMED;
 use crate::piece::{Order, Retry};
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 /// The start from which a device last ran one issuer's tasks.
 #[derive(Clone, Debug)]
@@ -48,11 +48,11 @@ impl Descent {
 }
 
 #[derive(Default)]
-pub struct Issuers(BTreeMap<NodeId, (Issuer, Twins)>);
+pub struct Issuers(BTreeMap<NodeId, (Issuer, NoteSlot)>);
 
 impl Issuers {
-    pub fn recover(&mut self, issuer: Issuer, twins: Twins) {
-        self.0.insert(issuer.node, (issuer, twins));
+    pub fn recover(&mut self, issuer: Issuer, slot: NoteSlot) {
+        self.0.insert(issuer.node, (issuer, slot));
     }
 
     pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {
@@ -86,8 +86,8 @@ impl Issuers {
                 }
             }
             let issuer = Issuer { node: task.issuer, epoch: task.start, earlier };
-            let twins = vault.write(&Note::Issuer(issuer.clone()));
-            if let Some((_, replaced)) = self.0.insert(task.issuer, (issuer, twins)) {
+            let slot = vault.write(&Note::Issuer(issuer.clone()));
+            if let Some((_, replaced)) = self.0.insert(task.issuer, (issuer, slot)) {
                 vault.erase(replaced);
             }
         }
@@ -95,6 +95,6 @@ impl Issuers {
 
     /// What an old disk says is out of date. Nor is it needed: a task that is not in doubt is newer than all that ran.
     pub fn forget(&mut self, vault: &mut Vault) {
-        std::mem::take(&mut self.0).into_values().for_each(|(_, twins)| vault.erase(twins));
+        std::mem::take(&mut self.0).into_values().for_each(|(_, slot)| vault.erase(slot));
     }
 }

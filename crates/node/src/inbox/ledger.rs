@@ -13,7 +13,7 @@ use crate::core::Effect;
 use crate::flow::{Flow, Proof};
 use crate::notes::Note;
 use crate::tally::Tally;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A signature costs as much air as a quarter of a reading, so a busy flow gets one notice for many. Other holders wait
@@ -50,15 +50,15 @@ pub struct Ledger {
     pub untold: Ranges,
     pub(super) vouching: Vouching,
     /// Pieces that were served, and lost their entries unacknowledged. They can end in doubt, but never expire.
-    may_have_run: (Ranges, Twins),
+    may_have_run: (Ranges, NoteSlot),
     pub touched: Stamp,
-    twins: Twins,
+    slot: NoteSlot,
     notice: Option<SharedNotice>,
     announced_at: Option<Instant>,
 }
 
 impl Ledger {
-    pub fn new(tally: Tally, touched: Stamp, twins: Twins) -> Self {
+    pub fn new(tally: Tally, touched: Stamp, slot: NoteSlot) -> Self {
         let (published, uncut, queued, once_in_doubt, lacked, withdrawn, notice, announced_at) = Default::default();
         let mut ledger = Self {
             tally,
@@ -72,7 +72,7 @@ impl Ledger {
             vouching: Vouching::default(),
             may_have_run: Default::default(),
             touched,
-            twins,
+            slot,
             notice,
             announced_at,
         };
@@ -93,7 +93,7 @@ impl Ledger {
     /// Moves the published part on to the lowest piece that a neighbour has still to hear of, if there is one.
     fn turn_page(&mut self, flow: &Flow) -> Option<()> {
         let arrived = self.uncut.as_ref()?.0.arrived();
-        let first = flow.dealings.iter().filter_map(|dealing| dealing.has.intersection(&arrived).first()).min()?;
+        let first = flow.exchanges.iter().filter_map(|exchange| exchange.has.intersection(&arrived).first()).min()?;
         let (synced, _) = *self.uncut.take()?;
         self.publish_from(first, synced);
         Some(())
@@ -106,7 +106,7 @@ impl Ledger {
     }
 
     pub(super) fn erase(self, vault: &mut Vault) {
-        vault.erase(self.twins);
+        vault.erase(self.slot);
         vault.erase(self.may_have_run.1);
     }
 
@@ -143,17 +143,17 @@ impl Destination<'_> {
         if !more.is_empty() {
             let ledger = self.ledger_mut(id);
             let pieces = ledger.may_have_run.0.union(more).without(&ledger.tally.closed());
-            let twins = self.vault.write(&Note::MayHaveRun { flow: id, pieces: pieces.clone() });
-            let (_, old) = std::mem::replace(&mut self.ledger_mut(id).may_have_run, (pieces, twins));
+            let slot = self.vault.write(&Note::MayHaveRun { flow: id, pieces: pieces.clone() });
+            let (_, old) = std::mem::replace(&mut self.ledger_mut(id).may_have_run, (pieces, slot));
             self.vault.erase(old);
         }
     }
 
     /// The flow's ledger has been recovered, since notes are read in the order of their tags.
-    pub(super) fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, twins: Twins) {
+    pub(super) fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, slot: NoteSlot) {
         let (known, kept) = &mut self.ledger_mut(id).may_have_run;
         known.add(pieces);
-        let old = std::mem::replace(kept, twins);
+        let old = std::mem::replace(kept, slot);
         self.vault.erase(old);
     }
 
@@ -182,10 +182,10 @@ impl Destination<'_> {
         ledger.withdrawn.subtract(&closed);
         ledger.queued.subtract(&ledger.tally.arrived());
         ledger.touched = touched;
-        let (tally, mut twins) = (ledger.tally.clone(), std::mem::take(&mut ledger.twins));
+        let (tally, mut slot) = (ledger.tally.clone(), std::mem::take(&mut ledger.slot));
         let resolved = ledger.once_in_doubt.extract(&closed);
-        self.vault.rewrite(&mut twins, &Note::Ledger { flow: id, tally: tally.clone(), touched });
-        self.ledger_mut(id).twins = twins;
+        self.vault.rewrite(&mut slot, &Note::Ledger { flow: id, tally: tally.clone(), touched });
+        self.ledger_mut(id).slot = slot;
         let flow = self.flows.entry(id).or_default();
         flow.discard(&closed, Proof::Ledger(&tally), self.vault);
         flow.in_doubt = tally.in_doubt.intersection(flow.held());
@@ -224,7 +224,7 @@ impl Destination<'_> {
             ledger.turn_page(flow)?;
         }
         let settled = ledger.published.arrived();
-        let waiting: u64 = flow.dealings.iter().map(|dealing| dealing.has.intersection(&settled).count()).sum();
+        let waiting: u64 = flow.exchanges.iter().map(|exchange| exchange.has.intersection(&settled).count()).sum();
         if waiting == 0 {
             return None;
         }

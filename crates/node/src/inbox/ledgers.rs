@@ -15,7 +15,7 @@ use crate::clock::Stamp;
 use crate::core::every_epoch_of;
 use crate::notes::Note;
 use crate::tally::Tally;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 const STARTS_PER_PACK: usize = 32;
 /// What a small ledger takes in the store while it has a note of its own.
@@ -64,7 +64,7 @@ impl Wire for Pack {
 #[derive(Debug)]
 struct Shelved {
     pack: Pack,
-    twins: Twins,
+    slot: NoteSlot,
     /// Only from when one of them is asked for until the next tidying.
     opened: OnceCell<Vec<Ledger>>,
 }
@@ -101,7 +101,7 @@ impl Ledgers {
     pub fn get_or_begin(&mut self, id: FlowId, now: Stamp) -> &mut Ledger {
         if !self.loose.contains_key(&id) {
             let tally = self.packed(id).map(|ledger| ledger.tally.clone()).unwrap_or_default();
-            self.replace(id, Ledger::new(tally, now, Twins::default()));
+            self.replace(id, Ledger::new(tally, now, NoteSlot::default()));
         }
         self.loose.get_mut(&id).expect("it was there, or has just been put there")
     }
@@ -130,11 +130,11 @@ impl Ledgers {
         self.series.get(&series_of(id)).map_or(0, |series| series.loose * LOOSE_BYTES + series.packed_bytes)
     }
 
-    pub fn shelve(&mut self, pack: Pack, twins: Twins) {
+    pub fn shelve(&mut self, pack: Pack, slot: NoteSlot) {
         let series = self.series.entry(pack.series).or_default();
         series.packed_bytes += pack.stored_bytes();
         let at = series.packs.partition_point(|other| other.pack.packed.at <= pack.packed.at);
-        series.packs.insert(at, Shelved { pack, twins, opened: OnceCell::new() });
+        series.packs.insert(at, Shelved { pack, slot, opened: OnceCell::new() });
     }
 
     /// Packs the finished ledgers of each source that has enough of them, as far as there is room.
@@ -167,7 +167,7 @@ impl Ledgers {
             let old = series.packs.partition_point(|shelved| is_old(shelved.pack.packed));
             for shelved in series.packs.drain(..old) {
                 series.packed_bytes -= shelved.pack.stored_bytes();
-                vault.erase(shelved.twins);
+                vault.erase(shelved.slot);
             }
             series.loose > 0 || !series.packs.is_empty()
         });
@@ -176,7 +176,7 @@ impl Ledgers {
     fn packed(&self, id: FlowId) -> Option<&Ledger> {
         self.series.get(&series_of(id))?.packs.iter().rev().find_map(|Shelved { pack, opened, .. }| {
             let at = pack.epochs.iter().position(|&epoch| epoch == id.epoch)?;
-            let open = || pack.unpack().into_iter().map(|tally| Ledger::new(tally, pack.packed, Twins::default()));
+            let open = || pack.unpack().into_iter().map(|tally| Ledger::new(tally, pack.packed, NoteSlot::default()));
             opened.get_or_init(|| open().collect()).get(at)
         })
     }
@@ -192,8 +192,8 @@ impl Ledgers {
         }
         ids.for_each(|id| self.remove(id, vault));
         if !pack.epochs.is_empty() {
-            let twins = vault.write(&Note::Pack(pack.clone()));
-            self.shelve(pack, twins);
+            let slot = vault.write(&Note::Pack(pack.clone()));
+            self.shelve(pack, slot);
         }
     }
 

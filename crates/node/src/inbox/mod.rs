@@ -34,7 +34,7 @@ use crate::clock::Stamp;
 use crate::context::Destination;
 use crate::log::{Batch, Kind, Log, Marks};
 use crate::notes::{FORMAT_VERSION, Note};
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 pub use grace::GRACE_MS;
 use grace::Grace;
 pub use issuers::Issuer;
@@ -49,19 +49,19 @@ use reserve::{Arriving, TurnedAway};
 use served::Served;
 use stranded::Stranded;
 pub use vouching::{Query, Voucher};
-use watch::{Doubts, Kept};
+use watch::{Doubts, Retained};
 
 /// Consecutive inbox entries for consecutive messages of one size.
 #[derive(Clone, Copy, Debug)]
-pub struct Run {
+pub struct EntryRange {
     pub flow: FlowId,
     first: Seq,
     messages: u32,
     pieces_each: u32,
 }
-wire_struct!(Run { flow, first, messages, pieces_each });
+wire_struct!(EntryRange { flow, first, messages, pieces_each });
 
-impl Run {
+impl EntryRange {
     /// The pieces of some of its messages, counted from the start of the run.
     pub fn pieces(&self, messages: Range<u64>) -> Range<Seq> {
         let seq_of = |message| self.first + message * u64::from(self.pieces_each);
@@ -73,7 +73,7 @@ impl Run {
     }
 }
 
-impl Batch for Run {
+impl Batch for EntryRange {
     const KIND: Kind = Kind::Inbox;
 
     fn len(&self) -> u64 {
@@ -90,7 +90,7 @@ impl Batch for Run {
 }
 
 pub struct Inbox {
-    log: Log<Run>,
+    log: Log<EntryRange>,
     ledgers: Ledgers,
     issuers: Issuers,
     grace: Grace,
@@ -98,9 +98,9 @@ pub struct Inbox {
     /// When this node last found that its disk was empty or old.
     lost_at: Option<Stamp>,
     /// The note that marks the folder as enrolled, and holds `lost_at`.
-    enrolment_twins: Twins,
+    enrolment_slot: NoteSlot,
     served: Served,
-    kept: Kept,
+    retained: Retained,
     doubts: Doubts,
     arriving: BTreeMap<MessageId, Arriving>,
     turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
@@ -109,7 +109,7 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn new(epoch: Epoch) -> Self {
-        let (ledgers, issuers, lost_at, enrolment_twins, arriving, turned_away) = Default::default();
+        let (ledgers, issuers, lost_at, enrolment_slot, arriving, turned_away) = Default::default();
         Self {
             log: Log::new(epoch),
             ledgers,
@@ -117,9 +117,9 @@ impl Inbox {
             grace: Grace::default(),
             recall: Recall::default(),
             lost_at,
-            enrolment_twins,
+            enrolment_slot,
             served: Served::default(),
-            kept: Kept::default(),
+            retained: Retained::default(),
             doubts: Doubts::default(),
             arriving,
             turned_away,
@@ -127,7 +127,7 @@ impl Inbox {
         }
     }
 
-    pub fn log(&self) -> &Log<Run> {
+    pub fn log(&self) -> &Log<EntryRange> {
         &self.log
     }
 
@@ -140,11 +140,11 @@ impl Inbox {
     }
 
     pub fn is_enrolled(&self) -> bool {
-        self.enrolment_twins.is_written()
+        self.enrolment_slot.is_written()
     }
 
     pub fn save_enrolment(&mut self, vault: &mut Vault) {
-        vault.rewrite(&mut self.enrolment_twins, &Note::Mark { version: FORMAT_VERSION, lost_at: self.lost_at });
+        vault.rewrite(&mut self.enrolment_slot, &Note::Enrolment { version: FORMAT_VERSION, lost_at: self.lost_at });
     }
 
     pub fn handle_resignation(&mut self, reader: &str, vault: &mut Vault) {

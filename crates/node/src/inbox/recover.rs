@@ -6,29 +6,29 @@ use crate::core::flows_to;
 use crate::flow::Proof;
 use crate::log::Kind;
 use crate::notes::Note;
-use crate::vault::Twins;
+use crate::vault::NoteSlot;
 
 impl Destination<'_> {
     /// Takes a note from the disk if it is the inbox's, and otherwise gives it back.
-    pub fn recover_note(&mut self, note: Note, twins: Twins) -> Option<(Note, Twins)> {
+    pub fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Option<(Note, NoteSlot)> {
         match note {
-            Note::Mark { lost_at, .. } => {
+            Note::Enrolment { lost_at, .. } => {
                 self.inbox.lost_at = lost_at.into_iter().chain(self.inbox.lost_at).max_by_key(|stamp| stamp.at);
-                self.inbox.enrolment_twins = twins;
+                self.inbox.enrolment_slot = slot;
             }
-            Note::Grace(reads) => self.inbox.grace.recover(reads, twins, self.vault),
-            Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, twins)),
-            Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, twins),
-            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, twins, self.vault),
-            Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, twins),
-            Note::LogOwner { log: Kind::Inbox, owner } => self.inbox.log.ownership.recover(owner, twins, self.vault),
+            Note::Grace(reads) => self.inbox.grace.recover(reads, slot, self.vault),
+            Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, slot)),
+            Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, slot),
+            Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.vault),
+            Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, slot),
+            Note::LogOwner { log: Kind::Inbox, owner } => self.inbox.log.ownership.recover(owner, slot, self.vault),
             Note::LogHistory { log: Kind::Inbox, history } => {
-                self.inbox.log.watchers.recover(history, twins, self.vault)
+                self.inbox.log.watchers.recover(history, slot, self.vault)
             }
-            Note::Pack(pack) => self.inbox.ledgers.shelve(pack, twins),
-            Note::Served(index) => self.inbox.served.recover(index, twins, self.vault),
-            Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, twins),
-            note => return Some((note, twins)),
+            Note::Pack(pack) => self.inbox.ledgers.shelve(pack, slot),
+            Note::Served(index) => self.inbox.served.recover(index, slot, self.vault),
+            Note::MayHaveRun { flow, pieces } => self.recover_may_have_run(flow, &pieces, slot),
+            note => return Some((note, slot)),
         }
         None
     }

@@ -1,4 +1,4 @@
-//! Room for a message that has begun to arrive, in the store or the [lobby](crate::lobby), and what found none.
+//! Room for a message that has begun to arrive, in the store or the [escape buffer](crate::escape_buffer), and what found none.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use crate::context::Destination;
 use crate::core::every_epoch_of;
 use crate::flow::{Flows, Proof};
 use crate::piece::{Piece, Retried, Span, messages_of};
-use crate::room::{Arrival, Room};
+use crate::room::{Arrival, Placement, Room};
 use crate::status::PIECE_BYTES;
 
 /// What storing a piece adds to its head and its sealed body.
@@ -45,17 +45,11 @@ struct Need {
     is_in_turn: bool,
 }
 
-/// Where there is room for a message.
-enum Place {
-    Store,
-    Lobby,
-}
-
 impl Need {
-    fn place(self, room: Room) -> Result<Place, Full> {
-        room.admit_whole(self.arrival, self.bytes)
-            .map(|()| Place::Store)
-            .or_else(|full| (self.is_in_turn && room.lobby_can_take(self.bytes)).then_some(Place::Lobby).ok_or(full))
+    fn place(self, room: Room) -> Result<Placement, Full> {
+        room.admit_whole(self.arrival, self.bytes).map(|()| Placement::Store).or_else(|full| {
+            (self.is_in_turn && room.escape_buffer_can_take(self.bytes)).then_some(Placement::EscapeBuffer).ok_or(full)
+        })
     }
 }
 
@@ -128,9 +122,11 @@ impl Destination<'_> {
             });
         }
         match need.place(self.room()).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
-            Place::Store if pieces > 1 => _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival }),
-            Place::Store => {}
-            Place::Lobby => self.let_into_lobby(key, pieces, bytes),
+            Placement::Store if pieces > 1 => {
+                _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival })
+            }
+            Placement::Store => {}
+            Placement::EscapeBuffer => self.let_into_escape_buffer(key, pieces, bytes),
         }
         Ok(())
     }
@@ -150,9 +146,9 @@ impl Destination<'_> {
         }
     }
 
-    fn let_into_lobby(&mut self, id: MessageId, pieces: u64, bytes: u64) {
+    fn let_into_escape_buffer(&mut self, id: MessageId, pieces: u64, bytes: u64) {
         let stored = self.flows.get(&id.flow).map(|flow| flow.held().clone()).unwrap_or_default();
-        self.vault.lobby.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
+        self.vault.escape_buffer.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
     }
 
     /// Frees the room that was kept for messages which are whole or gone, and finds other room if that has been taken.
@@ -165,24 +161,24 @@ impl Destination<'_> {
                 self.inbox.arriving.remove(&first);
             } else if arrival != Arrival::InDoubt
                 && self.room().admit_rest(bytes).is_err()
-                && self.room().lobby_can_take(bytes)
+                && self.room().escape_buffer_can_take(bytes)
             {
                 self.inbox.arriving.remove(&first);
-                self.let_into_lobby(first, pieces, bytes);
+                self.let_into_escape_buffer(first, pieces, bytes);
             }
         }
     }
 
     /// Sees out what has been delivered, and what nobody is sending any more.
-    pub(super) fn review_lobby(&mut self, id: FlowId) {
-        for (first, pieces) in self.vault.lobby.guests_of(id).collect::<Vec<_>>() {
+    pub(super) fn review_escape_buffer(&mut self, id: FlowId) {
+        for (first, pieces) in self.vault.escape_buffer.messages_of(id).collect::<Vec<_>>() {
             let has_entry = self.ledger_mut(id).queued.contains(first.seq);
             let flow = self.flows.entry(id).or_default();
             let is_begun = flow.held().contains(first.seq) || !flow.held().intersection(&pieces).is_empty();
-            let is_attended = flow.dealings.iter().any(|dealing| !dealing.has.is_empty());
+            let is_attended = flow.exchanges.iter().any(|exchange| !exchange.has.is_empty());
             if !(is_begun && (is_attended || has_entry)) {
                 flow.discard(&pieces, Proof::Unusable, self.vault);
-                self.vault.lobby.see_out(first);
+                self.vault.escape_buffer.forget(first);
             }
         }
     }

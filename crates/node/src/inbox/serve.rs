@@ -24,7 +24,7 @@ pub(super) const MOST_PAGE_BYTES: u64 = 2 << 20;
 const BACK_WITHIN: Duration = Duration::from_secs(10);
 
 /// What an entry is at this moment.
-enum Standing {
+enum EntryState {
     Ready(Delivery),
     Skipped,
     /// It has been served, and it is too late to serve it again.
@@ -98,25 +98,27 @@ impl Destination<'_> {
             let skipped = Entry::Skipped(MessageId { flow: id, seq: pieces.start });
             // A position says one thing of all the open entries before it, so late ones get a page of their own.
             let entry = match self.standing(index, id, pieces.clone()) {
-                Standing::Ready(delivery) if !is_late => {
+                EntryState::Ready(delivery) if !is_late => {
                     (bytes, served_end) = (bytes + delivery.len.min(MAX_INLINE_BYTES), index + 1);
                     Entry::Message(delivery)
                 }
-                Standing::Late if served_end == 0 => {
+                EntryState::Late if served_end == 0 => {
                     is_late = true;
                     skipped
                 }
-                Standing::Skipped => skipped,
-                Standing::Passed => continue,
+                EntryState::Skipped => skipped,
+                EntryState::Passed => continue,
                 // This read may be a mere look, and the page that served the entry may yet be acknowledged.
-                Standing::Stale | Standing::Damaged if items.is_empty() && self.inbox.served.may_be_in_hand(index) => {
+                EntryState::Stale | EntryState::Damaged
+                    if items.is_empty() && self.inbox.served.may_be_in_hand(index) =>
+                {
                     let mut page = self.inbox.log.empty_page();
                     page.next.is_late = true;
                     return self.hand_over(page, 0);
                 }
-                Standing::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
-                Standing::Stale if items.is_empty() && self.withdraw_stale(id) => return None,
-                Standing::Ready(_) | Standing::Late | Standing::Stale | Standing::Damaged => break,
+                EntryState::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
+                EntryState::Stale if items.is_empty() && self.withdraw_stale(id) => return None,
+                EntryState::Ready(_) | EntryState::Late | EntryState::Stale | EntryState::Damaged => break,
             };
             items.push((entry, Position { is_late, ..self.inbox.log.position(index + 1) }));
             if bytes >= MOST_PAGE_BYTES {
@@ -154,7 +156,7 @@ impl Destination<'_> {
         let has_entry = self.inbox.ledgers.get(&id.flow).is_some_and(|ledger| ledger.queued.contains(id.seq));
         let flow = self.flows.get(&id.flow).filter(|_| id.flow.destination == self.me);
         let open = flow.filter(|flow| has_entry || flow.in_doubt.contains(id.seq)).and_then(|flow| flow.get(id.seq));
-        let first = open.or(self.inbox.kept.get(id.flow, id.seq)).filter(|held| held.is_first);
+        let first = open.or(self.inbox.retained.get(id.flow, id.seq)).filter(|held| held.is_first);
         let message = first.ok_or(Refusal::UnknownMessage)?.onward();
         self.piece_here(id.flow, message.end - 1).ok_or(Refusal::UnknownMessage)?;
         let (piece_bytes, max_bytes) = (PIECE_BYTES as u64, (max_bytes as u64).min(MOST_PAGE_BYTES));
@@ -167,7 +169,7 @@ impl Destination<'_> {
     }
 
     fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
-        self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.kept.get(id, seq)).copied()
+        self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.retained.get(id, seq)).copied()
     }
 
     /// The bodies of `pieces` joined, with their message's length and hops. `None` if one is missing or damaged.
@@ -200,25 +202,25 @@ impl Destination<'_> {
         })
     }
 
-    fn standing(&mut self, index: u64, id: FlowId, pieces: Range<Seq>) -> Standing {
+    fn standing(&mut self, index: u64, id: FlowId, pieces: Range<Seq>) -> EntryState {
         let seq = pieces.start;
         let is_held = self.flows.get(&id).is_some_and(|flow| flow.held().contains(seq));
         match self.inbox.ledgers.get(&id).map(|ledger| &ledger.tally) {
-            Some(tally) if tally.in_doubt.contains(seq) && !is_held => return Standing::Skipped,
-            Some(tally) if tally.delivered.contains(seq) || tally.in_doubt.contains(seq) => return Standing::Passed,
+            Some(tally) if tally.in_doubt.contains(seq) && !is_held => return EntryState::Skipped,
+            Some(tally) if tally.delivered.contains(seq) || tally.in_doubt.contains(seq) => return EntryState::Passed,
             Some(tally) if !tally.is_closed(seq) => {}
-            _ => return Standing::Skipped,
+            _ => return EntryState::Skipped,
         }
         let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces));
-        let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return Standing::Damaged };
+        let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return EntryState::Damaged };
         let was_served = index < self.inbox.served.end();
         let was_cut_off = was_served && id.class != Class::Task && self.may_have_been_cut_off(&first);
         if first.is_in_time(id.class, self.clock) || was_cut_off {
-            self.delivery_of(MessageId { flow: id, seq }).map_or(Standing::Damaged, Standing::Ready)
+            self.delivery_of(MessageId { flow: id, seq }).map_or(EntryState::Damaged, EntryState::Ready)
         } else if was_served && self.is_surely_ending(id.class, &first) {
-            Standing::Late
+            EntryState::Late
         } else {
-            Standing::Stale
+            EntryState::Stale
         }
     }
 
@@ -249,7 +251,7 @@ impl Destination<'_> {
         let entries = log.items_from(0).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
             let closed = self.ledger_mut(id).tally.closed().intersection(&pieces.into());
-            self.keep_for_watchers(id, &closed);
+            self.retain_for_watchers(id, &closed);
         }
         for (id, flow) in self.flows.range(flows_to(self.me)) {
             let doubted = self.inbox.ledgers.get(id).map(|ledger| ledger.tally.in_doubt.intersection(flow.held()));
@@ -273,7 +275,7 @@ impl Destination<'_> {
             // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
             self.inbox.log.hold_until_synced(self.vault);
         }
-        self.trim_kept();
+        self.trim_retained();
         by_flow.iter().for_each(|(&id, pieces)| self.tell_acknowledged(id, pieces));
         Ok(())
     }
@@ -302,7 +304,7 @@ impl Destination<'_> {
         if !self.vault.has_room_for(self.ledger_bytes(id, pieces.iter().len())) {
             return false;
         }
-        self.keep_for_watchers(id, pieces);
+        self.retain_for_watchers(id, pieces);
         self.counters.delivered += messages as u64;
         self.amend(id, |tally| {
             tally.delivered.add(pieces);

@@ -4,7 +4,7 @@
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
 use crate::notes::Note;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;
@@ -15,24 +15,24 @@ pub struct Served {
     end: u64,
     /// The mark on disk, which is never below `end`.
     allowed: u64,
-    twins: Twins,
+    slot: NoteSlot,
     /// The owner's last position was from a page that passed over what had been served, so it has none of that in hand.
     pub is_disowned: bool,
 }
 
 impl Served {
     /// Damage can bring an older mark back.
-    pub fn recover(&mut self, allowed: u64, twins: Twins, vault: &mut Vault) {
-        if self.twins.is_written() && allowed < self.allowed {
-            return vault.erase(twins);
+    pub fn recover(&mut self, allowed: u64, slot: NoteSlot, vault: &mut Vault) {
+        if self.slot.is_written() && allowed < self.allowed {
+            return vault.erase(slot);
         }
         self.allowed = allowed;
-        vault.erase(std::mem::replace(&mut self.twins, twins));
+        vault.erase(std::mem::replace(&mut self.slot, slot));
     }
 
     /// Release 0.2.0 kept no mark, and may have served any entry of a log that `was_read`.
     pub fn finish_recovery(&mut self, log_end: u64, was_read: bool) {
-        self.allowed = if !self.twins.is_written() && was_read { log_end } else { self.allowed };
+        self.allowed = if !self.slot.is_written() && was_read { log_end } else { self.allowed };
         self.end = self.allowed.min(log_end);
     }
 
@@ -46,7 +46,7 @@ impl Served {
 
     /// Puts the mark on disk where the application's pages have left it, so that no later entry falls under it.
     pub fn settle(&mut self, vault: &mut Vault) {
-        if self.allowed > self.end || !self.twins.is_written() {
+        if self.allowed > self.end || !self.slot.is_written() {
             self.save(self.end, vault);
         }
     }
@@ -77,7 +77,7 @@ impl Served {
     fn save(&mut self, allowed: u64, vault: &mut Vault) {
         if vault.has_room_for(SERVED_BYTES / 4) {
             self.allowed = allowed;
-            vault.rewrite(&mut self.twins, &Note::Served(allowed));
+            vault.rewrite(&mut self.slot, &Note::Served(allowed));
         }
     }
 }

@@ -19,12 +19,12 @@ use crate::vault::Vault;
 
 /// The pieces of acknowledged entries. They keep the records that they arrived in.
 #[derive(Debug, Default)]
-pub struct Kept {
+pub struct Retained {
     pieces: BTreeMap<MessageId, Held>,
     bytes: u64,
 }
 
-impl Kept {
+impl Retained {
     pub fn get(&self, flow: FlowId, seq: Seq) -> Option<&Held> {
         self.pieces.get(&MessageId { flow, seq })
     }
@@ -37,7 +37,7 @@ impl Kept {
                 is_too_large = u64::from(held.to_end) * u64::from(held.bytes) > largest_bytes;
             }
             let key = MessageId { flow: id, seq: held.seq };
-            let is_in_memory = vault.lobby.records.contains_key(&held.record);
+            let is_in_memory = vault.escape_buffer.records.contains_key(&held.record);
             if (is_too_large && !held.is_first) || is_in_memory || self.pieces.contains_key(&key) {
                 return vault.remove(held.record);
             }
@@ -87,17 +87,17 @@ impl Doubts {
 }
 
 impl Inbox {
-    pub fn kept_bytes(&self) -> u64 {
-        self.kept.bytes + self.log.kept_bytes()
+    pub fn retained_bytes(&self) -> u64 {
+        self.retained.bytes + self.log.retained_bytes()
     }
 
     /// Gives up the oldest of what is kept for watchers, until the rest is within `most_bytes`.
-    pub fn trim_kept(&mut self, most_bytes: u64, vault: &mut Vault) {
+    pub fn trim_retained(&mut self, most_bytes: u64, vault: &mut Vault) {
         let most_bytes = if self.log.watchers.are_expected() { most_bytes } else { 0 };
-        while self.kept_bytes() > most_bytes
+        while self.retained_bytes() > most_bytes
             && let Some((run, item)) = self.log.forget_oldest(vault)
         {
-            self.kept.give_up(run.flow, run.pieces(item..item + 1), vault);
+            self.retained.give_up(run.flow, run.pieces(item..item + 1), vault);
         }
     }
 }
@@ -123,11 +123,11 @@ impl Destination<'_> {
     }
 
     /// Sets aside the bodies of `pieces`, which the owner has acknowledged.
-    pub(super) fn keep_for_watchers(&mut self, id: FlowId, pieces: &Ranges) {
+    pub(super) fn retain_for_watchers(&mut self, id: FlowId, pieces: &Ranges) {
         if self.inbox.log.watchers.are_expected() {
             let largest_bytes = self.room().room_for_watchers() / 2;
             if let Some(flow) = self.flows.get_mut(&id) {
-                self.inbox.kept.take(id, flow, pieces, largest_bytes, self.vault);
+                self.inbox.retained.take(id, flow, pieces, largest_bytes, self.vault);
             }
         }
     }
@@ -139,7 +139,7 @@ impl Destination<'_> {
     }
 
     fn view_of_inbox(&mut self, watcher: &Watcher) -> View<Sighting> {
-        let (mut view, mut bytes) = (watcher.empty_view(self.inbox.log.kept_from()), 0);
+        let (mut view, mut bytes) = (watcher.empty_view(self.inbox.log.retained_from()), 0);
         let is_listed = |(_, id): &(u64, MessageId)| {
             let flow = self.flows.get(&id.flow).filter(|flow| flow.in_doubt.contains(id.seq));
             flow.and_then(|flow| flow.get(id.seq)).is_some_and(|held| held.is_first)

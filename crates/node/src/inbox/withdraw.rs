@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
-use super::Run;
+use super::EntryRange;
 use crate::context::Destination;
 use crate::flow::Held;
 
@@ -54,7 +54,7 @@ impl Destination<'_> {
             return None;
         }
         self.note_may_have_run(id, &self.served_in(id).intersection(&pieces.clone().into()));
-        self.inbox.log.void(indexes, self.vault, Run::slice);
+        self.inbox.log.void(indexes, self.vault, EntryRange::slice);
         let (now, ledger) = (self.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());
         ledger.withdrawn.insert(pieces);

@@ -7,7 +7,7 @@ use embermesh_bundle::{Instant, wire_struct};
 use super::Kind;
 use crate::api::{Claim, MAX_READER_NAME_BYTES, Read, Reader, Refusal};
 use crate::notes::Note;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 /// A stand-in that follows the log counts as present this long after its wait, so that it keeps it between pages.
 const BETWEEN_READS: Duration = Duration::from_secs(10);
@@ -22,14 +22,14 @@ wire_struct!(Owner { name, is_stand_in });
 #[derive(Debug, Default)]
 pub struct Ownership {
     owner: Option<Owner>,
-    twins: Twins,
+    slot: NoteSlot,
     present_until: Instant,
 }
 
 impl Ownership {
-    pub fn recover(&mut self, owner: Owner, twins: Twins, vault: &mut Vault) {
+    pub fn recover(&mut self, owner: Owner, slot: NoteSlot, vault: &mut Vault) {
         self.owner = Some(owner);
-        vault.erase(std::mem::replace(&mut self.twins, twins));
+        vault.erase(std::mem::replace(&mut self.slot, slot));
     }
 
     pub fn name(&self) -> Option<&str> {
@@ -63,11 +63,11 @@ impl Ownership {
         }
         self.present_until = if read.wait.is_zero() { now } else { now + read.wait + BETWEEN_READS };
         // Reading is what frees a full store, so it cannot wait for this note. A later read writes it.
-        if (self.owner.as_ref() != Some(&heir) || !self.twins.is_written()) && vault.can_note(heir.name.len()) {
-            vault.rewrite(&mut self.twins, &Note::LogOwner { log, owner: heir.clone() });
+        if (self.owner.as_ref() != Some(&heir) || !self.slot.is_written()) && vault.can_note(heir.name.len()) {
+            vault.rewrite(&mut self.slot, &Note::LogOwner { log, owner: heir.clone() });
             vault.sync();
         } else if self.owner.as_ref() != Some(&heir) {
-            vault.erase(std::mem::take(&mut self.twins));
+            vault.erase(std::mem::take(&mut self.slot));
         }
         self.owner = Some(heir);
         Ok(())
@@ -79,7 +79,7 @@ impl Ownership {
 
     pub fn resign(&mut self, name: &str, vault: &mut Vault) {
         if self.owner.take_if(|owner| owner.name == name).is_some() {
-            vault.erase(std::mem::take(&mut self.twins));
+            vault.erase(std::mem::take(&mut self.slot));
         }
     }
 }

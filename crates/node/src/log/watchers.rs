@@ -8,7 +8,7 @@ use super::history::HISTORY_BYTES;
 use super::{History, Kind, MOST_PER_PAGE};
 use crate::api::{Refusal, RequestId, Vantage, View, Watch};
 use crate::notes::Note;
-use crate::vault::{Ticket, Twins, Vault};
+use crate::vault::{NoteSlot, Ticket, Vault};
 
 /// Nothing more is kept for watchers once none has come for this much running time.
 const EXPECTED_FOR: Duration = Duration::from_secs(86_400);
@@ -24,9 +24,9 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    /// The view before any item is put in it. The log keeps nothing before `kept_from`.
-    pub fn empty_view<T>(&self, kept_from: u64) -> View<T> {
-        let next = Vantage { index: self.from.index.max(kept_from), ..self.from };
+    /// The view before any item is put in it. The log keeps nothing before `retained_from`.
+    pub fn empty_view<T>(&self, retained_from: u64) -> View<T> {
+        let next = Vantage { index: self.from.index.max(retained_from), ..self.from };
         let missed = if self.has_lost_track { 0 } else { next.index - self.from.index };
         View { items: Vec::new(), next, missed, has_lost_track: self.has_lost_track }
     }
@@ -37,7 +37,7 @@ pub struct Watchers {
     log: Kind,
     epoch: Epoch,
     history: History,
-    twins: Twins,
+    slot: NoteSlot,
     /// No vantage is handed out before the history has been synced.
     ready: Ticket,
     last_seen: Option<Instant>,
@@ -46,13 +46,13 @@ pub struct Watchers {
 
 impl Watchers {
     pub fn new(log: Kind, epoch: Epoch) -> Self {
-        let (history, twins, ready, last_seen, waiting) = Default::default();
-        Self { log, epoch, history, twins, ready, last_seen, waiting }
+        let (history, slot, ready, last_seen, waiting) = Default::default();
+        Self { log, epoch, history, slot, ready, last_seen, waiting }
     }
 
-    pub fn recover(&mut self, history: History, twins: Twins, vault: &mut Vault) {
+    pub fn recover(&mut self, history: History, slot: NoteSlot, vault: &mut Vault) {
         self.history = history;
-        vault.erase(std::mem::replace(&mut self.twins, twins));
+        vault.erase(std::mem::replace(&mut self.slot, slot));
     }
 
     pub fn are_expected(&self) -> bool {
@@ -139,7 +139,7 @@ impl Watchers {
 
     fn save(&mut self, end: u64, vault: &mut Vault) {
         self.history.begin(self.epoch, end);
-        vault.rewrite(&mut self.twins, &Note::LogHistory { log: self.log, history: self.history.clone() });
+        vault.rewrite(&mut self.slot, &Note::LogHistory { log: self.log, history: self.history.clone() });
         self.ready = vault.sync();
     }
 }

@@ -13,8 +13,8 @@ use crate::outbox::Awaited;
 use crate::piece::Retried;
 
 pub const LAST_TAG: u8 = 24;
-/// The tags that count toward the census. It is a sum over the bytes on disk, whatever they are read as.
-pub const IN_CENSUS: [u8; 5] = [3, 7, 8, 9, 10];
+/// The tags that count toward the notes' checksum. It is a sum over the bytes on disk, whatever they are read as.
+pub const IN_CHECKSUM: [u8; 5] = [3, 7, 8, 9, 10];
 
 /// Today's note for a stored one. One that is needed no more becomes a [`Note::Placeholder`], which a start erases.
 pub fn read(bytes: &[u8]) -> Result<Note, Malformed> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
 use super::Fingerprint;
-use super::identity::{Identity, Place, Refused};
+use super::identity::{IdSource, Identity, Refused};
 use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::context::Source;
@@ -37,7 +37,7 @@ pub struct Draft {
     pub mirrors: u8,
     pub head: Head,
     pub(super) next_seq: Seq,
-    place: Place,
+    place: IdSource,
     origin: Origin,
     stamp: Stamp,
 }
@@ -68,10 +68,10 @@ impl Source<'_> {
             };
             match refused.holds_up(to, class) {
                 // That refusal says that the message was never sent, and this one may have been.
-                Err(Refusal::BookingLapsed) if !matches!(place, Place::Booked(_)) => {}
+                Err(Refusal::BookingLapsed) if !matches!(place, IdSource::Booked(_)) => {}
                 verdict => verdict?,
             }
-            let mut draft = refused.note(to, class, self.vet(envelope, len, place))?;
+            let mut draft = refused.note(to, class, self.check_envelope(envelope, len, place))?;
             refused.note(to, class, self.write_whole(&mut draft, body))?;
             let accepted = refused.note(to, class, self.accept(&draft, key, fingerprint))?;
             match written.last_mut().filter(|(flow, _)| *flow == draft.id.flow) {
@@ -92,7 +92,7 @@ impl Source<'_> {
         body: Option<Fingerprint>,
     ) -> Result<Accepted, Refusal> {
         let id @ MessageId { flow, seq } = draft.id;
-        if let Place::Retried(..) = draft.place {
+        if let IdSource::Retried(..) = draft.place {
             self.place_retry(draft).inspect_err(|_| self.abandon(draft))?;
         } else if flow.class == Class::Task {
             // A device takes a flow's tasks in the order of their numbers.
@@ -125,7 +125,7 @@ impl Source<'_> {
     pub(super) fn abandon(&mut self, draft: &Draft) {
         let written = self.flow_mut(draft.id.flow).embargoed().intersection(&draft.pieces().into());
         self.release(draft.id.flow, &written, Proof::NeverAccepted);
-        if let Place::Booked(id) = draft.place {
+        if let IdSource::Booked(id) = draft.place {
             self.outbox.outflows.entry(id.flow).or_default().numbering.give_back(draft.pieces());
         }
     }
@@ -149,7 +149,7 @@ impl Source<'_> {
     }
 
     /// The refusals that no later try can overcome, unless the fleet changes.
-    pub(super) fn vet_address(&self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
+    pub(super) fn check_address(&self, to: NodeId, class: Class, len: u64) -> Result<(), Refusal> {
         let limit_bytes = match class {
             Class::Control => return Err(Refusal::ReservedClass),
             Class::Task if !self.keyring.me().issuer => return Err(Refusal::NotAnIssuer),
@@ -158,20 +158,20 @@ impl Source<'_> {
         match class {
             _ if len > limit_bytes => Err(Refusal::TooLarge { limit_bytes }),
             _ if to == self.me => Err(Refusal::ToSelf),
-            Class::Task => self.keyring.vet_device(to),
+            Class::Task => self.keyring.check_device(to),
             _ => Ok(()),
         }
     }
 
     /// Checks an application's envelope, and gives the message its numbers.
-    pub(super) fn vet(&mut self, envelope: &Envelope, len: u64, place: Place) -> Result<Draft, Refusal> {
+    pub(super) fn check_envelope(&mut self, envelope: &Envelope, len: u64, place: IdSource) -> Result<Draft, Refusal> {
         let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.now());
         let to = match place {
-            Place::Next => self.resolve(to, class)?,
-            Place::Booked(id) | Place::Retried(id, _) => id.flow.destination,
+            IdSource::Next => self.resolve(to, class)?,
+            IdSource::Booked(id) | IdSource::Retried(id, _) => id.flow.destination,
         };
         let post = (class == Class::Alert && self.keyring.is_post(to)).then_some(to);
-        self.vet_address(to, class, len)?;
+        self.check_address(to, class, len)?;
         if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
             return Err(Refusal::BadLifetime);
         } else if class == Class::Alert && !self.outbox.alert_limit.allows(post, now) {
@@ -187,7 +187,7 @@ impl Source<'_> {
     }
 
     pub fn draft(&mut self, to: NodeId, class: Class, lifetime: Duration, len: u64) -> Result<Draft, Refusal> {
-        self.draft_at(Place::Next, to, class, lifetime, len)
+        self.draft_at(IdSource::Next, to, class, lifetime, len)
     }
 
     /// The lowest piece of a flow of this start whose outcome is open, or that may yet be sent.
@@ -197,7 +197,7 @@ impl Source<'_> {
 
     fn draft_at(
         &mut self,
-        place: Place,
+        place: IdSource,
         to: NodeId,
         class: Class,
         lifetime: Duration,
@@ -205,9 +205,9 @@ impl Source<'_> {
     ) -> Result<Draft, Refusal> {
         let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
         let (MessageId { flow, seq }, retry) = match place {
-            Place::Next => (MessageId { flow, seq: self.outbox.next_seq(flow) }, None),
-            Place::Booked(id) => (id, None),
-            Place::Retried(id, retry) => (id, Some(retry)),
+            IdSource::Next => (MessageId { flow, seq: self.outbox.next_seq(flow) }, None),
+            IdSource::Booked(id) => (id, None),
+            IdSource::Retried(id, retry) => (id, Some(retry)),
         };
         let mut order = (class == Class::Task).then(|| self.order_for(flow)).transpose()?.map(Box::new);
         // Later tasks of a retry's own flow may have come back after a lost disk.
@@ -277,7 +277,7 @@ impl Source<'_> {
         let optional = [
             (&mut flow.repairable, draft.mirrors > 0),
             (&mut flow.fresh, is_fresh),
-            (&mut flow.unshared, draft.head.retry.is_none()),
+            (&mut flow.sole_copy, draft.head.retry.is_none()),
         ];
         optional.into_iter().filter(|(_, applies)| *applies).for_each(|(set, _)| set.insert_one(seq));
         flow.written = written;

@@ -215,8 +215,8 @@ impl Source<'_> {
 
     pub(super) fn save_awaited(&mut self, awaited: Awaited) {
         self.note_more_to_ask(awaited.id.flow);
-        let twins = self.vault.write(&Note::Awaited(awaited.clone()));
-        if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, twins)) {
+        let slot = self.vault.write(&Note::Awaited(awaited.clone()));
+        if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, slot)) {
             self.vault.erase(replaced);
         }
     }

@@ -6,7 +6,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Seq};
 
 use super::accept::stored_bytes;
 use super::awaited::{AWAITED_BYTES, Told};
-use super::numbering::Standing;
+use super::numbering::BookingState;
 use super::{Booking, Fingerprint, Intent};
 use crate::api::{Accepted, Envelope, Outcome, Refusal, Report};
 use crate::context::Source;
@@ -18,7 +18,7 @@ use crate::piece::{Piece, Retry, pieces_in};
 
 /// Where a message that is to be written gets its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Place {
+pub enum IdSource {
     Next,
     /// This start booked it, and it has not been used.
     Booked(MessageId),
@@ -30,7 +30,7 @@ pub enum Place {
 #[derive(Clone, Copy, Debug)]
 pub enum Identity {
     Repeat(MessageId),
-    New(Place),
+    New(IdSource),
 }
 
 impl Source<'_> {
@@ -45,7 +45,7 @@ impl Source<'_> {
             refused.holds_up(to, class)?;
             let flow = FlowId { destination: self.resolve(to, class)?, source: self.me, class, epoch: self.epoch };
             // An id that is booked for a full store would most likely stay unused.
-            self.vet_address(flow.destination, class, len)?;
+            self.check_address(flow.destination, class, len)?;
             let verdict = self
                 .admit_own(flow, batch_bytes + stored_bytes(len, 0))
                 .map_err(|full| self.room().refusal_for(full, batch_bytes + len));
@@ -80,28 +80,28 @@ impl Source<'_> {
         if let Some(id) = self.id_under(key, to, class, body)? {
             return Ok(Identity::Repeat(id));
         }
-        let Some(booking @ Booking { id, .. }) = envelope.booking else { return Ok(Identity::New(Place::Next)) };
+        let Some(booking @ Booking { id, .. }) = envelope.booking else { return Ok(Identity::New(IdSource::Next)) };
         // The application has given up on an earlier try, though its connection may not show that yet.
         self.abort_upload_of(id);
         let standing = match self.outbox.outflows.get(&id.flow) {
-            _ if id.flow.epoch != self.epoch => Standing::Forgotten,
+            _ if id.flow.epoch != self.epoch => BookingState::Forgotten,
             Some(outflow) => outflow.numbering.standing(id.seq),
-            None => Standing::NeverGiven,
+            None => BookingState::NeverGiven,
         };
         match standing {
-            Standing::Unused => Ok(Identity::New(Place::Booked(id))),
-            Standing::Used => Ok(Identity::Repeat(id)),
-            Standing::Lapsed => Err(Refusal::BookingLapsed),
-            Standing::NeverGiven => Err(Refusal::WrongBooking),
-            Standing::Forgotten if self.knows_of(id, booking.pieces()) => Ok(Identity::Repeat(id)),
-            Standing::Forgotten if booking.is_first_try() => Err(Refusal::BookingLapsed),
-            Standing::Forgotten => {
+            BookingState::Unused => Ok(Identity::New(IdSource::Booked(id))),
+            BookingState::Used => Ok(Identity::Repeat(id)),
+            BookingState::Lapsed => Err(Refusal::BookingLapsed),
+            BookingState::NeverGiven => Err(Refusal::WrongBooking),
+            BookingState::Forgotten if self.knows_of(id, booking.pieces()) => Ok(Identity::Repeat(id)),
+            BookingState::Forgotten if booking.is_first_try() => Err(Refusal::BookingLapsed),
+            BookingState::Forgotten => {
                 // A clock that has gone back says nothing of how long ago that was.
                 let booked_s_ago = seconds(*self.clock.date_ms().end())
                     .checked_sub(booking.booked_s)
                     .map_or(u32::MAX, |seconds| seconds + 1);
                 let retry = Retry { start: self.epoch, booked_s_ago };
-                Ok(Identity::New(Place::Retried(id, retry)))
+                Ok(Identity::New(IdSource::Retried(id, retry)))
             }
         }
     }

@@ -6,13 +6,13 @@ use embermesh_bundle::{Epoch, MessageId, NodeId};
 
 use crate::clock::Stamp;
 use crate::notes::Note;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 struct Noted {
     task: MessageId,
     /// The steady time of the last loss that was known when it was accepted.
     after_loss: Option<u64>,
-    twins: Twins,
+    slot: NoteSlot,
 }
 
 #[derive(Default)]
@@ -24,19 +24,19 @@ pub struct LatestTasks {
 }
 
 impl LatestTasks {
-    pub fn recover(&mut self, task: MessageId, after_loss: Option<u64>, twins: Twins, vault: &mut Vault) {
-        let replaced = self.noted.insert(task.flow.destination, Noted { task, after_loss, twins });
-        replaced.into_iter().for_each(|old| vault.erase(old.twins));
+    pub fn recover(&mut self, task: MessageId, after_loss: Option<u64>, slot: NoteSlot, vault: &mut Vault) {
+        let replaced = self.noted.insert(task.flow.destination, Noted { task, after_loss, slot });
+        replaced.into_iter().for_each(|old| vault.erase(old.slot));
     }
 
     pub fn note_new(&mut self, task: MessageId, lost_at: Option<Stamp>, vault: &mut Vault) {
         let (device, after_loss) = (task.flow.destination, lost_at.map(|stamp| stamp.at));
         self.accepted.insert(device, task);
-        let noted = self.noted.entry(device).or_insert(Noted { task, after_loss, twins: Twins::default() });
-        let is_saved = noted.twins.is_written() && (noted.task.flow, noted.after_loss) == (task.flow, after_loss);
+        let noted = self.noted.entry(device).or_insert(Noted { task, after_loss, slot: NoteSlot::default() });
+        let is_saved = noted.slot.is_written() && (noted.task.flow, noted.after_loss) == (task.flow, after_loss);
         (noted.task, noted.after_loss) = (task, after_loss);
         if !is_saved && vault.can_note(0) {
-            vault.rewrite(&mut noted.twins, &Note::LatestTask { task, after_loss });
+            vault.rewrite(&mut noted.slot, &Note::LatestTask { task, after_loss });
         }
     }
 
@@ -66,6 +66,6 @@ impl LatestTasks {
     /// The disk has turned out to be an old one, so what earlier starts noted on it came before the loss.
     pub fn forget_before(&mut self, this_start: Epoch, vault: &mut Vault) {
         let earlier = self.noted.extract_if(.., |_, noted| noted.task.flow.epoch != this_start);
-        earlier.for_each(|(_, noted)| vault.erase(noted.twins));
+        earlier.for_each(|(_, noted)| vault.erase(noted.slot));
     }
 }

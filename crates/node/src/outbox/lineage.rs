@@ -5,7 +5,7 @@
 use embermesh_bundle::Epoch;
 
 use crate::notes::Note;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 
 pub const STARTS_NAMED: usize = 8;
 
@@ -13,18 +13,18 @@ pub struct Lineage {
     this_start: Epoch,
     /// Those from which a device is likeliest to have run its last task come first.
     earlier: Vec<Epoch>,
-    twins: Twins,
+    slot: NoteSlot,
     is_saved: bool,
 }
 
 impl Lineage {
     pub fn new(this_start: Epoch) -> Self {
-        Self { this_start, earlier: Vec::new(), twins: Twins::default(), is_saved: false }
+        Self { this_start, earlier: Vec::new(), slot: NoteSlot::default(), is_saved: false }
     }
 
-    pub fn recover(&mut self, mut earlier: Vec<Epoch>, twins: Twins) {
+    pub fn recover(&mut self, mut earlier: Vec<Epoch>, slot: NoteSlot) {
         earlier.truncate(STARTS_NAMED);
-        (self.earlier, self.twins) = (earlier, twins);
+        (self.earlier, self.slot) = (earlier, slot);
     }
 
     /// Adds a start that a lost disk took with it, and that the application's position or a device has named.
@@ -55,7 +55,7 @@ impl Lineage {
         if !self.is_saved && vault.can_note(0) {
             self.is_saved = true;
             let starts = [self.this_start].into_iter().chain(self.earlier.iter().copied()).collect();
-            vault.rewrite(&mut self.twins, &Note::Lineage(starts));
+            vault.rewrite(&mut self.slot, &Note::Lineage(starts));
         }
         self.earlier.clone()
     }

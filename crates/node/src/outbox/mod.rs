@@ -28,7 +28,7 @@ use crate::keys::Keys;
 use crate::log::Log;
 use crate::piece::messages_of;
 use crate::tally::Tally;
-use crate::vault::{Twins, Vault};
+use crate::vault::{NoteSlot, Vault};
 pub use accept::{Draft, PIECE_OVERHEAD};
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
@@ -68,7 +68,7 @@ pub struct Outbox {
     gatherings: BTreeMap<MessageId, Gathering>,
     uploads_begun: u64,
     /// Messages whose lifetime is over and whose outcome is not yet known.
-    awaited: BTreeMap<MessageId, (Awaited, Twins)>,
+    awaited: BTreeMap<MessageId, (Awaited, NoteSlot)>,
     inquiries: BTreeMap<FlowId, Inquiry>,
     close_at: Option<Instant>,
     /// How recent messages ended, for a trace or a repeat.
@@ -76,9 +76,9 @@ pub struct Outbox {
     reports: Log<Vec<Report>>,
     safekeeping: Safekeeping,
     /// The starts whose messages a lost disk may already have reported, or issued tasks past.
-    outdated: (Vec<Epoch>, Twins),
+    outdated: (Vec<Epoch>, NoteSlot),
     /// The pieces still held whose messages have been reported `in_doubt`.
-    doubted: BTreeMap<FlowId, (Ranges, Twins)>,
+    doubted: BTreeMap<FlowId, (Ranges, NoteSlot)>,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     refused_until: BTreeMap<NodeId, Instant>,
     /// The bytes of the largest task that was lately refused for lack of room, and until when it counts as waiting.
@@ -152,7 +152,7 @@ impl Outbox {
         &self.keys
     }
 
-    pub fn awaited(&self) -> &BTreeMap<MessageId, (Awaited, Twins)> {
+    pub fn awaited(&self) -> &BTreeMap<MessageId, (Awaited, NoteSlot)> {
         &self.awaited
     }
 
@@ -184,9 +184,9 @@ impl Outbox {
     }
 
     /// Gives up the oldest reports that are kept for watchers, until the rest are within `most_bytes`.
-    pub fn trim_kept(&mut self, most_bytes: u64, vault: &mut Vault) {
+    pub fn trim_retained(&mut self, most_bytes: u64, vault: &mut Vault) {
         let most_bytes = if self.reports.watchers.are_expected() { most_bytes } else { 0 };
-        while self.reports.kept_bytes() > most_bytes && self.reports.forget_oldest(vault).is_some() {}
+        while self.reports.retained_bytes() > most_bytes && self.reports.forget_oldest(vault).is_some() {}
     }
 
     pub fn poll_deadline(&self, vault: &Vault) -> Option<Instant> {

@@ -19,7 +19,7 @@ const MOST_LAPSED_REMEMBERED: usize = 2 * MOST_HOLES;
 
 /// What has become of a booked number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum BookingState {
     Unused,
     Used,
     /// It was never used, and no longer can be.
@@ -50,13 +50,13 @@ impl Numbering {
         self.unused.first().unwrap_or(self.next)
     }
 
-    pub fn standing(&self, seq: Seq) -> Standing {
+    pub fn standing(&self, seq: Seq) -> BookingState {
         match seq {
-            _ if seq >= self.next => Standing::NeverGiven,
-            _ if self.unused.contains(seq) => Standing::Unused,
-            _ if self.lapsed.contains(seq) => Standing::Lapsed,
-            _ if seq < self.forgotten_below => Standing::Forgotten,
-            _ => Standing::Used,
+            _ if seq >= self.next => BookingState::NeverGiven,
+            _ if self.unused.contains(seq) => BookingState::Unused,
+            _ if self.lapsed.contains(seq) => BookingState::Lapsed,
+            _ if seq < self.forgotten_below => BookingState::Forgotten,
+            _ => BookingState::Used,
         }
     }
 

@@ -172,13 +172,13 @@ impl Source<'_> {
 
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
     pub(super) fn retire(&mut self, id: MessageId, in_doubt: bool) {
-        if let Some((mut awaited, twins)) = self.outbox.awaited.remove(&id) {
+        if let Some((mut awaited, slot)) = self.outbox.awaited.remove(&id) {
             if in_doubt && id.flow.epoch != self.epoch {
                 // This is not written down, so a restart repeats the report.
                 awaited.told = Told::InDoubt;
-                self.outbox.awaited.insert(id, (awaited, twins));
+                self.outbox.awaited.insert(id, (awaited, slot));
             } else {
-                self.vault.erase(twins);
+                self.vault.erase(slot);
             }
             self.note_more_to_ask(id.flow);
         }
@@ -195,13 +195,13 @@ impl Source<'_> {
 
     /// If there is no room to write it down, a restart repeats some `in_doubt` reports.
     fn save_doubted(&mut self, id: FlowId, before: &Ranges) {
-        let Some((pieces, twins)) = self.outbox.doubted.get_mut(&id) else { return };
+        let Some((pieces, slot)) = self.outbox.doubted.get_mut(&id) else { return };
         *pieces = self.flows.get(&id).map(|flow| flow.held().intersection(pieces)).unwrap_or_default();
         if pieces.is_empty() {
-            self.vault.erase(std::mem::take(twins));
+            self.vault.erase(std::mem::take(slot));
             self.outbox.doubted.remove(&id);
         } else if pieces != before && self.vault.can_note(pieces.to_bytes().len()) {
-            self.vault.rewrite(twins, &Note::Doubted { flow: id, pieces: pieces.clone() });
+            self.vault.rewrite(slot, &Note::Doubted { flow: id, pieces: pieces.clone() });
         }
     }
 

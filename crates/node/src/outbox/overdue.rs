@@ -67,7 +67,7 @@ impl Source<'_> {
     /// old disk would not know.
     fn never_left(&self, id: FlowId, pieces: &Ranges) -> Ranges {
         let Some(flow) = self.flows.get(&id).filter(|_| id.epoch == self.epoch) else { return Ranges::default() };
-        flow.whole_messages(&pieces.intersection(&flow.unshared)).map(Held::onward).collect()
+        flow.whole_messages(&pieces.intersection(&flow.sole_copy)).map(Held::onward).collect()
     }
 
     /// Reports `expired` for messages that never left, out of all the pieces that are `ending` with them.

@@ -4,35 +4,35 @@ use std::time::Duration;
 
 use crate::context::Source;
 use crate::notes::Note;
-use crate::vault::Twins;
+use crate::vault::NoteSlot;
 
 impl Source<'_> {
     /// Takes a note from the disk if it is the outbox's, and otherwise gives it back.
-    pub fn recover_note(&mut self, note: Note, twins: Twins) -> Option<(Note, Twins)> {
+    pub fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Option<(Note, NoteSlot)> {
         match note {
-            Note::Lineage(starts) => self.outbox.lineage.recover(starts, twins),
+            Note::Lineage(starts) => self.outbox.lineage.recover(starts, slot),
             Note::LatestTask { task, after_loss } => {
-                self.outbox.latest_tasks.recover(task, after_loss, twins, self.vault)
+                self.outbox.latest_tasks.recover(task, after_loss, slot, self.vault)
             }
-            Note::Keys(batch) => self.outbox.keys.recover(&batch, twins),
+            Note::Keys(batch) => self.outbox.keys.recover(&batch, slot),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
-                self.outbox.awaited.insert(awaited.id, (awaited, twins));
+                self.outbox.awaited.insert(awaited.id, (awaited, slot));
             }
-            Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, twins, self.vault),
-            Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, twins),
-            Note::LogOwner { owner, .. } => self.outbox.reports.ownership.recover(owner, twins, self.vault),
-            Note::LogHistory { history, .. } => self.outbox.reports.watchers.recover(history, twins, self.vault),
+            Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, slot, self.vault),
+            Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, slot),
+            Note::LogOwner { owner, .. } => self.outbox.reports.ownership.recover(owner, slot, self.vault),
+            Note::LogHistory { history, .. } => self.outbox.reports.watchers.recover(history, slot, self.vault),
             Note::Outdated(mut epochs) => {
                 epochs.append(&mut self.outbox.outdated.0);
-                self.vault.erase(std::mem::replace(&mut self.outbox.outdated, (epochs, twins)).1);
+                self.vault.erase(std::mem::replace(&mut self.outbox.outdated, (epochs, slot)).1);
             }
             Note::Doubted { flow, pieces } => {
                 let (known, kept) = self.outbox.doubted.entry(flow).or_default();
                 known.add(&pieces);
-                self.vault.erase(std::mem::replace(kept, twins));
+                self.vault.erase(std::mem::replace(kept, slot));
             }
-            note => return Some((note, twins)),
+            note => return Some((note, slot)),
         }
         None
     }

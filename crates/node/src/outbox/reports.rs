@@ -94,7 +94,7 @@ impl Source<'_> {
     pub fn show_reports(&mut self) {
         for watcher in self.outbox.reports.watchers.take(self.vault) {
             let log = &self.outbox.reports;
-            let mut view = watcher.empty_view(log.kept_from());
+            let mut view = watcher.empty_view(log.retained_from());
             for (report, after) in one_by_one(log.synced_from(view.next.index, self.vault)).take(watcher.most) {
                 view.next.index = after;
                 view.items.extend((!self.is_withheld(report)).then(|| (report.clone(), view.next)));
@@ -153,11 +153,11 @@ impl Source<'_> {
             return;
         }
         self.outbox.latest_tasks.forget_before(self.epoch, self.vault);
-        let (outdated, twins) = &mut self.outbox.outdated;
+        let (outdated, slot) = &mut self.outbox.outdated;
         *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch && !since.contains(&epoch)).collect();
         // Reading is what frees a full store, so it cannot wait for this.
         if self.vault.can_note(outdated.to_bytes().len() + MARKS_BYTES) {
-            self.vault.rewrite(twins, &Note::Outdated(outdated.clone()));
+            self.vault.rewrite(slot, &Note::Outdated(outdated.clone()));
         }
     }
 }

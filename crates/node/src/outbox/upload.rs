@@ -50,7 +50,7 @@ impl Source<'_> {
         }
         let identity = self.identify(&envelope, envelope.key.as_deref().map(digest), len, None);
         let draft = match identity {
-            Ok(Identity::New(place)) => self.vet(&envelope, len, place).map(Some),
+            Ok(Identity::New(place)) => self.check_envelope(&envelope, len, place).map(Some),
             other => other.map(|_| None),
         };
         match draft {

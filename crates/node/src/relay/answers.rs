@@ -20,14 +20,14 @@ impl Core {
         self.link_calls.push(LinkCall::Wake(from, lane));
         let flow = self.flows.get_mut(&id)?;
         let held = answer.refused.as_ref().map(|_| flow.held().clone()).unwrap_or_default();
-        let dealing = flow.dealing_mut(from)?;
-        if purpose.moves_custody() && round != dealing.round {
+        let exchange = flow.exchange_mut(from)?;
+        if purpose.moves_custody() && round != exchange.round {
             return None;
         }
         self.dirty.insert(id);
         let stale_below = if matches!(purpose, Purpose::Forward | Purpose::Mirror) { 0 } else { answer.stale_below };
-        dealing.stale_below = dealing.stale_below.max(stale_below);
-        let transfer = dealing.transfer(purpose);
+        exchange.stale_below = exchange.stale_below.max(stale_below);
+        let transfer = exchange.transfer(purpose);
         transfer.open.remove(0..stale_below);
         transfer.wanted.add(&answer.wanted.intersection(&transfer.open));
         let taken = transfer.open.extract(&answer.taken);
@@ -35,32 +35,32 @@ impl Core {
         let refused = refused.filter(|(_, pieces)| !pieces.is_empty());
         transfer.wanted = transfer.wanted.intersection(&transfer.open);
         if purpose.moves_custody() {
-            dealing.refused.subtract(&answer.wanted);
+            exchange.refused.subtract(&answer.wanted);
             if let Some((Reason::StoreFull | Reason::DiskFull, pieces)) = &refused {
-                dealing.refused = dealing.refused.intersection(&held).union(pieces);
+                exchange.refused = exchange.refused.intersection(&held).union(pieces);
             }
         }
         if let Some((reason, pieces)) = &refused {
             let (reason, is_full) = (*reason, matches!(reason, Reason::StoreFull | Reason::DiskFull));
             let is_aside =
-                is_full && purpose == Purpose::Forward && pieces.without(&dealing.set_aside(id, now)).is_empty();
-            let retry_at = &mut dealing.retry_at[purpose as usize];
+                is_full && purpose == Purpose::Forward && pieces.without(&exchange.set_aside(id, now)).is_empty();
+            let retry_at = &mut exchange.retry_at[purpose as usize];
             let retry_at = if is_aside {
                 *retry_at = now.max(*retry_at);
-                &mut dealing.retry_aside_at
+                &mut exchange.retry_aside_at
             } else {
                 retry_at
             };
             // All that was under way at the first refusal is refused with it, and that says nothing new.
-            dealing.refusals = dealing.refusals.saturating_add(u8::from(now >= *retry_at)).max(1);
-            *retry_at = now + backoff(purpose, reason, dealing.refusals);
+            exchange.refusals = exchange.refusals.saturating_add(u8::from(now >= *retry_at)).max(1);
+            *retry_at = now + backoff(purpose, reason, exchange.refusals);
             self.counters.custody_refused_by_neighbours += u64::from(is_full);
             if is_full && purpose == Purpose::Copy && id.class == Class::Reading {
                 neighbour.full_until = now + FULL_FOR;
             }
         }
         if !taken.is_empty() {
-            (dealing.refusals, neighbour.last_progress) = (0, Some(now));
+            (exchange.refusals, neighbour.last_progress) = (0, Some(now));
             self.note_taken(from, answer.terms, &taken);
         }
         if let Some((Reason::Invalid, pieces)) = refused {
@@ -71,15 +71,15 @@ impl Core {
 
     fn note_taken(&mut self, from: NodeId, Terms { flow: id, purpose, .. }: Terms, taken: &Ranges) {
         let flow = self.flows.get_mut(&id).expect("pieces were open in this flow");
-        let dealing = flow.dealing_mut(from).expect("pieces were open with this neighbour");
-        dealing.has.add(taken);
+        let exchange = flow.exchange_mut(from).expect("pieces were open with this neighbour");
+        exchange.has.add(taken);
         match purpose {
-            Purpose::Forward | Purpose::Lift => dealing.succeeds.add(taken),
-            Purpose::Move => dealing.shadows.add(taken),
+            Purpose::Forward | Purpose::Lift => exchange.succeeds.add(taken),
+            Purpose::Move => exchange.answers_for.add(taken),
             Purpose::Mirror | Purpose::Copy => {}
         }
         // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.
-        flow.unshared.subtract(taken);
+        flow.sole_copy.subtract(taken);
         if purpose.moves_custody() {
             flow.holdings.hand_over_to_neighbour(taken);
         } else if purpose == Purpose::Mirror {

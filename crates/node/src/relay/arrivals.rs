@@ -11,7 +11,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::suspicion::SILENCE;
 use crate::core::{Core, Effect, flows_to};
-use crate::flow::{Dealing, Finding, Flow};
+use crate::flow::{DatedRanges, Exchange, Flow};
 use crate::neighbour::lane_of;
 use crate::status::PIECE_BYTES;
 use crate::timers::CHORES_EVERY;
@@ -32,15 +32,15 @@ const UNREAD_AFTER_MS: u64 = 10_000;
 impl Flow {
     /// The pieces that may be sent, less those that the destination has lately signed for.
     pub(super) fn unattested(&self, now: Instant) -> Ranges {
-        let Finding { pieces, at } = &self.attested;
+        let DatedRanges { pieces, at } = &self.attested;
         if now - *at < SILENCE + ATTEST_EVERY { self.sendable().without(pieces) } else { self.sendable() }
     }
 
     /// These pieces of a file are synced at its destination, which is as good as a custody signal from there.
-    fn land(&mut self, pieces: &Ranges) {
-        self.landed.add(&pieces.intersection(self.held()));
+    fn note_at_destination(&mut self, pieces: &Ranges) {
+        self.at_destination.add(&pieces.intersection(self.held()));
         self.holdings.hand_over_to_destination(pieces);
-        self.unshared.subtract(pieces);
+        self.sole_copy.subtract(pieces);
         if let Some(asked) = &mut self.asked {
             asked.is_overtaken |= !asked.pieces.extract(pieces).is_empty();
         }
@@ -60,7 +60,7 @@ impl Core {
             let (pieces, refused) = (self.attestable(id), self.still_refused(id));
             let Some(flow) = self.flows.get_mut(&id) else { continue };
             flow.attested.at = now;
-            if !refused.is_empty() || flow.dealings.iter().any(|dealing| has_brought(dealing, &pieces)) {
+            if !refused.is_empty() || flow.exchanges.iter().any(|exchange| has_brought(exchange, &pieces)) {
                 self.shared().after_sync(Effect::Attest(id, pieces));
             }
         }
@@ -70,15 +70,15 @@ impl Core {
     pub(super) fn note_refusal(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
         let (now, round) = (self.now(), self.relay.rounds);
         if id.destination == self.me && !self.is_crowded() {
-            self.flow_mut(id).deal(from, round).curious.add(pieces, now, OFFERED_AGAIN_WITHIN);
+            self.flow_mut(id).open_exchange(from, round).awaits_notice.add(pieces, now, OFFERED_AGAIN_WITHIN);
         }
     }
 
     /// What neighbours are waiting to bring, and there is no room for. The sizes in an offer may be lies, so they play
     /// no part.
     fn still_refused(&self, id: FlowId) -> Ranges {
-        let dealings = self.flows.get(&id).into_iter().flat_map(|flow| &flow.dealings);
-        let mut offered = dealings.fold(Ranges::default(), |all, one| all.union(&one.curious.at(self.now())));
+        let exchanges = self.flows.get(&id).into_iter().flat_map(|flow| &flow.exchanges);
+        let mut offered = exchanges.fold(Ranges::default(), |all, one| all.union(&one.awaits_notice.at(self.now())));
         if offered.is_empty() {
             return offered;
         }
@@ -116,11 +116,11 @@ impl Core {
         }
         let is_news = now - flow.attested.at >= NEWS_AFTER;
         if is_news {
-            flow.attested = Finding { pieces: tally.delivered.union(&tally.in_doubt), at: now };
-            flow.landed = Ranges::default();
+            flow.attested = DatedRanges { pieces: tally.delivered.union(&tally.in_doubt), at: now };
+            flow.at_destination = Ranges::default();
         }
         if id.class == Class::Bulk {
-            flow.land(&tally.delivered);
+            flow.note_at_destination(&tally.delivered);
         }
         self.dirty.insert(*id);
         self.pass_arrival(word, from, is_news);
@@ -128,11 +128,11 @@ impl Core {
     }
 
     /// Has a file's pieces asked about again, in case their destination has lost them. Returns when that is due.
-    pub(super) fn review_landed(&mut self, id: FlowId) -> Option<Instant> {
-        let (now, flow) = (self.now(), self.flows.get_mut(&id).filter(|flow| !flow.landed.is_empty())?);
+    pub(super) fn review_at_destination(&mut self, id: FlowId) -> Option<Instant> {
+        let (now, flow) = (self.now(), self.flows.get_mut(&id).filter(|flow| !flow.at_destination.is_empty())?);
         let due = flow.attested.at + self.router.route(id.destination).map_or(BELIEVED_UNASKED_FOR, |_| NEWS_AFTER);
         if due <= now {
-            flow.vetted.subtract(&std::mem::take(&mut flow.landed));
+            flow.still_wanted.subtract(&std::mem::take(&mut flow.at_destination));
         }
         (due > now).then_some(due)
     }
@@ -141,15 +141,16 @@ impl Core {
     fn pass_arrival(&mut self, word: &SharedNotice, except: NodeId, is_news: bool) {
         let (id, pieces, now) = (word.0.flow, &word.0.tally.delivered, self.now());
         let (refused, mut peers) = (&word.0.tally.in_doubt, Vec::new());
-        for dealing in self.flows.get_mut(&id).into_iter().flat_map(|flow| &mut flow.dealings) {
-            let has_asked = id.class == Class::Bulk && !dealing.curious.at(now).intersection(pieces).is_empty();
+        for exchange in self.flows.get_mut(&id).into_iter().flat_map(|flow| &mut flow.exchanges) {
+            let has_asked = id.class == Class::Bulk && !exchange.awaits_notice.at(now).intersection(pieces).is_empty();
             if has_asked {
-                dealing.curious.subtract(pieces);
+                exchange.awaits_notice.subtract(pieces);
             }
             let is_kept_waiting =
-                has_brought(dealing, refused) || !dealing.curious.at(now).intersection(refused).is_empty();
-            if dealing.peer != except && (has_asked || (is_news && (has_brought(dealing, pieces) || is_kept_waiting))) {
-                peers.push(dealing.peer);
+                has_brought(exchange, refused) || !exchange.awaits_notice.at(now).intersection(refused).is_empty();
+            if exchange.peer != except && (has_asked || (is_news && (has_brought(exchange, pieces) || is_kept_waiting)))
+            {
+                peers.push(exchange.peer);
             }
         }
         for peer in peers {
@@ -166,7 +167,7 @@ impl Core {
         let mut pieces = flow.held().without(flow.damaged());
         if id.class == Class::Bulk {
             // Word of a file ends custody, so it must be on the disk.
-            pieces.subtract(&self.vault.lobby.pieces_of(id));
+            pieces.subtract(&self.vault.escape_buffer.pieces_of(id));
         }
         pieces.split_lowest(MOST_RANGES)
     }
@@ -182,6 +183,6 @@ impl Core {
     }
 }
 
-fn has_brought(dealing: &Dealing, pieces: &Ranges) -> bool {
-    !dealing.precedes.intersection(pieces).is_empty()
+fn has_brought(exchange: &Exchange, pieces: &Ranges) -> bool {
+    !exchange.precedes.intersection(pieces).is_empty()
 }

@@ -10,7 +10,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::plan::FRESH_FOR_MS;
 use crate::core::Core;
-use crate::flow::Dealing;
+use crate::flow::Exchange;
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Record};
 
@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 
 /// A question that waits for its answer.
 #[derive(Debug)]
-pub struct Enquiry {
+pub struct OpenQuestion {
     pub pieces: Ranges,
     until: Instant,
     /// Some of a file has [arrived](super::arrivals) by another way. The rest may be following, and is asked about again.
@@ -32,14 +32,14 @@ impl Core {
         let now = self.now();
         let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.stowed.is_empty())?;
         let Some(hop) = self.router.route(id.destination) else {
-            (flow.vetted, flow.asked, flow.cleared) = Default::default();
+            (flow.still_wanted, flow.asked, flow.cleared) = Default::default();
             return None;
         };
         let ended = flow.asked.take_if(|asked| asked.until <= now || asked.pieces.is_empty());
         if let Some(unanswered) = ended.filter(|asked| !asked.is_overtaken) {
-            flow.vetted.add(&unanswered.pieces);
+            flow.still_wanted.add(&unanswered.pieces);
         }
-        let mut doubtful = flow.active().without(&flow.vetted).without(&flow.unshared);
+        let mut doubtful = flow.active().without(&flow.still_wanted).without(&flow.sole_copy);
         if id.class.is_urgent() {
             // Only a depot's copies can afford to wait, and most of those are stale.
             doubtful = doubtful.intersection(&flow.idle());
@@ -51,11 +51,11 @@ impl Core {
         let owed = if id.class == Class::Bulk { Ranges::default() } else { doubtful.intersection(flow.custody()) };
         let young = flow.among(&owed).rev().take_while(|held| self.clock.age(held.stamp).least < FRESH_FOR_MS);
         let young: Ranges = young.map(|held| held.seq).collect();
-        flow.vetted.add(&doubtful.extract(&young.union(&flow.fresh)));
+        flow.still_wanted.add(&doubtful.extract(&young.union(&flow.fresh)));
         if hop.via == id.destination {
-            flow.vetted.add(&doubtful);
+            flow.still_wanted.add(&doubtful);
         } else if !doubtful.is_empty() {
-            let first = Enquiry { pieces: Ranges::default(), until: now + PATIENCE, is_overtaken: false };
+            let first = OpenQuestion { pieces: Ranges::default(), until: now + PATIENCE, is_overtaken: false };
             flow.asked.get_or_insert(first).pieces.add(&doubtful);
             self.send_question(hop.via, id, doubtful);
         }
@@ -79,10 +79,10 @@ impl Core {
             theirs.add(&open.intersection(&self.already_here(id)));
             theirs.subtract(&self.answer_with_arrival(id, &open));
         }
-        let dealing = self.flow_mut(id).deal(from, round);
-        dealing.curious.add(&open, now, 2 * PATIENCE);
+        let exchange = self.flow_mut(id).open_exchange(from, round);
+        exchange.awaits_notice.add(&open, now, 2 * PATIENCE);
         if !theirs.is_empty() {
-            dealing.enquired.add(&theirs, now, PATIENCE);
+            exchange.awaits_go_ahead.add(&theirs, now, PATIENCE);
         }
         match onward {
             // No notice will come for part of a file, so only its destination can say what is there.
@@ -95,9 +95,11 @@ impl Core {
         self.hear_doubts_are_wanted(id, pieces);
         let (now, flow) = (self.now(), self.flows.get_mut(&id)?);
         let mut cleared = flow.asked.as_mut().map(|asked| asked.pieces.extract(pieces)).unwrap_or_default();
-        flow.vetted.add(&cleared);
-        let share = |dealing: &Dealing| (dealing.peer, dealing.enquired.at(now).intersection(pieces).without(&cleared));
-        let shares: Vec<(NodeId, Ranges)> = flow.dealings.iter().map(share).collect();
+        flow.still_wanted.add(&cleared);
+        let share = |exchange: &Exchange| {
+            (exchange.peer, exchange.awaits_go_ahead.at(now).intersection(pieces).without(&cleared))
+        };
+        let shares: Vec<(NodeId, Ranges)> = flow.exchanges.iter().map(share).collect();
         shares.iter().for_each(|(_, share)| cleared.add(share));
         flow.cleared.add(&cleared, now, PATIENCE);
         self.dirty.insert(id);
@@ -109,8 +111,8 @@ impl Core {
     fn spoken_for(&self, id: FlowId, asker: NodeId) -> Ranges {
         let (now, Some(flow)) = (self.now(), self.flows.get(&id)) else { return Ranges::default() };
         let mut pieces = flow.active();
-        for dealing in flow.dealings.iter().filter(|dealing| dealing.peer != asker) {
-            for set in [dealing.handed_on(), dealing.enquired.at(now), dealing.expected.at(now)] {
+        for exchange in flow.exchanges.iter().filter(|exchange| exchange.peer != asker) {
+            for set in [exchange.handed_on(), exchange.awaits_go_ahead.at(now), exchange.expected.at(now)] {
                 pieces.add(&set);
             }
         }

@@ -13,10 +13,10 @@ use crate::piece::{SealKind, Span};
 
 /// What the control messages that are held here cancel, by their flow.
 #[derive(Default)]
-pub struct Cancellations(BTreeMap<FlowId, Read>);
+pub struct Cancellations(BTreeMap<FlowId, Parsed>);
 
 #[derive(Default)]
-struct Read {
+struct Parsed {
     pieces: Ranges,
     /// By the piece that says so.
     cancelled: BTreeMap<Seq, (FlowId, Ranges)>,

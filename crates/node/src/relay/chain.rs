@@ -13,17 +13,17 @@ use crate::wire::{MOST_RANGES, Record};
 impl Flow {
     /// The pieces that neighbours in earshot have handed to this node.
     pub(super) fn counted_on(&self) -> Ranges {
-        self.dealings.iter().fold(Ranges::default(), |all, dealing| all.union(&dealing.precedes))
+        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.precedes))
     }
 }
 
 impl Core {
     /// A neighbour that answered for these pieces no longer does.
     ///
-    /// Of those that it only `shadowed`, this node had washed its hands. But a predecessor that is still in earshot
+    /// Of those that it only `answered_for`, this node had washed its hands. But a predecessor that is still in earshot
     /// counts on it for them all the same, even if they have been evicted since.
-    pub(super) fn mend_chain(&mut self, id: FlowId, succeeded: &Ranges, shadowed: &Ranges) {
-        let counted_on = self.flows.get(&id).map(|flow| flow.counted_on().intersection(shadowed));
+    pub(super) fn mend_chain(&mut self, id: FlowId, succeeded: &Ranges, answered_for: &Ranges) {
+        let counted_on = self.flows.get(&id).map(|flow| flow.counted_on().intersection(answered_for));
         self.take_up_again(id, &succeeded.union(&counted_on.unwrap_or_default()));
     }
 
@@ -31,7 +31,7 @@ impl Core {
     pub fn take_up_again(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         flow.take_custody(&pieces.intersection(flow.held()), || self.relay.new_round());
-        flow.vetted.subtract(pieces);
+        flow.still_wanted.subtract(pieces);
         flow.cleared.subtract(pieces);
         let evicted = pieces.without(flow.held());
         self.dirty.insert(id);
@@ -39,11 +39,11 @@ impl Core {
     }
 
     pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
-        let dealing = self.flows.get_mut(&id)?.dealing_mut(from)?;
-        let (succeeded, mirrored) = (dealing.succeeds.intersection(pieces), dealing.mirrors.intersection(pieces));
-        let shadowed = dealing.shadows.intersection(pieces);
-        dealing.forget(pieces);
-        self.mend_chain(id, &succeeded, &shadowed);
+        let exchange = self.flows.get_mut(&id)?.exchange_mut(from)?;
+        let (succeeded, mirrored) = (exchange.succeeds.intersection(pieces), exchange.mirrors.intersection(pieces));
+        let answered_for = exchange.answers_for.intersection(pieces);
+        exchange.forget(pieces);
+        self.mend_chain(id, &succeeded, &answered_for);
         self.miss_partner(id, from, mirrored);
         Some(())
     }
@@ -54,12 +54,12 @@ impl<Part> Context<'_, Part> {
     pub fn give_back(&mut self, id: FlowId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id).filter(|_| !pieces.is_empty()) else { return };
         let mut returns = Vec::new();
-        for dealing in &mut flow.dealings {
-            let mut lost = dealing.has.intersection(pieces);
+        for exchange in &mut flow.exchanges {
+            let mut lost = exchange.has.intersection(pieces);
             while !lost.is_empty() {
-                returns.push((dealing.peer, Record::Returned { flow: id, pieces: lost.split_lowest(MOST_RANGES) }));
+                returns.push((exchange.peer, Record::Returned { flow: id, pieces: lost.split_lowest(MOST_RANGES) }));
             }
-            dealing.forget(pieces);
+            exchange.forget(pieces);
         }
         for (peer, record) in returns {
             self.tell(peer, lane_of(id.class), record);

@@ -25,12 +25,12 @@ impl Core {
             return;
         }
         let (mut replaceable, mut disowned) = (Ranges::default(), Vec::new());
-        for dealing in flow.dealings.iter_mut().filter(|dealing| dealing.peer != accuser) {
-            let mut theirs = dealing.precedes.intersection(pieces);
-            dealing.forget(&theirs);
+        for exchange in flow.exchanges.iter_mut().filter(|exchange| exchange.peer != accuser) {
+            let mut theirs = exchange.precedes.intersection(pieces);
+            exchange.forget(&theirs);
             replaceable.add(&theirs);
             while !theirs.is_empty() {
-                disowned.push((dealing.peer, theirs.split_lowest(MOST_RANGES)));
+                disowned.push((exchange.peer, theirs.split_lowest(MOST_RANGES)));
             }
         }
         flow.holdings.mark_damaged(&replaceable.intersection(flow.kept()));
@@ -44,13 +44,13 @@ impl Core {
     pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
         let now = self.now();
         let flow = self.flows.get_mut(&id)?;
-        let dealing = flow.dealing_mut(from)?;
-        let given = dealing.handed_on().intersection(pieces);
+        let exchange = flow.exchange_mut(from)?;
+        let given = exchange.handed_on().intersection(pieces);
         if given.is_empty() {
             return None;
         }
-        dealing.forget(&given);
-        dealing.retry_at[Purpose::Forward as usize] = now + RESEND_AFTER;
+        exchange.forget(&given);
+        exchange.retry_at[Purpose::Forward as usize] = now + RESEND_AFTER;
         flow.take_custody(&given.intersection(flow.held()), || self.relay.new_round());
         self.dispute(id, from, &given);
         Some(())

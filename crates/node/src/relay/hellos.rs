@@ -6,7 +6,7 @@ use embermesh_bundle::{NodeId, Role};
 use embermesh_link::Lane;
 
 use crate::core::{Core, LinkCall};
-use crate::neighbour::Greeting;
+use crate::neighbour::LastHello;
 use crate::wire::{Hello, Record};
 
 const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
@@ -21,7 +21,7 @@ impl Core {
         let neighbour = self.neighbours.get_mut(&peer)?;
         neighbour.hello_due = false;
         (neighbour.greeted_at, neighbour.told_roaming) = (now, card.profile.roaming);
-        let (time, decrees) = (self.clock.testify(), self.keyring.decrees_digest());
+        let (time, decrees) = (self.clock.report_time(), self.keyring.decrees_digest());
         Some(Hello { time, monotonic_ms: now.as_millis(), former_runs: self.clock.former_runs(), card, decrees })
     }
 
@@ -43,14 +43,14 @@ impl Core {
     pub(super) fn hear_hello(&mut self, from: NodeId, hello: Hello) {
         let now = self.now();
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        let greeting =
-            Greeting { profile: hello.card.profile.clone(), monotonic_ms: hello.monotonic_ms, heard_at: now };
+        let last_hello =
+            LastHello { profile: hello.card.profile.clone(), monotonic_ms: hello.monotonic_ms, heard_at: now };
         // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
-        let lateness = neighbour.greeting.as_ref().map_or(now - neighbour.met_at, |last| {
+        let lateness = neighbour.last_hello.as_ref().map_or(now - neighbour.met_at, |last| {
             let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
             (now - last.heard_at).saturating_sub(written_apart)
         });
-        let is_first = neighbour.greeting.replace(greeting).is_none();
+        let is_first = neighbour.last_hello.replace(last_hello).is_none();
         if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
             self.scheme.meet(encounter, neighbour.heard_since, now);
         }

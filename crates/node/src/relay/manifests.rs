@@ -1,4 +1,4 @@
-//! A *manifest* lists pieces of many flows at once, and the *claim* that answers it says which are wanted.
+//! A *manifest* lists pieces of many flows at once, and the *want list* that answers it says which are wanted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use crate::wire::Purpose;
 
 pub(super) const MOST_FLOWS_LISTED: usize = 64;
 pub(super) const MOST_RANGES_LISTED: usize = 8;
-/// How long pieces that were claimed from one partner are not claimed from another.
+/// How long pieces that were requested from one partner are not requested from another.
 const EXPECTED_FOR: Duration = Duration::from_secs(5);
 const MOST_GIVERS: usize = 64;
 
@@ -70,7 +70,7 @@ impl Wire for Listing {
 /// One that lists nothing only asks whether the parcels before it have arrived.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Manifest {
-    /// Repeated in its claim, so that a late one is not taken for the answer to a later manifest.
+    /// Repeated in its want list, so that a late one is not taken for the answer to a later manifest.
     pub serial: u8,
     pub cargo: Cargo,
     pub pieces: Listing,
@@ -80,61 +80,61 @@ pub(super) struct Manifest {
 wire_struct!(Manifest { serial, cargo, pieces, bytes_each });
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Claim {
+pub(super) struct Want {
     pub serial: u8,
     pub cargo: Cargo,
     pub pieces: Listing,
     /// For a [depot](super::depots): the places in the manifest of flows whose listed pieces are all settled.
     pub settled: Vec<u8>,
-    /// It would have claimed more if it had the room.
+    /// It would have requested more if it had the room.
     pub is_full: bool,
 }
-wire_struct!(Claim { serial, cargo, pieces, settled, is_full });
+wire_struct!(Want { serial, cargo, pieces, settled, is_full });
 
-/// What this node has claimed from each partner, and until when it waits for that.
+/// What this node has requested from each partner, and until when it waits for that.
 #[derive(Default)]
-pub(super) struct Claims(BTreeMap<(NodeId, Cargo), (BTreeMap<FlowId, Ranges>, Instant)>);
+pub(super) struct Wants(BTreeMap<(NodeId, Cargo), (BTreeMap<FlowId, Ranges>, Instant)>);
 
-impl Claims {
+impl Wants {
     pub fn forget_old(&mut self, now: Instant) {
         self.0.retain(|_, (_, until)| *until > now);
     }
 }
 
 impl Core {
-    pub(super) fn claim_from(&mut self, giver: NodeId, manifest: Manifest) -> Claim {
+    pub(super) fn want_from(&mut self, giver: NodeId, manifest: Manifest) -> Want {
         let (now, cargo) = (self.now(), manifest.cargo);
-        self.relay.claims.forget_old(now);
-        let still_coming = self.relay.claims.0.remove(&(giver, cargo)).filter(|_| manifest.pieces.0.is_empty());
+        self.relay.wants.forget_old(now);
+        let still_coming = self.relay.wants.0.remove(&(giver, cargo)).filter(|_| manifest.pieces.0.is_empty());
         let mut expected = still_coming.map(|(expected, _)| expected).unwrap_or_default();
-        let (mut claim, mut bytes) = (Claim { serial: manifest.serial, cargo, ..Claim::default() }, 0);
+        let (mut want, mut bytes) = (Want { serial: manifest.serial, cargo, ..Want::default() }, 0);
         if cargo == Cargo::Urgent && self.relay.partners.get(&giver).is_some_and(|one| one.role == Role::Sensor) {
-            claim.settled = self.settled_lots(&manifest.pieces);
+            want.settled = self.settled_lots(&manifest.pieces);
         }
         let most_flows = if cargo == Cargo::Urgent { self.room_in_depot() } else { usize::MAX };
         for (id, listed) in manifest.pieces.0 {
             let mut wanted = self.missing_of(id, &listed).split_lowest(MOST_RANGES_LISTED);
-            for coming in self.relay.claims.0.values().filter_map(|(all, _)| all.get(&id)) {
+            for coming in self.relay.wants.0.values().filter_map(|(all, _)| all.get(&id)) {
                 wanted.subtract(coming);
             }
             // What is coming may have cut it up again.
             let wanted = wanted.split_lowest(MOST_RANGES_LISTED);
             let Some(first) = wanted.first().filter(|_| id.source != self.me) else { continue };
             bytes += wanted.count().min(u32::MAX.into()) * u64::from(manifest.bytes_each);
-            if claim.pieces.0.len() >= most_flows
+            if want.pieces.0.len() >= most_flows
                 || self.is_crowded()
                 || self.room().admit(id, Purpose::Copy, first, bytes).is_err()
             {
-                claim.is_full = true;
+                want.is_full = true;
                 break;
             }
             expected.insert(id, wanted.clone());
-            claim.pieces.0.push((id, wanted));
+            want.pieces.0.push((id, wanted));
         }
-        if !expected.is_empty() && self.relay.claims.0.len() < MOST_GIVERS {
-            self.relay.claims.0.insert((giver, cargo), (expected, now + EXPECTED_FOR));
+        if !expected.is_empty() && self.relay.wants.0.len() < MOST_GIVERS {
+            self.relay.wants.0.insert((giver, cargo), (expected, now + EXPECTED_FOR));
         }
-        claim
+        want
     }
 
     /// The part of `pieces` that is neither here nor known to have been delivered.

@@ -89,17 +89,17 @@ impl Outlook<'_> {
     fn best_mirror(&self, first: Seq) -> Option<NodeId> {
         let (core, flow) = (self.core, self.flow);
         let willing = |neighbour: &&Neighbour| {
-            neighbour.greeting.is_some()
+            neighbour.last_hello.is_some()
                 && neighbour.node != self.id.destination
                 && (neighbour.stays_put() || self.has_come(neighbour.met_at + CARRIER_PROVEN_AFTER))
                 && self.may_ask(neighbour.node, Purpose::Mirror)
         };
         let merit = |neighbour: &&Neighbour| {
             let lasting = neighbour.stays_put() && !(core.role.is_carrier() && neighbour.role == Role::Sensor);
-            let has_it = flow.dealing(neighbour.node).is_some_and(|dealing| dealing.has.contains(first));
+            let has_it = flow.exchange(neighbour.node).is_some_and(|exchange| exchange.has.contains(first));
             let on_the_way = self.next_hop().or(self.uplink) == Some(neighbour.node);
             let is_source = neighbour.node == self.id.source;
-            let is_partner = flow.dealing(neighbour.node).is_some_and(|dealing| !dealing.mirrors.is_empty());
+            let is_partner = flow.exchange(neighbour.node).is_some_and(|exchange| !exchange.mirrors.is_empty());
             (
                 !self.is_unresponsive(neighbour.node),
                 is_source,
@@ -122,14 +122,14 @@ impl Outlook<'_> {
     fn unpaired(&self, pieces: &Ranges) -> Ranges {
         let mut unpaired =
             pieces.without(self.flow.embargoed()).without(self.flow.damaged()).without(&self.flow.in_doubt);
-        for dealing in &self.flow.dealings {
-            unpaired.subtract(&dealing.mirrors);
-            let asked = dealing.open(|purpose| purpose == Purpose::Mirror);
-            if !asked.is_empty() && !self.is_unresponsive(dealing.peer) {
+        for exchange in &self.flow.exchanges {
+            unpaired.subtract(&exchange.mirrors);
+            let asked = exchange.open(|purpose| purpose == Purpose::Mirror);
+            if !asked.is_empty() && !self.is_unresponsive(exchange.peer) {
                 unpaired.subtract(&asked);
             }
-            if dealing.peer == self.id.destination {
-                unpaired.subtract(&dealing.succeeds);
+            if exchange.peer == self.id.destination {
+                unpaired.subtract(&exchange.succeeds);
             }
         }
         unpaired
@@ -168,14 +168,14 @@ impl Core {
         flow.repairable.add(&repairable);
         flow.holdings.keep(pieces);
         flow.absences.iter_mut().filter(|absence| absence.peer == peer).for_each(|one| one.pieces.subtract(pieces));
-        flow.deal(peer, self.relay.rounds).mirrors.add(pieces);
+        flow.open_exchange(peer, self.relay.rounds).mirrors.add(pieces);
         true
     }
 
     /// Whether there is room to keep `pieces` that are already here. If they were only passing through, keeping
     /// them could fill the room that the rest of their file needs to pass.
     pub(super) fn may_keep(&self, id: FlowId, pieces: &Ranges) -> bool {
-        if !self.vault.lobby.pieces_of(id).intersection(pieces).is_empty() {
+        if !self.vault.escape_buffer.pieces_of(id).intersection(pieces).is_empty() {
             return false;
         }
         let first_unkept = self.flows.get(&id).and_then(|flow| pieces.without(flow.kept()).first());
@@ -187,12 +187,12 @@ impl Core {
     pub(super) fn gain_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges) {
         let flow = self.flows.get_mut(&id).expect("pieces were open in this flow");
         // A partner that has come back, or that chose this node at the same moment, is no new disk.
-        let mut new = pieces.without(&flow.deal(peer, self.relay.rounds).mirrors);
+        let mut new = pieces.without(&flow.open_exchange(peer, self.relay.rounds).mirrors);
         for absence in flow.absences.iter_mut().filter(|absence| absence.peer == peer) {
             new.subtract(&absence.pieces.extract(pieces));
         }
         flow.absences.retain(|absence| !absence.pieces.is_empty());
-        flow.deal(peer, self.relay.rounds).mirrors.add(pieces);
+        flow.open_exchange(peer, self.relay.rounds).mirrors.add(pieces);
         let may_make_more = flow.holdings.set_mirrors(&new, |mirrors| mirrors.saturating_sub(1));
         flow.repairable.subtract(&new.without(&may_make_more));
     }

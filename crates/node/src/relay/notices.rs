@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 
-use super::wishes::chase_limit;
+use super::summary_vectors::chase_limit;
 use crate::core::{Core, LinkCall, STALL};
 use crate::flow::Proof;
 use crate::keyring::Verified;
@@ -98,13 +98,13 @@ impl Core {
         }
         let mut settled = tally.arrived().without(&self.bound_for_a_fresher_answer(id, from, &tally.in_doubt));
         if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(chase_limit(id.class))) {
-            self.relay.wishing.chase(&notice, now + span);
+            self.relay.summaries.chase(&notice, now + span);
         }
         let handed_on = self
             .flows
             .get(&id)
-            .and_then(|flow| flow.dealing(from))
-            .map(|dealing| dealing.handed_on().intersection(&settled));
+            .and_then(|flow| flow.exchange(from))
+            .map(|exchange| exchange.handed_on().intersection(&settled));
         let handed_on = handed_on.unwrap_or_default();
         if !handed_on.is_empty() {
             self.acquit(from);
@@ -113,7 +113,7 @@ impl Core {
             // There is no room to report it yet. Offering the pieces again will bring the notice back.
             self.take_up_again(id, &handed_on);
             let round = self.relay.rounds;
-            self.flow_mut(id).deal(from, round).retry_at = [now + STALL; Purpose::COUNT];
+            self.flow_mut(id).open_exchange(from, round).retry_at = [now + STALL; Purpose::COUNT];
             return;
         }
         if id.source != self.me && !self.tuning.notices {
@@ -143,9 +143,9 @@ impl Core {
         if hops.is_empty() || hops.contains(&from) {
             return Ranges::default();
         }
-        let leaving = flow.dealings.iter().filter(|dealing| dealing.peer != from);
+        let leaving = flow.exchanges.iter().filter(|exchange| exchange.peer != from);
         let is_forward = |purpose| purpose == Purpose::Forward;
-        leaving.fold(flow.active(), |all, dealing| all.union(&dealing.open(is_forward))).intersection(doubted)
+        leaving.fold(flow.active(), |all, exchange| all.union(&exchange.open(is_forward))).intersection(doubted)
     }
 
     /// Gives a notice to each neighbour that has to do with the `settled` pieces, except the one it came from.
@@ -160,19 +160,19 @@ impl Core {
         let (now, mut concerned) = (self.clock.now(), Vec::new());
         // A destination that has lost its disk may be left with part of what its old notice now stops.
         let splits_a_message = except != Some(id.destination)
-            && flow.dealing(id.destination).is_some()
+            && flow.exchange(id.destination).is_some()
             && flow.among(settled).any(|held| !held.is_first);
-        for dealing in &mut flow.dealings {
+        for exchange in &mut flow.exchanges {
             let theirs = match self.tuning.notices {
-                true => dealing.has.union(&dealing.open(|_| true)).union(&dealing.curious.at(now)),
-                false => dealing.precedes.union(&dealing.mirrors).union(&dealing.curious.at(now)),
+                true => exchange.has.union(&exchange.open(|_| true)).union(&exchange.awaits_notice.at(now)),
+                false => exchange.precedes.union(&exchange.mirrors).union(&exchange.awaits_notice.at(now)),
             };
             let theirs = theirs.intersection(settled);
-            let is_concerned = !theirs.is_empty() && (dealing.peer != id.destination || splits_a_message);
-            if Some(dealing.peer) != except && is_concerned {
-                concerned.push(dealing.peer);
+            let is_concerned = !theirs.is_empty() && (exchange.peer != id.destination || splits_a_message);
+            if Some(exchange.peer) != except && is_concerned {
+                concerned.push(exchange.peer);
             }
-            dealing.forget(settled);
+            exchange.forget(settled);
         }
         if let Some(notice) = (!concerned.is_empty()).then(|| notice(self)).flatten() {
             concerned.into_iter().for_each(|peer| self.send_notice(peer, notice.clone()));

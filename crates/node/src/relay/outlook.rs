@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::ROUTES_SETTLE;
 use super::plan::SHARES_REVIEWED_EVERY;
 use crate::core::Core;
-use crate::flow::{Dealing, Finding, Flow};
+use crate::flow::{DatedRanges, Exchange, Flow};
 use crate::neighbour::{Errand, Neighbour, Tier};
 use crate::wire::Purpose;
 
@@ -103,7 +103,7 @@ impl<'a> Outlook<'a> {
 
     /// Whether the neighbour has not lately refused this flow for this purpose.
     pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
-        self.flow.dealing(peer).is_none_or(|dealing| self.has_come(dealing.retry_at[purpose as usize]))
+        self.flow.exchange(peer).is_none_or(|exchange| self.has_come(exchange.retry_at[purpose as usize]))
     }
 
     /// How hard to look for the destination, if that is up to this node.
@@ -113,8 +113,8 @@ impl<'a> Outlook<'a> {
         if is_owed || self.core.doubts_route(self.id, self.flow) {
             Some(Zeal::Eager)
         } else {
-            // A device does not advertise itself, so only a search can bring the notice of what has landed there.
-            let awaits_notice = self.hops.is_empty() && !self.to_post && !self.flow.landed.is_empty();
+            // A device does not advertise itself, so only a search can bring the notice of what has arrived there.
+            let awaits_notice = self.hops.is_empty() && !self.to_post && !self.flow.at_destination.is_empty();
             (is_lost || awaits_notice).then_some(Zeal::Patient)
         }
     }
@@ -127,18 +127,18 @@ impl<'a> Outlook<'a> {
             || self.uplink == Some(peer)
             || self.mirror.as_ref().is_some_and(|(partner, _)| *partner == peer)
             || self.flow.absences.iter().any(|absence| absence.peer == peer)
-            || self.flow.dealing(peer).is_some_and(|dealing| !dealing.transfers.is_empty())
+            || self.flow.exchange(peer).is_some_and(|exchange| !exchange.transfers.is_empty())
     }
 
     pub fn step(&self, neighbour: &Neighbour, tier: Tier) -> Option<Step> {
-        neighbour.greeting.as_ref()?;
+        neighbour.last_hello.as_ref()?;
         if tier == Tier::Fresh && self.flow.fresh.is_empty() {
             return None;
         }
         let in_tier =
             |pieces: &Ranges| if tier == Tier::Fresh { pieces.intersection(&self.flow.fresh) } else { pieces.clone() };
-        let dealing = self.flow.dealing(neighbour.node);
-        for transfer in dealing.iter().flat_map(|dealing| &dealing.transfers) {
+        let exchange = self.flow.exchange(neighbour.node);
+        for transfer in exchange.iter().flat_map(|exchange| &exchange.transfers) {
             let pieces = in_tier(&transfer.wanted);
             if !pieces.is_empty() {
                 return Some(Step { errand: Errand::Send, purpose: transfer.purpose, pieces, min_age: Duration::ZERO });
@@ -146,11 +146,14 @@ impl<'a> Outlook<'a> {
         }
         let attempt = |purpose, pieces: &Ranges, min_age| {
             let mut pieces = in_tier(pieces);
-            dealing.iter().flat_map(|dealing| &dealing.transfers).for_each(|transfer| pieces.subtract(&transfer.open));
+            exchange
+                .iter()
+                .flat_map(|exchange| &exchange.transfers)
+                .for_each(|transfer| pieces.subtract(&transfer.open));
             if !self.is_old_enough(pieces.first()?, min_age) || !self.may_ask(neighbour.node, purpose) {
                 return None;
             }
-            let unasked = self.needing_no_offer(dealing, purpose, &pieces);
+            let unasked = self.needing_no_offer(exchange, purpose, &pieces);
             // A later task that went first could take the room that the earlier one needs.
             let must_offer = unasked.is_empty() || (self.id.class.is_urgent() && unasked.first() > pieces.first());
             let (errand, pieces) = if must_offer { (Errand::Offer, pieces) } else { (Errand::Send, unasked) };
@@ -162,13 +165,13 @@ impl<'a> Outlook<'a> {
                 // In a run with older pieces they would lose their place ahead at every later hop.
                 pieces.subtract(&self.flow.fresh);
             }
-            let aside = dealing.map(|one| one.set_aside(self.id, self.core.now())).unwrap_or_default();
-            let Some(dealing) = dealing.filter(|_| purpose == Purpose::Forward && !aside.is_empty()) else {
+            let aside = exchange.map(|one| one.set_aside(self.id, self.core.now())).unwrap_or_default();
+            let Some(exchange) = exchange.filter(|_| purpose == Purpose::Forward && !aside.is_empty()) else {
                 return attempt(purpose, &pieces, Duration::ZERO);
             };
-            let overtaking = self.flow.overtaking(self.id, dealing, &in_tier(&pieces), &aside);
+            let overtaking = self.flow.overtaking(self.id, exchange, &in_tier(&pieces), &aside);
             attempt(purpose, &overtaking, Duration::ZERO).or_else(|| {
-                self.has_come(dealing.retry_aside_at)
+                self.has_come(exchange.retry_aside_at)
                     .then(|| attempt(purpose, &pieces.intersection(&aside), Duration::ZERO))?
             })
         };
@@ -191,20 +194,20 @@ impl<'a> Outlook<'a> {
     }
 
     /// The part of `pieces` that is sent without asking whether the neighbour wants it.
-    fn needing_no_offer(&self, dealing: Option<&Dealing>, purpose: Purpose, pieces: &Ranges) -> Ranges {
+    fn needing_no_offer(&self, exchange: Option<&Exchange>, purpose: Purpose, pieces: &Ranges) -> Ranges {
         let flow = self.flow;
         match purpose {
-            _ if dealing.is_some_and(|dealing| dealing.has_refused(purpose)) => Ranges::default(),
+            _ if exchange.is_some_and(|exchange| exchange.has_refused(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
-            Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.unshared),
+            Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.sole_copy),
             Purpose::Forward => {
                 // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
                 let hurries = self.id.class.is_urgent()
                     && flow.bytes_of(pieces) < HURRIED_BYTES
-                    && dealing.is_none_or(|dealing| dealing.refusals == 0)
+                    && exchange.is_none_or(|exchange| exchange.refusals == 0)
                     && pieces.intersection(&flow.attested.pieces).is_empty();
-                let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.unshared });
-                if dealing.is_none_or(|dealing| dealing.has.intersection(pieces).is_empty()) {
+                let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.sole_copy });
+                if exchange.is_none_or(|exchange| exchange.has.intersection(pieces).is_empty()) {
                     unasked.add(&pieces.intersection(&flow.cleared.at(self.core.now())));
                 }
                 unasked
@@ -230,8 +233,8 @@ impl<'a> Outlook<'a> {
         };
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
-            true => self.active.without(&self.flow.idle().without(&self.flow.vetted)),
-            false => self.active.intersection(&self.flow.vetted.union(&self.flow.unshared)),
+            true => self.active.without(&self.flow.idle().without(&self.flow.still_wanted)),
+            false => self.active.intersection(&self.flow.still_wanted.union(&self.flow.sole_copy)),
         };
         (neighbour.node == best || is_large || best_is_shut()).then(|| (Purpose::Forward, worth_sending()))
     }
@@ -240,7 +243,7 @@ impl<'a> Outlook<'a> {
     fn grounded(&self) -> Ranges {
         match self.id.class {
             // A file has so few copies that it gives up its last rather than stay.
-            Class::Bulk => self.flow.shareless.clone(),
+            Class::Bulk => self.flow.no_share.clone(),
             // Carriers that are full or far can use up any share, so one that is owed still goes, with none.
             Class::Reading if self.core.scheme.swaps_readings() => self.spent().without(&self.flow.owed()),
             _ => self.spent().clone(),
@@ -265,14 +268,14 @@ impl<'a> Outlook<'a> {
 
     fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
         let has_room = || self.id.class.is_urgent() || self.has_come(neighbour.full_until);
-        if !self.hops.is_empty() || self.awaits_meeting || *self.flow.held() == self.flow.shareless || !has_room() {
+        if !self.hops.is_empty() || self.awaits_meeting || *self.flow.held() == self.flow.no_share || !has_room() {
             return None;
         }
         let (core, id) = (self.core, &self.id);
         let appetite = core.scheme.appetite(id, self.to_post, neighbour.encounter()?, core.now())?;
-        let mut lacking = self.worth_carrying(neighbour.node, self.flow.sendable().without(&self.flow.shareless));
-        if let Some(dealing) = self.flow.dealing(neighbour.node) {
-            lacking.subtract(&dealing.has);
+        let mut lacking = self.worth_carrying(neighbour.node, self.flow.sendable().without(&self.flow.no_share));
+        if let Some(exchange) = self.flow.exchange(neighbour.node) {
+            lacking.subtract(&exchange.has);
         }
         if lacking.is_empty() || !self.has_come(neighbour.met_at + ROUTES_SETTLE + neighbour.round_trip) {
             return None;
@@ -287,15 +290,15 @@ impl<'a> Outlook<'a> {
     /// Leaves out what only waits here for a better placed carrier, and what has arrived or `peer` believes has.
     fn worth_carrying(&self, peer: NodeId, mut pieces: Ranges) -> Ranges {
         pieces.subtract(&self.flow.idle());
-        pieces.subtract(&self.flow.landed);
-        pieces.remove(0..self.flow.dealing(peer).map_or(0, |dealing| dealing.stale_below));
+        pieces.subtract(&self.flow.at_destination);
+        pieces.remove(0..self.flow.exchange(peer).map_or(0, |exchange| exchange.stale_below));
         pieces
     }
 
     /// The pieces at their depth limit. Asking makes the flow wake when the limit may have risen.
     fn spent(&self) -> &Ranges {
-        let Finding { pieces: spent, at: reviewed_at } = &self.flow.spent;
-        if *spent != self.flow.shareless {
+        let DatedRanges { pieces: spent, at: reviewed_at } = &self.flow.spent;
+        if *spent != self.flow.no_share {
             self.has_come(*reviewed_at + SHARES_REVIEWED_EVERY);
         }
         spent

@@ -10,7 +10,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
 
 use super::arrivals::ATTEST_EVERY;
 use crate::core::Core;
-use crate::flow::{Dealing, Flow};
+use crate::flow::{Exchange, Flow};
 use crate::neighbour::lane_of;
 use crate::timers::CHORES_EVERY;
 use crate::wire::Record;
@@ -20,7 +20,7 @@ const BELIEVED_FOR: Duration = ATTEST_EVERY.saturating_add(CHORES_EVERY).saturat
 /// About what the smallest relay lets pass when it is full.
 const OVERTAKING_BYTES: u64 = 4 << 10;
 
-impl Dealing {
+impl Exchange {
     /// The pieces that this neighbour has lately said their destination has no room to doubt.
     fn blocked(&self, now: Instant) -> Ranges {
         Ranges::from(0..if now < self.blocked_until { self.blocked_below } else { 0 })
@@ -38,18 +38,18 @@ impl Dealing {
 
 impl Flow {
     pub fn blocked(&self, now: Instant) -> Ranges {
-        self.dealings.iter().fold(Ranges::default(), |all, dealing| all.union(&dealing.blocked(now)))
+        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.blocked(now)))
     }
 
     /// The part of `pieces` to offer ahead of those that are set `aside`.
     ///
     /// A relay has room for few, and the newest are the least likely to be in doubt. If they are, so are all.
-    pub(super) fn overtaking(&self, id: FlowId, dealing: &Dealing, pieces: &Ranges, aside: &Ranges) -> Ranges {
+    pub(super) fn overtaking(&self, id: FlowId, exchange: &Exchange, pieces: &Ranges, aside: &Ranges) -> Ranges {
         let others = pieces.without(aside);
-        if dealing.peer == id.destination {
+        if exchange.peer == id.destination {
             return others;
         }
-        let mut bytes = self.bytes_of(&dealing.open(|purpose| purpose.moves_custody()).without(aside));
+        let mut bytes = self.bytes_of(&exchange.open(|purpose| purpose.moves_custody()).without(aside));
         let newest = self.among(&others).rev().take_while(|held| {
             let has_room = bytes < OVERTAKING_BYTES;
             bytes += u64::from(held.bytes);
@@ -69,7 +69,7 @@ impl Core {
             self.inbox.last_turned_away_in_doubt(id, self.room())
         } else {
             let onward = self.router.route(id.destination).filter(|hop| hop.via != peer);
-            onward.and_then(|hop| self.flows.get(&id)?.dealing(hop.via)?.blocked(self.now()).last())
+            onward.and_then(|hop| self.flows.get(&id)?.exchange(hop.via)?.blocked(self.now()).last())
         };
         if let Some(last) = last {
             self.tell(peer, lane_of(id.class), Record::Blocked { flow: id, below: last.saturating_add(1) });
@@ -78,8 +78,8 @@ impl Core {
 
     pub(super) fn hear_blocked(&mut self, from: NodeId, id: FlowId, below: Seq) {
         let until = self.now() + BELIEVED_FOR;
-        if let Some(dealing) = self.flows.get_mut(&id).and_then(|flow| flow.dealing_mut(from)) {
-            (dealing.blocked_below, dealing.blocked_until) = (below, until);
+        if let Some(exchange) = self.flows.get_mut(&id).and_then(|flow| flow.exchange_mut(from)) {
+            (exchange.blocked_below, exchange.blocked_until) = (below, until);
         }
     }
 }

@@ -1,5 +1,5 @@
 //! What to list next for a partner: readings if it is better placed for their post, and whatever is urgent and
-//! missing from its [wish](super::wishes).
+//! missing from its [summary vector](super::summary_vectors).
 
 use std::time::Duration;
 
@@ -21,8 +21,8 @@ impl Core {
         let partner = self.relay.partners.get(&peer).filter(|_| self.trades_in(cargo, peer))?;
         if cargo == Cargo::Urgent {
             let stranded = self.flows.iter().filter(|(id, _)| self.is_stranded(id));
-            let wished = stranded.map(|(&id, flow)| (id, &**flow, self.wished_for(peer, partner, id, flow)));
-            return self.page_of(cargo, SEARCH_TAKES, wished);
+            let lacked = stranded.map(|(&id, flow)| (id, &**flow, self.lacked_by(peer, partner, id, flow)));
+            return self.page_of(cargo, SEARCH_TAKES, lacked);
         }
         let is_out_of_reach = |&post: &NodeId| {
             ![self.me, peer].contains(&post) && self.keyring.is_post(post) && self.router.route(post).is_none()
@@ -44,13 +44,13 @@ impl Core {
     }
 
     /// Has a flow listed soon if it is urgent and a partner lacks it. Returns when more will be old enough.
-    pub(super) fn heed_wishes(&mut self, id: FlowId) -> Option<Instant> {
+    pub(super) fn heed_summary_vectors(&mut self, id: FlowId) -> Option<Instant> {
         let flow = self.flows.get(&id).filter(|_| self.is_stranded(&id))?;
         let ripe_in =
             |held: &Held| SEARCH_TAKES.checked_sub(self.clock.least_age(held.stamp)).filter(|left| !left.is_zero());
         let ripe_at = flow.all().rev().map_while(ripe_in).last().map(|left| self.now() + left);
         let mut partners = self.relay.partners.iter().filter(|&(&peer, _)| self.trades_in(Cargo::Urgent, peer));
-        if partners.any(|(&peer, partner)| !self.wished_for(peer, partner, id, flow).is_empty()) {
+        if partners.any(|(&peer, partner)| !self.lacked_by(peer, partner, id, flow).is_empty()) {
             self.review_swaps_within(Cargo::Urgent, BURST);
         }
         ripe_at
@@ -64,10 +64,11 @@ impl Core {
             && !awaits_meeting()
     }
 
-    fn wished_for(&self, peer: NodeId, partner: &Partner, id: FlowId, flow: &Flow) -> Ranges {
+    fn lacked_by(&self, peer: NodeId, partner: &Partner, id: FlowId, flow: &Flow) -> Ranges {
         let pieces = self.unoffered(peer, id, flow, flow.sendable());
         let is_fit = |held: &&Held| partner.role != Role::Sensor || self.suits_depots(held);
-        let is_lacked = |seq: &u64| partner.wish.as_ref().is_some_and(|wish| !wish.seen.has(Key::new(&id, *seq)));
+        let is_lacked =
+            |seq: &u64| partner.summary.as_ref().is_some_and(|summary| !summary.seen.has(Key::new(&id, *seq)));
         flow.among(&pieces).filter(is_fit).map(|held| held.seq).filter(is_lacked).collect()
     }
 

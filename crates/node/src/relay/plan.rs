@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::outlook::Outlook;
 use crate::core::{Core, LinkCall};
-use crate::flow::{Finding, Held};
+use crate::flow::{DatedRanges, Held};
 use crate::inbox::Announcement;
 use crate::neighbour::{Errand, Tier};
 use crate::piece::NO_SHARE;
@@ -30,35 +30,35 @@ impl Core {
             self.sweep(id);
         }
         let wake_at = if id.destination == self.me { self.plan_arrivals(id) } else { self.plan_departures(id) };
-        self.review_dealings(id);
+        self.review_exchanges(id);
         self.set_alarm(id, wake_at);
     }
 
-    /// Forgets the dealings that are over, and has the link watch each neighbour that the flow relies on.
-    fn review_dealings(&mut self, id: FlowId) {
+    /// Forgets the exchanges that are over, and has the link watch each neighbour that the flow relies on.
+    fn review_exchanges(&mut self, id: FlowId) {
         let now = self.now();
         let is_live = id.destination != self.me && self.router.route(id.destination).is_some();
         let Some(flow) = self.flows.get_mut(&id) else { return };
         if !flow.held().is_empty() {
             flow.lingers_until = None;
         } else if *flow.lingers_until.get_or_insert(now + LINGER) <= now {
-            flow.dealings.iter_mut().for_each(|dealing| dealing.forget(&Ranges::from(0..u64::MAX)));
+            flow.exchanges.iter_mut().for_each(|exchange| exchange.forget(&Ranges::from(0..u64::MAX)));
         }
-        flow.dealings.retain_mut(|dealing| {
+        flow.exchanges.retain_mut(|exchange| {
             // On a live route, a neighbour that has silently gone must be noticed in seconds.
-            let awaited = dealing.transfers.iter().any(|transfer| !transfer.open.is_empty());
-            let relied_on = awaited || (is_live && !(dealing.succeeds.is_empty() && dealing.shadows.is_empty()));
-            if relied_on != dealing.watched
-                && let Some(neighbour) = self.neighbours.get_mut(&dealing.peer)
+            let awaited = exchange.transfers.iter().any(|transfer| !transfer.open.is_empty());
+            let relied_on = awaited || (is_live && !(exchange.succeeds.is_empty() && exchange.answers_for.is_empty()));
+            if relied_on != exchange.watched
+                && let Some(neighbour) = self.neighbours.get_mut(&exchange.peer)
             {
-                dealing.watched = relied_on;
+                exchange.watched = relied_on;
                 let was_watched = neighbour.watchers > 0;
                 neighbour.watchers = if relied_on { neighbour.watchers + 1 } else { neighbour.watchers - 1 };
                 if was_watched != (neighbour.watchers > 0) {
-                    self.link_calls.push(LinkCall::Watch(dealing.peer, relied_on));
+                    self.link_calls.push(LinkCall::Watch(exchange.peer, relied_on));
                 }
             }
-            relied_on || !dealing.is_idle(now)
+            relied_on || !exchange.is_idle(now)
         });
     }
 
@@ -66,7 +66,7 @@ impl Core {
     fn set_alarm(&mut self, id: FlowId, wake_at: Option<Instant>) {
         let now = self.now();
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let is_over = flow.held().is_empty() && flow.dealings.is_empty();
+        let is_over = flow.held().is_empty() && flow.exchanges.is_empty();
         let lingering = flow.lingers_until.map(|until| until.max(now + LINGER / 30));
         let alarm = [wake_at, flow.sweep_at, lingering].into_iter().flatten().min().filter(|_| !is_over);
         if alarm != flow.alarm {
@@ -98,9 +98,9 @@ impl Core {
         let now = self.now();
         self.heed_cancellations(id);
         self.review_ages(id);
-        let (recheck_at, lapse_at) = (self.recheck_doubts(id), self.review_landed(id));
+        let (recheck_at, lapse_at) = (self.recheck_doubts(id), self.review_at_destination(id));
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
-        let ripe_at = self.heed_wishes(id);
+        let ripe_at = self.heed_summary_vectors(id);
         let probe_at = self.check_chains(id);
         let flow = self.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
         let outlook = Outlook::new(self, id, flow);
@@ -142,10 +142,10 @@ impl Core {
             flow.fresh.remove(0..seq + 1);
         }
         if now >= flow.spent.at + SHARES_REVIEWED_EVERY {
-            let waiting = flow.spent.pieces.without(&flow.shareless);
+            let waiting = flow.spent.pieces.without(&flow.no_share);
             let may_split = |held: &&Held| may_split(self.tuning.policy, id.class, held.depth, age(held.stamp));
             let freed: Ranges = flow.among(&waiting).filter(may_split).map(|held| held.seq).collect();
-            flow.spent = Finding { pieces: flow.spent.pieces.without(&freed), at: now };
+            flow.spent = DatedRanges { pieces: flow.spent.pieces.without(&freed), at: now };
         }
     }
 }

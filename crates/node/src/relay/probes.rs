@@ -8,7 +8,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, wire_struct};
 
 use crate::core::Core;
-use crate::flow::Dealing;
+use crate::flow::Exchange;
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Purpose, Record};
 
@@ -28,7 +28,7 @@ wire_struct!(Probe { flow, pieces, head, hops });
 
 /// What was with others at the last check, and when the next is due.
 #[derive(Debug)]
-pub struct Vigil {
+pub struct ChainCheck {
     pieces: Ranges,
     due: Instant,
 }
@@ -39,26 +39,26 @@ impl Core {
         let now = self.now();
         let flow = self.flows.get_mut(&id)?;
         if flow.held().is_empty() || self.router.route(id.destination).is_none() {
-            flow.vigil = None;
+            flow.chain_check = None;
             return None;
         }
-        if let Some(vigil) = flow.vigil.as_ref().filter(|vigil| vigil.due > now) {
-            return Some(vigil.due);
+        if let Some(chain_check) = flow.chain_check.as_ref().filter(|chain_check| chain_check.due > now) {
+            return Some(chain_check.due);
         }
         // Word of a file lets relays drop it, so once that word has lapsed the chain may end in nobody.
         let unconfirmed =
-            if id.class == Class::Bulk { flow.sendable().without(&flow.landed) } else { flow.unattested(now) };
+            if id.class == Class::Bulk { flow.sendable().without(&flow.at_destination) } else { flow.unattested(now) };
         // Their destination would only ask for them again and again.
-        let unconfirmed = unconfirmed.without(&flow.withheld);
+        let unconfirmed = unconfirmed.without(&flow.too_old);
         let mut pieces = unconfirmed.without(&flow.active());
         if id.source != self.me {
             pieces.subtract(&flow.counted_on());
         }
-        let silent = flow.vigil.take().map(|last| last.pieces.intersection(&pieces).split_lowest(MOST_RANGES));
+        let silent = flow.chain_check.take().map(|last| last.pieces.intersection(&pieces).split_lowest(MOST_RANGES));
         if pieces.is_empty() {
             return None;
         }
-        flow.vigil = Some(Box::new(Vigil { pieces, due: now + CHECK_EVERY }));
+        flow.chain_check = Some(Box::new(ChainCheck { pieces, due: now + CHECK_EVERY }));
         if let Some(pieces) = silent {
             self.pass_probe(Probe { flow: id, pieces, head: self.me, hops: 0 });
         }
@@ -95,18 +95,18 @@ impl Core {
         }
         probe.pieces.subtract(&flow.active());
         probe.pieces.subtract(&flow.in_doubt);
-        let dealing = flow.dealing(from);
-        if let Some(dealing) = dealing {
+        let exchange = flow.exchange(from);
+        if let Some(exchange) = exchange {
             // A transfer between the two may have crossed the probe.
-            probe.pieces.subtract(&dealing.expected.at(now));
-            probe.pieces.subtract(&dealing.open(Purpose::moves_custody));
+            probe.pieces.subtract(&exchange.expected.at(now));
+            probe.pieces.subtract(&exchange.open(Purpose::moves_custody));
         }
         let looped = if probe.head == self.me || probe.hops >= MOST_HOPS {
             std::mem::take(&mut probe.pieces)
         } else {
-            probe.pieces.extract(&dealing.map(left_to).unwrap_or_default())
+            probe.pieces.extract(&exchange.map(left_to).unwrap_or_default())
         };
-        if id.source == self.me && flow.vigil.is_some() {
+        if id.source == self.me && flow.chain_check.is_some() {
             // The source probes for itself.
             probe.pieces.subtract(flow.held());
         }
@@ -118,8 +118,9 @@ impl Core {
 
     /// Passes each piece's probe to whoever it was left to, and returns those that were left to nobody.
     fn pass_probe(&mut self, mut probe: Probe) -> Ranges {
-        let dealings = self.flows.get(&probe.flow).into_iter().flat_map(|flow| &flow.dealings);
-        let shares: Vec<_> = dealings.map(|dealing| (dealing.peer, probe.pieces.extract(&left_to(dealing)))).collect();
+        let exchanges = self.flows.get(&probe.flow).into_iter().flat_map(|flow| &flow.exchanges);
+        let shares: Vec<_> =
+            exchanges.map(|exchange| (exchange.peer, probe.pieces.extract(&left_to(exchange)))).collect();
         for (peer, mut pieces) in shares.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
             let pieces = pieces.split_lowest(MOST_RANGES);
             self.tell(peer, lane_of(probe.flow.class), Record::Probe(Probe { pieces, ..probe }));
@@ -129,7 +130,7 @@ impl Core {
 }
 
 /// The pieces for which the next move is this neighbour's.
-fn left_to(dealing: &Dealing) -> Ranges {
-    let unsent = dealing.transfers.iter().fold(Ranges::default(), |all, transfer| all.union(&transfer.wanted));
-    dealing.open(Purpose::moves_custody).without(&unsent).union(&dealing.succeeds).union(&dealing.shadows)
+fn left_to(exchange: &Exchange) -> Ranges {
+    let unsent = exchange.transfers.iter().fold(Ranges::default(), |all, transfer| all.union(&transfer.wanted));
+    exchange.open(Purpose::moves_custody).without(&unsent).union(&exchange.succeeds).union(&exchange.answers_for)
 }

@@ -77,6 +77,6 @@ impl Signals {
 
 /// A signal is needless for pieces whose notice has gone to that neighbour meanwhile.
 fn unsettled(flows: &Flows, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
-    let dealing = flows.get(&id).and_then(|flow| flow.dealing(peer));
-    dealing.map(|dealing| dealing.has.intersection(pieces)).unwrap_or_default()
+    let exchange = flows.get(&id).and_then(|flow| flow.exchange(peer));
+    exchange.map(|exchange| exchange.has.intersection(pieces)).unwrap_or_default()
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
 use crate::core::Core;
-use crate::flow::{Dealing, Flow};
+use crate::flow::{Exchange, Flow};
 
 /// A neighbour on a live route that brings no word at all for this long may be discarding what it takes.
 pub(super) const SILENCE: Duration = Duration::from_secs(120);
@@ -32,7 +32,7 @@ impl Core {
         let (via, is_own) = (route?.via, id.source == self.me);
         let seq = flow.unattested(now).first()?;
         let (with, given) =
-            match flow.dealings.iter().map(|one| (one.peer, entrusted(one, is_own))).find(|one| one.1.contains(seq)) {
+            match flow.exchanges.iter().map(|one| (one.peer, entrusted(one, is_own))).find(|one| one.1.contains(seq)) {
                 Some(found) => found,
                 None => flow.active().contains(seq).then(|| (via, Ranges::default()))?,
             };
@@ -81,14 +81,14 @@ impl Core {
         let is_suspect = |peer| self.neighbours.get(&peer).is_some_and(|neighbour| neighbour.suspect);
         match self.router.route(id.destination) {
             Some(hop) => !flow.held().is_empty() && is_suspect(hop.via),
-            None => flow.dealings.iter().any(|one| is_suspect(one.peer) && !entrusted(one, false).is_empty()),
+            None => flow.exchanges.iter().any(|one| is_suspect(one.peer) && !entrusted(one, false).is_empty()),
         }
     }
 }
 
 /// The pieces that a neighbour answers for, or has been asked to.
-fn entrusted(dealing: &Dealing, is_own: bool) -> Ranges {
-    let given = dealing.handed_on();
+fn entrusted(exchange: &Exchange, is_own: bool) -> Ranges {
+    let given = exchange.handed_on();
     // Only at a source does a shadow always mean that this node handed the piece over.
-    if is_own { given.union(&dealing.shadows) } else { given }
+    if is_own { given.union(&exchange.answers_for) } else { given }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 
-use super::manifests::{Cargo, Claim, Manifest};
+use super::manifests::{Cargo, Manifest, Want};
 use super::parcels::Contents;
 use crate::core::Core;
 use crate::flow::Flow;
@@ -19,7 +19,7 @@ pub(super) const PASS_ON_WITHIN: Duration = Duration::from_secs(1);
 const GATHER_FOR: Duration = Duration::from_secs(5);
 /// The airtime of the parcels that may be on their way to one partner.
 const WINDOW: Duration = Duration::from_millis(500);
-/// How long a claim is first waited for. That doubles whenever one comes too late, as the way may be slow.
+/// How long a want list is first waited for. That doubles whenever one comes too late, as the way may be slow.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 3;
 const FULL_FOR: Duration = Duration::from_secs(60);
@@ -34,57 +34,57 @@ pub(super) type Lot = (FlowId, Ranges);
 struct Swap {
     /// What it has, or is about to be given.
     offered: BTreeMap<FlowId, Ranges>,
-    /// The stages that a piece goes through until a claim shows that it has arrived.
+    /// The stages that a piece goes through until a want list shows that it has arrived.
     listed: Vec<Lot>,
-    claimed: VecDeque<Lot>,
+    requested: VecDeque<Lot>,
     sent: Vec<Lot>,
-    /// Who owes a claim, and for which manifest.
+    /// Who owes a want list, and for which manifest.
     awaited: Option<NodeId>,
     serial: u8,
-    late_claims: u32,
-    /// When to give up on that claim, or to try again after a refusal.
+    late_wants: u32,
+    /// When to give up on that want list, or to try again after a refusal.
     idle_at: Instant,
     in_reach_at: Instant,
 }
 
 impl Swap {
     fn patience(&self) -> Duration {
-        ANSWER_WITHIN * (1 << self.late_claims)
+        ANSWER_WITHIN * (1 << self.late_wants)
     }
 
     /// Makes all that is not known to have arrived due again.
     fn abandon(&mut self) {
         self.awaited = None;
-        for (id, pieces) in self.listed.drain(..).chain(self.claimed.drain(..)).chain(self.sent.drain(..)) {
+        for (id, pieces) in self.listed.drain(..).chain(self.requested.drain(..)).chain(self.sent.drain(..)) {
             self.offered.entry(id).or_default().subtract(&pieces);
         }
     }
 
-    fn take_claim(&mut self, claim: Claim, now: Instant) {
+    fn take_want(&mut self, want: Want, now: Instant) {
         let as_listed = |(id, wanted): Lot| {
             let (_, listed) = self.listed.iter_mut().find(|(listed, _)| *listed == id)?;
             Some((id, listed.extract(&wanted)))
         };
-        let claimed: Vec<Lot> = claim.pieces.0.into_iter().filter_map(as_listed).collect();
+        let requested: Vec<Lot> = want.pieces.0.into_iter().filter_map(as_listed).collect();
         self.sent.clear();
-        if claim.is_full {
+        if want.is_full {
             self.abandon();
         }
         self.listed.clear();
-        self.claimed.extend(claimed);
-        (self.awaited, self.idle_at) = (None, if claim.is_full { now + FULL_FOR } else { now });
+        self.requested.extend(requested);
+        (self.awaited, self.idle_at) = (None, if want.is_full { now + FULL_FOR } else { now });
     }
 
-    /// Moves about `bytes` of what is claimed on to `sent`.
+    /// Moves about `bytes` of what is requested on to `sent`.
     fn fill_window(&mut self, flows: &BTreeMap<FlowId, Box<Flow>>, mut bytes: u64) {
         while bytes > 0
-            && let Some((id, claimed)) = self.claimed.pop_front()
+            && let Some((id, requested)) = self.requested.pop_front()
         {
             let Some(flow) = flows.get(&id) else { continue };
-            let (claimed, mut sent) = (claimed.intersection(&flow.sendable()), Ranges::default());
-            for held in flow.among(&claimed) {
+            let (requested, mut sent) = (requested.intersection(&flow.sendable()), Ranges::default());
+            for held in flow.among(&requested) {
                 if bytes == 0 {
-                    self.claimed.push_front((id, claimed.without(&sent)));
+                    self.requested.push_front((id, requested.without(&sent)));
                     break;
                 }
                 bytes = bytes.saturating_sub(held.bytes.into());
@@ -177,7 +177,7 @@ impl Core {
 
     pub(super) fn forget_old_swaps(&mut self) {
         let now = self.now();
-        self.relay.claims.forget_old(now);
+        self.relay.wants.forget_old(now);
         for swaps in &mut self.relay.swaps {
             swaps.by_place.retain(|_, swap| {
                 swap.offered.retain(|id, pieces| {
@@ -189,25 +189,25 @@ impl Core {
         }
     }
 
-    pub(super) fn hear_claim(&mut self, peer: NodeId, claim: Claim) -> Option<()> {
-        let (now, partner, Claim { cargo, is_full, .. }) = (self.now(), self.relay.partners.get(&peer)?, &claim);
+    pub(super) fn hear_want(&mut self, peer: NodeId, want: Want) -> Option<()> {
+        let (now, partner, Want { cargo, is_full, .. }) = (self.now(), self.relay.partners.get(&peer)?, &want);
         let (cargo, is_full, place) = (*cargo, *is_full, partner.place(peer, *cargo));
         let window = self.neighbours.get(partner.way.get(1)?)?.bytes_in(WINDOW);
         let swap =
             self.relay.swaps[cargo as usize].by_place.get_mut(&place).filter(|swap| swap.awaited == Some(peer))?;
-        if claim.serial != swap.serial {
-            swap.late_claims = MOST_DOUBLINGS.min(swap.late_claims + 1);
+        if want.serial != swap.serial {
+            swap.late_wants = MOST_DOUBLINGS.min(swap.late_wants + 1);
             swap.idle_at = swap.idle_at.max(now + swap.patience());
             return None;
         }
         let settled: Vec<Lot> =
-            claim.settled.iter().filter_map(|&at| swap.listed.get(usize::from(at)).cloned()).collect();
-        swap.take_claim(claim, now);
+            want.settled.iter().filter_map(|&at| swap.listed.get(usize::from(at)).cloned()).collect();
+        swap.take_want(want, now);
         swap.fill_window(&self.flows, window);
-        let (copies, more_is_claimed) = (swap.sent.clone(), !swap.claimed.is_empty());
+        let (copies, more_is_requested) = (swap.sent.clone(), !swap.requested.is_empty());
         self.send_copies(peer, copies);
         self.clear_from_depot(&settled);
-        let next = match more_is_claimed {
+        let next = match more_is_requested {
             true => Some(Manifest { cargo, ..Manifest::default() }),
             false => self.next_page(peer, cargo).filter(|_| !is_full),
         };

@@ -35,7 +35,7 @@ fn one_whose_last_holder_has_lost_the_piece() {
 
 #[test]
 fn one_whose_last_two_holders_wait_for_each_other() {
-    is_mended(|flow, _| flow.deal(NodeId(3), 0).shadows = flow.held().clone());
+    is_mended(|flow, _| flow.open_exchange(NodeId(3), 0).answers_for = flow.held().clone());
 }
 
 /// An answer to a source speaks only of the pieces that were asked about.

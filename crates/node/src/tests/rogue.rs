@@ -96,7 +96,7 @@ impl Voice {
 
     pub fn pass(&mut self, to: NodeId, flow: FlowId, purpose: Purpose, piece: Piece, age: Age) {
         let (terms, takers_ms) = (Terms { flow, purpose, round: 0 }, self.now.mono.as_millis());
-        let mut bytes = Record::Run(RunHeader { terms, unshared: true, fresh: true, takers_ms }).to_bytes();
+        let mut bytes = Record::Run(RunHeader { terms, sole_copy: true, fresh: true, takers_ms }).to_bytes();
         RunWriter::default().push(piece, age, &mut bytes);
         self.queues.entry(to).or_default().push_back(bytes);
     }
@@ -125,7 +125,8 @@ impl Voice {
     }
 
     fn greet(&mut self, peer: NodeId) {
-        let (time, monotonic_ms) = (Clock::start(None, 0, &[].into(), self.now).testify(), self.now.mono.as_millis());
+        let (time, monotonic_ms) =
+            (Clock::start(None, 0, &[].into(), self.now).report_time(), self.now.mono.as_millis());
         self.say(
             peer,
             &Record::Hello(Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 }),

@@ -12,7 +12,7 @@ const NEW_AGE: u8 = 8;
 
 /// What the next piece of a run shares with the last, unless its flags say otherwise.
 #[derive(Default)]
-struct Context {
+struct Previous {
     next_seq: Seq,
     head: Option<Head>,
     travel: (Travel, u32),
@@ -21,7 +21,7 @@ struct Context {
 
 /// Packs pieces in rising order. In a backlog each costs its body, its seal and one to four bytes.
 #[derive(Default)]
-pub struct RunWriter(Context);
+pub struct RunWriter(Previous);
 
 impl RunWriter {
     pub fn push(&mut self, piece: Piece, age: Age, out: &mut Vec<u8>) {
@@ -45,18 +45,18 @@ impl RunWriter {
             age.least.wrapping_sub(last.least_age).cast_signed().encode(out);
         }
         out.extend_from_slice(piece.sealed);
-        *last = Context { next_seq: piece.seq + 1, head: Some(piece.head), travel, least_age: age.least };
+        *last = Previous { next_seq: piece.seq + 1, head: Some(piece.head), travel, least_age: age.least };
     }
 }
 
 pub struct RunReader<'a> {
     input: Reader<'a>,
-    last: Context,
+    last: Previous,
 }
 
 impl<'a> RunReader<'a> {
     pub fn new(input: Reader<'a>) -> Self {
-        Self { input, last: Context::default() }
+        Self { input, last: Previous::default() }
     }
 
     pub fn next_piece(&mut self) -> Result<Option<(Piece<'a>, Age)>, Malformed> {

@@ -143,7 +143,7 @@ impl Scheme for Ember {
         self.roaming.is_gathered()
     }
 
-    fn makes_wishes(&self, now: Instant) -> bool {
+    fn sends_summaries(&self, now: Instant) -> bool {
         self.is_roaming(now) || self.roaming.is_young(now)
     }
 

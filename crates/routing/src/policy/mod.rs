@@ -149,7 +149,7 @@ pub trait Scheme: Send {
     }
 
     /// Whether this hub asks the hubs around it for what it lacks.
-    fn makes_wishes(&self, _now: Instant) -> bool {
+    fn sends_summaries(&self, _now: Instant) -> bool {
         false
     }
 

@@ -17,7 +17,7 @@ impl Scheme for SprayAndWait {
         self.knows_islands
     }
 
-    fn makes_wishes(&self, _: Instant) -> bool {
+    fn sends_summaries(&self, _: Instant) -> bool {
         self.knows_islands
     }
 

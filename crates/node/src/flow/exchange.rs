@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
 use smallvec::SmallVec;
 
-use crate::fleeting::Fleeting;
+use crate::expiring::ExpiringRanges;
 use crate::wire::Purpose;
 
 /// The count of refusals must outlast each wait and the offer after it, or the waits would never grow.
@@ -23,7 +23,7 @@ pub struct Transfer {
 
 /// It lasts no longer than the meeting.
 #[derive(Debug)]
-pub struct Dealing {
+pub struct Exchange {
     pub peer: NodeId,
     pub round: u32,
     pub transfers: SmallVec<[Transfer; 1]>,
@@ -32,17 +32,17 @@ pub struct Dealing {
     /// It took custody of these from this node, which takes them up again if it goes.
     pub succeeds: Ranges,
     /// It answers for these, of which this node has only a copy.
-    pub shadows: Ranges,
+    pub answers_for: Ranges,
     /// It and this node are each other's second disk for these.
     pub mirrors: Ranges,
     /// It gave this node custody of these.
     pub precedes: Ranges,
     /// It has been asked for these, so nobody else is.
-    pub expected: Fleeting,
+    pub expected: ExpiringRanges,
     /// It has asked whether these are still wanted, and waits for their notice.
-    pub curious: Fleeting,
-    /// The part of `curious` that it asked for first, and so gets the go-ahead for.
-    pub enquired: Fleeting,
+    pub awaits_notice: ExpiringRanges,
+    /// The part of `awaits_notice` that it asked for first, and so gets the go-ahead for.
+    pub awaits_go_ahead: ExpiringRanges,
     /// It will not carry anything below this, which it believes delivered.
     pub stale_below: Seq,
     /// It had no room to take custody of these, and has not asked for them since.
@@ -57,7 +57,7 @@ pub struct Dealing {
     pub watched: bool,
 }
 
-impl Dealing {
+impl Exchange {
     pub(super) fn new(peer: NodeId, round: u32) -> Self {
         Self {
             peer,
@@ -65,12 +65,12 @@ impl Dealing {
             transfers: SmallVec::new(),
             has: Ranges::default(),
             succeeds: Ranges::default(),
-            shadows: Ranges::default(),
+            answers_for: Ranges::default(),
             mirrors: Ranges::default(),
             precedes: Ranges::default(),
-            expected: Fleeting::default(),
-            curious: Fleeting::default(),
-            enquired: Fleeting::default(),
+            expected: ExpiringRanges::default(),
+            awaits_notice: ExpiringRanges::default(),
+            awaits_go_ahead: ExpiringRanges::default(),
             stale_below: 0,
             refused: Ranges::default(),
             blocked_below: 0,
@@ -119,9 +119,11 @@ impl Dealing {
         if pieces.contains(self.stale_below.wrapping_sub(1)) {
             self.stale_below = 0;
         }
-        let sets = [&mut self.has, &mut self.succeeds, &mut self.shadows, &mut self.mirrors, &mut self.precedes];
+        let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.mirrors, &mut self.precedes];
         sets.into_iter().for_each(|set| set.subtract(pieces));
-        [&mut self.expected, &mut self.curious, &mut self.enquired].into_iter().for_each(|set| set.subtract(pieces));
+        [&mut self.expected, &mut self.awaits_notice, &mut self.awaits_go_ahead]
+            .into_iter()
+            .for_each(|set| set.subtract(pieces));
     }
 
     pub fn is_idle(&self, now: Instant) -> bool {
@@ -129,6 +131,6 @@ impl Dealing {
             && self.stale_below == 0
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
             && self.retry_at.iter().all(|&at| at + REFUSALS_OUTLAST * self.refusals.min(1).into() <= now)
-            && [&self.expected, &self.curious].iter().all(|set| set.is_over(now))
+            && [&self.expected, &self.awaits_notice].iter().all(|set| set.is_over(now))
     }
 }

@@ -1,6 +1,6 @@
 //! Hubs swap the tasks and notices that the other lacks, even when they can reach each other only through sensors.
 //!
-//! A hub sends a *wish*, a summary of what it has seen, toward each hub and [depot](super::depots) nearby. That makes
+//! A hub sends a *summary vector*, a summary of what it has seen, toward each hub and [depot](super::depots) nearby. That makes
 //! it a [partner](super::partners) of that node, which [lists](super::pages) what seems to be missing.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,16 +18,16 @@ use crate::neighbour::Neighbour;
 use crate::wire::{Notice, Record, SharedNotice};
 
 const RENEW_AFTER: Duration = Duration::from_secs(100);
-/// Long enough for the next wish to come first.
+/// Long enough for the next summary vector to come first.
 pub(super) const STANDS_FOR: Duration = Duration::from_secs(135);
-/// A wish is sent again sooner if the way has changed, since parcels follow the way that it took.
+/// A summary vector is sent again sooner if the way has changed, since parcels follow the way that it took.
 const SOONEST_AGAIN: Duration = Duration::from_secs(25);
-/// One wish at a time among hubs, so that the next does not ask for the notices that the last is bringing.
+/// One summary vector at a time among hubs, so that the next does not ask for the notices that the last is bringing.
 const APART: Duration = Duration::from_millis(1500);
 /// A hub that joins a gathering has better things to send at first, and a post for longer. Nor does one in a gathering
-/// make a wish of a neighbour that it has messages on the way to.
+/// make a summary vector of a neighbour that it has messages on the way to.
 const GATHERING_SETTLES: Duration = Duration::from_secs(30);
-/// The airtime of the notices that one wish may bring, which matters on slow radios.
+/// The airtime of the notices that one summary vector may bring, which matters on slow radios.
 const ALLOWANCE: Duration = Duration::from_millis(1500);
 const LATEST_PIECES: u64 = 3;
 const NOTICE_BYTES: u64 = 200;
@@ -40,7 +40,7 @@ pub(super) fn chase_limit(class: Class) -> Duration {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Wish {
+pub struct SummaryVector {
     to: NodeId,
     /// The nodes that it has passed, starting with the hub that made it.
     way: Vec<NodeId>,
@@ -49,27 +49,27 @@ pub struct Wish {
     card: Option<Card>,
     seen: Bloom,
 }
-wire_struct!(Wish { to, way, role, card, seen });
+wire_struct!(SummaryVector { to, way, role, card, seen });
 
-/// A wish that has arrived. It stands for a while, so that a task which turns up later follows at once.
+/// A summary vector that has arrived. It stands for a while, so that a task which turns up later follows at once.
 pub(super) struct Standing {
     pub seen: Bloom,
     pub until: Instant,
 }
 
 #[derive(Default)]
-pub struct Wishing {
+pub struct Summaries {
     /// The urgent pieces and notices that have been here lately, even if they are gone.
     seen: BTreeMap<Key, Instant>,
     /// The notices that are still chasing copies of urgent pieces, and until when.
     chasing: BTreeMap<FlowId, (SharedNotice, Instant)>,
-    /// When each hub or depot was last sent a wish, and through which neighbour.
+    /// When each hub or depot was last sent a summary vector, and through which neighbour.
     sent: BTreeMap<NodeId, (Instant, NodeId)>,
     last_sent: Option<Instant>,
     pub(super) next_at: Option<Instant>,
 }
 
-impl Wishing {
+impl Summaries {
     /// Returns whether it is new.
     pub fn note_seen(&mut self, key: Key, until: Instant) -> bool {
         self.seen.len() < MOST_SEEN && self.seen.insert(key, until).is_none()
@@ -89,19 +89,19 @@ impl Wishing {
 }
 
 impl Core {
-    /// Sends a wish to each depot in reach that has not had one lately, and toward the nearest such hub.
-    pub fn send_wish(&mut self) {
+    /// Sends a summary vector to each depot in reach that has not had one lately, and toward the nearest such hub.
+    pub fn send_summary(&mut self) {
         let now = self.now();
-        if self.role == Role::Sensor || !self.scheme.makes_wishes(now) {
+        if self.role == Role::Sensor || !self.scheme.sends_summaries(now) {
             return;
         }
         for (depot, via) in self.depots_in_reach().collect::<Vec<_>>() {
-            if self.relay.wishing.sent.get(&depot).is_none_or(|&(at, _)| now - at >= RENEW_AFTER) {
-                self.wish_toward(depot, via, None);
+            if self.relay.summaries.sent.get(&depot).is_none_or(|&(at, _)| now - at >= RENEW_AFTER) {
+                self.summary_toward(depot, via, None);
             }
         }
         let is_new_post = self.role == Role::Post && self.neighbours.values().all(|one| now - one.met_at < RENEW_AFTER);
-        let wishing = &mut self.relay.wishing;
+        let summaries = &mut self.relay.summaries;
         let is_due = |hub: NodeId, via: NodeId| {
             let is_first_hub = via == hub || self.neighbours.get(&via).is_some_and(|one| one.role == Role::Sensor);
             let pause = |old: NodeId| match (old == via, via == hub) {
@@ -112,74 +112,74 @@ impl Core {
             let is_settled = |one: &Neighbour| now - one.met_at >= GATHERING_SETTLES && one.watchers == 0;
             let may_ask = !self.scheme.is_gathered()
                 || (!is_new_post && self.neighbours.get(&via).is_some_and(|one| is_settled(one)));
-            is_first_hub && may_ask && wishing.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
+            is_first_hub && may_ask && summaries.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
         };
         let due = self.router.hubs().filter(|&(hub, hop)| is_due(hub, hop.via));
         let Some((to, hop)) = due.min_by_key(|(_, hop)| hop.cost) else { return };
-        let allowed_at = wishing.last_sent.map_or(now, |last| last + APART);
+        let allowed_at = summaries.last_sent.map_or(now, |last| last + APART);
         if allowed_at > now {
-            wishing.next_at = Some(allowed_at);
+            summaries.next_at = Some(allowed_at);
             return;
         }
-        (wishing.last_sent, wishing.next_at) = (Some(now), Some(now + APART));
+        (summaries.last_sent, summaries.next_at) = (Some(now), Some(now + APART));
         let card = self.card_for(Role::Post);
-        self.wish_toward(to, hop.via, Some(card));
+        self.summary_toward(to, hop.via, Some(card));
     }
 
-    pub(super) fn wish_within(&mut self, span: Duration) {
-        (self.now() + span).bring_forward(&mut self.relay.wishing.next_at);
+    pub(super) fn summary_within(&mut self, span: Duration) {
+        (self.now() + span).bring_forward(&mut self.relay.summaries.next_at);
     }
 
-    /// The first hub that a wish reaches takes it, since that hub has its own dealings with the rest.
-    pub(super) fn hear_wish(&mut self, from: NodeId, mut wish: Wish) -> Option<()> {
-        wish.way.push(from);
-        if wish.way.len() > MOST_HOPS || wish.way.contains(&self.me) || wish.role == Role::Sensor {
+    /// The first hub that a summary vector reaches takes it, since that hub has its own exchanges with the rest.
+    pub(super) fn hear_summary(&mut self, from: NodeId, mut summary: SummaryVector) -> Option<()> {
+        summary.way.push(from);
+        if summary.way.len() > MOST_HOPS || summary.way.contains(&self.me) || summary.role == Role::Sensor {
             return None;
         }
-        if self.role == Role::Sensor && wish.to != self.me {
-            self.tell(self.router.route(wish.to)?.via, Lane::Normal, Record::Wish(wish));
+        if self.role == Role::Sensor && summary.to != self.me {
+            self.tell(self.router.route(summary.to)?.via, Lane::Normal, Record::SummaryVector(summary));
             return Some(());
         }
-        let (wisher, way_back) = (wish.way[0], wish.way.into_iter().chain([self.me]).rev().collect::<Vec<_>>());
-        if let Some(card) = wish.card {
-            self.hear_card(way_back.clone(), wish.role, card);
+        let (sender, way_back) = (summary.way[0], summary.way.into_iter().chain([self.me]).rev().collect::<Vec<_>>());
+        if let Some(card) = summary.card {
+            self.hear_card(way_back.clone(), summary.role, card);
         }
-        self.let_stand(way_back, wish.role, wish.seen)?;
+        self.let_stand(way_back, summary.role, summary.seen)?;
         match self.role {
-            Role::Sensor => self.send_parcel(wisher, Contents::Stock(self.summarise(true))),
-            _ => self.grant_notices(wisher, self.neighbours.get(&from)?.bytes_in(ALLOWANCE)),
+            Role::Sensor => self.send_parcel(sender, Contents::Stock(self.summarise(true))),
+            _ => self.grant_notices(sender, self.neighbours.get(&from)?.bytes_in(ALLOWANCE)),
         }
     }
 
     /// The node at the end of `way` wants whatever is urgent and not in `seen`.
     pub(super) fn let_stand(&mut self, way: Vec<NodeId>, role: Role, seen: Bloom) -> Option<()> {
-        let (wisher, until) = (*way.last()?, self.now() + STANDS_FOR);
-        self.partner_at(way, role)?.wish = Some(Standing { seen, until });
-        self.relay.swaps[Cargo::Urgent as usize].forget_offers(wisher);
+        let (sender, until) = (*way.last()?, self.now() + STANDS_FOR);
+        self.partner_at(way, role)?.summary = Some(Standing { seen, until });
+        self.relay.swaps[Cargo::Urgent as usize].forget_offers(sender);
         self.review_swaps(Cargo::Urgent);
         Some(())
     }
 
-    fn wish_toward(&mut self, to: NodeId, via: NodeId, card: Option<Card>) {
-        self.relay.wishing.sent.insert(to, (self.clock.now(), via));
-        // A depot should list what this hub has had and let go, since the claim tells it to do the same.
+    fn summary_toward(&mut self, to: NodeId, via: NodeId, card: Option<Card>) {
+        self.relay.summaries.sent.insert(to, (self.clock.now(), via));
+        // A depot should list what this hub has had and let go, since the want list tells it to do the same.
         let seen = self.summarise(card.is_some());
-        let wish = Wish { to, way: Vec::new(), role: self.role, card, seen };
-        self.tell(via, Lane::Normal, Record::Wish(wish));
+        let summary = SummaryVector { to, way: Vec::new(), role: self.role, card, seen };
+        self.tell(via, Lane::Normal, Record::SummaryVector(summary));
     }
 
     fn summarise(&self, with_gone: bool) -> Bloom {
         let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent());
         let held = urgent.flat_map(|(id, flow)| flow.all().map(move |held| Key::new(id, held.seq))).take(MOST_SEEN);
-        let keys: BTreeSet<Key> = self.relay.wishing.seen.keys().copied().filter(|_| with_gone).chain(held).collect();
+        let keys: BTreeSet<Key> = self.relay.summaries.seen.keys().copied().filter(|_| with_gone).chain(held).collect();
         Bloom::of(keys.into_iter(), self.now().as_millis() as u8)
     }
 
-    fn grant_notices(&mut self, wisher: NodeId, most_bytes: u64) -> Option<()> {
-        let (now, standing) = (self.now(), self.relay.partners.get(&wisher)?.wish.as_ref()?);
-        let chasing = self.relay.wishing.chasing.values();
+    fn grant_notices(&mut self, sender: NodeId, most_bytes: u64) -> Option<()> {
+        let (now, standing) = (self.now(), self.relay.partners.get(&sender)?.summary.as_ref()?);
+        let chasing = self.relay.summaries.chasing.values();
         let lacked = chasing
-            .filter(|(notice, _)| notice.0.flow.destination != wisher && !standing.seen.has(Key::of_notice(&notice.0)));
+            .filter(|(notice, _)| notice.0.flow.destination != sender && !standing.seen.has(Key::of_notice(&notice.0)));
         // Those of a gathering would all carry a notice the same way, so it goes only to one that has had a piece.
         let has_had = |notice: &Notice| {
             let last = notice.tally.arrived().last().unwrap_or(0);
@@ -195,6 +195,6 @@ impl Core {
                 chase_s: (*until - now).as_secs() as u16,
             })
             .collect();
-        parcels.into_iter().try_for_each(|contents| self.send_parcel(wisher, contents))
+        parcels.into_iter().try_for_each(|contents| self.send_parcel(sender, contents))
     }
 }

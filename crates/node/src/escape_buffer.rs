@@ -15,22 +15,22 @@ const MOST_BYTES: u64 = 256 << 10;
 const TASK_BYTES: u64 = MOST_BYTES / 3;
 
 #[derive(Debug, Default)]
-pub struct Lobby {
+pub struct EscapeBuffer {
     /// The messages that have been let in, each with the pieces that are to be held here, and their bytes.
-    guests: BTreeMap<MessageId, (Ranges, u64)>,
+    messages: BTreeMap<MessageId, (Ranges, u64)>,
     /// By the empty record that stands for each in the store, and so gives it a number.
     pub records: BTreeMap<RecordId, Vec<u8>>,
-    /// The guests that are one piece each, and leave with its record.
+    /// The messages that are one piece each, and leave with its record.
     lone_pieces: BTreeMap<RecordId, MessageId>,
 }
 
-impl Lobby {
+impl EscapeBuffer {
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.guests.values().map(|(_, bytes)| bytes).sum::<u64>().saturating_add(bytes) <= MOST_BYTES
+        self.messages.values().map(|(_, bytes)| bytes).sum::<u64>().saturating_add(bytes) <= MOST_BYTES
     }
 
     pub fn let_in(&mut self, id: MessageId, pieces: Ranges, bytes: u64) {
-        self.guests.insert(id, (pieces, bytes));
+        self.messages.insert(id, (pieces, bytes));
     }
 
     /// Lone pieces leave room for a whole task, which needs it all at once.
@@ -52,24 +52,24 @@ impl Lobby {
     pub fn remove(&mut self, record: RecordId) {
         self.records.remove(&record);
         if let Some(id) = self.lone_pieces.remove(&record) {
-            self.see_out(id);
+            self.forget(id);
         }
     }
 
     /// The store has found room for this piece after all.
     pub fn leave_out(&mut self, flow: FlowId, seq: Seq) {
-        self.guests.range_mut(messages_of(flow)).for_each(|(_, (pieces, _))| pieces.remove(seq..seq + 1));
+        self.messages.range_mut(messages_of(flow)).for_each(|(_, (pieces, _))| pieces.remove(seq..seq + 1));
     }
 
-    pub fn see_out(&mut self, id: MessageId) {
-        self.guests.remove(&id);
+    pub fn forget(&mut self, id: MessageId) {
+        self.messages.remove(&id);
     }
 
-    pub fn guests_of(&self, flow: FlowId) -> impl Iterator<Item = (MessageId, Ranges)> {
-        self.guests.range(messages_of(flow)).map(|(&id, (pieces, _))| (id, pieces.clone()))
+    pub fn messages_of(&self, flow: FlowId) -> impl Iterator<Item = (MessageId, Ranges)> {
+        self.messages.range(messages_of(flow)).map(|(&id, (pieces, _))| (id, pieces.clone()))
     }
 
     pub fn pieces_of(&self, flow: FlowId) -> Ranges {
-        self.guests_of(flow).fold(Ranges::default(), |all, (_, pieces)| all.union(&pieces))
+        self.messages_of(flow).fold(Ranges::default(), |all, (_, pieces)| all.union(&pieces))
     }
 }

@@ -7,12 +7,12 @@ use embermesh_bundle::{Instant, Ranges};
 use crate::wire::MOST_RANGES;
 
 #[derive(Debug, Default)]
-pub struct Fleeting {
+pub struct ExpiringRanges {
     pieces: Ranges,
     until: Instant,
 }
 
-impl Fleeting {
+impl ExpiringRanges {
     pub fn at(&self, now: Instant) -> Ranges {
         if now < self.until { self.pieces.clone() } else { Ranges::default() }
     }
@@ -49,7 +49,7 @@ mod tests {
 
     #[test]
     fn holes_cannot_be_cut_without_end() {
-        let mut set = Fleeting::default();
+        let mut set = ExpiringRanges::default();
         set.add(&(0..u64::MAX).into(), Instant::ZERO, Duration::from_secs(1));
         (0..10_000).step_by(2).for_each(|seq| set.subtract(&(seq..seq + 1).into()));
         assert!(set.at(Instant::ZERO).iter().len() <= 4 * MOST_RANGES);
