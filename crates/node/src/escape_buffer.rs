@@ -1,4 +1,5 @@
-//! Memory in which what the store has no room for can pass, to an application that is waiting or to the next hop.
+//! The escape buffer: memory through which a piece can pass when the store has no room, to an application that is
+//! waiting or to the next hop.
 //!
 //! A source keeps its own messages until they are delivered. Without this, two small nodes that each owed the other a
 //! large one would wait for ever. No custody is taken of what is here, so a crash costs only the sending.

@@ -97,7 +97,7 @@ pub struct Flow {
     pub overdue: Ranges,
     /// Too old by the wall clocks, which may yet be put right. They are kept, but their chain is not checked.
     pub too_old: Ranges,
-    /// They came by the only copy in motion, and have gone nowhere since.
+    /// Theirs is the only copy in motion: it has gone nowhere since it was accepted, or since a sole copy brought it.
     pub sole_copy: Ranges,
     /// Young readings, which go ahead of any backlog.
     pub fresh: Ranges,
@@ -156,7 +156,7 @@ impl Flow {
         }
     }
 
-    /// Becomes a keeper of everything here, with at least one repair in hand.
+    /// Becomes a keeper of everything here. Each piece may be given at least one new mirror.
     pub fn keep_all(&mut self) {
         self.repairable = self.held().clone();
         self.holdings.keep(&self.repairable);

@@ -144,7 +144,8 @@ impl Neighbour {
         }
     }
 
-    /// A later notice replaces one that has not gone yet, unless it leaves something out, as an answer or another disk's may.
+    /// Only the latest notice of a flow need go. The earlier one is queued too if it lists an outcome that the later
+    /// lacks, as when the later answers a question about a few pieces, or was signed after a lost disk.
     pub fn queue_notice(&mut self, notice: SharedNotice) {
         let lane = lane_of(notice.0.flow.class);
         let earlier = self.notices[lane as usize].insert(notice.0.flow, notice.clone());

@@ -45,7 +45,8 @@ const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
 const MOST_LODGED_BYTES: u64 = 1 << 20;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
-/// In a small store that is a piece or two to the round trip, so this many of a flow's pieces may be in memory besides.
+/// In a small store that share is only a piece or two for each round trip. So this many more of a flow's pieces may
+/// pass through the escape buffer.
 const WINDOW_PIECES: u64 = 16;
 /// What may wait ahead of a piece of a task that is taken to fill a gap.
 const FRONT_SHARE: u64 = 20;
@@ -129,11 +130,13 @@ impl Room<'_> {
     fn may_pass_through(&self, id: FlowId, first: u64, bytes: u64) -> bool {
         let (flow, escape_buffer, piece_bytes) = (self.flows.get(&id), &self.vault.escape_buffer, PIECE_BYTES as u64);
         let can_move_on = if id.destination == self.me {
-            // Below this level, a message that cannot be read yet might be taken too.
+            // Only a store that refuses even urgent pieces uses the buffer here. Until then the inbox places each
+            // message whole.
             let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.inbox.is_arriving(id, first);
             is_full && self.inbox.log().waiter.is_some()
         } else if matches!(id.class, Class::Task | Class::Bulk) {
-            // These may have to be here whole, for a destination that takes them into memory and so signs for none.
+            // A full destination takes a task or file into its own buffer, and signals no custody until it is whole. So
+            // the last relay must be able to hold all of it.
             self.router.route(id.destination).is_some()
         } else {
             self.may_trickle(id, first)
@@ -142,7 +145,8 @@ impl Room<'_> {
             let lowest = flow.and_then(|flow| self.ahead_of(id, flow, first).first());
             bytes < 2 * piece_bytes && lowest.is_none_or(|lowest| first < lowest)
         };
-        // Otherwise a gap that is filled above the level of its followers would be filled one piece to the round trip.
+        // Pieces behind the front may use the buffer too. With the store this full it takes only the lowest missing
+        // piece, so a gap of 30 pieces would otherwise take 30 round trips.
         let may_follow = || {
             (id.destination != self.me && self.is_near_the_front(id, first))
                 || self.fits(FILLS_A_GAP, 2 * piece_bytes).is_err()
@@ -243,7 +247,8 @@ impl Room<'_> {
             return flow.held().without(&flow.in_doubt).last().is_none_or(|last| first < last)
                 || is_mid_message(flow, first);
         }
-        // The part that was sent may be waiting for this in its destination's memory, and so not be signed for.
+        // The start of this message may be in its destination's escape buffer, with no custody signal until this piece
+        // completes it.
         let completes = || {
             let oldest = flow.custody().first().and_then(|seq| flow.get(seq));
             is_mid_message(flow, first) && oldest.is_none_or(|held| first < held.onward().end)
@@ -262,7 +267,7 @@ impl Room<'_> {
     }
 
     fn bytes_in_doubt(&self) -> u64 {
-        // A burst is stored before any of it is listed.
+        // Old readings count at once, since a burst is stored before the inbox has put any of it in doubt.
         let is_old =
             |flow: &Flow| flow.all().next().is_some_and(|held| self.inbox.may_predate_loss(held.stamp, 0, self.clock));
         let doubted = |class, flow: &Flow| match class {

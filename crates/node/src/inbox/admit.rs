@@ -49,7 +49,8 @@ impl Destination<'_> {
             return Err(Reason::StoreFull);
         }
         if id.class != Class::Control && age.guessed && age.most >= piece.head.lifetime_ms.into() {
-            // It could never have its turn. This has the chain filled afresh from its head, whose clock may have been confirmed by then.
+            // By its guessed age it is too old to deliver. Refusing it as invalid has it sent again from its source,
+            // whose clock may be confirmed by then.
             return Err(Reason::Invalid);
         }
         if !self.may_keep_ledger(id) {
@@ -62,7 +63,8 @@ impl Destination<'_> {
         if !self.inbox.is_arriving(id, piece.seq) && !self.vault.escape_buffer.pieces_of(id).contains(piece.seq) {
             self.begin_arrival(id, piece, age)?;
         }
-        // The last relay must hold whatever is not signed for, so as little as possible goes to the escape buffer.
+        // No custody is signalled for a piece in the escape buffer, so the last relay must hold it too. It therefore
+        // goes to the store if that has room after all.
         if self.vault.escape_buffer.pieces_of(id).contains(piece.seq)
             && self.room().admit_whole(Arrival::Ordinary, piece.sealed.len() as u64).is_ok()
         {

@@ -34,7 +34,8 @@ impl Destination<'_> {
                 return false;
             }
             if !may_have_arrived && span.ends_in_s == 0 {
-                // Looser bounds on their ages put these in doubt.
+                // These were put in doubt on a relay's loose bound on their age. The source's exact age shows that no
+                // lost disk had them.
                 let cleared = self.ledger_mut(id).tally.in_doubt.intersection(&pieces);
                 if !self.expire(id, &cleared, span.each_message().filter(|one| cleared.contains(one.start)).count()) {
                     return false;
@@ -99,7 +100,8 @@ impl Destination<'_> {
         if !finished {
             self.serve_inbox();
         }
-        // The first read arms the next sweep, and only the application can end an entry that it was served.
+        // No retry is needed if the inbox has not been read, since the first read sweeps again. Nor is one for an entry
+        // that was served, which only the application can end.
         finished || !self.inbox.log.is_open() || messages.without(&self.served_in(id)).is_empty()
     }
 

@@ -124,7 +124,8 @@ impl Destination<'_> {
             }
         }
         let done = self.give_up_in_doubt(id, &over);
-        // The way by which they came is likely still open. Either end may confirm its clock within the minute.
+        // Ask the issuer now, while the path that brought the tasks is likely still open. Ask again within the minute,
+        // since either end may confirm its clock, which can clear the doubt.
         let ask_again_at = (is_first_look || !waits_ms.is_empty()).then(|| self.ask_issuer(id));
         let ends = waits_ms.into_iter().map(|ms| self.now() + Duration::from_millis(ms));
         ends.chain(ask_again_at).chain(self.unless_done(done)).min()
@@ -160,7 +161,8 @@ impl Destination<'_> {
         // An application that has been served by this start may have had anything that arrived until now.
         let has_served = self.inbox.log.is_open();
         self.inbox.lost_at = Some(if has_served { self.clock.stamp(Age::default()) } else { self.clock.start_stamp() });
-        // Those entries and answers are from before the loss was known, and so prove nothing.
+        // Withdrawn entries and issuers' answers date from before the loss was known, so neither shows what a lost disk
+        // delivered.
         self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
         self.inbox.issuers.forget(self.vault);
         self.inbox.grace.begin_afresh(self.vault);
@@ -180,7 +182,8 @@ impl Destination<'_> {
         }
     }
 
-    /// The same may be true of whatever is unfinished on an old disk. If not, it is sent again, as to an empty one.
+    /// Drops the unfinished messages on a disk that has turned out to be old, since a lost disk may have signed for
+    /// them. If it did not, their keepers send them again.
     pub(super) fn drop_old_parts(&mut self) {
         let started_at = self.clock.start_stamp().at;
         for id in self.flows.range(flows_to(self.me)).map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -223,7 +226,8 @@ impl Destination<'_> {
         done
     }
 
-    /// Nobody can settle a doubt that has no message, so an issuer that got these back with an old disk would keep them.
+    /// Raises the floor over tasks whose issuer knows how they ended. Left in doubt with no body here, they could never
+    /// be settled, and an issuer that got them back from an old disk would keep them for ever.
     fn raise_floor_over(&mut self, id: FlowId, settled: &Ranges) -> bool {
         let ledger = self.ledger_mut(id);
         let next = settled.without(&ledger.queued).iter().find(|range| range.contains(&ledger.tally.floor));

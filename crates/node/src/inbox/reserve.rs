@@ -1,4 +1,5 @@
-//! Room for a message that has begun to arrive, in the store or the [escape buffer](crate::escape_buffer), and what found none.
+//! Room for a message that has begun to arrive, in the store or the [escape buffer](crate::escape_buffer), and what
+//! found none.
 
 use std::ops::Range;
 

@@ -118,7 +118,7 @@ impl Source<'_> {
                 awaited.retried,
             );
             let outcome = outcome.filter(|outcome| awaited.told != Told::Forgotten || *outcome == Outcome::Delivered);
-            // Nothing more will be heard of it, and its lifetime was ended by the application.
+            // The application cancelled it and no final report will follow, so it gets its `overdue` now.
             if outcome == Some(Outcome::InDoubt) && awaited.told == Told::Nothing {
                 reports.push(Report { id: awaited.id, outcome: Outcome::Overdue });
             }

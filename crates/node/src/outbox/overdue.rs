@@ -78,7 +78,8 @@ impl Source<'_> {
         if done {
             self.remember(id, &Tally { expired: firsts.iter().map(Held::onward).collect(), ..Tally::default() });
         }
-        // A later task has named these, and its device may be unable to tell by itself when to stop waiting.
+        // A later task lists these as its predecessors, so the device is told that they expired. It may be unable to
+        // tell by itself when to stop waiting.
         let last_task = self.flows.get(&id).filter(|_| done && id.class == Class::Task);
         let last_task = last_task.and_then(|flow| flow.held().without(ending).last());
         for held in firsts.iter().filter(|held| Some(held.seq) < last_task) {

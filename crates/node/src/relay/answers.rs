@@ -51,7 +51,8 @@ impl Core {
             } else {
                 retry_at
             };
-            // All that was under way at the first refusal is refused with it, and that says nothing new.
+            // Only a refusal that comes after the last wait has ended lengthens the next. The others are of pieces that
+            // were already in flight.
             exchange.refusals = exchange.refusals.saturating_add(u8::from(now >= *retry_at)).max(1);
             *retry_at = now + backoff(purpose, reason, exchange.refusals);
             self.counters.custody_refused_by_neighbours += u64::from(is_full);

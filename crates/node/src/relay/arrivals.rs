@@ -166,7 +166,7 @@ impl Core {
         flow.holdings.mark_damaged(&too_old);
         let mut pieces = flow.held().without(flow.damaged());
         if id.class == Class::Bulk {
-            // Word of a file ends custody, so it must be on the disk.
+            // The signature ends the relays' custody of a file, so it covers only what is on disk.
             pieces.subtract(&self.vault.escape_buffer.pieces_of(id));
         }
         pieces.split_lowest(MOST_RANGES)

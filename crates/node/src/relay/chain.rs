@@ -20,8 +20,8 @@ impl Flow {
 impl Core {
     /// A neighbour that answered for these pieces no longer does.
     ///
-    /// Of those that it only `answered_for`, this node had washed its hands. But a predecessor that is still in earshot
-    /// counts on it for them all the same, even if they have been evicted since.
+    /// This node takes up those of which the neighbour had taken custody. Of those that it only `answered_for`, this
+    /// node has mere copies, and takes up only the ones that a predecessor in earshot still counts on it for.
     pub(super) fn mend_chain(&mut self, id: FlowId, succeeded: &Ranges, answered_for: &Ranges) {
         let counted_on = self.flows.get(&id).map(|flow| flow.counted_on().intersection(answered_for));
         self.take_up_again(id, &succeeded.union(&counted_on.unwrap_or_default()));

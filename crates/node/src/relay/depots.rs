@@ -1,7 +1,8 @@
 //! The lowest-numbered sensor of an island is its *depot*. Passing hubs leave urgent pieces there and collect what
 //! others have left, so a task crosses from one carrier to another that comes by later.
 //!
-//! A hub sends the depot a [summary vector](super::summary_vectors), and the depot answers with a summary of its own stock.
+//! A hub sends the depot a [summary vector](super::summary_vectors), and the depot answers with a summary of its own
+//! stock.
 
 use std::time::Duration;
 

@@ -135,8 +135,8 @@ impl Core {
         }
     }
 
-    /// Those of the `doubted` pieces that are about to go by a route that `from` is not on. Its word may be from a
-    /// disk that is lost too, and would turn them back each time.
+    /// Those of the `doubted` pieces that are about to go by a route that `from` is not on. The notice that `from` has
+    /// may be from a disk that is now lost too, so it must not stop them: the destination will answer for itself.
     fn bound_for_a_fresher_answer(&self, id: FlowId, from: NodeId, doubted: &Ranges) -> Ranges {
         let Some(flow) = self.flows.get(&id).filter(|_| !doubted.is_empty()) else { return Ranges::default() };
         let hops = self.router.downhill(id.destination);
@@ -158,7 +158,8 @@ impl Core {
     ) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let (now, mut concerned) = (self.clock.now(), Vec::new());
-        // A destination that has lost its disk may be left with part of what its old notice now stops.
+        // A destination that has lost its disk may hold part of a message that its old disk signed for. It gets that
+        // notice too, so that it drops the part and does not wait for the rest.
         let splits_a_message = except != Some(id.destination)
             && flow.exchange(id.destination).is_some()
             && flow.among(settled).any(|held| !held.is_first);

@@ -45,7 +45,8 @@ impl Core {
         if let Some(chain_check) = flow.chain_check.as_ref().filter(|chain_check| chain_check.due > now) {
             return Some(chain_check.due);
         }
-        // Word of a file lets relays drop it, so once that word has lapsed the chain may end in nobody.
+        // Relays may drop the part of a file that its destination has signed for. Once that signature is stale, no
+        // relay may have the part, so the chain is probed again.
         let unconfirmed =
             if id.class == Class::Bulk { flow.sendable().without(&flow.at_destination) } else { flow.unattested(now) };
         // Their destination would only ask for them again and again.

@@ -38,7 +38,8 @@ impl Signals {
         self.sync_at.get_or_insert(now + NOTICE_MAY_COME_WITHIN);
     }
 
-    /// These pieces were dropped and may come again. A signal that waits for the old copy's sync says nothing of the new.
+    /// These pieces were dropped and may come again. A signal that waits for the old copy's sync says nothing of the
+    /// new.
     pub fn handle_dropped(&mut self, id: FlowId, dropped: &Ranges) {
         let of_flow = self.waiting.iter_mut().filter(|((.., terms), _)| terms.flow == id);
         of_flow.for_each(|(_, pieces)| pieces.subtract(dropped));

@@ -1,7 +1,7 @@
 //! Hubs swap the tasks and notices that the other lacks, even when they can reach each other only through sensors.
 //!
-//! A hub sends a *summary vector*, a summary of what it has seen, toward each hub and [depot](super::depots) nearby. That makes
-//! it a [partner](super::partners) of that node, which [lists](super::pages) what seems to be missing.
+//! A hub sends a *summary vector* of what it has seen toward each hub and [depot](super::depots) nearby. That makes it
+//! a [partner](super::partners) of that node, which [lists](super::pages) what seems to be missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

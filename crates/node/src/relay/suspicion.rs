@@ -89,6 +89,7 @@ impl Core {
 /// The pieces that a neighbour answers for, or has been asked to.
 fn entrusted(exchange: &Exchange, is_own: bool) -> Ranges {
     let given = exchange.handed_on();
-    // Only at a source does a shadow always mean that this node handed the piece over.
+    // At a relay, `answers_for` can be a copy that the neighbour gave. Only at a source does it prove that the piece
+    // went from here.
     if is_own { given.union(&exchange.answers_for) } else { given }
 }

@@ -10,7 +10,8 @@ use crate::flow::Flow;
 use crate::outbox::PIECE_OVERHEAD;
 use crate::status::PIECE_BYTES;
 
-/// What large tasks leave for messages to a destination that can be reached.
+/// What large tasks leave for a *trickle*: a few messages to a destination that can be reached, which will soon be gone
+/// again.
 const TRICKLE_BYTES: u64 = 6 << 10;
 /// A small task may be such a message itself. It leaves room for one piece.
 const LEAST_TRICKLE_BYTES: u64 = PIECE_BYTES as u64 + PIECE_OVERHEAD + QUESTION_BYTES;
