@@ -6,6 +6,8 @@
 //! | `outbox` | the source's promises: accept, keep, report |
 //! | `relay` | custody between neighbours: offers, runs, mirrors, notices |
 //! | `inbox` | the destination's promises: once, in order, in time |
+//! | `flow` | what is held of one flow, and when it may be deleted |
+//! | `room` | who may use how much of the store |
 
 pub mod api;
 mod clock;

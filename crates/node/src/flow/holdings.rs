@@ -100,7 +100,7 @@ impl Holdings {
     }
 
     /// Those of `pieces` that are owed in spite of `proof`.
-    fn still_owed(&self, pieces: &Ranges, proof: Proof) -> Ranges {
+    pub fn still_owed(&self, pieces: &Ranges, proof: Proof) -> Ranges {
         let kept = pieces.intersection(&self.kept);
         let owed = pieces.intersection(&self.custody).union(&kept);
         match proof {

@@ -9,5 +9,6 @@ mod formats;
 mod keys;
 mod later_releases;
 mod mesh;
+mod proofs;
 mod rogue;
 mod upgrade;

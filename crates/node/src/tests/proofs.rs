@@ -1,0 +1,64 @@
+//! A piece that is owed goes only on a proof that covers it.
+
+use std::sync::Arc;
+
+use embermesh_bundle::Class::Reading;
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::{MessageId, Ranges};
+
+use super::mesh::Mesh;
+use crate::flow::Proof;
+use crate::keyring::Verified;
+use crate::tally::Tally;
+use crate::wire::SharedNotice;
+
+/// Sensor 2 keeps one reading, and has never met post 1.
+fn stranded_reading() -> (Mesh, MessageId, Ranges) {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let id = mesh.send(2, 1, Reading, b"fire");
+    mesh.run_for(1);
+    (mesh, id, (id.seq..id.seq + 1).into())
+}
+
+fn notice(mesh: &mut Mesh, signer: u32, id: MessageId, tally: Tally) -> Option<Verified> {
+    let notice = SharedNotice(Arc::new(mesh.core(signer).keyring.sign_notice(id.flow, tally)));
+    mesh.core(2).keyring.verify_notice(&notice)
+}
+
+#[test]
+fn a_keeper_is_released_only_by_an_end_of_that_very_piece() {
+    let (mut mesh, id, piece) = stranded_reading();
+    let other: Ranges = (id.seq + 1..id.seq + 2).into();
+    let [delivered, of_another, in_doubt] = [
+        Tally { delivered: piece.clone(), ..Tally::default() },
+        Tally { delivered: other.clone(), ..Tally::default() },
+        Tally { in_doubt: piece.clone(), ..Tally::default() },
+    ]
+    .map(|tally| notice(&mut mesh, 1, id, tally).unwrap());
+    let core = mesh.core(2);
+    let releases = |proof| core.flows[&id.flow].still_owed(&piece, proof).is_empty();
+
+    assert!(releases(Proof::Notice(&delivered)) && !releases(Proof::Notice(&of_another)));
+    assert!(releases(Proof::Cancellation(&piece)) && !releases(Proof::Cancellation(&other)));
+    assert!(releases(Proof::Floor(id.seq + 1)) && !releases(Proof::Floor(id.seq)));
+    assert!(!releases(Proof::Notice(&in_doubt)));
+    assert!(!releases(Proof::Expiry(&core.clock)));
+    assert!(!releases(Proof::NeverAccepted));
+    assert!(!releases(Proof::Unusable));
+    assert!(!releases(Proof::Spare));
+}
+
+#[test]
+fn only_the_destination_can_sign_a_proof() {
+    let (mut mesh, id, delivered) = stranded_reading();
+    assert!(notice(&mut mesh, 2, id, Tally { delivered, ..Tally::default() }).is_none());
+}
+
+#[test]
+fn a_promise_about_a_piece_that_is_not_here_breaks_an_invariant() {
+    let (mut mesh, id, _) = stranded_reading();
+    let core = mesh.core(2);
+    core.flows.get_mut(&id.flow).unwrap().holdings.keep(&(id.seq + 1..id.seq + 2).into());
+    let broken = crate::invariants::check(core).unwrap_err().to_string();
+    assert!(broken.contains("`kept` lies within `held`"), "{broken}");
+}
