@@ -184,7 +184,7 @@ impl Peer {
 
     /// When the silence of a peer in a meeting calls for a probe, and how long to probe for.
     pub fn silence(&self, now: Instant, own_role: Role, earshots: &[Earshot]) -> Option<(Instant, Duration)> {
-        let meeting = self.meeting.as_ref().filter(|meeting| meeting.vigil.is_calm())?;
+        let meeting = self.meeting.as_ref().filter(|meeting| meeting.liveness.is_calm())?;
         let path = self.paths.iter().find(|path| path.route.radio == meeting.send_radio)?;
         let earshot = &earshots[meeting.send_radio];
         let missed = match own_role {
@@ -215,19 +215,19 @@ impl Peer {
             meeting.loses_beacons = path.is_lossy();
         }
         let is_better = radio != meeting.send_radio && radios[radio].is_better_than(&radios[meeting.send_radio]);
-        if meeting.vigil.probes > 0 && (radio == meeting.send_radio || meeting.vigil.suspects_cut()) {
-            meeting.vigil.stir();
-            meeting.vigil.trial_radio = Some(radio);
-        } else if meeting.vigil.probes == 0 && is_better && path.trial_after <= now {
+        if meeting.liveness.probes > 0 && (radio == meeting.send_radio || meeting.liveness.suspects_cut()) {
+            meeting.liveness.stir();
+            meeting.liveness.trial_radio = Some(radio);
+        } else if meeting.liveness.probes == 0 && is_better && path.trial_after <= now {
             path.trial_after = now + PATIENCE;
-            meeting.vigil.challenge(PATIENCE);
-            meeting.vigil.trial_radio = Some(radio);
+            meeting.liveness.challenge(PATIENCE);
+            meeting.liveness.trial_radio = Some(radio);
         }
     }
 
     /// The peer has probed on this radio, so it knows this node's address there, which it may not have before.
     pub fn follow(&mut self, now: Instant, radio: usize, radios: &[Radio]) {
-        if self.meeting.as_ref().is_some_and(|meeting| meeting.send_radio != radio && meeting.vigil.probes == 0)
+        if self.meeting.as_ref().is_some_and(|meeting| meeting.send_radio != radio && meeting.liveness.probes == 0)
             && let Some(path) = self.path(radio)
         {
             path.trial_after = now;
@@ -238,9 +238,9 @@ impl Peer {
     /// Once a cut is suspected, probes go to each radio in turn on which the peer is still heard.
     pub fn spread_probes(&mut self, now: Instant) {
         let Some(meeting) = self.meeting.as_mut().filter(|_| self.paths.len() > 1) else { return };
-        if meeting.vigil.probe_due && meeting.vigil.suspects_cut() {
-            let path = &self.paths[meeting.vigil.probes as usize % self.paths.len()];
-            meeting.vigil.trial_radio = (now < path.heard + path.overdue_after(2)).then_some(path.route.radio);
+        if meeting.liveness.probe_due && meeting.liveness.suspects_cut() {
+            let path = &self.paths[meeting.liveness.probes as usize % self.paths.len()];
+            meeting.liveness.trial_radio = (now < path.heard + path.overdue_after(2)).then_some(path.route.radio);
         }
     }
 }

@@ -11,7 +11,7 @@ use embermesh_routing::{Encounter, Profile};
 
 use crate::wire::{Record, SharedNotice};
 
-pub use turns::{Errand, Tier, lane_of};
+pub use turns::{Action, Tier, lane_of};
 use turns::{Pipe, Turns};
 
 /// Far more than an honest neighbour's offers can cause.

@@ -101,8 +101,8 @@ impl Link {
             self.routes.remove(&route);
             return self.admit(id, route);
         };
-        if meeting.vigil.is_calm() {
-            meeting.vigil.challenge(PATIENCE);
+        if meeting.liveness.is_calm() {
+            meeting.liveness.challenge(PATIENCE);
             self.plan(owner);
         }
         false
@@ -112,9 +112,9 @@ impl Link {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if is_beacon {
             peer.consider(self.now, route.radio, &self.radios);
-        } else if let Some(meeting) = peer.meeting.as_mut().filter(|meeting| meeting.vigil.is_calm()) {
+        } else if let Some(meeting) = peer.meeting.as_mut().filter(|meeting| meeting.liveness.is_calm()) {
             // Either the call was late, or the peer has lost the session.
-            meeting.vigil.challenge(PATIENCE);
+            meeting.liveness.challenge(PATIENCE);
         }
     }
 
@@ -178,7 +178,7 @@ impl Link {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(own) = peer.session.as_ref().map(|session| session.meeting) else { return };
         match peer.meeting.as_mut() {
-            Some(current) if meeting <= own => current.vigil.stir(),
+            Some(current) if meeting <= own => current.liveness.stir(),
             None if meeting < own => self.set_greeting(id, route, incarnation, Step::Replying),
             _ => {
                 self.end_meeting(id);

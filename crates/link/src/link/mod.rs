@@ -239,9 +239,10 @@ impl Link {
         let now = self.now;
         let peer = self.peers.get_mut(&id).expect("a peer's timer is removed with it");
         let greeting_is_over = peer.greeting.as_mut().is_some_and(|greeting| greeting.tick(now));
-        let meeting_is_over = peer.meeting.as_mut().is_some_and(|meeting| meeting.vigil.tick(now));
+        let meeting_is_over = peer.meeting.as_mut().is_some_and(|meeting| meeting.liveness.tick(now));
         peer.spread_probes(now);
-        let stall = peer.meeting.as_mut().and_then(|meeting| meeting.vigil.take_stall(now).filter(|_| meeting.is_up()));
+        let stall =
+            peer.meeting.as_mut().and_then(|meeting| meeting.liveness.take_stall(now).filter(|_| meeting.is_up()));
         // A node that hears nobody is jammed, and a peer with another radio is being tried there.
         if stall.is_some_and(|since| since < self.heard_at) && peer.paths.len() == 1 {
             self.events.push_back(Event::Stalled { peer: id });
@@ -249,7 +250,7 @@ impl Link {
         let is_jammed = peer.paths.iter().all(|path| self.earshots[path.route.radio].excuses_silence(now));
         if let Some(meeting) = peer.meeting.as_mut().filter(|_| meeting_is_over && is_jammed) {
             // There is no other way to take, and a crowd would need seconds of air to meet again.
-            meeting.vigil.hold_on(now);
+            meeting.liveness.hold_on(now);
         } else if meeting_is_over {
             let is_sensor = peer.is_sensor();
             for path in &mut peer.paths {
@@ -275,7 +276,7 @@ impl Link {
         if let Some((_, patience)) = silence.filter(|(overdue, _)| *overdue <= self.now)
             && let Some(meeting) = &mut peer.meeting
         {
-            meeting.vigil.challenge(patience);
+            meeting.liveness.challenge(patience);
         }
         let mut needs = smallvec::SmallVec::<[(usize, Turn); 6]>::new();
         let meeting_deadline = peer
@@ -293,7 +294,7 @@ impl Link {
 
         let greeting_deadline = peer.greeting.as_ref().and_then(|greeting| greeting.deadline());
         let overdue =
-            silence.map(|(overdue, _)| overdue).filter(|_| peer.meeting.as_ref().is_some_and(|m| m.vigil.is_calm()));
+            silence.map(|(overdue, _)| overdue).filter(|_| peer.meeting.as_ref().is_some_and(|m| m.liveness.is_calm()));
         let timer = [meeting_deadline, greeting_deadline, overdue].into_iter().flatten().min();
         refile(&mut self.timers, id, &mut peer.timer, timer);
 
@@ -394,7 +395,7 @@ impl Link {
         if let Some(peer) = self.peers.get_mut(&id) {
             // If the ends gave up just before late answers came, each new meeting would end the other's for ever.
             let patience = (3 * greeted_for.unwrap_or_default()).max(OPENING_PATIENCE * (1 << peer.failed_openings));
-            meeting.vigil.challenge(patience.min(OPENING_PATIENCE * (1 << MOST_FAILED_OPENINGS)));
+            meeting.liveness.challenge(patience.min(OPENING_PATIENCE * (1 << MOST_FAILED_OPENINGS)));
             meeting.follows_handshake = peer.session.as_ref().is_some_and(|session| session.meeting == 0);
             (peer.meeting, peer.is_untold) = (Some(meeting), false);
         }

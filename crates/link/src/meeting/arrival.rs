@@ -69,9 +69,9 @@ impl Meeting {
         if !frame.segments.iter().all(|segment| has_room(segment.lane, segment.offset)) {
             return Ok(false);
         }
-        if frame.ack.is_some() && number < self.acked_by && radio == self.send_radio && self.vigil.suspects_cut() {
+        if frame.ack.is_some() && number < self.acked_by && radio == self.send_radio && self.liveness.suspects_cut() {
             // The radio works. It is only slower than the one that was probed meanwhile.
-            self.vigil.restart(FIRST_PATIENCE);
+            self.liveness.restart(FIRST_PATIENCE);
         }
         if frame.flags.reply != Reply::Never && number > self.addressed_by {
             // Even if an acknowledgement on a quicker radio has overtaken it. Answers there would overtake in turn.
@@ -84,7 +84,7 @@ impl Meeting {
             radios[radio].measure(now, pair);
         }
         if newest {
-            self.vigil.heard();
+            self.liveness.heard();
             self.account(now, peer, number, bytes, &frame, radios);
             if self.is_up() && frame.flags.follows {
                 self.report_cost(session, Duration::ZERO, &radios[self.send_radio], events);
@@ -94,8 +94,8 @@ impl Meeting {
         } else if self.receipts.is_reordered_on(radio) {
             radios[radio].airtime.came_late(radios[radio].channel.airtime(bytes));
         }
-        if frame.flags.reply == Reply::Now && self.vigil.suspects_cut() {
-            self.vigil.stir();
+        if frame.flags.reply == Reply::Now && self.liveness.suspects_cut() {
+            self.liveness.stir();
         }
         self.receipts.record(now, number, number_bytes, frame.flags.reply, (radio, &radios[radio]));
         for segment in &frame.segments {
@@ -158,18 +158,18 @@ impl Meeting {
             self.window = windows.max().unwrap_or_default();
         }
         if arrived_bytes > 0 {
-            radios[radio].airtime.tide.passed_on(channel.airtime_of_frames(arrived_bytes));
+            radios[radio].airtime.relay_phase.passed_on(channel.airtime_of_frames(arrived_bytes));
         }
         if radio != self.send_radio {
-            self.vigil.reprieve();
+            self.liveness.reprieve();
             return Ok(());
         }
         self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, &channel);
-        if progress || arrived_bytes > 0 || self.vigil.probes == 0 && !self.vigil.probe_due {
-            self.vigil.answered(largest);
+        if progress || arrived_bytes > 0 || self.liveness.probes == 0 && !self.liveness.probe_due {
+            self.liveness.answered(largest);
             if self.recovery.round_trip.is_none() {
                 // The answer named a later frame than the probe, so it could not be timed.
-                self.vigil.challenge(FIRST_PATIENCE);
+                self.liveness.challenge(FIRST_PATIENCE);
             }
         }
         Ok(())
@@ -178,14 +178,14 @@ impl Meeting {
     /// Given an acknowledgement on it, which shows that it works both ways.
     fn should_move_to(&self, radio: usize, radios: &[Radio]) -> bool {
         self.tried_radio == Some(radio)
-            && (radios[radio].is_better_than(&radios[self.send_radio]) || self.vigil.suspects_cut())
+            && (radios[radio].is_better_than(&radios[self.send_radio]) || self.liveness.suspects_cut())
     }
 
     fn move_to(&mut self, radio: usize) {
         (self.send_radio, self.tried_radio) = (radio, None);
         self.recovery.move_to(radio);
         self.credit.forget();
-        self.vigil.restart(FIRST_PATIENCE);
+        self.liveness.restart(FIRST_PATIENCE);
     }
 
     fn report_cost(

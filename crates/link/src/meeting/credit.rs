@@ -188,7 +188,7 @@ impl Grant {
     pub fn redeem(&mut self, now: Instant, missing: u64, bytes: usize, has_data: bool, radio: &mut Radio) {
         if has_data {
             (self.data_bytes, self.used) = (bytes, self.used + u64::from(self.outstanding > 0));
-            radio.airtime.tide.took_in(radio.channel.airtime_of_frames(bytes));
+            radio.airtime.relay_phase.took_in(radio.channel.airtime_of_frames(bytes));
         }
         let credited = missing.min(self.outstanding);
         // Past its credit, a sender that wants more can only probe.

@@ -7,11 +7,11 @@ mod arrival;
 mod compose;
 mod credit;
 mod lane;
+mod liveness;
 mod receipts;
 mod recovery;
 #[cfg(test)]
 mod tests;
-mod vigil;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,11 +22,11 @@ pub use self::arrival::Arrival;
 pub use self::compose::Supply;
 use self::credit::{Credit, Grant};
 use self::lane::{ReceiveLane, SendLane};
+use self::liveness::Liveness;
+pub use self::liveness::{EAGER_INTERVAL, PATIENCE};
 use self::receipts::{LEISURE, Receipts};
 pub use self::recovery::HEAVY_LOSS;
 use self::recovery::Recovery;
-use self::vigil::Vigil;
-pub use self::vigil::{EAGER_INTERVAL, PATIENCE};
 use crate::radio::{Channel, Radio, Turn};
 use crate::{Event, Lane, LinkReport};
 
@@ -67,7 +67,7 @@ pub struct Meeting {
     recovery: Recovery,
     credit: Credit,
     grant: Grant,
-    pub vigil: Vigil,
+    pub liveness: Liveness,
     /// An idle meeting has only beacons to judge loss by.
     pub loses_beacons: bool,
     pub follows_handshake: bool,
@@ -75,8 +75,8 @@ pub struct Meeting {
 
 impl Meeting {
     pub fn new(radio: usize, peer_crowd: u32) -> Self {
-        let mut vigil = Vigil::default();
-        vigil.challenge(FIRST_PATIENCE);
+        let mut liveness = Liveness::default();
+        liveness.challenge(FIRST_PATIENCE);
         let mut recovery = Recovery::default();
         recovery.move_to(radio);
         Self {
@@ -100,7 +100,7 @@ impl Meeting {
             recovery,
             credit: Credit::new(peer_crowd),
             grant: Grant::default(),
-            vigil,
+            liveness,
             loses_beacons: false,
             follows_handshake: false,
         }
@@ -147,7 +147,7 @@ impl Meeting {
         if self.may_survey() {
             need(self.send_radio, Turn::Send(Lane::Normal));
         }
-        if waiting.is_none() && owes_nothing && self.recovery.is_idle() && self.vigil.is_calm() {
+        if waiting.is_none() && owes_nothing && self.recovery.is_idle() && self.liveness.is_calm() {
             // As it is for nearly every beacon heard.
             return None;
         }
@@ -159,9 +159,9 @@ impl Meeting {
         // While it holds credit, the next move is this node's.
         let moving = waiting.is_some() && self.credit.covers(self.last_number + 1);
         if blocked || !moving && !self.recovery.is_idle() {
-            self.vigil.expect_answer(now + self.recovery.timeout(channel) + self.answer_delay(channel));
+            self.liveness.expect_answer(now + self.recovery.timeout(channel) + self.answer_delay(channel));
         }
-        if self.vigil.probe_due {
+        if self.liveness.probe_due {
             need(self.probe_radio(), Turn::Control);
         }
         if self.must_ask(now, channel) {
@@ -173,7 +173,7 @@ impl Meeting {
         if self.receipts.ack_due.is_some_and(|due| due <= now) {
             need(self.ack_radio(), Turn::Control);
         }
-        self.receipts.ack_due.filter(|due| *due > now).into_iter().chain(self.vigil.deadline()).min()
+        self.receipts.ack_due.filter(|due| *due > now).into_iter().chain(self.liveness.deadline()).min()
     }
 
     pub fn end(mut self, peer: NodeId, radios: &mut [Radio], events: &mut VecDeque<Event>) {
@@ -190,7 +190,7 @@ impl Meeting {
 
     /// One padded frame goes at a time, and only while no data can try the link instead.
     fn may_survey(&self) -> bool {
-        self.surveys && self.is_up() && self.waiting().is_none() && self.recovery.is_idle() && self.vigil.is_calm()
+        self.surveys && self.is_up() && self.waiting().is_none() && self.recovery.is_idle() && self.liveness.is_calm()
     }
 
     fn ack_radio(&self) -> usize {
@@ -198,7 +198,7 @@ impl Meeting {
     }
 
     fn probe_radio(&self) -> usize {
-        self.vigil.trial_radio.unwrap_or(self.send_radio)
+        self.liveness.trial_radio.unwrap_or(self.send_radio)
     }
 
     /// How long the peer may hold back its next acknowledgement.
@@ -227,7 +227,7 @@ impl Meeting {
     fn sendable(&self, now: Instant, number: u64, lowest: Lane, channel: &Channel) -> [Option<(Lane, usize)>; 2] {
         Lane::ALL.map(|lane| {
             let ready = lane <= lowest && self.sending[lane as usize].has_work(self.window);
-            if !ready || self.vigil.suspects_cut() {
+            if !ready || self.liveness.suspects_cut() {
                 return None;
             }
             Some((lane, self.credit.room(now, number, lane, channel, self.recovery.min_round_trip())?))
@@ -238,7 +238,7 @@ impl Meeting {
     fn must_ask(&self, now: Instant, channel: &Channel) -> bool {
         self.waiting().is_some_and(|lane| {
             self.credit.asked.is_none_or(|asked| lane < asked)
-                && self.vigil.probes == 0
+                && self.liveness.probes == 0
                 && self.sendable(now, self.last_number + 1, lane, channel)[lane as usize].is_none()
         })
     }

@@ -71,7 +71,7 @@ fn no_frames_panic_a_meeting_or_grow_it_without_bound() {
                 meeting.receive(now, index, arrival, &session, &mut radios, &mut events).unwrap();
             }
             meeting.wake(Lane::ALL[index]);
-            meeting.vigil.tick(now);
+            meeting.liveness.tick(now);
             meeting.plan(now, &radios, |_, _| ());
             meeting.grant(now, index, &mut radios[index]);
             let supply = Supply { source: &mut Endless, record: &mut Vec::new() };

@@ -3,7 +3,7 @@
 //! Four clocks run ahead of real time as airtime is spent, and each gate waits for some of them to be caught up:
 //!
 //! - `queue` estimates when the radio will have sent all that it was given.
-//! - `used` counts what was sent and heard against the radio's share. It enforces the limit, with a ledger's help.
+//! - `used` counts what was sent and heard against the radio's share. With `RecentAirtime`, it enforces the limit.
 //! - `feared` adds a guess at what was on air but lost. Only acknowledgements and probes may ignore it.
 //! - `booked` counts credit when it is granted, which makes senders take turns. It is against the whole radio, not
 //!   the share, so that credit which goes unused does not leave the radio idle.
@@ -14,9 +14,9 @@ use embermesh_bundle::Instant;
 
 use super::channel::{Channel, MILLISECOND, Nanos};
 use super::governor::Governor;
-use super::ledger::Ledger;
 use super::recent::RecentMax;
-use super::tide::Tide;
+use super::recent_airtime::RecentAirtime;
+use super::relay_phase::RelayPhase;
 use crate::Lane;
 use crate::wire::CALL_BYTES;
 
@@ -43,7 +43,7 @@ const CALL_STRETCH: u64 = 4;
 const CALL_BURST: Nanos = 300 * MILLISECOND;
 
 /// While sending comes first, a relay sends this many batches for each that it grants.
-const EBB_TURNS: u64 = 36;
+const DRAINING_TURNS: u64 = 36;
 /// Over a longer round trip `used` learns too late to steer by, and grants would come in waves.
 pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(160);
 
@@ -56,7 +56,7 @@ pub struct Airtime {
     /// Counts the calls that were heard against their own share.
     calls: Nanos,
     calls_paced_at: Instant,
-    ledger: Ledger,
+    recent_airtime: RecentAirtime,
     savings: Nanos,
     /// The inverses of the shares that `used` and `booked` count against, in 1,024ths.
     stretch: u64,
@@ -65,7 +65,7 @@ pub struct Airtime {
     /// When the last datagram came in, and the one before it.
     pub heard_at: Instant,
     pub heard_before: Instant,
-    pub tide: Tide,
+    pub relay_phase: RelayPhase,
     pub governor: Governor,
     /// When this node's backlog will have stalled, unless another frame of it follows.
     stalls_at: Nanos,
@@ -86,14 +86,14 @@ impl Airtime {
             booked: nanos(now),
             calls: 0,
             calls_paced_at: now,
-            ledger: Ledger::new(),
+            recent_airtime: RecentAirtime::new(),
             savings: 0,
             stretch: 0,
             booking_stretch: 0,
             longest_round_trip: RecentMax::default(),
             heard_at: now,
             heard_before: now,
-            tide: Tide::default(),
+            relay_phase: RelayPhase::default(),
             governor: Governor::new(now),
             stalls_at: 0,
             sent_since_grant: 0,
@@ -108,7 +108,7 @@ impl Airtime {
         let [was, is] = [self.channel, channel].map(|channel| channel.airtime(self.channel.frame_bytes));
         if 4 * is > 5 * was {
             // What the radio has lately carried took longer than was counted, and some of it is still queued.
-            self.ledger.stretch(is, was);
+            self.recent_airtime.stretch(is, was);
             self.queue = nanos(now) + (self.queue.saturating_sub(nanos(now)) * is / was).min(MOST_DEBT);
         }
         self.channel = channel;
@@ -117,7 +117,7 @@ impl Airtime {
 
     /// The share of the last `span` for which the radio has sent or received.
     pub fn load(&self, now: Instant, span: Duration) -> f32 {
-        self.ledger.load(nanos(now), span.as_nanos() as Nanos)
+        self.recent_airtime.load(nanos(now), span.as_nanos() as Nanos)
     }
 
     pub fn is_busy(&self, now: Instant) -> bool {
@@ -191,12 +191,12 @@ impl Airtime {
 
     /// Counts airtime that may have been taken. A datagram that is lost occupies its receiver all the same.
     pub fn fear(&mut self, now: Instant, airtime: Nanos) {
-        if self.ledger.advance(nanos(now)) {
+        if self.recent_airtime.advance(nanos(now)) {
             // Savings that would overfill a window are given up, and a burst that has done so is paid back.
             let limit = WINDOW.as_nanos() as Nanos * 1024 / self.stretch;
-            self.feared = self.feared.max((nanos(now) + self.ledger.committed()).saturating_sub(limit));
+            self.feared = self.feared.max((nanos(now) + self.recent_airtime.committed()).saturating_sub(limit));
         }
-        self.ledger.add(airtime);
+        self.recent_airtime.add(airtime);
         self.feared = charge(self.feared, now, self.savings, self.stretched(airtime));
     }
 
@@ -212,7 +212,7 @@ impl Airtime {
     /// A frame that was counted as missing has been heard after all, and so counted twice.
     pub fn came_late(&mut self, airtime: Nanos) {
         self.refund(airtime);
-        self.ledger.take_back(airtime);
+        self.recent_airtime.take_back(airtime);
         self.used = self.used.saturating_sub(self.stretched(airtime));
         self.feared = self.feared.saturating_sub(self.stretched(airtime));
     }
@@ -235,7 +235,7 @@ impl Airtime {
     pub fn space_out(&mut self, now: Instant, airtime: Nanos, queueing: Duration) {
         let frame = self.channel.frame;
         let excess = (queueing.as_nanos() as Nanos).saturating_sub(frame * 3 / 2).min(3 * frame);
-        if excess > 0 && frame > QUEUE_AHEAD && !self.channel.is_slow() && self.tide.holds_more_than(frame) {
+        if excess > 0 && frame > QUEUE_AHEAD && !self.channel.is_slow() && self.relay_phase.holds_more_than(frame) {
             self.spaced_until = nanos(now) + airtime + airtime * excess / (3 * frame);
         }
     }
@@ -244,9 +244,9 @@ impl Airtime {
     pub fn owes_sending(&self, lane: Lane) -> bool {
         let batch = self.channel.batch_airtime();
         let owed = match lane {
-            _ if !self.tide.is_ebbing() => self.channel.frame,
+            _ if !self.relay_phase.is_draining() => self.channel.frame,
             Lane::Urgent => batch,
-            Lane::Normal => EBB_TURNS * batch,
+            Lane::Normal => DRAINING_TURNS * batch,
         };
         self.sent_since_grant < owed
     }
@@ -267,13 +267,13 @@ impl Airtime {
     }
 
     pub fn normal_gate(&self) -> Instant {
-        let booked = if self.tide.is_ebbing() { 0 } else { self.booked };
+        let booked = if self.relay_phase.is_draining() { 0 } else { self.booked };
         instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.feared).max(booked).max(self.spaced_until))
             .max(self.governor.gate())
     }
 
     pub fn grant_gate(&self, lane: Lane) -> Instant {
-        let awaits_credit = lane == Lane::Normal && self.tide.is_ebbing() && self.owes_sending(lane);
+        let awaits_credit = lane == Lane::Normal && self.relay_phase.is_draining() && self.owes_sending(lane);
         instant(self.feared.max(self.booked).max(if awaits_credit { self.stalls_at } else { 0 }))
     }
 

@@ -6,11 +6,11 @@ mod channel;
 mod gauge;
 mod governor;
 mod hearing;
-mod ledger;
 mod quality;
 mod recent;
+mod recent_airtime;
+mod relay_phase;
 mod strain;
-mod tide;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -81,7 +81,7 @@ pub fn lane_of(class: Class) -> Lane {
 
 /// What a flow has for a neighbour.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Errand {
+pub enum Action {
     Send,
     Offer,
 }
@@ -150,9 +150,9 @@ pub struct Turns {
 
 impl Turns {
     /// Returns whether the flow was not yet waiting for this turn.
-    pub fn enlist(&mut self, tier: Tier, errand: Errand, flow: FlowId) -> bool {
+    pub fn enlist(&mut self, tier: Tier, action: Action, flow: FlowId) -> bool {
         let rota = self.rota(tier);
-        if errand == Errand::Send { rota.sends.flows.insert(flow) } else { rota.offers.flows.insert(flow) }
+        if action == Action::Send { rota.sends.flows.insert(flow) } else { rota.offers.flows.insert(flow) }
     }
 
     /// The flows that are waiting for a turn.

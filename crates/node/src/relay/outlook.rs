@@ -11,7 +11,7 @@ use super::ROUTES_SETTLE;
 use super::plan::SHARES_REVIEWED_EVERY;
 use crate::core::Core;
 use crate::flow::{DatedRanges, Exchange, Flow};
-use crate::neighbour::{Errand, Neighbour, Tier};
+use crate::neighbour::{Action, Neighbour, Tier};
 use crate::wire::Purpose;
 
 const HURRIED_BYTES: u64 = 1 << 10;
@@ -25,7 +25,7 @@ const LONGEST_PROOF: Duration = Duration::from_secs(55);
 const CHOOSY_FOR: Duration = Duration::from_secs(1200);
 
 pub struct Step {
-    pub errand: Errand,
+    pub action: Action,
     pub purpose: Purpose,
     pub pieces: Ranges,
     /// Only pieces at least this old may go.
@@ -141,7 +141,7 @@ impl<'a> Outlook<'a> {
         for transfer in exchange.iter().flat_map(|exchange| &exchange.transfers) {
             let pieces = in_tier(&transfer.wanted);
             if !pieces.is_empty() {
-                return Some(Step { errand: Errand::Send, purpose: transfer.purpose, pieces, min_age: Duration::ZERO });
+                return Some(Step { action: Action::Send, purpose: transfer.purpose, pieces, min_age: Duration::ZERO });
             }
         }
         let attempt = |purpose, pieces: &Ranges, min_age| {
@@ -156,8 +156,8 @@ impl<'a> Outlook<'a> {
             let unasked = self.needing_no_offer(exchange, purpose, &pieces);
             // A later task that went first could take the room that the earlier one needs.
             let must_offer = unasked.is_empty() || (self.id.class.is_urgent() && unasked.first() > pieces.first());
-            let (errand, pieces) = if must_offer { (Errand::Offer, pieces) } else { (Errand::Send, unasked) };
-            Some(Step { errand, purpose, pieces, min_age })
+            let (action, pieces) = if must_offer { (Action::Offer, pieces) } else { (Action::Send, unasked) };
+            Some(Step { action, purpose, pieces, min_age })
         };
         let custody = || {
             let (purpose, mut pieces) = self.custody_for(neighbour, tier)?;

@@ -10,7 +10,7 @@ use super::outlook::Outlook;
 use crate::core::{Core, LinkCall};
 use crate::flow::{DatedRanges, Held};
 use crate::inbox::Announcement;
-use crate::neighbour::{Errand, Tier};
+use crate::neighbour::{Action, Tier};
 use crate::piece::NO_SHARE;
 use crate::wire::Purpose;
 
@@ -104,7 +104,7 @@ impl Core {
         let probe_at = self.check_chains(id);
         let flow = self.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
         let outlook = Outlook::new(self, id, flow);
-        let mut turns: SmallVec<[(NodeId, Tier, Errand, Purpose); 4]> = SmallVec::new();
+        let mut turns: SmallVec<[(NodeId, Tier, Action, Purpose); 4]> = SmallVec::new();
         for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
             for &tier in Tier::of(id.class) {
                 let Some(step) = outlook.step(neighbour, tier) else { continue };
@@ -112,17 +112,17 @@ impl Core {
                 if can_wait && neighbour.is_poor && !outlook.has_come(neighbour.met_at + POOR_LINK_WAIT) {
                     continue;
                 }
-                turns.extend(outlook.ranks(tier, &step).map(|tier| (neighbour.node, tier, step.errand, step.purpose)));
+                turns.extend(outlook.ranks(tier, &step).map(|tier| (neighbour.node, tier, step.action, step.purpose)));
             }
         }
         let (wake_at, search) = (outlook.wake_at(), outlook.search());
         drop(outlook);
-        for (peer, tier, errand, purpose) in turns {
+        for (peer, tier, action, purpose) in turns {
             if purpose == Purpose::Forward {
                 // It must be ahead of the pieces, or the next hop passes them on before it has a trail to leave.
                 self.router.leave_trail(id.source, peer);
             }
-            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.turns.enlist(tier, errand, id)) {
+            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.turns.enlist(tier, action, id)) {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }

@@ -6,17 +6,17 @@ const SLOTS: usize = 80;
 const SLOT: Nanos = 125 * MILLISECOND;
 /// After a burst the radio slows to no less than this in each slot, so that it never has to fall silent.
 const SLOWEST: Nanos = SLOT * 50 / 100;
-/// With less than this in the ledger, no window can be bound to hold more than three quarters.
+/// With less than this in the last ten seconds, no window can be bound to hold more than three quarters.
 const HARMLESS: Nanos = SLOT * SLOTS as u64 / 4;
 
-pub struct Ledger {
+pub struct RecentAirtime {
     /// Microseconds in each slot, as a ring.
     slots: [u32; SLOTS],
     total_us: u32,
     current: u64,
 }
 
-impl Ledger {
+impl RecentAirtime {
     pub fn new() -> Self {
         Self { slots: [0; SLOTS], total_us: 0, current: 0 }
     }

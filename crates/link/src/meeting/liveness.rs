@@ -34,7 +34,7 @@ pub struct Pace {
 }
 
 #[derive(Default)]
-pub struct Vigil {
+pub struct Liveness {
     /// When to probe, if no answer comes first.
     probe_at: Option<Instant>,
     /// A frame that asked for a prompt answer. Later frames do not put off the probe for it.
@@ -58,7 +58,7 @@ pub struct Vigil {
     pub trial_radio: Option<usize>,
 }
 
-impl Vigil {
+impl Liveness {
     pub fn deadline(&self) -> Option<Instant> {
         [self.probe_at, self.stalls_at, self.give_up_at].into_iter().flatten().min()
     }
