@@ -463,3 +463,20 @@ fn a_retry_on_an_old_disk_is_not_given_up_for_that_disks_own_tasks() {
     mesh.meet(1, 2, 60.0);
     assert_eq!(mesh.delivered(2), [first, retried]);
 }
+
+#[test]
+fn a_task_that_an_old_disk_has_lost_does_not_run_after_a_new_one() {
+    let mut mesh = pair();
+    let before = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.act(1, POWER_CUT);
+    mesh.run_for(5.0);
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    try_once(&mut mesh, &message);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.run_for(5.0);
+    let (first, lost, second) = (mesh.task(1, 2, DAY_S), try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
+    mesh.meet(1, 2, 60.0);
+    assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![before, first, second], true));
+}

@@ -174,9 +174,12 @@ impl Source<'_> {
         let may_be_lost = self.may_predate_loss(first.stamp, first.retried.earlier_s())
             || self.outbox.outdated.0.contains(&task.flow.epoch);
         let latest = &self.outbox.latest_tasks;
-        if latest.has_later_than(task)
-            || (may_be_lost && latest.has_tasked_since(self.inbox.lost_at(), task, self.epoch))
-        {
+        let is_passed = latest.tasked_since(self.inbox.lost_at(), task, self.epoch).is_some_and(|start| {
+            // An old disk has no trace of what it lost, so after one, only the order of the two starts is left to go by.
+            let is_later = start == self.epoch || self.outbox.lineage.since(task.flow.epoch).contains(&start);
+            may_be_lost || (is_later && self.outbox.outdated.1.is_written())
+        });
+        if is_passed || latest.has_later_than(task) {
             return true;
         }
         let firsts =

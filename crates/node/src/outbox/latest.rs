@@ -55,12 +55,12 @@ impl LatestTasks {
             .is_some_and(|latest| latest.flow == retry.flow && latest.seq > retry.seq)
     }
 
-    /// Whether another start than that of `retry` has given its device a new task since the last loss. What an old disk
+    /// The start that last gave the device of `retry` a new task, unless that is the retry's own. What an old disk
     /// noted before it was known to be old does not count.
-    pub fn has_tasked_since(&self, lost_at: Option<Stamp>, retry: MessageId, this_start: Epoch) -> bool {
-        self.noted.get(&retry.flow.destination).is_some_and(|Noted { task, after_loss, .. }| {
-            task.flow != retry.flow && (task.flow.epoch == this_start || *after_loss == lost_at.map(|stamp| stamp.at))
-        })
+    pub fn tasked_since(&self, lost_at: Option<Stamp>, retry: MessageId, this_start: Epoch) -> Option<Epoch> {
+        let Noted { task, after_loss, .. } = self.noted.get(&retry.flow.destination)?;
+        let is_since = task.flow.epoch == this_start || *after_loss == lost_at.map(|stamp| stamp.at);
+        (is_since && task.flow != retry.flow).then_some(task.flow.epoch)
     }
 
     /// The disk has turned out to be an old one, so what earlier starts noted on it came before the loss.
