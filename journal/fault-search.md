@@ -264,3 +264,20 @@ The polite search failed 5 of 30,000 seeds. With these three added it failed 150
 | 35415324, 38323252 | A live task skipped, or no `overdue`. The node crashed after a loss and before the first read, and took what it had accepted since for part of an old disk. | The disk notes that it began empty, and its lineage places the last start that was read. |
 | 36409237 | A live task skipped in doubt. Its booking was dated by a clock that had jumped. | The calendar dates it. |
 | 1033426903, 35209180 | One end began a meeting every 7 s for ever, and the other never did. | The link's patience for an opening. |
+
+### Seeds from 50,000,000
+
+Of 100,002 at d3a2750, 104 failed. So CI does not run fresh seeds yet. The reference judge found nothing on `chaos` and `copy-pressure`, seeds 1 to 20.
+
+| seeds | symptom |
+| --- | --- |
+| 50012514 | **Delivered twice.** A device rolls back 0.2 s after it ran a task, is sent it again, loses power, and then runs it. Not traced. |
+| 50023401 | A task ran 1.3 s before its predecessor, long over, was served as `skipped`. The device had been off for 100 s. Not traced. |
+| 50033902 | A file's `overdue` pieces are not all `kept`, which breaks an invariant. |
+| 50088191 | `overdue` 131 s late, in a storm of 2,000 starts. |
+| 74, such as 50007395 | A radio over 90% busy. The one that was shrunk was told 20 times its rate. |
+| 20, such as 50078996 and 50098532 | No outcome by the end. Some are sources with more starts than their destination can remember, and some end in a doubt that time off made needless. |
+| 15, such as 50039155 | Still on air at the end, many of them among those 20. |
+
+Two from other ranges are open too. In 40307242 two trucks offer each other the mirror of a task at once, and neither then sends it. In 40403286 a retried task
+is given up, because a lone issuer cannot prove that it was booked after its lost disk.
