@@ -200,6 +200,10 @@ class Node:
     def status(self) -> Json:
         return self.call("GET", "/v1/status")
 
+    def set_health(self, **gauges: float) -> None:
+        """Adds up to four numbers, such as `battery=71`, to the health that goes to the post, until the node stops."""
+        self.call("PUT", "/v1/health", gauges)
+
     def set_group(self, name: str, members: Iterable[int]) -> None:
         """This and the calls from here to `call` need a node with a `[post]` table."""
         self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})
@@ -238,6 +242,10 @@ class Node:
 
     def files(self, *, node: int | None = None, most: int = 100) -> list[Json]:
         return list(self.call("GET", "/v1/post/files", node=node, max=most)["files"])
+
+    def fleet_health(self, *, node: int | None = None, most: int = 100) -> list[Json]:
+        """The silent and the revoked come first."""
+        return list(self.call("GET", "/v1/post/health", node=node, max=most)["nodes"])
 
     def picture(self, message_id: str) -> bytes:
         return self._transport.call("GET", f"/v1/post/files/{quote(message_id, safe='')}", {}, b"")

@@ -12,6 +12,7 @@ mod enrol;
 mod finish;
 mod gateway;
 mod group;
+mod health;
 mod import;
 mod init;
 mod man;
@@ -94,6 +95,8 @@ enum Command {
     Doubt(doubt::Args),
     /// Show a node's store, backlog and neighbours
     Status(status::Args),
+    /// Add numbers, such as a battery's charge, to the health that this node sends its post
+    Health(health::Args),
     /// Play a workload on simulated nodes in virtual time, or search for faults
     Sim(sim::Args),
     /// Turn a scenario into a workload folder, or just check it
@@ -129,6 +132,7 @@ fn main() -> ExitCode {
         Command::Trace(args) => trace::run(args),
         Command::Doubt(args) => doubt::run(args),
         Command::Status(args) => status::run(args),
+        Command::Health(args) => health::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Compile(args) => compile::run(args),
         Command::Import(args) => import::run(args),

@@ -12,6 +12,7 @@ use embermesh_client::Client;
 use embermesh_client::json::Done;
 use embermesh_post::http::alerts::{Acknowledgement, AlertList};
 use embermesh_post::http::files::FileList;
+use embermesh_post::http::health::{FleetHealth, NodeHealth};
 use embermesh_post::http::layers::LayerList;
 use embermesh_post::picture::Excerpt;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -49,6 +50,8 @@ enum Action {
         #[command(flatten)]
         target: Target,
     },
+    /// List the nodes' health, the silent and revoked first
+    Health(Latest),
     /// List the map's layers
     Layers(Target),
     /// Add a GeoJSON file to the map, or replace the layer of that name
@@ -110,6 +113,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Action::Picture { id, target } => at_post(&target, async |client| {
             Ok(stdout().write_all(&client.bytes(&format!("/v1/post/files/{id}")).await?)?)
         }),
+        Action::Health(latest) => at_post(&latest.target, async |client| {
+            let FleetHealth { nodes, .. } = client.json("GET", &latest.path("health"), NO_BODY).await?;
+            nodes.iter().try_for_each(|node| latest.target.print(node, || describe_health(node)))
+        }),
         Action::Layers(target) => at_post(&target, async |client| {
             let list: LayerList = client.json("GET", "/v1/post/layers", NO_BODY).await?;
             target.print(&list, || list.layers.keys().cloned().collect::<Vec<_>>().join("\n"))
@@ -128,6 +135,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
             target.print(&done, || format!("removed {name}"))
         }),
     }
+}
+
+fn describe_health(one: &NodeHealth) -> String {
+    let time = |seconds: f64| humantime::format_duration(Duration::from_secs(seconds as u64));
+    let mut parts = vec![format!("node {}: {}", one.node, one.state.name().replace('_', " "))];
+    parts.extend(one.heard_s_ago.map(|seconds| format!("last alive {} ago", time(seconds))));
+    if let Some((it, age_s)) = one.health.as_ref().zip(one.health_s_ago) {
+        parts.push(format!("as of {} ago: version {}, store {}%", time(age_s), it.version, it.store_percent));
+        parts.push(format!(
+            "backlog {} (oldest {}), neighbours {}",
+            it.backlog,
+            time(it.oldest_s.into()),
+            it.neighbours
+        ));
+        parts.extend(it.gauges.iter().map(|(name, value)| format!("{name} {value}")));
+    }
+    parts.join(", ")
 }
 
 fn describe(node: u32, s_ago: f64, body: &Excerpt, possible_repeat: bool) -> String {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_node::api::{
-    Entry, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View, Visit, Watch,
+    Entry, Gauges, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View, Visit, Watch,
 };
 use embermesh_node::status::{Status, Trace};
 use embermesh_trust::Decree;
@@ -102,6 +102,11 @@ impl Client {
         self.0.get(&format!("/v1/messages/{id}"), &()).await
     }
 
+    /// Replaces what the application adds to this node's health, until the node stops.
+    pub async fn set_health(&self, gauges: &Gauges) -> Result<(), Error> {
+        self.0.send(hyper::Method::PUT, "/v1/health", gauges).await.map(|json::Done {}| ())
+    }
+
     pub async fn posts(&self) -> Result<Posts, Error> {
         self.0.get("/v1/posts", &()).await
     }
@@ -171,6 +176,7 @@ impl Client {
             Request::Publish(decree) => self.publish(&decree).await.map(|()| Reply::Done),
             Request::Plan { carrier, visits } => self.plan(carrier, visits).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
+            Request::SetGauges(gauges) => self.set_health(&gauges).await.map(|()| Reply::Done),
             Request::Posts => self.posts().await.map(Reply::Posts),
             Request::Status => self.status().await.map(|status| Reply::Status(Box::new(status))),
             _ => Err(Error::bad_request("it has no HTTP call of its own")),

@@ -128,7 +128,7 @@ impl Recorder {
         self.place = Place { from, next: from, start, uptime_s: json::Seconds(uptime.max(last_uptime)) };
         let without_body = |entry: &Entry| match entry {
             &Entry::Message(Delivery { id, len, hops, age, later_start, .. }) => {
-                Entry::Message(Delivery { id, len, hops, age, later_start, body: None })
+                Entry::Message(Delivery { id, len, hops, age, later_start, body: None, health: None })
             }
             skipped => skipped.clone(),
         };

@@ -19,7 +19,15 @@ fn id(seq: u64) -> MessageId {
 /// Tasks with these numbers, at the same places in the inbox.
 fn page(start: u64, uptime_s: u64, seqs: impl IntoIterator<Item = u64>, end: u64) -> Page<Entry> {
     let task = |seq| {
-        Entry::Message(Delivery { id: id(seq), len: 1, body: None, hops: 1, later_start: None, age: Duration::ZERO })
+        Entry::Message(Delivery {
+            id: id(seq),
+            len: 1,
+            body: None,
+            hops: 1,
+            later_start: None,
+            health: None,
+            age: Duration::ZERO,
+        })
     };
     let items = seqs.into_iter().map(|seq| (task(seq), position(start, seq + 1))).collect();
     let continuity = Continuity { follows_on: true, uptime: Duration::from_secs(uptime_s), wants_record: false };

@@ -78,7 +78,15 @@ fn page(entries: Vec<Entry>) -> Reply {
 }
 
 fn message(seq: u64, len: usize, body: Option<Vec<u8>>) -> Entry {
-    Entry::Message(Delivery { id: id(seq), len: len as u64, body, hops: 3, later_start: None, age: Default::default() })
+    Entry::Message(Delivery {
+        id: id(seq),
+        len: len as u64,
+        body,
+        hops: 3,
+        later_start: None,
+        health: None,
+        age: Default::default(),
+    })
 }
 
 fn rows(script: &Script, log: Log) -> Vec<(EventKind, Option<Msg>, f64)> {

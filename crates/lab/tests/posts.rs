@@ -1,11 +1,11 @@
-//! Alerts for all posts, and readings for the best.
+//! Alerts for all posts, readings for the best, and the health that readings bring.
 
 use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_lab::explore::{FIRST_ALARM, search};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Mesh, Options};
@@ -194,4 +194,28 @@ fn a_scenario_gives_the_wait_until_the_first_post_has_an_alert() {
 fn the_first_seeds_with_alerts_for_all_posts_find_nothing() {
     let found = search(FIRST_ALARM..FIRST_ALARM + 40, Tuning::default(), |_| {});
     assert_eq!((found.tried, found.failed), (40, 0), "{:#?}", found.failures);
+}
+
+#[test]
+fn health_crosses_a_relay_every_few_minutes_and_takes_under_a_hundredth_of_the_readings_bytes() {
+    for (bytes, every_s, least) in [(20, 5.0, 2), (300, 30.0, 6), (300, 1.0, 11), (10_000, 30.0, 11)] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.call(3, Request::SetGauges([("battery".to_owned(), 71.0)].into()));
+        let count = (3600.0 / every_s) as usize;
+        for _ in 0..count {
+            submit(&mut mesh, 3, &[reading(&vec![7; bytes], None)]).unwrap();
+            mesh.run_for(every_s);
+        }
+        let health = |entry: &Entry| if let Entry::Message(one) = entry { one.health.clone() } else { None };
+        let heard: Vec<_> = mesh.inbox(1).iter().filter_map(health).collect();
+        assert!((least..=12).contains(&heard.len()), "{bytes} bytes: {}", heard.len());
+        let spent: usize = heard.iter().map(|one| (one.to_bytes().len() + 3) * bytes.div_ceil(2048)).sum();
+        assert!(100 * spent < count * bytes);
+        assert_eq!((heard[1].neighbours, heard[1].gauges["battery"]), (1, 71.0));
+        mesh.run_for(60.0);
+        let sent = mesh.status(3).counters.pieces_sent;
+        mesh.run_for(3600.0);
+        assert_eq!((mesh.status(3).counters.pieces_sent, mesh.holdings(3)), (sent, vec![]), "it falls quiet");
+    }
 }

@@ -8,7 +8,7 @@ pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
 
-pub use crate::outbox::{Booking, Fingerprint, Intent};
+pub use crate::outbox::{Booking, Fingerprint, Gauges, Health, Intent};
 pub use crate::position::{Position, Vantage};
 use crate::status::{Status, Trace};
 
@@ -76,6 +76,10 @@ pub enum Request {
     Plan { carrier: NodeId, visits: Vec<Visit> },
     /// Replies `Trace`.
     Trace(MessageId),
+    /// Replaces what the application adds to this node's health, until the node stops. Replies `Done`.
+    SetGauges(Gauges),
+    /// Replies `Revoked`.
+    ListRevoked,
     /// Replies `Posts`.
     Posts,
     /// Replies `Status`.
@@ -105,6 +109,7 @@ pub enum Reply {
     InDoubt(Vec<MessageId>),
     Trace(Trace),
     Posts(Posts),
+    Revoked(Vec<Revocation>),
     Status(Box<Status>),
     Done,
     Refused(Refusal),
@@ -148,6 +153,15 @@ pub struct Posts {
     pub all: Vec<NodeId>,
     /// Where a message for the best post would go now. Null while a node that has just started looks for one.
     pub best: Option<NodeId>,
+}
+
+/// A node whose keys are shut out.
+#[derive(Clone, Copy, Debug)]
+pub struct Revocation {
+    pub node: NodeId,
+    pub up_to_generation: u16,
+    /// There may be later keys for its number, whether or not anyone uses them. Only a post can rule that out.
+    pub has_successor: bool,
 }
 
 /// An alert for all posts. It is one message to each, so each has its own id, custody and reports.
@@ -223,6 +237,8 @@ pub enum Refusal {
     ReservedClass,
     #[error("a node cannot send a message to itself")]
     ToSelf,
+    #[error("health takes at most 4 finite numbers, each named by 1 to 16 letters, digits or underscores")]
+    BadGauges,
     #[error("a task must name its device by number")]
     NoDevice,
     #[error("this node knows of no post to send to")]
@@ -363,6 +379,8 @@ pub struct Delivery {
     pub age: Duration,
     /// The issuer's start that this task, or one after it, came from, if its id names an earlier one. A retry's does.
     pub later_start: Option<Epoch>,
+    /// Its source's, on a few of the readings that come to a post.
+    pub health: Option<Box<Health>>,
 }
 
 /// What an application has been handed. It outlives the node's disk, and so can stand in for the node's own ledger.

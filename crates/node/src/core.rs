@@ -144,6 +144,8 @@ impl Core {
                 self.publish_plan(carrier, visits).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
             Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
+            Request::SetGauges(gauges) => self.source().set_gauges(gauges).map(|()| Some(Reply::Done)),
+            Request::ListRevoked => at_once(Reply::Revoked(self.revocations())),
             Request::Posts => self.source().posts().map(|posts| Some(Reply::Posts(posts))),
             Request::Status => at_once(Reply::Status(Box::new(self.status()))),
         };

@@ -1,10 +1,12 @@
 //! The authority's decrees enter at any one node, and each node passes them on to every neighbour that it meets.
 
+use std::collections::BTreeMap;
+
 use embermesh_bundle::{Malformed, Role};
 use embermesh_link::Lane;
 use embermesh_trust::{Decree, Ruling};
 
-use crate::api::Refusal;
+use crate::api::{Refusal, Revocation};
 use crate::core::{Core, LinkCall};
 use crate::notes::Note;
 use crate::wire::Record;
@@ -13,6 +15,22 @@ use crate::wire::Record;
 const STORE_BYTES_PER_DECREE: u64 = 8 << 10;
 
 impl Core {
+    pub fn revocations(&self) -> Vec<Revocation> {
+        let mut highest = BTreeMap::new();
+        for decree in self.keyring.decrees() {
+            if let Ruling::Revoke { node, up_to_generation } = decree.ruling {
+                let known = highest.entry(node).or_insert(0);
+                *known = up_to_generation.max(*known);
+            }
+        }
+        let of = |(node, up_to_generation)| Revocation {
+            node,
+            up_to_generation,
+            has_successor: self.keyring.check_device(node).is_ok(),
+        };
+        highest.into_iter().map(of).collect()
+    }
+
     pub fn publish_decree(&mut self, decree: Decree) -> Result<(), Refusal> {
         if !self.keyring.is_genuine_decree(&decree) {
             return Err(Refusal::ForeignDecree);

@@ -142,7 +142,7 @@ impl Wire for Head {
 }
 
 impl Head {
-    /// Whether this release may deliver the message. It knows no extension.
+    /// Whether this release may deliver the message. It knows no odd kind of extension.
     pub fn is_understood(&self) -> bool {
         self.extensions.iter().all(|one| one.kind % 2 == 0)
     }

@@ -6,6 +6,7 @@ import { drawCharts } from "./chart.js";
 import { address, findNodes, isTyping, knowRecipients, sendTask } from "./compose.js";
 import { showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
+import { showHealth } from "./health.js";
 import * as layers from "./layers.js";
 import { FleetMap } from "./map.js";
 import { showNode, showSummary } from "./summary.js";
@@ -15,13 +16,13 @@ import { ago, byId, count } from "./text.js";
 const POLL_MS = 1500;
 /** A view that is older than this says so, even while a call is still waiting. */
 const STALE_MS = 4000;
-const [ALERTS_SHOWN, FILES_SHOWN] = [50, 12];
+const [ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN] = [50, 12, 8];
 
 const map = new FleetMap(pickOnMap);
 /** Narrows the table of tasks, by `state`, `to` and `order`. */
 const filter = {};
 let selected = [];
-let [everyAlert, mostAlerts, mostFiles] = [false, ALERTS_SHOWN, FILES_SHOWN];
+let [everyAlert, mostAlerts, mostFiles, mostHealth] = [false, ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN];
 let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
 
 async function refresh() {
@@ -30,12 +31,13 @@ async function refresh() {
   if (!token.get()) return showLogin("");
   try {
     const [spanS, only] = [Number(byId("span").value), selected.length === 1 ? { node: selected[0] } : {}];
-    const [overview, tasks, orders, { groups: sizes }, { files }, listed, node] = await Promise.all([
+    const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node] = await Promise.all([
       get("/console/overview", { history_s: spanS }),
       get("/v1/post/tasks", { ...filter, max: TASKS_SHOWN }),
       get("/v1/post/orders"),
       get("/v1/post/groups"),
       get("/v1/post/files", { ...only, max: mostFiles }),
+      get("/v1/post/health", { ...only, max: mostHealth }),
       only.node || everyAlert ? get("/v1/post/alerts", { ...only, max: mostAlerts }) : null,
       only.node && get(`/v1/post/nodes/${only.node}`),
     ]);
@@ -44,6 +46,7 @@ async function refresh() {
     showOverview(overview, tasks.counts, sizes, spanS);
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
     showFiles(files, { ...only, hasMore: files.length === mostFiles });
+    showHealth(health, health.nodes.length === mostHealth);
     showTasks(tasks, filter);
     showOrders(orders);
     showNode(node);
@@ -140,6 +143,7 @@ const ACTIONS = {
   },
   olderAlerts: () => (mostAlerts *= 4),
   olderFiles: () => (mostFiles += FILES_SHOWN),
+  moreHealth: () => (mostHealth *= 4),
   view: viewPicture,
   async viewGroup(name) {
     select((await get(groups.pathOf(name))).members, name);

@@ -52,7 +52,15 @@ fn time_watching(nodes: u32) -> Result<()> {
         let entry = |node| {
             let (id, age) =
                 (format!("{node}-1-reading-00c0ffee1234-{seq}").parse()?, Duration::from_secs((REPEATS - seq) as u64));
-            anyhow::Ok(Delivery { id, len: 300, body: Some(body.clone().into()), hops: 3, later_start: None, age })
+            anyhow::Ok(Delivery {
+                id,
+                len: 300,
+                body: Some(body.clone().into()),
+                hops: 3,
+                later_start: None,
+                health: None,
+                age,
+            })
         };
         let page: Vec<_> = (2..=nodes).map(entry).collect::<Result<_>>()?;
         let started = Instant::now();

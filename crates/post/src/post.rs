@@ -25,6 +25,7 @@ use crate::{Settings, Watcher, cot, http, mqtt, settings, watch};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const DEFAULT_PICTURE_BYTES: u64 = 256 << 20;
+const DEFAULT_SILENT_AFTER: Duration = Duration::from_secs(1800);
 const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 
 /// What the post's services share. It is cheap to clone.
@@ -38,6 +39,7 @@ pub struct Post {
     pub(crate) troubles: Troubles,
     pub(crate) pictures: Cupboard,
     pub(crate) picture_bytes: u64,
+    pub(crate) silent_after: Duration,
     pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
     clock: Clock,
     picture: Arc<Mutex<Picture>>,
@@ -69,6 +71,7 @@ impl Post {
             troubles: Troubles::default(),
             pictures: Cupboard::new(folder.join("pictures")),
             picture_bytes: settings.picture_bytes.unwrap_or(DEFAULT_PICTURE_BYTES),
+            silent_after: settings.silent_after_s.map_or(DEFAULT_SILENT_AFTER, |after| after.0),
             layers: Arc::new(Cupboard::new(folder.join("layers")).into()),
             clock: Clock::start(),
             picture: Arc::new(Mutex::new(picture)),

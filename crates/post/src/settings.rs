@@ -5,6 +5,7 @@ use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use embermesh_client::json::Seconds;
 use embermesh_client::tls::{self, Authorities, Identity};
 use embermesh_daemon::fleet::{Member, read_members};
 use embermesh_daemon::settings::{Settings as NodeSettings, SettingsError, SettingsFile};
@@ -23,6 +24,8 @@ pub struct Settings {
     pub(crate) hide_controls: bool,
     /// How much of the disk the copies of pictures may take.
     pub(crate) picture_bytes: Option<u64>,
+    /// After how long without a sign of life a node is called silent.
+    pub(crate) silent_after_s: Option<Seconds>,
     pub(crate) mqtt: Option<Mqtt>,
     pub(crate) cot: Option<Cot>,
 }

@@ -138,6 +138,9 @@ pub async fn poll_node(post: Post) -> Result<()> {
                     picture.history.record(*status, now);
                 });
             }
+            if let Ok(Reply::Revoked(all)) = post.node.call(Request::ListRevoked).await {
+                post.with(|picture, now| all.into_iter().for_each(|one| picture.nodes.note_revoked(one, now)));
+            }
             sleep(SAMPLE_EVERY).await;
         }
         // A node that is unavailable is asked again next time.

@@ -1,7 +1,7 @@
 //! The inbox, the reports, and messages in doubt.
 
 use embermesh_bundle::{Class, Epoch, MessageId, NodeId};
-use embermesh_node::api::{self, Claim, Continuity, Delivery, Page, Position, Read, Reader};
+use embermesh_node::api::{self, Claim, Continuity, Delivery, Health, Page, Position, Read, Reader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -94,6 +94,9 @@ pub struct Item {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub later_start: Option<Epoch>,
+    /// Its source's, on a few of the readings that come to a post.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub health: Option<Box<Health>>,
 }
 
 /// A `skipped` message is not to be started, and will not be handed over from now on.
@@ -108,11 +111,23 @@ impl From<api::Entry> for Item {
     fn from(entry: api::Entry) -> Self {
         let bare = |kind, id: MessageId| {
             let (source, class) = (id.flow.source, id.flow.class);
-            Self { kind, id, source, class, bytes: None, hops: None, age_s: None, base64: None, later_start: None }
+            Self {
+                kind,
+                id,
+                source,
+                class,
+                bytes: None,
+                hops: None,
+                age_s: None,
+                base64: None,
+                later_start: None,
+                health: None,
+            }
         };
         match entry {
             api::Entry::Skipped(id) => bare(EntryKind::Skipped, id),
-            api::Entry::Message(Delivery { id, len, body, hops, age, later_start }) => Self {
+            api::Entry::Message(Delivery { id, len, body, hops, age, later_start, health }) => Self {
+                health,
                 later_start,
                 bytes: Some(len),
                 hops: Some(hops),
@@ -135,6 +150,7 @@ impl From<Item> for api::Entry {
                 hops: json.hops.unwrap_or_default(),
                 age: json.age_s.unwrap_or_default().0,
                 later_start: json.later_start,
+                health: json.health,
             }),
         }
     }

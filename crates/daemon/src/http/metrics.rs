@@ -15,7 +15,7 @@ use serde_json::json;
 use super::{Failure, Json};
 use crate::Handle;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// The status as Prometheus metrics
 #[utoipa::path(

@@ -12,9 +12,10 @@ mod state;
 mod token;
 
 use axum::Router;
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 pub use extract::{Json, Path, Query};
 pub use failure::Failure;
+pub use metrics::OPEN_METRICS;
 pub(crate) use server::Server;
 pub use token::Token;
 use utoipa::OpenApi;
@@ -43,6 +44,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/messages/{id}/result", post(sending::finish))
         .route("/v1/decrees", post(sending::publish))
         .route("/v1/plans", post(sending::plan))
+        .route("/v1/health", put(state::set_health))
         .route("/v1/status", get(state::status))
         .route("/v1/openapi.json", get(async || Json(openapi())))
         .route("/metrics", get(metrics::metrics))
@@ -73,6 +75,7 @@ fn routes(node: Handle) -> Router {
         sending::finish,
         sending::plan,
         sending::publish,
+        state::set_health,
         state::status,
         metrics::metrics,
     ),

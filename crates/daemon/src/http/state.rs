@@ -2,7 +2,8 @@
 
 use axum::extract::State;
 use embermesh_bundle::MessageId;
-use embermesh_node::api::{Posts, Reply, Request};
+use embermesh_client::json::Done;
+use embermesh_node::api::{Gauges, Posts, Reply, Request};
 use embermesh_node::status::{Status, Trace};
 
 use super::{Failure, Json, Path};
@@ -36,4 +37,15 @@ pub async fn posts(State(node): State<Handle>) -> Result<Json<Posts>, Failure> {
         Reply::Posts(posts) => Ok(Json(posts)),
         other => Err(other.into()),
     }
+}
+
+/// Add numbers, such as a battery's charge, to the health that this node sends its post
+///
+/// They replace any that were set before, and last until the node stops.
+#[utoipa::path(
+    put, path = "/v1/health", request_body = std::collections::BTreeMap<String, f32>,
+    responses((status = 200, body = Done), Failure),
+)]
+pub async fn set_health(State(node): State<Handle>, Json(gauges): Json<Gauges>) -> Result<Json<Done>, Failure> {
+    super::sending::done(node.call(Request::SetGauges(gauges)).await?)
 }

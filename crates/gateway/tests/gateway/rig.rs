@@ -82,6 +82,7 @@ pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
         body: None,
         hops: 3,
         later_start: None,
+        health: None,
         age: Duration::from_secs(5),
     }
 }

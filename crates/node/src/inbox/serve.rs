@@ -12,7 +12,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::RECORDED;
 use super::served::SERVED_BYTES;
-use crate::api::{Delivery, Entry, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
+use crate::api::{Delivery, Entry, Health, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
 use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
@@ -35,6 +35,9 @@ enum EntryState {
     Stale,
     Damaged,
 }
+
+/// A message's length, its hops, and any health that it carries.
+type About = (u64, u8, Option<Box<Health>>);
 
 impl Destination<'_> {
     pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
@@ -172,16 +175,16 @@ impl Destination<'_> {
         self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.retained.get(id, seq)).copied()
     }
 
-    /// The bodies of `pieces` joined, with their message's length and hops. `None` if one is missing or damaged.
-    pub fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, (u64, u8))> {
-        let (mut body, mut about) = (Vec::new(), (0, u8::MAX));
+    /// The bodies of `pieces` joined, and what they say of their message. `None` if one is missing or damaged.
+    pub fn read_pieces(&mut self, id: FlowId, pieces: Range<Seq>) -> Option<(Vec<u8>, About)> {
+        let (mut body, mut about) = (Vec::new(), (0, u8::MAX, None));
         for seq in pieces {
             let Some(stored) = self.vault.get_piece(self.piece_here(id, seq)?.record) else {
                 self.lose_to_damage(id, &(seq..seq + 1).into());
                 return None;
             };
             body.extend_from_slice(stored.piece.body());
-            about = (stored.piece.head.len, about.1.min(stored.piece.travel.hops));
+            about = (stored.piece.head.len, about.1.min(stored.piece.travel.hops), Health::in_head(&stored.piece.head));
         }
         Some((body, about))
     }
@@ -190,7 +193,7 @@ impl Destination<'_> {
         let first = self.piece_here(id.flow, id.seq)?;
         let is_inline = u64::from(first.to_end) <= pieces_in(MAX_INLINE_BYTES);
         let pieces = if is_inline { first.onward() } else { id.seq..id.seq + 1 };
-        let (body, (len, hops)) = self.read_pieces(id.flow, pieces)?;
+        let (body, (len, hops, health)) = self.read_pieces(id.flow, pieces)?;
         let later_start = self.inbox.issuers.later_than(id.flow);
         Some(Delivery {
             id,
@@ -199,6 +202,7 @@ impl Destination<'_> {
             hops,
             age: self.clock.least_age(first.stamp),
             later_start,
+            health,
         })
     }
 

@@ -179,9 +179,12 @@ impl Source<'_> {
         } else if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.vault) {
             return Err(Refusal::TooManyKeys);
         }
-        let draft = Draft { origin: Origin::of(envelope), ..self.draft_at(place, to, class, lifetime, len)? };
+        let mut draft = Draft { origin: Origin::of(envelope), ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
             self.outbox.alert_limit.charge(post, now);
+        }
+        if self.keyring.is_post(to) {
+            draft.head.extensions.extend(self.health_for(class, len));
         }
         Ok(draft)
     }

@@ -4,6 +4,7 @@ mod accept;
 mod awaited;
 mod booking;
 mod cancel;
+mod health;
 mod identity;
 mod latest;
 mod lineage;
@@ -33,6 +34,8 @@ pub use accept::{Draft, PIECE_OVERHEAD};
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
+use health::Pulse;
+pub use health::{Gauges, Health};
 use latest::LatestTasks;
 use lineage::Lineage;
 pub use lineage::STARTS_NAMED;
@@ -84,6 +87,7 @@ pub struct Outbox {
     /// The bytes of the largest task that was lately refused for lack of room, and until when it counts as waiting.
     refused_task: Option<(u64, Instant)>,
     alert_limit: AlertLimit,
+    pulse: Pulse,
 }
 
 impl Outbox {
@@ -109,6 +113,7 @@ impl Outbox {
             refused_until: BTreeMap::new(),
             refused_task: None,
             alert_limit: AlertLimit::default(),
+            pulse: Pulse::default(),
         }
     }
 

@@ -235,6 +235,7 @@ mod tests {
                 body: Some(body.into()),
                 hops: 1,
                 later_start: None,
+                health: None,
                 age: Duration::from_secs(age_s),
             },
             false,

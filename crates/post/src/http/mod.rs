@@ -3,6 +3,7 @@
 pub mod alerts;
 pub mod files;
 pub mod groups;
+pub mod health;
 pub mod layers;
 mod nodes;
 mod overview;
@@ -21,7 +22,7 @@ use crate::Post;
 
 const DEFAULT_PAGE: usize = 100;
 
-/// Narrows a list of messages.
+/// Narrows a list.
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -45,6 +46,8 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/alerts/acknowledge", post(alerts::acknowledge))
         .route("/v1/post/files", get(files::list))
         .route("/v1/post/files/{id}", get(files::picture))
+        .route("/v1/post/health", get(health::list))
+        .route("/v1/post/metrics", get(health::metrics))
         .route("/v1/post/layers", get(layers::list))
         .route("/v1/post/layers/{name}", get(layers::show).put(layers::set).delete(layers::remove))
         .route("/v1/post/groups", get(groups::list).post(groups::set_all))
@@ -66,6 +69,8 @@ pub(crate) fn routes(state: Post) -> Router {
     alerts::acknowledge,
     files::list,
     files::picture,
+    health::list,
+    health::metrics,
     layers::list,
     layers::show,
     layers::set,

@@ -58,7 +58,7 @@ struct Properties<'a> {
 }
 
 impl<'a> Feature<'a> {
-    fn of(Known { node, name, role, alive, reading, place }: Known<'a>, now: Moment) -> Self {
+    fn of(Known { node, name, role, alive, reading, place, .. }: Known<'a>, now: Moment) -> Self {
         let properties = Properties {
             node: node.0,
             name,

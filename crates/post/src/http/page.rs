@@ -26,6 +26,7 @@ pub fn console() -> Router {
         script!("alerts.js"),
         script!("files.js"),
         script!("groups.js"),
+        script!("health.js"),
         script!("layers.js"),
         script!("map.js"),
         script!("paint.js"),

@@ -133,6 +133,7 @@ mod tests {
             body: Some(body.into()),
             hops: 2,
             later_start: None,
+            health: None,
             age: Duration::from_secs(age_s),
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::Member;
-use embermesh_node::api::Delivery;
+use embermesh_node::api::{Delivery, Health, Revocation};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -36,6 +36,24 @@ struct Sighting {
     alive: Option<Moment>,
     reading: Option<Heard>,
     place: Option<Place>,
+    health: Option<Checkup>,
+    revoked: Option<Revoked>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Revoked {
+    up_to_generation: u16,
+    has_successor: bool,
+    /// When the post learnt of it. Any later sign of life is a successor's.
+    at: Moment,
+}
+
+/// A node's health, and the reading that brought it.
+#[derive(Serialize, Deserialize)]
+pub struct Checkup {
+    id: MessageId,
+    pub at: Moment,
+    pub health: Health,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,9 +85,17 @@ pub struct Known<'a> {
     pub alive: Option<Moment>,
     pub reading: Option<&'a Heard>,
     pub place: Option<Place>,
+    pub health: Option<&'a Checkup>,
+    /// Its keys are revoked, and no successor has been heard since.
+    pub is_revoked: bool,
 }
 
 impl Heard {
+    /// Within one flow the numbers are exact, where ages are only bounds.
+    fn is_after(&self, id: MessageId, at: Moment) -> bool {
+        if id.flow == self.id.flow { id.seq < self.id.seq } else { at < self.at }
+    }
+
     pub fn of(message: &Delivery, now: Moment) -> Self {
         let (id, at, body) = (message.id, now.minus(message.age), message.body.as_deref());
         let gives_place = matches!(id.flow.class, Class::Reading | Class::Alert);
@@ -118,6 +144,9 @@ impl Nodes {
             name: enrolled.and_then(|enrolled| enrolled.name.as_deref()),
             role: enrolled.map(|enrolled| enrolled.role),
             alive: seen.and_then(|seen| seen.alive),
+            is_revoked: seen
+                .is_some_and(|seen| seen.revoked.is_some_and(|it| !it.has_successor || seen.alive <= Some(it.at))),
+            health: seen.and_then(|seen| seen.health.as_ref()),
             reading: seen.and_then(|seen| seen.reading.as_ref()),
             place: seen.and_then(|seen| seen.place).or(enrolled.and_then(|enrolled| enrolled.place)),
         })
@@ -148,6 +177,22 @@ impl Nodes {
         sighting.alive = sighting.alive.max(Some(at));
     }
 
+    pub fn note_revoked(&mut self, Revocation { node, up_to_generation, has_successor }: Revocation, now: Moment) {
+        let known = self.sightings.get(&node).and_then(|seen| seen.revoked);
+        let known = known.filter(|known| known.up_to_generation == up_to_generation);
+        if known.is_none_or(|known| known.has_successor != has_successor) {
+            let at = known.map_or(now, |known| known.at);
+            self.sightings.edit_or_default(node).revoked = Some(Revoked { up_to_generation, has_successor, at });
+        }
+    }
+
+    pub fn hear_health(&mut self, heard: &Heard, health: &Health) {
+        let known = &mut self.sightings.edit_or_default(heard.id.flow.source).health;
+        if known.as_ref().is_none_or(|old| heard.is_after(old.id, old.at)) {
+            *known = Some(Checkup { id: heard.id, at: heard.at, health: health.clone() });
+        }
+    }
+
     pub fn hear(&mut self, heard: &Heard) {
         let (source, at) = (heard.id.flow.source, heard.at);
         if let Some(fix) = heard.place.filter(|_| self.get(source).is_some_and(|known| known.moves())) {
@@ -157,8 +202,7 @@ impl Nodes {
         }
         let sighting = self.sightings.edit_or_default(source);
         sighting.alive = sighting.alive.max(Some(at));
-        // Within one flow the numbers are exact, where ages are only bounds.
-        let is_after = |old: &Heard| if old.id.flow == heard.id.flow { old.id.seq < heard.id.seq } else { old.at < at };
+        let is_after = |old: &Heard| heard.is_after(old.id, old.at);
         if heard.id.flow.class == Class::Reading && sighting.reading.as_ref().is_none_or(is_after) {
             sighting.reading = Some(heard.clone());
         }
@@ -198,6 +242,7 @@ mod tests {
             body: Some(body.into()),
             hops: 2,
             later_start: None,
+            health: None,
             age: Duration::from_secs(age_s),
         }
     }
@@ -212,6 +257,19 @@ mod tests {
     fn a_carried_reading_shows_life_when_it_was_taken_and_not_when_it_came() {
         assert_eq!(after(&[]).get(DRONE).unwrap().alive, None);
         assert_eq!(after(&[message("reading", 0, 600, "")]).get(DRONE).unwrap().alive, Some(Moment(400_000)));
+    }
+
+    #[test]
+    fn a_node_is_revoked_until_a_successor_is_heard() {
+        let mut nodes = after(&[message("reading", 0, 5, "")]);
+        let mut is_revoked_after = |up_to_generation, has_successor, at_ms, alive_ms| {
+            nodes.note_revoked(Revocation { node: DRONE, up_to_generation, has_successor }, Moment(NOW.0 + at_ms));
+            nodes.note_alive(DRONE, Moment(NOW.0 + alive_ms));
+            nodes.get(DRONE).unwrap().is_revoked
+        };
+        assert!(is_revoked_after(0, false, 0, 0) && is_revoked_after(0, true, 1, 0));
+        assert!(!is_revoked_after(0, true, 3, 2));
+        assert!(is_revoked_after(1, false, 4, 5));
     }
 
     #[test]
