@@ -20,6 +20,8 @@ const SMALL_RUN_PIECES: u64 = 400;
 const SMALL_RUN_NODES: usize = 16;
 /// Each check of a node's invariants reads all its pieces. Larger runs are checked only at each round.
 const CLOSELY_CHECKED_PIECES: u64 = 5000;
+/// A test that sends its own messages does not say how many, so there the size of each disk decides.
+const CLOSELY_CHECKED_BYTES: u64 = 256 << 10;
 const ROUNDS: f64 = 30.0;
 const LEAST_ROUND_GAP_S: f64 = 10.0;
 /// About how many messages are followed from holder to holder.
@@ -79,7 +81,8 @@ impl Inspector {
 
     pub fn step(&mut self, t_s: f64, hosts: &mut [Host], log: &Log) -> Result<(), Stuck> {
         if std::mem::take(&mut self.has_checks_to_start) {
-            hosts.iter_mut().for_each(|host| host.checks_every_step = true);
+            let bytes = if self.script.message_count() == 0 { CLOSELY_CHECKED_BYTES } else { u64::MAX };
+            hosts.iter_mut().for_each(|host| host.checked_below_bytes = bytes);
         }
         for (host, holdings) in hosts.iter_mut().zip(&mut self.synced) {
             if std::mem::take(&mut host.disk_changed) {
