@@ -3,7 +3,7 @@
 ## The problem
 
 The node was one object. `Core` had 409 methods in 62 files, every one of which could change any state, and nothing asserted an invariant.
-"Never dropped before it is delivered or expires" rested on some 30 calls that deleted pieces, in 18 files, each with its own unstated reason.
+"Never dropped before it is delivered or expires" rested on some 30 calls that deleted pieces, each with its own unstated reason.
 
 Every step below is a *move*: `sim --explore` on 2,700 seeds and `sim scenarios/copy-pressure.toml` print the same digest of all datagrams and
 disk writes before and after. The digests were taken before the last rebase of each.
@@ -28,7 +28,8 @@ I expected some to fail, above all "custody is here or with a successor, never b
 Two that look true were left out on reading the code: `still_wanted` and `at_destination` may name pieces that have gone. Both are only hints.
 
 A check reads every piece, so `sim` makes it after each step only in runs of up to 16 nodes and 5,000 pieces. On 500 seeds that took the
-fault search from 19.6 to 25.4 s of processor time. A larger run checks each node up to 30 times.
+fault search from 19.6 to 25.4 s of processor time. A larger run checks each node up to 30 times. At first I missed that a test which sends its own
+messages counts as small, however many it sends. Those are now checked at each step only while a disk is under 256 KiB.
 
 ## The inbox and the outbox
 
@@ -51,4 +52,4 @@ for it. With accounts that cannot borrow from each other, the inbox could queue 
 | lines in them | 6,479 | 3,080 |
 
 The moves added about 1,100 lines, tests included: accessors, proofs, checks and the context. They removed no idea, so they could not make the node smaller.
-Offers, mirrors, probes and the swapping of copies are still `impl Core`.
+Offers, notices, mirrors, probes and the swapping of copies are still `impl Core`.
