@@ -271,7 +271,7 @@ Of 100,002 at d3a2750, 104 failed. So CI does not run fresh seeds yet. The refer
 
 | seeds | symptom |
 | --- | --- |
-| 50012514 | **Delivered twice.** A device rolls back 0.2 s after it ran a task, is sent it again, loses power, and then runs it. Not traced. |
+| 50012514 | **Delivered twice.** A device rolls back 0.2 s after it ran a task, is sent it again, loses power, and then runs it. A hello that was 1.4 s old had moved its time back, so the next time off, and its loss, looked longer than they were. Mended: a neighbour no longer refines a wall clock that it agrees with. |
 | 50023401 | A task ran 1.3 s before its predecessor, long over, was served as `skipped`. The device had been off for 100 s. Not traced. |
 | 50033902 | A file's `overdue` pieces are not all `kept`, which breaks an invariant. |
 | 50088191 | `overdue` 131 s late, in a storm of 2,000 starts. |

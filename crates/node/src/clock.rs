@@ -388,7 +388,9 @@ impl Clock {
             |ms: &u64| (least_ms.saturating_sub(TOLERANCE_MS)..=most_ms.saturating_add(TOLERANCE_MS)).contains(ms);
         let is_news = self.is_guessing() || !is_near(&self.total_ms());
         if then.basis != Basis::Guessed && then.earliest_ms == then.latest_ms && is_news {
-            let own_ms = self.own_totals().find(is_near).map(|ms| ms.clamp(least_ms, most_ms));
+            // A hello can be older than it seems, so a neighbour never corrects a wall clock that it agrees with.
+            let refined = |ms: u64| if reading.owner.is_some() { ms } else { ms.clamp(least_ms, most_ms) };
+            let own_ms = self.own_totals().find(is_near).map(refined);
             let disputed_ms = if reading.owner.is_some() && own_ms.is_none() { self.beyond_own(most_ms) } else { 0 };
             self.calendar.starts.settle(own_ms.unwrap_or(most_ms), disputed_ms, Basis::Confirmed);
             self.news.time_report = true;

@@ -45,6 +45,7 @@ cases! {
     part_of_a_page_shows_a_disk_from_before_that_page: [36_300_860, 37_208_558],
     a_booking_is_not_dated_by_a_clock_that_has_jumped: [36_409_237],
     a_new_disk_is_not_taken_for_an_old_one_after_a_crash_before_the_first_read: [37_200_879, 38_323_252, 38_425_558],
+    a_late_hello_does_not_make_a_lost_disk_look_older: [50_012_514],
     time_off_is_not_counted_twice: [33_220_372],
     a_small_task_may_use_the_room_that_large_ones_leave: [3_624_017],
     arrivals_in_doubt_do_not_take_the_room_that_a_refused_task_waits_for: [2_428_092],
