@@ -60,3 +60,6 @@ written when there is air. Lookups have one budget for the node, a tenth of its 
 ## A wrong first try
 
 One name to a record made a hundred callers' lookups a hundred records on each link, where roll calls had shared one: 103,000 records on 1,231 links. A record now holds many names.
+
+A renewed lookup kept its old askers, so that a slow answer would still reach them. With no tree, askers are not asked back, so a neighbour that had asked once and then met the
+device was never asked for as long as the renewals went on. The fault search showed it as a stall for good in 2 seeds of 36,000.

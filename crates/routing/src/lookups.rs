@@ -93,7 +93,9 @@ impl Lookups {
         // One that has stood for long may have ended further on, so a new one takes its place.
         let is_spent = |known: &Pending| now - known.heard_at >= STANDS_FOR / 2 || (known.is_answered && !has_route);
         if is_new && self.pending.get(&key).map_or(self.pending.len() < MOST_PENDING, is_spent) {
-            let askers = self.pending.remove(&key).filter(|old| !old.is_answered).map(|old| old.askers);
+            // Off a tree no asker is asked back, so the old ones must be forgotten. They are answered once asked.
+            let is_waiting = |old: &Pending| !old.is_answered && key.root.is_some();
+            let askers = self.pending.remove(&key).filter(is_waiting).map(|old| old.askers);
             let [ends_at, widens_at] =
                 [lookup.life_ms, lookup.hubs_ms].map(|ms| now + Duration::from_millis(ms.into()).min(LIFE));
             let (askers, asked) = (askers.unwrap_or_default(), Peers::new());

@@ -319,3 +319,16 @@ fn a_flood_grows_old_while_it_waits_for_a_link() {
     assert!(matches!(sent_after(10), Some(Gossip::Lookup(Lookup { life_ms: ..15_000, .. }))));
     assert_eq!(sent_after(30), None);
 }
+
+#[test]
+fn a_neighbour_that_once_asked_for_a_destination_is_asked_for_it_later() {
+    let mut mesh = Mesh::new(vec![Role::Truck, Role::Truck, Role::Sensor]);
+    mesh.toggle(0, 1, 8000);
+    mesh.search(1, 2, false);
+    mesh.run_for(10);
+    mesh.toggle(1, 2, 8000);
+    mesh.run_for(1);
+    mesh.search(0, 2, false);
+    mesh.run_for(3);
+    assert!(mesh.leads(0, 2));
+}
