@@ -35,6 +35,8 @@ const SMALL_MIRRORS: u64 = 77;
 const OWN: u64 = 80;
 const PASSING: u64 = 86;
 const URGENT: u64 = 91;
+/// A node's own unread reports, which a full store must not leave on one disk.
+const OWN_REPORTS: u64 = 92;
 const FILLS_A_GAP: u64 = 94;
 /// What is kept for watchers counts toward no level. It has this share while the store is under that level.
 const WATCHERS_SHARE: u64 = 5;
@@ -201,11 +203,12 @@ impl Room<'_> {
         self.fits_beside(0, FILLS_A_GAP, bytes)
     }
 
-    /// Whether more unread reports may wait here on their way to `node`, which may be this one.
-    pub fn has_room_to_lodge(&self, node: NodeId) -> bool {
+    /// Whether more of the unread reports of `owner` may wait here on their way to `node`. Either may be this one.
+    pub fn has_room_to_lodge(&self, owner: NodeId, node: NodeId) -> bool {
+        let level = if owner == self.me { OWN_REPORTS } else { MIRRORS };
         let controls = self.flows.range(flows_to(node)).filter(|(id, _)| id.class == Class::Control);
         let bytes: u64 = controls.map(|(_, flow)| flow.bytes()).sum();
-        bytes < self.share(PASSING_SHARE).min(MOST_LODGED_BYTES) && self.fits(MIRRORS, 0).is_ok()
+        bytes < self.share(PASSING_SHARE).min(MOST_LODGED_BYTES) && self.fits(level, 0).is_ok()
     }
 
     /// How much may be kept for watchers now.

@@ -64,3 +64,25 @@ fn reports_outlive_two_disks_in_a_row() {
     mesh.run_for(60.0);
     assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
 }
+
+#[test]
+fn unread_reports_outlive_the_disk_of_a_full_node() {
+    for class in [Class::Reading, Class::Task] {
+        let mut mesh = with_small_stores(&[Role::Post, Role::Sensor, Role::Sensor], &[1]);
+        mesh.connect(1, 2);
+        mesh.run_for(10.0);
+        let stranded = (0..1000).map_while(|_| mesh.send(1, 3, class, &READING, DAY_S).ok()).count();
+        assert!(stranded < 1000, "the node never filled");
+        mesh.act(1, [Action::StopApplication]);
+        let mut done = Vec::new();
+        for _ in 0..5 {
+            done.push(accepted(mesh.call(1, submit(envelope(2, Class::Reading, None)))));
+            mesh.run_for(2.0);
+        }
+        mesh.run_for(20.0);
+        mesh.act(1, WIPE);
+        mesh.act(1, [Action::StartApplication]);
+        mesh.run_for(60.0);
+        assert!(done.iter().all(|&id| mesh.outcomes(id) == [Outcome::Delivered]), "{class:?}: {:?}", mesh.reports(1));
+    }
+}

@@ -108,7 +108,7 @@ impl Source<'_> {
         neighbours.sort_unstable();
         let failures = self.outbox.safekeeping.failures;
         let &(.., neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
-        if !(self.room().has_room_to_lodge(self.me) && self.room().has_room_to_lodge(neighbour)) {
+        if ![self.me, neighbour].into_iter().all(|to| self.room().has_room_to_lodge(self.me, to)) {
             return None;
         }
         self.outbox.reports.note_start(self.vault)?;
@@ -125,7 +125,7 @@ impl Source<'_> {
 
     /// With no room it is dropped, and its owner tries another neighbour.
     pub fn hear_lodged(&mut self, owner: NodeId, lodged: Lodged) {
-        if self.room().has_room_to_lodge(owner) {
+        if self.room().has_room_to_lodge(owner, owner) {
             _ = self.send_control(owner, &Control::Returned(lodged));
         }
     }
