@@ -26,6 +26,21 @@ missing predecessors, so a large one was never listed and its minute never began
 An issuer's loss needed no new rule at the device. A task that has come back from a mirror is listed in new tasks with a deadline of 15 s. Leaving it out
 altogether would have skipped it whenever the two raced.
 
+## Letting go
+
+At first only one answer, to the issuer, said that a task was given up. Its mirrors took that for an ordinary doubt, and an issuer that was down or rolled back
+missed it. They kept the task for its lifetime, in 4 of 23 runs on real nodes.
+
+| option | fault |
+| --- | --- |
+| Call it `expired` in the ledger | The issuer would hear that it never ran. |
+| A fourth set in the ledger | A new layout on disk, for what the ledger and the inbox already show. |
+| Answer each keeper with a message | Only a direct question would release a copy, and relays could not pass the word on. |
+| **One signed number in each notice** | A task waits for those in doubt before it, which end within the same minute. |
+
+Every task in doubt below that number is no longer held by its device, and has no unread entry. The device works it out when it signs, so nothing is stored.
+Only the device can sign it, and it stays true, so replaying it does no harm. Keepers with a route ask about tasks at least every 40 s, where it was 640 s.
+
 ## Which start came first
 
 There were four ways: the list of open tasks, the last three starts by name, ages with uptime, and a question. Ages did most of the work, and rest on

@@ -138,7 +138,7 @@ impl Core {
     /// Takes in the answer to a question. Returns whether there was room to report it.
     pub fn hear_outcomes(&mut self, notice: SharedNotice) -> bool {
         let id = notice.0.flow;
-        let is_reported = self.source().handle_outcomes(id, &notice.0.tally);
+        let is_reported = self.source().conclude(id, &notice.0.tally);
         if is_reported {
             self.hear_notice(self.me, notice, None);
             self.source().note_answered(id);

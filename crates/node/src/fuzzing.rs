@@ -279,7 +279,7 @@ impl Mesh {
         let flow = FlowId { destination: NodeId(signer as u32), ..self.any_flow(dice.below(ROLES.len()), dice) };
         let [delivered, expired, in_doubt] = [(); 3].map(|()| Ranges::from(dice.number()..dice.number()));
         let tally = Tally { floor: dice.number(), delivered, expired, in_doubt };
-        SharedNotice(Arc::new(self.cores[signer].keyring.sign_notice(flow, tally)))
+        SharedNotice(Arc::new(self.cores[signer].keyring.sign_notice(flow, tally, 0)))
     }
 
     fn any_flow(&self, source: usize, dice: &mut Dice) -> FlowId {

@@ -28,6 +28,11 @@ impl Verified {
     pub fn tally(&self) -> &Tally {
         &self.0.0.tally
     }
+
+    /// The pieces that nobody need keep.
+    pub fn needless(&self) -> Ranges {
+        self.tally().closed().union(&self.0.0.given_up())
+    }
 }
 
 struct SharedKey {
@@ -158,8 +163,10 @@ impl Keyring {
         self.credentials.has_signed(digest, signature)
     }
 
-    pub fn sign_notice(&self, flow: FlowId, tally: Tally) -> Notice {
-        self.sign_tally(NOTICE_DOMAIN, flow, tally)
+    /// The tasks in doubt below `end` are [given up](Notice::given_up).
+    pub fn sign_notice(&self, flow: FlowId, tally: Tally, end: Seq) -> Notice {
+        let says_more = flow.class == Class::Task && tally.in_doubt.first().is_some_and(|first| first < end);
+        self.sign_tally(NOTICE_DOMAIN, flow, tally, if says_more { end.to_bytes() } else { Vec::new() })
     }
 
     pub fn verify_notice(&self, notice: &SharedNotice) -> Option<Verified> {
@@ -168,7 +175,12 @@ impl Keyring {
 
     /// It has the form of a notice, but cannot pass for one.
     pub fn sign_arrival(&self, flow: FlowId, unread: Ranges, refused: Ranges) -> Notice {
-        self.sign_tally(ARRIVAL_DOMAIN, flow, Tally { delivered: unread, in_doubt: refused, ..Tally::default() })
+        self.sign_tally(
+            ARRIVAL_DOMAIN,
+            flow,
+            Tally { delivered: unread, in_doubt: refused, ..Tally::default() },
+            Vec::new(),
+        )
     }
 
     pub fn is_genuine_arrival(&self, word: &Notice) -> bool {
@@ -225,9 +237,9 @@ impl Keyring {
         (!self.credentials.is_post(me.node) || me.generation > 0).then(|| Box::new(me.clone()))
     }
 
-    fn sign_tally(&self, domain: u8, flow: FlowId, tally: Tally) -> Notice {
-        let signature = self.credentials.sign(&tally_digest(domain, &flow, &tally, &[]));
-        Notice { flow, tally, certificate: self.introduction(), extra: Vec::new(), signature }
+    fn sign_tally(&self, domain: u8, flow: FlowId, tally: Tally, extra: Vec<u8>) -> Notice {
+        let signature = self.credentials.sign(&tally_digest(domain, &flow, &tally, &extra));
+        Notice { flow, tally, certificate: self.introduction(), extra, signature }
     }
 
     fn is_signed_as(&self, domain: u8, notice: &Notice) -> bool {

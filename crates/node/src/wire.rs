@@ -230,9 +230,21 @@ pub struct Notice {
     pub tally: Tally,
     /// Left out by posts, whose certificates every node has.
     pub certificate: Option<Box<Certificate>>,
-    /// Signed fields of a later release, which relays pass on. This one writes none, and ignores them.
+    /// Optional signed fields. The first is for [`Notice::given_up`]. Relays pass on those of a later release.
     pub extra: Vec<u8>,
     pub signature: Signature,
+}
+
+impl Notice {
+    /// The tasks in doubt that their device has skipped for good, as its application knows. Nobody need keep them.
+    pub fn given_up(&self) -> Ranges {
+        let end: Seq = Reader::new(&self.extra).get().unwrap_or(0);
+        if self.flow.class == Class::Task {
+            self.tally.in_doubt.intersection(&(0..end).into())
+        } else {
+            Ranges::default()
+        }
+    }
 }
 
 impl Wire for Notice {

@@ -69,6 +69,58 @@ fn the_issuer_keeps_its_copy_until_the_skipped_entry_is_read() {
 }
 
 #[test]
+fn an_issuer_that_missed_the_word_of_a_skip_lets_go_when_it_asks_again() {
+    // An old disk raises no `overdue`, since its application may have had a final report.
+    for (has_old_disk, outcomes) in [(false, &[InDoubt, Overdue][..]), (true, &[InDoubt])] {
+        let (mut mesh, [old, _]) = behind_a_doubt(4.0 * HOUR_S);
+        mesh.run_for(5.0);
+        if has_old_disk {
+            mesh.act(1, [Action::Snapshot(0)]);
+            mesh.run_for(90.0);
+            mesh.act(1, [Action::Kill, Action::Restore(0)]);
+        } else {
+            // The device's own answer lives an hour.
+            mesh.act(1, [Action::Kill]);
+            mesh.run_for(2.0 * HOUR_S);
+        }
+        mesh.act(1, [Action::Start]);
+        assert!(mesh.was_skipped(old) && mesh.holds(1, old));
+        mesh.run_for(30.0);
+        assert!(!mesh.holds(1, old));
+        mesh.run_for(5.0 * HOUR_S);
+        let mut heard = mesh.outcomes(old);
+        // An old disk may repeat a report.
+        heard.dedup_by(|one, other| has_old_disk && one == other);
+        assert_eq!(heard, outcomes);
+    }
+}
+
+#[test]
+fn a_mirror_keeps_a_task_until_its_skip_is_read_and_no_longer_whatever_became_of_the_issuer() {
+    for fate in [&[][..], &[Action::Kill], &WIPE] {
+        for unread_s in [1.0, 400.0] {
+            let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+            let task = mesh.task(1, 2, DAY_S);
+            mesh.connect(1, 3);
+            mesh.run_for(40.0);
+            mesh.act(2, WIPE);
+            mesh.connect(2, 3);
+            mesh.await_doubt(task, 30.0);
+            mesh.run_for(50.0);
+            mesh.act(1, fate.iter().cloned());
+            mesh.act(2, [StopApplication]);
+            mesh.run_for(unread_s);
+            assert!(mesh.holds(3, task));
+            mesh.act(2, [StartApplication]);
+            mesh.run_for(60.0);
+            assert!(mesh.was_skipped(task) && !mesh.holds(3, task), "{fate:?} {unread_s}");
+            assert!(fate.len() == 1 || !mesh.holds(1, task), "{fate:?} {unread_s}");
+            assert!(mesh.outcomes(task).iter().all(|outcome| *outcome == InDoubt));
+        }
+    }
+}
+
+#[test]
 fn the_minute_adds_up_across_restarts() {
     let (mut mesh, [old, new]) = behind_a_doubt(DAY_S);
     for _ in 0..4 {

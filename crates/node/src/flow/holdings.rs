@@ -30,7 +30,7 @@ use crate::{inbox, outbox};
 /// Why some pieces may be deleted.
 #[derive(Clone, Copy)]
 pub enum Proof<'a> {
-    /// Their destination has signed that they arrived. A keeper goes on keeping those that it has in doubt.
+    /// Their destination has signed that they arrived. A keeper goes on keeping those in doubt until they are given up.
     Notice(&'a Verified),
     /// The lower bound on their age has passed their lifetime.
     Expiry(&'a Clock),
@@ -104,10 +104,7 @@ impl Holdings {
         let kept = pieces.intersection(&self.kept);
         let owed = pieces.intersection(&self.custody).union(&kept);
         match proof {
-            Proof::Notice(notice) => {
-                let tally = notice.tally();
-                owed.without(&tally.in_doubt).union(&kept).without(&tally.closed())
-            }
+            Proof::Notice(notice) => owed.without(&notice.tally().in_doubt).union(&kept).without(&notice.needless()),
             Proof::Expiry(clock) => {
                 let alive = self.among(&owed).filter(|held| clock.age(held.stamp).least < held.lifetime_ms.into());
                 alive.map(|held| held.seq).collect()

@@ -2,11 +2,12 @@
 //!
 //! A disk from before a cancellation would deliver the message for as long as its lifetime lasts, unless the
 //! application's position shows that disk to be old. So until then, `expired` follows the acknowledgement of the
-//! `skipped` entry, as a receipt does. So does word that a task was given up in doubt, on which its issuer lets go of it.
+//! `skipped` entry, as a receipt does. So does word that a task was given up in doubt, on which its keepers let go of it.
+//! Every later notice repeats that word, for a keeper that missed it.
 
 use std::sync::Arc;
 
-use embermesh_bundle::{FlowId, Ranges};
+use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use crate::api::Refusal;
 use crate::context::Destination;
@@ -24,7 +25,9 @@ impl Destination<'_> {
         let mut tally = ledger.tally.about(pieces);
         ledger.untold.subtract(pieces);
         ledger.untold.add(&tally.expired.extract(&unread).union(&tally.in_doubt.extract(&unread)));
-        let notice = self.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD));
+        // An answer calls a task in doubt only once it has been skipped for good.
+        let end = tally.in_doubt.last().map_or(0, |last| last + 1);
+        let notice = self.keyring.sign_notice(id, tally.truncated(MOST_RANGES_TOLD), end);
         self.source().send_control(id.source, &Control::Outcomes(SharedNotice(Arc::new(notice)))).map(|_| ())
     }
 
@@ -41,6 +44,18 @@ impl Destination<'_> {
         if !due.is_empty() {
             _ = self.tell_outcomes(id, &due, &Ranges::default());
         }
+    }
+
+    /// The published tasks in doubt, up to the first that may yet run or whose `skipped` entry is unread.
+    pub(super) fn given_up(&self, id: FlowId) -> Ranges {
+        let ledger = self.inbox.ledgers.get(&id).filter(|_| id.class == Class::Task);
+        let Some(ledger) = ledger.filter(|ledger| !ledger.published.in_doubt.is_empty()) else {
+            return Ranges::default();
+        };
+        let held = self.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
+        let over = ledger.tally.in_doubt.without(&held).without(&self.unacknowledged_in(id));
+        let doubted = &ledger.published.in_doubt;
+        doubted.intersection(&(0..doubted.without(&over).first().unwrap_or(Seq::MAX)).into())
     }
 
     fn unacknowledged_in(&self, id: FlowId) -> Ranges {

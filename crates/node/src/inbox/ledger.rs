@@ -207,8 +207,10 @@ impl Destination<'_> {
 
     /// This node's notice for a flow that ends here. It is signed only when somebody needs it.
     pub fn own_notice(&mut self, id: FlowId) -> Option<SharedNotice> {
-        let ledger = self.inbox.ledgers.get_mut(&id)?;
-        let sign = || SharedNotice(Arc::new(self.keyring.sign_notice(id, ledger.published.clone())));
+        let given_up = self.given_up(id);
+        let (ledger, end) = (self.inbox.ledgers.get_mut(&id)?, given_up.last().map_or(0, |last| last + 1));
+        ledger.notice.take_if(|notice| notice.0.given_up() != given_up);
+        let sign = || SharedNotice(Arc::new(self.keyring.sign_notice(id, ledger.published.clone(), end)));
         Some(ledger.notice.get_or_insert_with(sign).clone())
     }
 

@@ -74,7 +74,8 @@ impl Source<'_> {
         }
     }
 
-    pub(super) fn conclude(&mut self, id: FlowId, tally: &Tally) -> bool {
+    /// Reports what an answer to a question settles. Returns whether there was room.
+    pub fn conclude(&mut self, id: FlowId, tally: &Tally) -> bool {
         if id.class == Class::Control {
             return true;
         }
@@ -145,29 +146,20 @@ impl Source<'_> {
         true
     }
 
-    /// Takes in the answer to a question. Returns whether there was room to report it.
-    pub fn handle_outcomes(&mut self, id: FlowId, tally: &Tally) -> bool {
-        let is_reported = self.conclude(id, tally);
-        if is_reported {
-            self.let_go_of_skipped(id, &tally.in_doubt);
-        }
-        is_reported
-    }
-
-    /// An answer calls a task in doubt only once its device has skipped it for good, so its copy is no more use.
-    fn let_go_of_skipped(&mut self, id: FlowId, in_doubt: &Ranges) {
-        let Some(flow) = self.flows.get(&id).filter(|_| id.class == Class::Task) else { return };
+    /// Their device has signed that it skipped these tasks for good, so their copies are no more use.
+    pub fn let_go_of_skipped(&mut self, id: FlowId, given_up: &Ranges) {
+        let Some(flow) = self.flows.get(&id) else { return };
         let is_unwarned = |held: &&Held| held.origin != Origin::Received && !flow.overdue.contains(held.seq);
-        for first in flow.whole_messages(in_doubt).filter(is_unwarned).copied().collect::<Vec<_>>() {
+        let unwarned = flow.among(given_up).filter(|held| held.is_first).filter(is_unwarned);
+        let mut pieces = flow.held().intersection(given_up);
+        for first in unwarned.copied().collect::<Vec<_>>() {
             if self.vault.can_note(AWAITED_BYTES) {
                 self.note_awaited(id, &first, Told::GivenUp, Duration::ZERO);
-                self.flows.entry(id).or_default().discard(
-                    &first.onward().into(),
-                    Proof::Concluded(CONCLUDED),
-                    self.vault,
-                );
+            } else {
+                pieces.remove(first.onward());
             }
         }
+        self.flows.entry(id).or_default().discard(&pieces, Proof::Concluded(CONCLUDED), self.vault);
     }
 
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.

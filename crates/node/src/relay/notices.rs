@@ -42,8 +42,10 @@ impl NoticeBoard {
     fn pin(&mut self, notice: &Verified, from: NodeId, now: Instant, limit: usize) {
         let (id, tally) = (notice.notice().0.flow, notice.tally());
         let is_fresh_doubt = from == id.destination && !tally.in_doubt.is_empty();
+        let gives_up_more = |old: &Verified| !notice.needless().without(&old.needless()).is_empty();
         match self.get(id) {
             Some(old) if tally.tells_more_than(old.tally()) => {}
+            Some(old) if gives_up_more(old) && !old.tally().tells_more_than(tally) => {}
             Some(old) if is_fresh_doubt && !old.tally().tells_more_than(tally) => {}
             Some(_) => return,
             None => self.oldest_first.push_back(id),
@@ -67,7 +69,7 @@ impl Core {
         // A destination that can be reached speaks for itself about its doubts.
         let believes_doubts =
             self.now() - *pinned_at < DOUBT_BELIEVED_FOR && self.router.route(id.destination).is_none();
-        if believes_doubts { notice.tally().arrived() } else { notice.tally().closed() }
+        if believes_doubts { notice.tally().arrived() } else { notice.needless() }
     }
 
     /// Sends `peer` a notice if one settles any of `pieces`, and returns those that it settles.
@@ -96,7 +98,9 @@ impl Core {
         if self.tuning.notices {
             self.relay.board.pin(&verified, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
         }
-        let mut settled = tally.arrived().without(&self.bound_for_a_fresher_answer(id, from, &tally.in_doubt));
+        let given_up = notice.0.given_up();
+        let doubted = tally.in_doubt.without(&given_up);
+        let mut settled = tally.arrived().without(&self.bound_for_a_fresher_answer(id, from, &doubted));
         if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(chase_limit(id.class))) {
             self.relay.summaries.chase(&notice, now + span);
         }
@@ -123,11 +127,14 @@ impl Core {
         self.pass_notice(id, &settled, Some(from), |_| Some(notice.clone()));
         let Some(flow) = self.flows.get_mut(&id) else { return };
         // What is in doubt is on one disk at its destination, so its keepers go on keeping it.
-        let parked = flow.holdings.hand_over_in_doubt(&settled, &verified);
+        // A source keeps what is given up too, until it has noted that a warning is still to come.
+        let released = if id.source == self.me { Ranges::default() } else { given_up.clone() };
+        let parked = flow.holdings.hand_over_in_doubt(&settled.without(&released), &verified);
         flow.in_doubt.add(&parked);
         settled.subtract(&parked);
         self.shared().release(id, &settled, Proof::Notice(&verified));
         if id.source == self.me {
+            self.source().let_go_of_skipped(id, &given_up);
             self.source().tell_floor(id, tally);
         }
         if !tally.in_doubt.is_empty() {

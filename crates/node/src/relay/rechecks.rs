@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, Ranges};
 use embermesh_routing::Zeal;
 
 use super::notices::DOUBT_BELIEVED_FOR;
@@ -11,6 +11,8 @@ use crate::core::Core;
 
 const FIRST_WAIT: Duration = Duration::from_secs(10);
 const LONGEST_WAIT: Duration = Duration::from_secs(640);
+/// A task's doubt ends a minute after its device's application reads, so its keepers ask more often.
+const LONGEST_WAIT_FOR_TASKS: Duration = Duration::from_secs(40);
 /// With no route to ask along, the pieces themselves go again, once no carrier would turn them back.
 const RESEND_AFTER: Duration = DOUBT_BELIEVED_FOR.saturating_mul(2);
 
@@ -46,7 +48,8 @@ impl Core {
         if now < recheck.due {
             return Some(recheck.due);
         }
-        recheck.wait = (2 * recheck.wait).min(LONGEST_WAIT);
+        let longest = if id.class == Class::Task && route.is_some() { LONGEST_WAIT_FOR_TASKS } else { LONGEST_WAIT };
+        recheck.wait = (2 * recheck.wait).min(longest);
         recheck.due = now + recheck.wait;
         let due = recheck.due;
         if let Some(hop) = route {

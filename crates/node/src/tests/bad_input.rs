@@ -103,7 +103,7 @@ fn a_piece_too_long_to_pass_on_and_a_notice_too_large_to_keep_are_refused() {
     let piece = Piece { seq: 0, head, travel: Travel::default(), sealed: &[0; TAG_BYTES] };
     voice.pass(NodeId(2), flow, Purpose::Forward, piece, Age::default());
     let tally = Tally { delivered: (0..4000).step_by(2).collect(), ..Tally::default() };
-    let notice = voice.keyring.sign_notice(FlowId { destination: NodeId(ROGUE), ..flow }, tally);
+    let notice = voice.keyring.sign_notice(FlowId { destination: NodeId(ROGUE), ..flow }, tally, 0);
     voice.say(NodeId(2), &Record::Notice(SharedNotice(notice.into())));
     mesh.run_for(30);
     assert_eq!((mesh.status(2).counters.rejected, mesh.neighbours(2)), (2, vec![1, ROGUE]));
@@ -173,7 +173,7 @@ fn a_notice_too_large_to_keep_is_refused_in_a_parcel_too() {
     let voice = &mut mesh.rogue().voice;
     for holes in [100, 2000] {
         let tally = Tally { delivered: (0..2 * holes).step_by(2).collect(), ..Tally::default() };
-        let contents = (NOTICE, (voice.keyring.sign_notice(flow, tally), 0_u16)).to_bytes();
+        let contents = (NOTICE, (voice.keyring.sign_notice(flow, tally, 0), 0_u16)).to_bytes();
         voice.say(NodeId(2), &parcel_from(100, &contents));
     }
     mesh.run_for(30);
@@ -199,7 +199,7 @@ fn outcomes_too_long_to_pass_on_are_refused() {
     let task = mesh.send(1, ROGUE, Class::Task, b"move");
     mesh.run_for(30);
     let tally = Tally { delivered: (0..20_000).step_by(2).collect(), ..Tally::default() };
-    let notice = mesh.rogue().voice.keyring.sign_notice(task.flow, tally);
+    let notice = mesh.rogue().voice.keyring.sign_notice(task.flow, tally, 0);
     let (outcomes, post) = (Control::Outcomes(SharedNotice(notice.into())), mesh.core(1));
     let message = MessageId {
         flow: FlowId { source: NodeId(ROGUE), destination: NodeId(1), class: Class::Control, epoch: Epoch::new(1) },

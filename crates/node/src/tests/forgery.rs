@@ -91,7 +91,7 @@ fn nothing_that_a_neighbour_says_makes_a_source_forget() {
         black_hole(voice, from, record, pieces);
         let Record::Run(run) = record else { return };
         let (flow, all) = (run.terms.flow, numbers(pieces));
-        let signed = voice.keyring.sign_notice(flow, Tally { floor: 9, delivered: all.clone(), ..Tally::default() });
+        let signed = voice.keyring.sign_notice(flow, Tally { floor: 9, delivered: all.clone(), ..Tally::default() }, 0);
         for certificate in [signed.certificate.clone(), Some(Box::new(post.clone())), None] {
             voice.say(from, &Record::Notice(SharedNotice(Arc::new(Notice { certificate, ..signed.clone() }))));
         }

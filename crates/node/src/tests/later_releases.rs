@@ -91,7 +91,7 @@ fn a_parcel_is_passed_on_with_whatever_it_holds() {
 fn a_notice_keeps_its_unknown_fields_under_its_signature() {
     let (mut mesh, _) = line();
     let flow = FlowId { destination: NodeId(ROGUE), source: NodeId(1), class: Class::Task, epoch: Epoch::new(1) };
-    let (plain, extra) = (mesh.rogue().voice.keyring.sign_notice(flow, Tally::default()), b"new".to_vec());
+    let (plain, extra) = (mesh.rogue().voice.keyring.sign_notice(flow, Tally::default(), 0), b"new".to_vec());
     let signature = mesh.credentials(ROGUE).sign(&tally_digest(NOTICE_DOMAIN, &flow, &plain.tally, &extra));
     let relayed: Notice = Reader::new(&Notice { extra, signature, ..plain }.to_bytes()).get().unwrap();
     let mut is_genuine = |notice| mesh.core(1).keyring.verify_notice(&SharedNotice(notice)).is_some();

@@ -21,7 +21,7 @@ fn stranded_reading() -> (Mesh, MessageId, Ranges) {
 }
 
 fn notice(mesh: &mut Mesh, signer: u32, id: MessageId, tally: Tally) -> Option<Verified> {
-    let notice = SharedNotice(Arc::new(mesh.core(signer).keyring.sign_notice(id.flow, tally)));
+    let notice = SharedNotice(Arc::new(mesh.core(signer).keyring.sign_notice(id.flow, tally, 0)));
     mesh.core(2).keyring.verify_notice(&notice)
 }
 
