@@ -64,6 +64,10 @@ pub struct Neighbour {
     pub last_progress: Option<Instant>,
     /// When it was first asked to mirror something, if it has answered nothing since.
     pub mirror_asked_at: Option<Instant>,
+    /// How many others contend for the air that reaches it, if it is a crowd's shared channel.
+    pub contenders: u32,
+    /// When the mirrors that it has taken will have been paid for, out of this node's share of that channel.
+    pub mirrors_paid_at: Instant,
     /// Since when it has had custody on a live route with no notice coming back through it.
     pub unanswered_since: Option<Instant>,
     pub suspect: bool,
@@ -102,6 +106,8 @@ impl Neighbour {
             told_roaming: false,
             last_progress: None,
             mirror_asked_at: None,
+            contenders: 0,
+            mirrors_paid_at: Instant::ZERO,
             unanswered_since: None,
             suspect: false,
             on_probation_until: now,

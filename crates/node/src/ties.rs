@@ -57,6 +57,8 @@ impl Ties {
 
     fn review(&mut self, link: &mut Link, core: &mut Core) {
         let now = core.now();
+        let contenders = link.contenders();
+        core.neighbours.values_mut().for_each(|neighbour| neighbour.contenders = contenders);
         let mut candidates: Vec<_> = link.earshot().filter_map(|heard| candidate(link, core, heard)).collect();
         self.company.drop_stale_offers(now, &core.router, &mut candidates);
         let round = candidates.iter().map(|one| one.round).max().filter(|_| link.hears_a_crowd());

@@ -173,6 +173,12 @@ impl Link {
         self.earshots.iter().any(Earshot::is_crowded)
     }
 
+    /// How many nodes contend with this one for a channel: the largest crowd on a radio that has shown itself to be shared.
+    pub fn contenders(&self) -> u32 {
+        let shared = self.radios.iter().filter(|radio| radio.airtime.governor.suspects_sharing(self.now));
+        shared.map(|radio| radio.crowd).filter(|&crowd| crowd > crate::earshot::FEW).max().unwrap_or(0)
+    }
+
     /// Whether anybody new or long silent, or a new banner, has been heard since this was last asked.
     pub fn take_news(&mut self) -> bool {
         std::mem::take(&mut self.has_heard_news)

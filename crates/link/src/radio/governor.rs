@@ -23,6 +23,8 @@ const SLOWEST: Duration = Duration::from_secs(8);
 const LEAST_TOGETHER: f32 = 0.1;
 /// Lateness that no newer answer confirms is forgotten after this.
 const MEMORY: Duration = Duration::from_secs(3);
+/// A channel stays shared when its queue has gone, and a crowd that forgets this soon fills it again.
+const SHARING_MEMORY: Duration = Duration::from_secs(600);
 /// The span over which the node's own sending is averaged.
 const USAGE_SPAN_S: f32 = 0.5;
 
@@ -32,6 +34,7 @@ pub struct Governor {
     grows_from: Instant,
     growth: f32,
     cut_at: Instant,
+    shared_until: Instant,
     /// When what has been sent is paid for.
     paid_at: Instant,
     /// The share of the time for which the node has lately sent, as of `sent_at`.
@@ -50,6 +53,7 @@ impl Governor {
             grows_from: now,
             growth: GROWTH,
             cut_at: now,
+            shared_until: now,
             paid_at: now,
             usage: 0.0,
             sent_at: now,
@@ -103,12 +107,18 @@ impl Governor {
         if sent_at > self.cut_at {
             let least = (channel.frame as f32 / 1e9).min(LEAST_TOGETHER / crowd.max(1) as f32);
             (self.share, self.cut_at) = ((self.share.min(self.usage(now)) * CUT).max(least), now);
+            self.shared_until = now + SHARING_MEMORY;
         }
         self.grows_from = now + (now - sent_at).min(MEMORY);
     }
 
     pub fn has_cut_lately(&self, now: Instant) -> bool {
         self.share < 1.0 && now < self.cut_at + 4 * MEMORY
+    }
+
+    /// Whether frames have queued behind traffic that neither end of their link could see.
+    pub fn suspects_sharing(&self, now: Instant) -> bool {
+        now < self.shared_until
     }
 
     pub fn usage(&self, now: Instant) -> f32 {

@@ -25,6 +25,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// A node that has met so many and found no mirror calls no more for one.
 const MOST_MIRRORS_TRIED: usize = 8;
 const MOST_ABSENCES: usize = 4;
+/// Together, a crowd's mirrors of what has a route take one part in this many of a shared channel.
+const CHANNEL_PARTS: u64 = 10;
 
 /// How many mirrors a source may make. Each may make one fewer, so `n` allows at most `2^n` keepers.
 ///
@@ -62,6 +64,9 @@ impl Outlook<'_> {
         if due.is_empty() || !self.has_come(core.now() + START_GRACE.saturating_sub(core.clock.uptime())) {
             return None;
         }
+        if self.awaits_share() {
+            return None;
+        }
         // Only a source has pieces that were never mirrored, and those are in order of age.
         if self.id.source == core.me {
             let after_ms = MIRROR_AFTER_MS.saturating_sub(self.airtime_ms(&due));
@@ -76,6 +81,18 @@ impl Outlook<'_> {
             due.remove(young..u64::MAX);
         }
         Some(due)
+    }
+
+    /// On a shared channel mirrors take the air from the delivery that would make them needless, and so make more receipts
+    /// late. There each must be answered and paid for before the next goes. What is urgent or has no route never waits.
+    fn awaits_share(&self) -> bool {
+        let is_unpaid = |one: &Neighbour| {
+            let is_awaited = one.mirror_asked_at.is_some() && !self.is_unresponsive(one.node);
+            one.contenders > 0 && (is_awaited || !self.has_come(one.mirrors_paid_at))
+        };
+        self.next_hop().is_some()
+            && !self.id.class.is_urgent()
+            && self.core.neighbours.values().any(|one| is_unpaid(one))
     }
 
     /// How long a task with no route takes to copy. No receipt can come meanwhile, so it need not wait as long.
@@ -193,6 +210,11 @@ impl Core {
         }
         flow.absences.retain(|absence| !absence.pieces.is_empty());
         flow.open_exchange(peer, self.relay.rounds).mirrors.add(pieces);
+        if let Some(partner) = self.neighbours.get_mut(&peer).filter(|_| self.router.route(id.destination).is_some()) {
+            let airtime_us = flow.bytes_of(&new) * u64::from(partner.cost) / 1000;
+            let price = Duration::from_micros(airtime_us * u64::from(partner.contenders) * CHANNEL_PARTS);
+            partner.mirrors_paid_at = partner.mirrors_paid_at.max(self.clock.now()) + price;
+        }
         let may_make_more = flow.holdings.set_mirrors(&new, |mirrors| mirrors.saturating_sub(1));
         flow.repairable.subtract(&new.without(&may_make_more));
     }
