@@ -39,9 +39,34 @@ It is not enough. Of 36 large meshes in the fault search, 11 did not recover bef
 frames under 30 bytes, with half of them dropped. Acknowledgements, grants and requests for credit still bypass the governor, and a meeting that begins in a queue takes the queue for its
 shortest round trip. Those are the next things to try. A mesh held to 15,000 datagrams a second also still fails.
 
-The cliff remains too: 49 nodes in earshot deliver 52 readings a second at half of the channel's rate, and 3 at its full rate. Capping each node's share in a throng, growing it more slowly and
+There was a cliff too: 49 nodes in earshot delivered 52 readings a second at half of the channel's rate, and 3 at its full rate. Capping each node's share in a throng, growing it more slowly and
 counting varying round trips as a queue (`experiments/throng-cap.patch`) ended the drops there and kept tasks under 0.6 s at ten times capacity. But readings were no better, `camp` delivered a quarter of
 its readings, and flap took 300 s. The three changes were not tried apart.
+
+## The cliff was mirrors
+
+We blamed the link, and `kinds.csv` showed otherwise: mirrors took 144 s of a 270 s run, and readings bound for the post 33 s. Goodput halved 20 s in, before any queue
+dropped much. Once receipts are 12 s late every sensor mirrors, outside the post's credit, and receipts get later. The storm of small frames came a minute afterwards.
+
+Now, in a crowd whose governor has cut in the last ten minutes, mirrors of readings and files that have a route take a tenth of the channel together. Each is
+answered and paid for before the next, so lateness slows them. That needs a time for each neighbour: the governor cannot tell a mirror from a delivery.
+The price is that an overloaded crowd's backlog stays longer on one disk. Before, it reached a second disk and hardly ever the post.
+
+| 49 in earshot, at the channel's rate, seed 1 | readings a second | tasks' p99 |
+| --- | --- | --- |
+| before | 2.6 | 103 s |
+| slower growth, and first round trips cleared of queues; mirrors free | 7 | 3.5 s |
+| mirrors paced for 12 s after a cut | 36 | 21 s |
+| for 60 s | 56 | 10 s |
+| for 600 s (chosen) | 64 | 1.6 s |
+| always, which would also slow radios that share nothing | 65 | 0.7 s |
+
+Seeds 2 and 3 went from 2 and 4.5 to 65, with tasks at 0.9 and 4.5 s. Five times the channel's rate gives 64, where it gave 1.
+
+Over three hops the cliff remains. A third of the channel's rate delivers 31 to 34 a second, and its full rate 9 to 22 (before, 10 to 12). Most nodes there hear eight or fewer, and are not paced.
+Nor does this help a mesh held to 15,000 datagrams a second, or the large meshes that do not recover: in the one counted, mirrors take a thousandth of the air, and frames average 41 bytes.
+Charging acknowledgements to the governor, spacing probes by the number of meetings, slower growth and clearing first round trips mended none of four such seeds
+(`experiments/overload-knobs.patch`). The last did lift three hops from 15 to 19 a second on one seed, but takes a far peer on a radio with a near one for a queue.
 
 ## Long round trips
 

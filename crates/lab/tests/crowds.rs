@@ -161,3 +161,23 @@ fn a_meeting_that_neither_end_has_a_use_for_ends_at_both() {
         assert_eq!(mesh.status(node).neighbours.iter().any(|one| one.node.0 == 2), met.contains(&node));
     }
 }
+
+/// The channel would hold 104 readings a second with no framing, answers or loss, and the sensors offer 144.
+#[test]
+fn an_overloaded_crowd_goes_on_delivering_and_then_drains() {
+    let mut mesh = fleet(250_000, &[(Role::Post, 1), (Role::Sensor, 48)]);
+    gather(&mut mesh, 1..=49);
+    mesh.run_for(30.0);
+    let mut delivered_after_a_minute = || {
+        for turn in 0..60 * 144 {
+            reading(&mut mesh, 2 + turn % 48, 1);
+            mesh.run_for(1.0 / 144.0);
+        }
+        mesh.delivered(1).len()
+    };
+    let (first, second) = (delivered_after_a_minute(), delivered_after_a_minute());
+    assert!(second - first > 60 * 50, "{first}, then {second}");
+    let (sent, draining_s) = (2 * 60 * 144, (2 * 60 * 144 - second) as f64 / 50.0);
+    mesh.run_for(draining_s);
+    assert_eq!(mesh.delivered(1).len(), sent);
+}
