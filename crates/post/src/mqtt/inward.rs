@@ -1,7 +1,9 @@
 //! From the broker to the mesh: messages and orders, each answered on the `reply` topic.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -31,18 +33,23 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
 
+/// The short forms of the replies to orders that the broker has not yet taken. It may refuse a long one and hang up,
+/// and yet have taken the acknowledgement behind it, so the order does not come again. They outlast a connection.
+pub type Unconfirmed = Arc<Mutex<BTreeSet<Vec<u8>>>>;
+
 pub struct Inward {
     post: Post,
     topic: String,
     send_topic: String,
     /// Why nothing is taken from the broker, if that is so. The broker may still have a subscription from before.
     objection: Option<String>,
+    unconfirmed: Unconfirmed,
 }
 
 impl Inward {
-    pub fn new(post: Post, topic: &str, may_send: bool) -> Self {
+    pub fn new(post: Post, topic: &str, may_send: bool, unconfirmed: Unconfirmed) -> Self {
         let objection = (!may_send).then(|| "this post does not take messages from MQTT; see `may_send`".into());
-        Self { post, topic: topic.to_owned(), send_topic: format!("{topic}/send"), objection }
+        Self { post, topic: topic.to_owned(), send_topic: format!("{topic}/send"), objection, unconfirmed }
     }
 
     /// Two posts that listened on one topic would both send each task, so the first leaves its name with the broker.
@@ -80,8 +87,12 @@ impl Inward {
     }
 
     pub async fn serve(&self, broker: &Broker, mut publications: Receiver<Publish>) -> Result<Infallible> {
+        let left_over = self.unconfirmed().clone();
         let subscribe = async {
             self.subscribe(broker).await?;
+            for reply in left_over {
+                self.reply_briefly(broker, reply).await?;
+            }
             pending().await
         };
         let answer = async {
@@ -125,14 +136,18 @@ impl Inward {
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
         let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
-        if !broker.may_fit(&topic, &to_json(&reply)) {
-            reply.as_object_mut().and_then(|order| order.remove("members"));
-        }
+        let full = to_json(&reply);
+        let short = reply.as_object_mut().and_then(|order| order.remove("members")).map(|_| to_json(&reply));
+        let (reply, fallback) = match short {
+            Some(short) if !broker.may_fit(&topic, &full) => (short, None),
+            short => (full, short),
+        };
+        self.unconfirmed().extend(fallback.clone());
         // The reply goes first, so a broker that has the acknowledgement has the reply too. But one that refuses replies
         // may hang up on them, and would bring the same publication back for ever.
         let is_refusing = self.post.troubles.has(Part::Replies);
         is_refusing.then(|| broker.acknowledge(&publication));
-        let sent = broker.publish(&topic, to_json(&reply));
+        let sent = broker.publish(&topic, reply);
         (!is_refusing).then(|| broker.acknowledge(&publication));
         async move {
             let verdict = sent.await?;
@@ -140,8 +155,26 @@ impl Inward {
                 Verdict::Taken | Verdict::Unheard => self.post.troubles.end(Part::Replies),
                 _ => self.post.troubles.begin(Part::Replies, format!("the broker refuses {topic}: {verdict}")),
             }
+            match fallback {
+                Some(short) if verdict == Verdict::TooLarge => self.reply_briefly(broker, short).await?,
+                Some(short) => _ = self.unconfirmed().remove(&short),
+                None => {}
+            }
             Ok(())
         }
+    }
+
+    async fn reply_briefly(&self, broker: &Broker, reply: Vec<u8>) -> Result<()> {
+        let verdict = broker.publish(&format!("{}/reply", self.topic), reply.clone()).await?;
+        self.unconfirmed().remove(&reply);
+        if verdict.is_taken() {
+            self.post.troubles.end(Part::Replies);
+        }
+        Ok(())
+    }
+
+    fn unconfirmed(&self) -> MutexGuard<'_, BTreeSet<Vec<u8>>> {
+        self.unconfirmed.lock().expect("nothing panics while it is held")
     }
 
     async fn answer(&self, publication: &Publish) -> Value {

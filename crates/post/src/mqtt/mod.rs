@@ -36,6 +36,7 @@ pub struct Bridge {
     client_id: String,
     /// The client id that 0.2.0 used, until the broker has handed over what it queued there.
     earlier_id: Option<String>,
+    unconfirmed: inward::Unconfirmed,
     topic: String,
     may_send: bool,
     recorder: Option<Recorder>,
@@ -53,7 +54,16 @@ impl Bridge {
         let earlier_id = Some(format!("embermesh-{}", post.me)).filter(|earlier| *earlier != client_id);
         let recorder = Some(Recorder::open(folder.join("mqtt.record"))?);
         let door = Door::new(settings)?;
-        Ok(Self { post, door, client_id, earlier_id, topic, may_send: settings.may_send, recorder })
+        Ok(Self {
+            post,
+            door,
+            client_id,
+            earlier_id,
+            unconfirmed: Default::default(),
+            topic,
+            may_send: settings.may_send,
+            recorder,
+        })
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -72,7 +82,7 @@ impl Bridge {
     }
 
     async fn serve(&mut self, [inbox, reports]: &mut [(Reader, Option<Page>); 2]) -> Result<Infallible> {
-        let mut inward = Inward::new(self.post.clone(), &self.topic, self.may_send);
+        let mut inward = Inward::new(self.post.clone(), &self.topic, self.may_send, self.unconfirmed.clone());
         if self.may_send {
             let session = self.door.open(&format!("{}-claim", self.client_id), Memory::Fleeting).await?;
             session.run(|broker, publications| inward.claim(broker, publications, &self.client_id)).await?;
