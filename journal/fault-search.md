@@ -281,3 +281,5 @@ Of 100,002 at d3a2750, 104 failed. So CI does not run fresh seeds yet. The refer
 
 Two from other ranges are open too. In 40307242 two trucks offer each other the mirror of a task at once, and neither then sends it. In 40403286 a retried task
 is given up, because a lone issuer cannot prove that it was booked after its lost disk.
+
+Cases that still fail are kept, shrunk, in `experiments/open-cases/`. `embermesh sim --replay FILE` plays one.

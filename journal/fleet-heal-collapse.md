@@ -97,3 +97,8 @@ reason that good runs put between 0.55 and 2.1 GB on air, where `sim` puts 0.47.
 
 "Early" still overloads the same machines, from the answers to 500 calls that had reached every sensor. It then stays overloaded: a ninth of the readings had arrived after 70 s. In `sim` it drains in 25 s. Nodes do not slow their gossip when many meetings end together, and that is what to try next. No node can know that its radios
 share a bottleneck with 4,000 others, and real radios do not. Holding answers for 1.5 s where they leave the hubs halved the trails in `sim`, from 687 to 366. The real run still did not recover, with two fifths delivered, so that is not done.
+
+## With lookups that end by name
+
+The cause was floods that outlived their makers; see [lookups-by-name.md](lookups-by-name.md). With those mended and the new link, "early" drained on real processes in 35 s, with
+3.9 million datagrams where a collapse had 40 million. That is one run. The second collapse, of greetings and probes under a limit on datagrams, is [still there](measured-radios.md).
