@@ -428,3 +428,8 @@ stopped, and the node got SIGHUP.
 | The post's tests need no reader, and `recv` keeps a large body. GPX, number and settings cases follow what is now read. | Outdated by those fixes. | Yes. Each refusal that went has another in its place. |
 | In `time_off_ends_a_lifetime…` the device is off for the whole hour. | Wrong: having run through it, it now proves the time off. | Yes. The assertions are the same. |
 | The link's tests. | | No limit, timing or seed has changed. They follow new signatures. |
+
+## Unread reports in the smallest store
+
+Seed 1 lost 19 unread reports with the disk of its 128 kB sensor. Lodged reports could take 3% of a store, about a dozen lodgings. With 10%, six runs of that seed kept every promise.
+Six runs of the old build beside them had not ended after 150 s, which is how a run behaves when something is missing. A longer spell with no reader will still pass the limit.

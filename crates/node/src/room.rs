@@ -45,6 +45,8 @@ const WATCHERS_UNDER: u64 = 75;
 const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
 /// Some tens of thousands of reports.
 const MOST_LODGED_BYTES: u64 = 1 << 20;
+/// Each lodging has a signature and a seal, so in the smallest store this is about a minute of unread reports.
+const LODGED_SHARE: u64 = 10;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
 /// In a small store that share is only a piece or two for each round trip. So this many more of a flow's pieces may
@@ -208,7 +210,7 @@ impl Room<'_> {
         let level = if owner == self.me { OWN_REPORTS } else { MIRRORS };
         let controls = self.flows.range(flows_to(node)).filter(|(id, _)| id.class == Class::Control);
         let bytes: u64 = controls.map(|(_, flow)| flow.bytes()).sum();
-        bytes < self.share(PASSING_SHARE).min(MOST_LODGED_BYTES) && self.fits(level, 0).is_ok()
+        bytes < self.share(LODGED_SHARE).min(MOST_LODGED_BYTES) && self.fits(level, 0).is_ok()
     }
 
     /// How much may be kept for watchers now.
