@@ -89,7 +89,7 @@ impl Core {
         let (id, now) = (probe.flow, self.now());
         let Some(flow) = self.flows.get(&id) else { return };
         if self.router.route(id.destination).is_none() {
-            // The head has a route. Either it wrongly leads here, or a roll call will now find it.
+            // The head has a route. Either it wrongly leads here, or a lookup will now find it.
             self.router.check_turn(from, id.destination);
             self.router.renew_call(id.destination);
             self.dirty.insert(id);
