@@ -52,6 +52,33 @@ pub struct Context<'a, Part = ()> {
     part: PhantomData<Part>,
 }
 
+/// Borrows a context's fields from the node, or from another context.
+macro_rules! borrow_from {
+    ($lender:ident, $scheme:expr) => {
+        Context {
+            me: $lender.me,
+            epoch: $lender.epoch,
+            tuning: $lender.tuning,
+            memory_bytes: $lender.memory_bytes,
+            clock: &$lender.clock,
+            scheme: $scheme,
+            keyring: &mut $lender.keyring,
+            vault: &mut $lender.vault,
+            router: &mut $lender.router,
+            flows: &mut $lender.flows,
+            dirty: &mut $lender.dirty,
+            outbox: &mut $lender.outbox,
+            inbox: &mut $lender.inbox,
+            counters: &mut $lender.counters,
+            replies: &mut $lender.replies,
+            effects: &mut $lender.effects,
+            neighbours: &mut $lender.neighbours,
+            link_calls: &mut $lender.link_calls,
+            part: PhantomData,
+        }
+    };
+}
+
 impl Core {
     pub fn source(&mut self) -> Source<'_> {
         self.lend()
@@ -66,29 +93,7 @@ impl Core {
     }
 
     fn lend<Part>(&mut self) -> Context<'_, Part> {
-        let Self { me, epoch, tuning, memory_bytes, .. } = *self;
-        let Self { clock, keyring, vault, router, flows, dirty, outbox, inbox, .. } = self;
-        Context {
-            me,
-            epoch,
-            tuning,
-            memory_bytes,
-            clock,
-            scheme: &*self.scheme,
-            keyring,
-            vault,
-            router,
-            flows,
-            dirty,
-            outbox,
-            inbox,
-            counters: &mut self.counters,
-            replies: &mut self.replies,
-            effects: &mut self.effects,
-            neighbours: &mut self.neighbours,
-            link_calls: &mut self.link_calls,
-            part: PhantomData,
-        }
+        borrow_from!(self, &*self.scheme)
     }
 
     pub fn room(&self) -> Room<'_> {
@@ -100,47 +105,15 @@ impl Core {
 impl Destination<'_> {
     /// For the control messages that a destination sends.
     pub fn source(&mut self) -> Source<'_> {
-        let Self { me, epoch, tuning, memory_bytes, clock, scheme, .. } = *self;
-        let Self {
-            keyring,
-            vault,
-            router,
-            flows,
-            dirty,
-            outbox,
-            inbox,
-            counters,
-            replies,
-            effects,
-            neighbours,
-            link_calls,
-            ..
-        } = self;
-        Context {
-            me,
-            epoch,
-            tuning,
-            memory_bytes,
-            clock,
-            scheme,
-            keyring,
-            vault,
-            router,
-            flows,
-            dirty,
-            outbox,
-            inbox,
-            counters,
-            replies,
-            effects,
-            neighbours,
-            link_calls,
-            part: PhantomData,
-        }
+        self.reborrow()
     }
 }
 
 impl<Part> Context<'_, Part> {
+    fn reborrow<Other>(&mut self) -> Context<'_, Other> {
+        borrow_from!(self, self.scheme)
+    }
+
     pub fn now(&self) -> Instant {
         self.clock.now()
     }
