@@ -16,11 +16,35 @@ A wiped folder must still start, unattended, and from the inside the two look al
 
 A node that has no record yet, such as one just upgraded, goes by `/etc/fstab`, and otherwise waits on an empty folder for
 a file `lost`. Enrolment writes no record on purpose: the store is usually moved to its card afterwards, and the first boot
-without the card would look like a wipe. One gap is left. A store that is moved to a card after its node has run, with no
-line in `fstab`, is taken for wiped if the very next start is without the card.
+without the card would look like a wipe.
 
-A lazy unmount, a mount on top and `rm data/*` all let writes go on succeeding, to files that the next start would not see.
-So each sync is followed by a look at the path, which takes three `stat` calls.
+## A store that was moved
+
+"It is the same folder, or it changed" turned out to be no evidence: `mv data/* card` leaves the folder exactly as `rm data/*` does. A store that was
+moved, with no line in `fstab` and no card at the next start, passed for wiped. So did the kind's other half: a store that is *copied* to a card
+goes on running beneath the mount point, and when the card is mounted the node ran on the older copy and left its messages under it.
+
+| option | why not, or why |
+| --- | --- |
+| Every emptied folder waits for `lost` | It breaks 0.2.0's way to recover, and every script that wipes. |
+| Wait only if the machine has rebooted since | It misses a start before the mount in the same boot. |
+| Start, and merge the two stores when the card returns | An unprivileged process cannot reach a folder that is mounted over. |
+| **A second link to a file of the store** | Chosen. It outlives the deletion, and a move to another disk must read the file first. Unread and deleted proves that no copy exists. |
+
+The file is renewed at each start, so its name also tells the store from a copy. Where nothing can be proved (`noatime`, a backup since the start, a record
+on another disk), the node waits. A copy that is made while the node runs, and mounted before it next starts, is an old disk like any other.
+
+## What the check costs
+
+A lazy unmount, a mount on top and `rm data/*` all let writes go on succeeding, to files that the next start would not see. So each sync is followed
+by a look at the path. That was three `stat` calls, and cost a fifth of the single accepts. The calls take microseconds. But since Linux 6.13, a file whose
+times have been read gets a finer time at its next write, so each sync found the inode changed. `access` reads no times.
+
+| after each write and `fdatasync`, on ext4 | median of 2,400, in turns |
+| --- | --- |
+| nothing | 246 µs |
+| `stat` of the folder and the segment | 355 µs |
+| `stat` of the folder, `access` of the segment | 265 µs |
 
 ## No inodes
 

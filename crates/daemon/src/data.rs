@@ -3,18 +3,13 @@
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::Now;
 use embermesh_node::{Config, Node, OpenError};
-use embermesh_store::{Finding, FolderDisk, LOST_NAME, LogStore, PeekDisk, Site, Unmounted};
+use embermesh_store::{Away, FolderDisk, LOST_NAME, LogStore, PeekDisk, Site};
 use embermesh_trust::Credentials;
 use tracing::warn;
 
 use crate::settings::Settings;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-
-/// A node on a bare mount point would lose all that it accepted, once the disk was back.
-#[derive(Debug, thiserror::Error)]
-#[error("it holds no store; mount its disk, or if that is lost for good, create the file `{LOST_NAME}` in it")]
-struct Unexplained;
 
 pub struct DataFolder {
     settings: Settings,
@@ -51,8 +46,8 @@ impl DataFolder {
         Ok(node)
     }
 
-    fn recover(&self, now: Now) -> Result<Node> {
-        ensure!(self.site.look()? != Finding::Unexplained, Unexplained);
+    fn recover(&mut self, now: Now) -> Result<Node> {
+        self.site.look()?;
         let mut disk = FolderDisk::open(&self.settings.data)?;
         if let Some(journal) = &self.settings.faults.undo_journal {
             disk = disk.with_undo_journal(journal)?;
@@ -78,8 +73,7 @@ impl DataFolder {
 
 /// Whether the disk is at fault, and so worth waiting for. Anything else is a mistake, and stops a starting node.
 pub fn may_pass(failure: &anyhow::Error) -> bool {
-    failure.is::<Unmounted>()
-        || failure.is::<Unexplained>()
+    failure.is::<Away>()
         || failure.downcast_ref().is_some_and(embermesh_store::OpenError::may_pass)
         || matches!(failure.downcast_ref(), Some(OpenError::NoRoom | OpenError::Store(_)))
 }

@@ -54,11 +54,9 @@ impl Post {
         let roles = daemon.credentials().roster().iter().map(|certificate| (certificate.node, certificate.role));
         let mut site = Site::new(&folder, &daemon.settings().credentials)?;
         let open = || {
-            site.look()?;
+            site.look_or_begin()?;
             let (shelf, saved) = Shelf::open(&folder)?;
-            if let Err(failure) = site.remember() {
-                warn!("cannot record where the post's folder is: {failure}");
-            }
+            remember(&mut site);
             anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?))
         };
         let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
@@ -160,7 +158,7 @@ impl Keeper {
         }
         if self.shelf.is_none() {
             // A new shelf in a bare mount point would vanish when the disk came back.
-            self.site.look()?;
+            self.site.look_or_begin()?;
         }
         let (shelf, folder) = (self.shelf.take(), self.folder.clone());
         let reopen = move || {
@@ -169,6 +167,7 @@ impl Keeper {
             anyhow::Ok(shelf)
         };
         self.shelf = Some(spawn_blocking(move || shelf.map_or_else(reopen, Ok)?.write(rows)).await??);
+        remember(&mut self.site);
         Ok(())
     }
 
@@ -176,6 +175,10 @@ impl Keeper {
         let which = if self.shelf.is_some() { Which::Changed } else { Which::All };
         self.post.with(|picture, _| picture.take_rows(which))
     }
+}
+
+fn remember(site: &mut Site) {
+    site.remember().unwrap_or_else(|failure| warn!("cannot record where the post's folder is: {failure}"));
 }
 
 /// A daemon stops its services by dropping them.

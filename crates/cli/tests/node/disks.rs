@@ -1,6 +1,8 @@
 //! Disks that go away, come back, are lost, or run out of inodes.
 
 use std::fs::{self, File};
+use std::path::Path;
+use std::process::Command;
 
 use embermesh_bundle::MessageId;
 use embermesh_bundle::Role::{Post, Sensor};
@@ -8,7 +10,7 @@ use embermesh_client::Client;
 
 use crate::life::{assert_arrive, keyed};
 use crate::namespace::{is_inside, sh};
-use crate::rig::{BINARY, Rig, Running, eventually};
+use crate::rig::{BINARY, Process, Rig, Running, eventually};
 use crate::shell::run;
 
 const RATE_BPS: u64 = 20_000_000;
@@ -93,6 +95,97 @@ async fn a_folder_that_was_bound_from_the_same_disk_is_missed_too() {
 }
 
 #[tokio::test]
+async fn a_store_that_was_moved_while_its_node_was_stopped_is_waited_for() {
+    if !is_inside("disks::a_store_that_was_moved_while_its_node_was_stopped_is_waited_for") {
+        return;
+    }
+    let card = "mkdir card; mount -t tmpfs card card";
+    let moves = [
+        format!("{card}; mv data/* card"),
+        format!("{card}; tar -C data -c . | tar -C card -x; rm -r data; mkdir data"),
+        "mv data card; mkdir data".into(),
+    ];
+    let try_move = async |moving: &String| {
+        let rig = Rig::new(&[Post, Sensor]);
+        let (home, settings, mut accepted) = (rig.path(2, ""), rig.radio(2, RATE_BPS, &[1]), Vec::new());
+        submit_when_able(&rig.start(2, &settings).await.client, &mut accepted).await;
+        sh(&home, moving);
+        let sensor = rig.start(2, &settings).await;
+        assert_waits_for_its_disk(&rig, &sensor.client, accepted.len()).await;
+        sh(&home, MOUNT);
+        submit_when_able(&sensor.client, &mut accepted).await;
+        assert_arrive(&rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await.client, &accepted).await;
+        sh(&home, "umount --lazy data; umount --lazy card || true");
+    };
+    tokio::join!(try_move(&moves[0]), try_move(&moves[1]), try_move(&moves[2]));
+}
+
+#[tokio::test]
+async fn a_file_system_that_keeps_no_times_of_access_proves_no_loss() {
+    if !is_inside("disks::a_file_system_that_keeps_no_times_of_access_proves_no_loss") {
+        return;
+    }
+    let rig = Rig::empty();
+    sh(Path::new("/"), &format!("mount -t tmpfs -o noatime flash {}", rig.root().display()));
+    run(rig.root(), "init .");
+    run(rig.root(), "enrol . --node 2 --role sensor");
+    drop(rig.start(2, "").await);
+    sh(&rig.path(2, ""), "rm data/*");
+    let sensor = rig.start(2, "").await;
+    assert_waits_for_its_disk(&rig, &sensor.client, 0).await;
+    sh(&rig.path(2, ""), "touch data/lost");
+    submit_when_able(&sensor.client, &mut Vec::new()).await;
+    sh(Path::new("/"), &format!("umount --lazy {}", rig.root().display()));
+}
+
+/// The store is copied to a card, the node runs once more without it, and then the card is mounted over the store.
+#[tokio::test]
+async fn an_older_copy_that_covers_the_store_is_not_used() {
+    if !is_inside("disks::an_older_copy_that_covers_the_store_is_not_used") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    let (home, settings, mut accepted) = (rig.path(2, ""), rig.radio(2, RATE_BPS, &[1]), Vec::new());
+    submit_when_able(&rig.start(2, &settings).await.client, &mut accepted).await;
+    sh(&home, "mkdir card; mount -t tmpfs card card; cp -a data/. card");
+    submit_when_able(&rig.start(2, &settings).await.client, &mut accepted).await;
+    sh(&home, MOUNT);
+    let sensor = rig.start(2, &settings).await;
+    assert!(sensor.client.submit(keyed(accepted.len())).await.unwrap_err().is_temporary());
+    assert!(run(&home, "status").contains("under a mount"));
+    sh(&home, "umount data card");
+    submit_when_able(&sensor.client, &mut accepted).await;
+    assert_arrive(&rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await.client, &accepted).await;
+}
+
+#[tokio::test]
+async fn a_gateway_waits_for_a_spool_that_was_moved_to_a_card() {
+    if !is_inside("disks::a_gateway_waits_for_a_spool_that_was_moved_to_a_card") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    let (home, _node) = (rig.path(1, ""), rig.start(1, "").await);
+    let settings = "socket = 'api.sock'\nspool = 'spool'\nexport.to = 'ipn:7.1'\n\
+                    peers = [{ id = 'ipn:7.0', accept_from = ['127.0.0.1'], plaintext = true }]\nlisten = '127.0.0.1:4556'";
+    fs::write(home.join("gateway.toml"), settings).unwrap();
+    let start = || {
+        let (mut command, log) = (Command::new(BINARY), File::create(home.join("log")).unwrap());
+        Process(command.args(["gateway", "--settings", "gateway.toml"]).current_dir(&home).stderr(log).spawn().unwrap())
+    };
+    let logs = async |words| eventually(async || fs::read_to_string(home.join("log")).unwrap().contains(words)).await;
+    let first = start();
+    logs("is open").await;
+    drop(first);
+    sh(&home, "mkdir card; mount -t tmpfs card card; mv spool/* card");
+    let _second = start();
+    logs("it holds no store").await;
+    assert_eq!(fs::read_dir(home.join("spool")).unwrap().count(), 0, "it wrote in the bare mount point");
+    sh(&home, "mount --bind card spool");
+    logs("is open").await;
+    sh(&home, "umount --lazy spool card");
+}
+
+#[tokio::test]
 async fn a_lost_disk_is_no_reason_to_wait() {
     if !is_inside("disks::a_lost_disk_is_no_reason_to_wait") {
         return;
@@ -100,7 +193,9 @@ async fn a_lost_disk_is_no_reason_to_wait() {
     let rig = Rig::new(&[Post, Sensor]);
     let losses = [
         "true",
-        "sleep 0.1; mv data old; mkdir data",
+        "rm -r data; mkdir data",
+        "mv data old; mkdir data; touch data/lost",
+        "rm -r data; mv old data",
         "rm data/*",
         "rm data/*; mount -t tmpfs blank data",
         "umount data; mount -t tmpfs blank data",

@@ -26,6 +26,7 @@ pub struct FolderDisk {
     path: PathBuf,
     /// Holds the lock, which the kernel releases however the process ends.
     folder: File,
+    identity: (u64, u64),
     /// The most recently used comes last.
     open_files: Mutex<Vec<(u64, Arc<File>)>>,
     available: Mutex<Option<(Instant, u64)>>,
@@ -50,6 +51,7 @@ impl FolderDisk {
         spares::stock(path);
         Ok(Self {
             path: path.into(),
+            identity: identity(folder.metadata().map_err(unusable)?),
             folder,
             open_files: Mutex::default(),
             available: Mutex::default(),
@@ -89,8 +91,7 @@ impl FolderDisk {
 
     /// What is written to a folder that was moved, unmounted or mounted over is not there at the next start.
     fn ensure_in_place(&self) -> io::Result<()> {
-        let identity = |facts: fs::Metadata| (facts.dev(), facts.ino());
-        if fs::metadata(&self.path).map(identity).ok() == Some(identity(self.folder.metadata()?)) {
+        if fs::metadata(&self.path).map(identity).ok() == Some(self.identity) {
             return Ok(());
         }
         Err(io::Error::other("its folder is no longer the one that it opened"))
@@ -152,9 +153,9 @@ impl Disk for FolderDisk {
     fn sync(&self, file: u64) -> io::Result<()> {
         self.handle(file)?.sync_data()?;
         self.ensure_in_place()?;
-        if !self.path_of(file).try_exists()? {
-            return Err(io::Error::other("its files were deleted"));
-        }
+        // Not `stat`: Linux gives a file whose times were read a new time at its next write, which slows that sync by a third.
+        rustix::fs::access(self.path_of(file), rustix::fs::Access::EXISTS)
+            .map_err(|cause| io::Error::other(format!("its files were deleted: {cause}")))?;
         self.forget_available();
         self.note(|| Ok(Change::Synced { file }))
     }
@@ -238,6 +239,10 @@ impl unsynced::Files for &FolderDisk {
     fn remove(&mut self, file: u64) -> io::Result<()> {
         Disk::remove(*self, file)
     }
+}
+
+fn identity(facts: fs::Metadata) -> (u64, u64) {
+    (facts.dev(), facts.ino())
 }
 
 /// The format version is in the name, where no flipped bit in the file can change it.

@@ -15,7 +15,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use folder::FolderDisk;
 pub use peek::PeekDisk;
 pub use sim::{DiskStats, SimDisk};
-pub use site::{Finding, LOST_NAME, Site, Unmounted};
+pub(crate) use site::TAG_CONTENT;
+pub use site::{Away, LOST_NAME, Site};
 pub use unsynced::Loss;
 
 /// A folder of numbered files. Reads come from the node's thread while a commit writes from another.

@@ -1,36 +1,38 @@
-//! Tells a store's folder from the bare mount point that is left in its place while its disk is away.
+//! Tells a store's own folder from whatever else may be found in its place: a bare mount point, or an older copy.
 //!
-//! A lost disk and a bare mount point are both empty folders, so the evidence has to be kept on another disk: a small
-//! file says where the store was last seen. A folder counts as emptied only if something shows that it was.
+//! The evidence is kept outside the folder. Each opening leaves a new *tag* in it, a file with a random name, and a
+//! *record* elsewhere has that name and the mount. A second link to the tag, beside the record, outlives the folder and
+//! shows what became of it: the count of links says whether it was deleted, and the time of access whether it was copied.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::{self, File, FileTimes};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use super::folder::holds_a_store;
+use super::folder::{create_private, holds_a_store};
 
-/// A file of this name in a folder without a store is somebody's word that the store is gone for good.
+/// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
 pub const LOST_NAME: &str = "lost";
+const TAG_PREFIX: &str = "tag-";
+/// Not empty, since programs copy an empty file without reading it.
+pub(crate) const TAG_CONTENT: &[u8] = b"\n";
 
-/// The folder's disk is not there, so whatever is in the folder is not the store.
+/// The store is somewhere else. What was written in its folder now would be lost when it came back.
 #[derive(Debug, thiserror::Error)]
-#[error("nothing is mounted on {}, though {} expects it; mount the disk, or remove that if it is gone for good", .mount.display(), .witness.display())]
-pub struct Unmounted {
-    mount: PathBuf,
-    witness: PathBuf,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Finding {
-    Store,
-    /// The folder was emptied, made anew, or given a blank disk.
-    Lost,
-    /// It is empty, and nothing shows why.
-    Unexplained,
+pub enum Away {
+    #[error("nothing is mounted on {}, though {} expects it; mount the disk, or remove that if it is gone for good", .mount.display(), .witness.display())]
+    Unmounted { mount: PathBuf, witness: PathBuf },
+    #[error("it holds no store; mount its disk, or if that is lost for good, create the file `{LOST_NAME}` in it")]
+    Missing,
+    #[error(
+        "the store that was last used here is under a mount or was moved aside; put it back, or to give up its \
+         messages, create the file `{LOST_NAME}` in this folder"
+    )]
+    Displaced,
 }
 
 /// Where a store is kept.
@@ -39,14 +41,27 @@ pub struct Site {
     folder: PathBuf,
     /// The file that keeps `last_seen`.
     record: PathBuf,
-    last_seen: Option<(Sighting, SystemTime)>,
+    last_seen: Option<Sighting>,
+    /// The folder has a tag that this process made. It needs no other, however often it is opened.
+    is_tagged: bool,
     fstab: PathBuf,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 struct Sighting {
-    inode: u64,
+    tag: String,
     mount: PathBuf,
+}
+
+/// What became of the last tag.
+#[derive(PartialEq)]
+enum Fate {
+    Exists,
+    Deleted,
+    /// To move a file to another disk is to read it and then delete it.
+    ReadAndDeleted,
+    /// It has no second link, because the record is on another disk.
+    Unknown,
 }
 
 impl Site {
@@ -60,73 +75,123 @@ impl Site {
             Some(state) => Path::new(&state).join(name),
             None => own_file.with_file_name(name),
         };
-        Ok(Self { folder, last_seen: Sighting::read(&record), record, fstab: "/etc/fstab".into() })
+        Ok(Self { folder, last_seen: Sighting::read(&record), record, is_tagged: false, fstab: "/etc/fstab".into() })
     }
 
-    /// Changes nothing.
-    pub fn look(&self) -> Result<Finding, Unmounted> {
+    /// Succeeds if the folder holds the store, or if that is shown to be lost. It changes nothing in the folder.
+    pub fn look(&mut self) -> Result<(), Away> {
         let folder = self.folder.canonicalize().unwrap_or_else(|_| self.folder.clone());
         let has_store = holds_a_store(&folder);
-        if !has_store && folder.join(LOST_NAME).exists() {
-            return Ok(Finding::Lost);
+        let is_own = has_store && self.last_seen.as_ref().is_none_or(|seen| folder.join(&seen.tag).exists());
+        let has_moved = self.last_seen.as_ref().is_some_and(|seen| seen.mount != mount_of(&folder));
+        self.is_tagged &= is_own && !has_moved;
+        if folder.join(LOST_NAME).exists() {
+            return Ok(());
         }
-        let mut expected: Vec<_> = self.last_seen.iter().map(|(seen, _)| (seen.mount.clone(), &self.record)).collect();
+        let mut expected: Vec<_> = self.last_seen.iter().map(|seen| (seen.mount.clone(), &self.record)).collect();
         if !has_store || self.last_seen.is_none() {
             expected.extend(mounts_in(&self.fstab).into_iter().map(|mount| (mount, &self.fstab)));
         }
         // A disk that holds the record too is evidently there, however it is attached now.
         let is_away = |mount: &Path| folder.starts_with(mount) && !self.record.starts_with(mount) && !is_mount(mount);
         if let Some((mount, witness)) = expected.into_iter().find(|(mount, _)| is_away(mount)) {
-            return Err(Unmounted { mount, witness: witness.clone() });
+            return Err(Away::Unmounted { mount, witness: witness.clone() });
         }
-        Ok(match () {
-            () if has_store => Finding::Store,
-            () if is_mount(&folder) || self.was_emptied(&folder) => Finding::Lost,
-            () => Finding::Unexplained,
-        })
+        match self.fate() {
+            _ if is_own => Ok(()),
+            Fate::Exists if has_store || is_mount(&folder) => Err(Away::Displaced),
+            Fate::Unknown if has_moved && (has_store || is_mount(&folder)) => Err(Away::Displaced),
+            // An old disk, or a blank one, has taken its place.
+            _ if has_store || is_mount(&folder) => Ok(()),
+            Fate::Deleted => Ok(()),
+            _ => Err(Away::Missing),
+        }
     }
 
-    /// Call it once the store is open. After an error, only this process remembers.
-    pub fn remember(&mut self) -> io::Result<()> {
-        let folder = self.folder.canonicalize()?;
-        if holds_a_store(&folder) {
-            let _ = fs::remove_file(folder.join(LOST_NAME));
+    /// Like [`Site::look`], for a store that is made when it is first needed.
+    pub fn look_or_begin(&mut self) -> Result<(), Away> {
+        match self.look() {
+            Err(Away::Missing) if self.last_seen.is_none() => Ok(()),
+            found => found,
         }
-        let mount = folder.ancestors().find(|path| is_mount(path)).unwrap_or(&folder).to_owned();
-        let seen = Sighting { inode: folder.metadata()?.ino(), mount };
-        if self.last_seen.as_ref().is_some_and(|(last, _)| *last == seen) {
+    }
+
+    /// Call it once the store is open, and again after its first commit if it is new. Further calls cost nothing.
+    pub fn remember(&mut self) -> io::Result<()> {
+        if self.is_tagged || !holds_a_store(&self.folder) {
             return Ok(());
         }
-        let written = seen.write(&self.record);
-        self.last_seen = Some((seen, SystemTime::now()));
-        written.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.record.display())))
+        self.is_tagged = true;
+        let _ = fs::remove_file(self.folder.join(LOST_NAME));
+        self.tag().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.record.display())))
     }
 
-    /// A folder that was hidden under the store's, as by a bind mount, is another folder and has not changed since.
-    fn was_emptied(&self, folder: &Path) -> bool {
-        let (Some((seen, seen_at)), Ok(facts)) = (&self.last_seen, folder.metadata()) else { return false };
-        let changed_at = UNIX_EPOCH + Duration::new(facts.ctime().max(0) as u64, facts.ctime_nsec() as u32);
-        facts.ino() == seen.inode || changed_at > *seen_at
+    /// The recorded tag goes last, so that the folder always has it. After an error, only this process remembers.
+    fn tag(&mut self) -> io::Result<()> {
+        let folder = self.folder.canonicalize()?;
+        let tag = format!("{TAG_PREFIX}{:016x}", RandomState::new().hash_one(SystemTime::now()));
+        let (path, seen) = (folder.join(&tag), Sighting { tag, mount: mount_of(&folder) });
+        make_tag(&path).and_then(|()| File::open(&folder)?.sync_all()).inspect_err(|_| _ = fs::remove_file(&path))?;
+        let _ = fs::remove_file(self.link());
+        let _ = fs::hard_link(&path, self.link());
+        let written = seen.write(&self.record);
+        let in_use = [Some(&seen), Sighting::read(&self.record).as_ref()].map(|it| it.map(|it| it.tag.clone()));
+        self.last_seen = Some(seen);
+        for name in fs::read_dir(&folder)?.flatten().filter_map(|entry| entry.file_name().into_string().ok()) {
+            if name.starts_with(TAG_PREFIX) && !in_use.contains(&Some(name.clone())) {
+                fs::remove_file(folder.join(name))?;
+            }
+        }
+        written
+    }
+
+    fn link(&self) -> PathBuf {
+        self.record.with_extension("tag")
+    }
+
+    fn fate(&self) -> Fate {
+        match self.link().metadata().ok().filter(|_| self.last_seen.is_some()) {
+            None => Fate::Unknown,
+            Some(tag) if tag.nlink() > 1 => Fate::Exists,
+            Some(tag) if tag.atime() == 0 => Fate::Deleted,
+            Some(_) => Fate::ReadAndDeleted,
+        }
     }
 }
 
+/// A time of access of zero means unread. On a file system that keeps none, the tag counts as read from the start.
+fn make_tag(path: &Path) -> io::Result<()> {
+    let mut tag = create_private(path)?;
+    tag.write_all(TAG_CONTENT)?;
+    let accessed_at = |time| tag.set_times(FileTimes::new().set_accessed(time));
+    if accessed_at(UNIX_EPOCH).is_ok() {
+        fs::read(path)?;
+        let notes_reads = tag.metadata()?.atime() != 0;
+        accessed_at(if notes_reads { UNIX_EPOCH } else { SystemTime::now() })?;
+    }
+    Ok(())
+}
+
 impl Sighting {
-    fn read(record: &Path) -> Option<(Self, SystemTime)> {
+    fn read(record: &Path) -> Option<Self> {
         let bytes = fs::read(record).ok()?;
-        let (inode, mount) = bytes.split_at(bytes.iter().position(|&byte| byte == b' ')?);
+        let (tag, mount) = bytes.split_at(bytes.iter().position(|&byte| byte == b' ')?);
         let mount = OsStr::from_bytes(mount[1..].strip_suffix(b"\n")?).into();
-        let inode = str::from_utf8(inode).ok()?.parse().ok()?;
-        Some((Self { inode, mount }, record.metadata().ok()?.modified().ok()?))
+        Some(Self { tag: str::from_utf8(tag).ok()?.into(), mount })
     }
 
     fn write(&self, record: &Path) -> io::Result<()> {
         let draft = record.with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(&[format!("{} ", self.inode).as_bytes(), self.mount.as_os_str().as_bytes(), b"\n"].concat())?;
+        file.write_all(&[self.tag.as_bytes(), b" ", self.mount.as_os_str().as_bytes(), b"\n"].concat())?;
         file.sync_all()?;
         fs::rename(draft, record)?;
         File::open(record.with_file_name(""))?.sync_all()
     }
+}
+
+fn mount_of(folder: &Path) -> PathBuf {
+    folder.ancestors().find(|path| is_mount(path)).unwrap_or(folder).to_owned()
 }
 
 /// By device, since a service's sandbox makes a bind mount of every folder that it may write, bare or not.
@@ -156,12 +221,12 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (folder, fstab) = (root.path().canonicalize().unwrap().join("the card"), root.path().join("fstab"));
         FolderDisk::open(&folder).unwrap().create(1).unwrap();
-        let site = Site { fstab: fstab.clone(), ..Site::new(&folder, &root.path().join("credentials")).unwrap() };
+        let mut site = Site { fstab: fstab.clone(), ..Site::new(&folder, &root.path().join("credentials")).unwrap() };
         let line = format!("LABEL=card {} ext4 nofail 0 2\n", folder.display().to_string().replace(' ', "\\040"));
 
         fs::write(&fstab, format!("#{line}")).unwrap();
-        assert_eq!(site.look().unwrap(), Finding::Store);
+        site.look().unwrap();
         fs::write(&fstab, line).unwrap();
-        assert_eq!(site.look().unwrap_err().mount, folder);
+        assert!(matches!(site.look(), Err(Away::Unmounted { mount, .. }) if mount == folder));
     }
 }
