@@ -115,6 +115,13 @@ pub struct TimeReport {
 }
 wire_struct!(TimeReport { unix_ms, is_confirmed, wall_lead_ms, run });
 
+impl TimeReport {
+    /// What its sender's wall clock read.
+    pub fn wall_ms(&self) -> i64 {
+        self.unix_ms.saturating_add(self.wall_lead_ms)
+    }
+}
+
 /// The last neighbour's time. It is kept, because this node's own clock may be set right later.
 #[derive(Clone, Copy, Debug)]
 struct NeighbourTime {

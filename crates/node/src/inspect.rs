@@ -4,13 +4,26 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 
-use crate::core::Core;
+use crate::Node;
+use crate::api::{Reply, RequestId};
+use crate::core::{Core, Effect};
 use crate::flow::Flow;
 use crate::outbox::Told;
 use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;
 
 const PROMISED: Duration = Duration::from_secs(30);
+
+impl Node {
+    /// What the latest request will be told once the disk has synced. Nothing of that has left, or would outlast a crash.
+    pub fn pending_reply(&self, request: RequestId) -> Option<&Reply> {
+        let last = self.core.effects.iter().rev().find_map(|(_, effect)| match effect {
+            Effect::Reply(id, reply) => Some((*id, reply)),
+            _ => None,
+        });
+        last.filter(|(id, _)| *id == request).map(|(_, reply)| reply)
+    }
+}
 
 impl Core {
     pub fn holdings(&self) -> Vec<Holding> {
@@ -54,6 +67,10 @@ impl Core {
             met_s_ago: (now - neighbour.met_at).as_secs_f64(),
             last_progress_s_ago: neighbour.last_progress.map(|at| (now - at).as_secs_f64()),
             suspect: neighbour.suspect,
+            clock_s: neighbour
+                .last_hello
+                .as_ref()
+                .map(|it| it.wall_ms as f64 / 1000.0 + (now - it.heard_at).as_secs_f64()),
         });
         Status {
             node: self.me,

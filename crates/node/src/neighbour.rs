@@ -24,6 +24,7 @@ const USUALLY_QUEUED: usize = 4;
 pub struct LastHello {
     pub profile: Profile,
     pub monotonic_ms: u64,
+    pub wall_ms: i64,
     pub heard_at: Instant,
 }
 

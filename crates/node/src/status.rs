@@ -103,6 +103,8 @@ pub struct NeighbourStatus {
     pub last_progress_s_ago: Option<f64>,
     /// It takes custody, claims a live route, and no delivery notice ever comes back through it.
     pub suspect: bool,
+    /// What its wall clock reads, in seconds since 1970, going by its last hello.
+    pub clock_s: Option<f64>,
     pub link: LinkStatus,
 }
 

@@ -43,8 +43,12 @@ impl Core {
     pub(super) fn hear_hello(&mut self, from: NodeId, hello: Hello) {
         let now = self.now();
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        let last_hello =
-            LastHello { profile: hello.card.profile.clone(), monotonic_ms: hello.monotonic_ms, heard_at: now };
+        let last_hello = LastHello {
+            profile: hello.card.profile.clone(),
+            monotonic_ms: hello.monotonic_ms,
+            wall_ms: hello.time.wall_ms(),
+            heard_at: now,
+        };
         // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
         let lateness = neighbour.last_hello.as_ref().map_or(now - neighbour.met_at, |last| {
             let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
