@@ -10,7 +10,6 @@ use embermesh_bundle::{FlowId, Instant, MessageId, NodeId, Seq};
 use embermesh_node::status::Holding;
 use serde::{Deserialize, Serialize};
 
-use crate::payload::Payload;
 use crate::{AirRow, Event, EventKind, Msg, Record, Script};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -101,9 +100,7 @@ impl Log {
     pub fn into_record(self, script: &Script, air: Vec<AirRow>) -> Record {
         let Self { mut events, numbers, .. } = self;
         for Unnumbered { event, id, body } in self.unnumbered {
-            let was_sent = |&msg: &Msg| {
-                Payload::of(script.workload.seed, msg).bytes(0, script.message(msg).bytes.min(8) as usize) == body
-            };
+            let was_sent = |&msg: &Msg| script.payload(msg).bytes(0, script.message(msg).bytes.min(8) as usize) == body;
             let needs_no_proof = events[event].kind != EventKind::Delivered;
             events[event].msg = numbers.get(&id).copied().filter(|msg| needs_no_proof || was_sent(msg));
         }

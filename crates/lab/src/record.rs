@@ -1,5 +1,6 @@
 //! The run record: `events.csv` and `air.csv`.
 
+use std::borrow::Cow;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
@@ -51,6 +52,8 @@ pub enum EventKind {
     ReportInDoubt,
     /// The source's application asked to end the lifetime. Kept only in memory.
     Cancelled,
+    /// The source of a message for the best post chose this node. Kept only in memory.
+    Chosen,
 }
 
 impl EventKind {
@@ -90,7 +93,11 @@ pub struct AirRow {
 }
 
 impl Record {
+    /// If sources chose posts, it adds the workload with their choices, which is the one to judge the record by.
     pub fn save(&self, script: &Script, folder: &Path) -> Result<(), Error> {
+        if let Cow::Owned(played) = script.as_played(self) {
+            played.workload.save(&folder.join("as-played"))?;
+        }
         write_file(folder, "events.csv", |out| {
             writeln!(out, "{}", EVENT_COLUMNS.join(","))?;
             self.events.iter().try_for_each(|event| write_event(out, event))

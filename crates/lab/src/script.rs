@@ -1,14 +1,19 @@
 //! A workload, indexed for playing it.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, NodeId};
-use embermesh_workload::{Message, Node, Workload};
+use embermesh_workload::{Message, Node, Traffic, Workload};
 use rustc_hash::FxHashMap;
+
+use crate::payload::Payload;
+use crate::{EventKind, Record};
 
 /// A message's number in the run record.
 pub type Msg = u32;
 
+#[derive(Clone)]
 pub struct Script {
     pub workload: Workload,
     node_indices: FxHashMap<NodeId, usize>,
@@ -54,6 +59,48 @@ impl Script {
     pub fn message(&self, msg: Msg) -> Message {
         let row = self.row_of_message[msg as usize] as usize;
         self.workload.traffic[row].message(u64::from(msg - self.first_of_row[row]))
+    }
+
+    /// The same messages under the same numbers, with the post that its source chose for each that was for the best.
+    pub fn as_played(&self, record: &Record) -> Cow<'_, Self> {
+        if self.workload.traffic.iter().all(|row| row.to != Traffic::BEST_POST) {
+            return Cow::Borrowed(self);
+        }
+        // A message can be delivered though its source's application never heard that it was accepted.
+        let nodes_of = |kind| record.events.iter().filter(move |event| event.kind == kind);
+        let choices = nodes_of(EventKind::Delivered).chain(nodes_of(EventKind::Chosen));
+        let chosen: FxHashMap<_, _> = choices.map(|event| (event.msg, event.node)).collect();
+        let (posts, mut traffic) = (self.workload.posts(), Vec::new());
+        for (&row, &first) in self.workload.traffic.iter().zip(&self.first_of_row) {
+            if row.to != Traffic::BEST_POST {
+                traffic.push(row);
+                continue;
+            }
+            // One that was never accepted stays in line behind the one before it.
+            let mut post = *posts.iter().find(|&&post| post != row.from).expect("a workload is checked for one");
+            for index in 0..row.count {
+                post = chosen.get(&Some(first + index as Msg)).copied().unwrap_or(post);
+                match traffic.last_mut().filter(|last| index > 0 && last.to == post) {
+                    Some(last) => last.count += 1,
+                    None => traffic.push(Traffic { at_s: row.message(index).at_s, to: post, count: 1, ..row }),
+                }
+            }
+        }
+        Cow::Owned(Self::new(Workload { traffic, ..self.workload.clone() }))
+    }
+
+    /// The messages of an alert for all posts have one body, which bears the number of the first.
+    pub(crate) fn payload(&self, msg: Msg) -> Payload {
+        let (rows, row) = (&self.workload.traffic, self.row_of_message[msg as usize] as usize);
+        let earlier = rows[..=row].windows(2).rev().take_while(|pair| pair[0].is_same_alert(&pair[1])).count();
+        Payload::of(self.workload.seed, msg - earlier as Msg * rows[row].count as Msg)
+    }
+
+    /// The message to `node` whose body bears the number `label`.
+    pub(crate) fn labelled(&self, label: Msg, node: NodeId) -> Option<Msg> {
+        let rows = &self.workload.traffic[*self.row_of_message.get(label as usize)? as usize..];
+        let later = rows.chunk_by(Traffic::is_same_alert).next()?.iter().position(|row| row.to == node);
+        Some(label + later.unwrap_or(0) as Msg * rows[0].count as Msg)
     }
 
     /// The first message of each row that `node` sends.

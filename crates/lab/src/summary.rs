@@ -69,6 +69,7 @@ pub struct Verdict {
 impl Summary {
     /// Judges a record. `inside` is what the simulator saw in the nodes; a real run has none.
     pub fn new(script: &Script, record: &Record, inside: Option<&Inside>) -> Self {
+        let script = &*script.as_played(record);
         let (lives, findings) = check(script, record, inside.unwrap_or(&Inside::default()));
         let mut promises = Promise::FROM_OUTSIDE.to_vec();
         promises.extend(inside.map(|_| Promise::BoundedCopies));

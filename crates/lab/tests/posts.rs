@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId, Wire};
-use embermesh_lab::explore::{FIRST_ALARM, search};
+use embermesh_lab::explore::{FIRST_ALARM, FIRST_BEST_POST, search};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Mesh, Options};
-use embermesh_lab::{Script, Summary};
+use embermesh_lab::{Event, EventKind, Script, Summary};
 use embermesh_node::Tuning;
 use embermesh_node::api::{Alert, BEST_POST, Entry, Envelope, Outcome, Posts, Refusal, Reply, Request, Submission};
 use embermesh_workload::Workload;
@@ -191,8 +191,50 @@ fn a_scenario_gives_the_wait_until_the_first_post_has_an_alert() {
 }
 
 #[test]
+fn a_scenario_sends_readings_to_the_best_post_and_they_follow_an_evacuation() {
+    let folder = tempfile::tempdir().unwrap();
+    let load = |from: u32, kind: &str, posts: u32| {
+        let scenario = format!(
+            r#"
+            duration_s = 400
+            radios.field = {{ rate_bps = 250000, delay_ms = 5, mtu = 1200 }}
+            nodes = [{{ role = "post", count = {posts} }}, {{ role = "sensor", count = 3 }}]
+            contacts = [{{ radio = "field", a = 1, b = 4 }}, {{ radio = "field", a = 4, b = 3 }}, {{ radio = "field", a = 3, b = 2 }}]
+            traffic = [{{ kind = "{kind}", from = {from}, to = "best_post", bytes = 80, lifetime_s = 3600, every_s = 10, from_s = 20, until_s = 320 }}]
+            faults = [{{ fault = "destroy", nodes = 2, at_s = 100 }}]
+            "#
+        );
+        fs::write(folder.path().join("plan.toml"), scenario).unwrap();
+        Workload::load(&folder.path().join("plan.toml")).map_err(|error| error.to_string())
+    };
+    assert!(load(3, "task", 2).unwrap_err().contains("only a reading or bulk can go to best_post"));
+    assert!(load(1, "reading", 1).unwrap_err().contains("`from` includes the only post"));
+    load(3, "reading", 2).unwrap().save(&folder.path().join("plan")).unwrap();
+    let script = Arc::new(Script::new(Workload::load(&folder.path().join("plan")).unwrap()));
+    let mut mesh = Mesh::new(Arc::clone(&script), Options::default()).unwrap();
+    mesh.run_until(400.0).unwrap();
+    let (mut record, inside) = mesh.finish().unwrap();
+    let summary = Summary::new(&script, &record, Some(&inside));
+    assert!(summary.kept() && summary.kinds[&Class::Reading].real.delivered >= 26, "{summary}");
+    record.save(&script, folder.path()).unwrap();
+    let played = Workload::load(&folder.path().join("as-played")).unwrap();
+    assert_eq!(played.traffic.iter().map(|row| row.to.0).collect::<Vec<_>>(), [2, 1]);
+    assert_eq!(played.message_count(), 30);
+
+    let first = *record.events.iter().find(|event| event.kind == EventKind::Delivered).unwrap();
+    record.events.push(Event { node: NodeId(1), t_s: 399.0, ..first });
+    assert!(!Summary::new(&script, &record, None).kept(), "a second post must not have it too");
+}
+
+#[test]
 fn the_first_seeds_with_alerts_for_all_posts_find_nothing() {
     let found = search(FIRST_ALARM..FIRST_ALARM + 40, Tuning::default(), |_| {});
+    assert_eq!((found.tried, found.failed), (40, 0), "{:#?}", found.failures);
+}
+
+#[test]
+fn the_first_seeds_with_readings_for_the_best_post_find_nothing() {
+    let found = search(FIRST_BEST_POST..FIRST_BEST_POST + 40, Tuning::default(), |_| {});
     assert_eq!((found.tried, found.failed), (40, 0), "{:#?}", found.failures);
 }
 

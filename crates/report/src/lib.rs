@@ -40,7 +40,8 @@ impl Run<'_> {
     /// Writes `report.html` in the folder, and returns its path.
     pub fn write_report(&self, folder: &Path) -> Result<PathBuf, Error> {
         let path = folder.join("report.html");
-        std::fs::write(&path, page::render(self).into_string()).map_err(|cause| Error::in_file(&path, cause))?;
+        let page = page::render(&Run { script: &self.script.as_played(self.record), ..*self });
+        std::fs::write(&path, page.into_string()).map_err(|cause| Error::in_file(&path, cause))?;
         Ok(path)
     }
 }

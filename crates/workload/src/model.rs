@@ -71,6 +71,7 @@ pub struct Contact {
 pub struct Traffic {
     pub at_s: f64,
     pub from: NodeId,
+    /// A node, or [`Traffic::BEST_POST`].
     pub to: NodeId,
     /// Any but control.
     pub kind: Class,
@@ -142,6 +143,13 @@ impl Workload {
     /// Every message, in the order that numbers them from 0 in a run's record.
     pub fn messages(&self) -> impl Iterator<Item = Message> + '_ {
         self.traffic.iter().flat_map(|row| (0..row.count).map(|index| row.message(index)))
+    }
+
+    /// The posts, in order.
+    pub fn posts(&self) -> Vec<NodeId> {
+        let mut posts: Vec<_> = self.nodes.iter().filter(|node| node.role == Role::Post).map(|node| node.id).collect();
+        posts.sort_unstable();
+        posts
     }
 
     pub fn message_count(&self) -> u64 {
@@ -220,6 +228,11 @@ impl Contact {
 }
 
 impl Traffic {
+    /// The source chooses a post for each message. No node has this number.
+    pub const BEST_POST: NodeId = NodeId(0);
+    /// What files call it.
+    pub(crate) const BEST_POST_NAME: &str = "best_post";
+
     /// Whether `next` is this row's alerts again, for a further post. Such rows stand together, in order of post.
     pub fn is_same_alert(&self, next: &Self) -> bool {
         self.kind == Class::Alert && self.to < next.to && *next == Self { to: next.to, ..*self }
@@ -234,6 +247,9 @@ impl Traffic {
     pub(crate) fn check(&self) -> Result<(), String> {
         if !matches!(self.kind, Class::Task | Class::Alert | Class::Reading | Class::Bulk) {
             return Err(format!("`kind` is {}; a workload sends task, alert, reading or bulk", self.kind));
+        }
+        if self.to == Self::BEST_POST && !matches!(self.kind, Class::Reading | Class::Bulk) {
+            return Err(format!("only a reading or bulk can go to best_post, and `kind` is {}", self.kind));
         }
         within("at_s", self.at_s, -limits::SECONDS, limits::SECONDS)?;
         within("bytes", self.bytes as f64, 0.0, limits::MESSAGE_BYTES as f64)?;

@@ -203,15 +203,14 @@ impl Inbox {
 
 impl Download {
     fn extend(&mut self, script: &Script, delivery: &Delivery, bytes: &[u8]) {
-        let seed = script.workload.seed;
         if self.offset == 0 {
-            self.msg =
-                Payload::label(seed, bytes).filter(|&msg| (msg as usize) < script.message_count()).filter(|&msg| {
-                    let (sent, flow) = (script.message(msg), delivery.id.flow);
-                    (sent.bytes, sent.from, sent.kind) == (delivery.len, flow.source, flow.class)
-                });
+            let (label, flow) = (Payload::label(script.workload.seed, bytes), delivery.id.flow);
+            self.msg = label.and_then(|label| script.labelled(label, flow.destination)).filter(|&msg| {
+                let sent = script.message(msg);
+                (sent.bytes, sent.from, sent.kind) == (delivery.len, flow.source, flow.class)
+            });
         }
-        self.msg = self.msg.filter(|&msg| Payload::of(seed, msg).matches(self.offset, bytes));
+        self.msg = self.msg.filter(|&msg| script.payload(msg).matches(self.offset, bytes));
         self.offset += bytes.len() as u64;
     }
 }

@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, MessageId, NodeId};
 use embermesh_node::api::{
-    Accepted, Booking, Envelope, Intent, MAX_INLINE_BYTES, Refusal, Reply, Request, RequestId, Submission,
+    Accepted, BEST_POST, Booking, Envelope, Intent, MAX_INLINE_BYTES, Refusal, Reply, Request, RequestId, Submission,
 };
 
 use sha2::{Digest, Sha256};
 
 use super::echoes::Echoes;
 use super::{CHUNK_BYTES, Failure};
-use crate::payload::Payload;
 use crate::{EventKind, Log, Msg, Script, after};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -193,7 +192,7 @@ impl Lane {
         let first = self.waiting[0].msg;
         let len = script.message(first).bytes;
         if let Some((upload, sent)) = &mut self.upload {
-            let bytes = Payload::of(script.workload.seed, first).bytes(*sent, CHUNK_BYTES.min(len - *sent) as usize);
+            let bytes = script.payload(first).bytes(*sent, CHUNK_BYTES.min(len - *sent) as usize);
             *sent += bytes.len() as u64;
             return Request::ContinueUpload { upload: *upload, bytes };
         }
@@ -259,6 +258,9 @@ impl Lane {
             let first = &mut self.waiting[0];
             match result {
                 Ok(Accepted { id, .. }) => {
+                    if call.lane.0 == BEST_POST {
+                        log.note(now, EventKind::Chosen, id.flow.destination, first.msg);
+                    }
                     log.note_accepted(now, node, first.msg, id, first.unanswered_try.unwrap_or(call.sent_at))
                 }
                 // The node gave up on the upload, so it starts again.
@@ -301,7 +303,7 @@ impl Waiting {
     }
 
     fn submission(&self, script: &Script) -> Submission {
-        let body = Payload::of(script.workload.seed, self.msg).bytes(0, script.message(self.msg).bytes as usize);
+        let body = script.payload(self.msg).bytes(0, script.message(self.msg).bytes as usize);
         Submission { envelope: self.envelope(script), body }
     }
 
@@ -318,7 +320,7 @@ impl Waiting {
     }
 
     fn intent_of_file(&self, script: &Script) -> Intent {
-        let (payload, len) = (Payload::of(script.workload.seed, self.msg), script.message(self.msg).bytes);
+        let (payload, len) = (script.payload(self.msg), script.message(self.msg).bytes);
         let chunks =
             (0..len).step_by(CHUNK_BYTES as usize).map(|at| payload.bytes(at, CHUNK_BYTES.min(len - at) as usize));
         self.envelope(script).intent(len, chunks.fold(Sha256::new(), Sha256::chain_update).into())

@@ -120,7 +120,7 @@ pub(super) fn lives(script: &Script, record: &Record) -> Vec<Life> {
             EventKind::Cancelled => life.cancelled_s = event.t_s,
             EventKind::ReportInDoubt => life.in_doubt = true,
             EventKind::Held => life.held = true,
-            EventKind::Refused | EventKind::Disk => {}
+            EventKind::Refused | EventKind::Disk | EventKind::Chosen => {}
         }
     }
     lives

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{Reply, Request};
 use embermesh_radio::Mischief;
-use embermesh_workload::{Contact, Fault, FaultKind, Workload};
+use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};
 
 use super::drill::{self, Order};
@@ -157,6 +157,7 @@ impl Case {
         as_played.faults.extend(mesh.reopenings().iter().map(crash));
         let (script, digest) = (Script::new(as_played), mesh.digest());
         let (record, mut inside) = mesh.finish()?;
+        let script = script.as_played(&record).into_owned();
         self.check_outcomes(&script, &record, &mut findings);
         inside.findings.0.extend(findings.0);
 
@@ -267,7 +268,7 @@ impl Case {
         }
         let when = |msg, kind: EventKind| first_s.get(&(Some(msg), kind as usize)).copied();
         let happened = |msg, kind| when(msg, kind).is_some();
-        for (sent, msg) in self.workload.messages().zip(0..) {
+        for (sent, msg) in script.workload.messages().zip(0..) {
             let is_spared = [sent.from, sent.to].into_iter().all(|node| troubles.has_recovered(node, sent.at_s));
             if !(is_spared && happened(msg, EventKind::Accepted)) {
                 continue;
@@ -334,7 +335,8 @@ impl fmt::Display for Case {
         lines.extend(self.one_way.iter().map(|one| contact("is heard by", one)));
         lines.extend(workload.traffic.iter().filter(|row| row.count > 0).map(|row| {
             let what = format!("{} x {} of {} B, every {} s", row.count, row.kind, row.bytes, row.every_s);
-            (row.at_s, format!("{} sends {} {what}, lifetime {} s", row.from, row.to, row.lifetime_s))
+            let to = if row.to == Traffic::BEST_POST { "the best post".to_owned() } else { row.to.to_string() };
+            (row.at_s, format!("{} sends {to} {what}, lifetime {} s", row.from, row.lifetime_s))
         }));
         lines.extend(workload.faults.iter().map(|fault| {
             (fault.at_s, format!("{}: {} for {} s, value {}", fault.node, fault.kind, fault.for_s, fault.value))

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
-use super::{FIRST_ALARM, FIRST_DRILL, FIRST_OVERLOAD, overload};
+use super::{FIRST_ALARM, FIRST_BEST_POST, FIRST_DRILL, FIRST_OVERLOAD, overload};
 use crate::Manners;
 use crate::check::sending_s;
 use crate::sim::Options;
@@ -47,6 +47,9 @@ impl Case {
         }
         if (FIRST_ALARM..FIRST_DRILL).contains(&seed) {
             draw.alarms();
+        }
+        if (FIRST_BEST_POST..FIRST_DRILL).contains(&seed) {
+            draw.readings_for_the_best_post();
         }
         draw.faults();
         draw.boots(starts, orders.is_empty());
@@ -205,6 +208,18 @@ impl Draw {
             let lifetime_s = self.pick(&[5.0, 60.0, HOUR_S, 30.0 * DAY_S]);
             let row = |&to| Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s: 0.0 };
             self.workload.traffic.extend(posts.iter().filter(|&&post| post != from).map(row));
+        }
+    }
+
+    fn readings_for_the_best_post(&mut self) {
+        for _ in 0..self.dice.random_range(1..=3) {
+            let (from, to, kind, at_s) = (self.pair()[0], Traffic::BEST_POST, Class::Reading, self.moment());
+            let (bytes, count) = (self.pick(&[4, 300, 2049]), self.pick(&[1, 3, 8, 20]));
+            let every_s = milliseconds((self.heal_s - at_s) / count as f64 * self.pick(&[0.0, 1.0, 1.0]));
+            let lifetime_s = self.pick(&[5.0, 60.0, HOUR_S, 30.0 * DAY_S]);
+            if self.workload.posts() != [from] {
+                self.workload.traffic.push(Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s });
+            }
         }
     }
 

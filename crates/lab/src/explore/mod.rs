@@ -19,6 +19,8 @@ pub use self::case::{Case, Symptom, Trial};
 
 /// The seeds from here on add more posts, and alerts for them all.
 pub const FIRST_ALARM: u64 = 900_000_000;
+/// The seeds from here on also add readings for the best post.
+pub const FIRST_BEST_POST: u64 = 950_000_000;
 /// The seeds from here on give drills: cases of orders to groups, and their results.
 pub const FIRST_DRILL: u64 = 1_000_000_000;
 /// The seeds from here on give meshes of 30 to 300 nodes that must recover from an overload.

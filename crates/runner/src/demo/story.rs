@@ -73,7 +73,7 @@ impl Story {
             }
             self.reading_told_s = event.t_s;
         }
-        let (what, from, to, hops) = (noun(sent.kind), self.name(sent.from), self.name(sent.to), event.value);
+        let (what, from, to, hops) = (noun(sent.kind), self.name(sent.from), self.name(event.node), event.value);
         let plural = if hops == 1.0 { "" } else { "s" };
         self.tell(event.t_s, format!("a {what} from {from} reached {to} after {wait_s:.2} s and {hops} hop{plural}"));
     }

@@ -133,10 +133,16 @@ impl Roster<'_> {
 
     fn traffic(&self, row: &Row) -> Result<Traffic, Error> {
         let count = row.whole("count")?;
+        let from = self.node(row, "from")?.id;
+        let to = match row.text("to")?.eq_ignore_ascii_case(Traffic::BEST_POST_NAME) {
+            false => self.node(row, "to")?.id,
+            true if self.nodes.values().any(|node| node.role == Role::Post && node.id != from) => Traffic::BEST_POST,
+            true => return Err(row.error(format!("`to` is best_post, but node {from} has no post to choose"))),
+        };
         let traffic = Traffic {
             at_s: row.number("at_s")?,
-            from: self.node(row, "from")?.id,
-            to: self.node(row, "to")?.id,
+            from,
+            to,
             kind: row.parse("kind")?,
             bytes: row.whole("bytes")?,
             lifetime_s: row.number("lifetime_s")?,

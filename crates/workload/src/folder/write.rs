@@ -23,6 +23,7 @@ impl Workload {
         })?;
         write_sheet(folder, TRAFFIC, &self.traffic, |out, row| {
             let Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s } = row;
+            let to: &dyn std::fmt::Display = if *to == Traffic::BEST_POST { &Traffic::BEST_POST_NAME } else { to };
             writeln!(out, "{at_s},{from},{to},{kind},{bytes},{lifetime_s},{count},{every_s}")
         })?;
         write_sheet(folder, FAULTS, &self.faults, |out, Fault { at_s, node, kind, for_s, value }| {

@@ -26,8 +26,8 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Traffic>, Error
         let (spec, at_entry) = (entry.get_ref(), |cause| scenario.error(entry, cause));
         let mut random = scenario.random(Stream::Traffic, index);
         let senders = fleet.select(&spec.from)?;
-        let all_posts = all_posts(spec, fleet).map_err(at_entry)?;
-        let pairs = match all_posts {
+        let posts = unnamed_posts(spec, fleet, &senders).map_err(at_entry)?;
+        let pairs = match posts {
             Some(_) => senders.iter().map(|&sender| [sender; 2]).collect(),
             None => fleet.pairs(&senders, &fleet.select(&spec.to)?, spec.pairs, &mut random).map_err(at_entry)?,
         };
@@ -37,7 +37,7 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Traffic>, Error
             let [from, to] = pair.map(|index| fleet.members[index].node.id);
             let bytes = spec.bytes.draw(&mut random).round() as u64;
             let (kind, lifetime_s) = (spec.kind.0, spec.lifetime_s.0);
-            let receivers = all_posts.as_deref().unwrap_or(std::slice::from_ref(&to));
+            let receivers = posts.as_deref().unwrap_or(std::slice::from_ref(&to));
             rows_allowed.spend(receivers.len() - 1).map_err(at_entry)?;
             for &to in receivers.iter().filter(|&&to| to != from) {
                 let row = Traffic { at_s, from, to, kind, bytes, lifetime_s, count, every_s };
@@ -50,16 +50,24 @@ pub fn traffic(scenario: &Scenario, fleet: &Fleet) -> Result<Vec<Traffic>, Error
     Ok(rows)
 }
 
-/// The posts in order, if this traffic goes to all of them at once.
-fn all_posts(spec: &TrafficSpec, fleet: &Fleet) -> Result<Option<Vec<NodeId>>, String> {
-    if !matches!(spec.to.get_ref(), Selector::Name(name) if name == "all_posts") {
-        return Ok(None);
-    }
+/// To whom each message goes, if this traffic is for all posts or for the best.
+fn unnamed_posts(spec: &TrafficSpec, fleet: &Fleet, senders: &[usize]) -> Result<Option<Vec<NodeId>>, String> {
+    let to = match spec.to.get_ref() {
+        Selector::Name(name) if ["all_posts", Traffic::BEST_POST_NAME].contains(&name.as_str()) => name,
+        _ => return Ok(None),
+    };
     let posts = fleet.members.iter().filter(|member| member.node.role == Role::Post);
     let mut posts: Vec<NodeId> = posts.map(|member| member.node.id).collect();
     posts.sort_unstable();
     match spec.kind.0 {
-        Class::Alert if posts.is_empty() => Err("`to` is all_posts, but there is no post".to_owned()),
+        _ if posts.is_empty() => Err(format!("`to` is {to}, but there is no post")),
+        _ if to == Traffic::BEST_POST_NAME => {
+            let is_alone = |&sender: &usize| posts == [fleet.members[sender].node.id];
+            match senders.iter().any(is_alone) {
+                true => Err("`to` is best_post, but `from` includes the only post".to_owned()),
+                false => Ok(Some(vec![Traffic::BEST_POST])),
+            }
+        }
         Class::Alert => Ok(Some(posts)),
         kind => Err(format!("only an alert can go to all_posts, and `kind` is {kind}")),
     }
