@@ -92,7 +92,7 @@ impl Core {
     pub fn handle_request(&mut self, id: RequestId, request: Request) {
         let at_once = |reply| Ok(Some(reply));
         let answer = match request {
-            Request::Book(intents) => at_once(Reply::Booked(self.source().book(&intents))),
+            Request::Book(intents) => Ok(self.source().book(id, &intents)),
             Request::Submit(batch) => Ok(self.source().submit(id, batch)),
             Request::BeginUpload { envelope, len } => Ok(self.source().begin_upload(id, envelope, len)),
             Request::ContinueUpload { upload, bytes } => Ok(self.source().continue_upload(id, upload, &bytes)),

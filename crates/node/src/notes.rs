@@ -3,7 +3,7 @@
 pub mod v1;
 pub mod version;
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, MessageId, NodeId, Ranges, Reader, Wire, wire_enum};
+use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Ranges, Reader, Wire, wire_enum};
 use embermesh_trust::Decree;
 
 use crate::api::Report;
@@ -81,11 +81,8 @@ pub enum Note {
     },
     /// The starts for new tasks to name.
     Lineage(Vec<Epoch>),
-    /// A task of the last start that issued any to its device.
-    LatestTask {
-        task: MessageId,
-        after_loss: Option<u64>,
-    },
+    /// The starts since which this disk has lost nothing that it knows of.
+    Unbroken(Vec<Epoch>),
     /// The steady times of the reads from which tasks that a lost disk holds up count their minute.
     Grace(Vec<u64>),
 }
@@ -115,7 +112,7 @@ wire_enum!(Note {
     50 => Issuer(issuer),
     51 => Grace(reads),
     60 => Calendar(calendar),
-    70 => LatestTask { task, after_loss },
+    71 => Unbroken(starts),
 });
 
 impl Note {

@@ -49,7 +49,7 @@ pub struct Head {
 /// Says that a message was accepted under an id that an earlier start had booked, and may have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Retry {
-    /// The start that accepted it. A task takes its turn as one of that start's.
+    /// The start that accepted it, if its disk shows that no earlier try is still open. Otherwise the one that booked it.
     pub start: Epoch,
     /// No try was accepted earlier than this before it, by the source's wall clock.
     pub booked_s_ago: u32,

@@ -198,19 +198,31 @@ fn a_task_from_before_a_lost_disk_does_not_run_after_the_retry_of_a_later_one() 
     assert!(mesh.delivered(2) == [id] && mesh.was_skipped(earlier));
 }
 
+/// Without the record, nobody can tell these histories apart.
 #[test]
-fn the_retry_of_a_task_runs_in_its_place_when_both_ends_have_lost_their_disks() {
-    let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
-    mesh.act(1, WIPE);
-    mesh.act(2, WIPE);
-    let id = try_once(&mut mesh, &message);
-    mesh.meet(2, 3, 20.0);
-    mesh.meet(1, 2, 20.0);
-    let lacks = mesh.in_doubt(2);
-    mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
-    mesh.meet(1, 2, 60.0);
-    assert_eq!((mesh.inbox(2).len(), mesh.delivered(2), mesh.holdings(2)), (1, vec![id], vec![]));
-    assert_eq!(mesh.outcomes(id).pop(), Some(Delivered));
+fn when_both_ends_have_lost_their_disks_a_retry_runs_only_if_the_record_shows_that_nothing_newer_has() {
+    for (has_record, newer_ran) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
+        mesh.act(1, WIPE);
+        let newer = newer_ran.then(|| mesh.task(1, 2, DAY_S));
+        mesh.meet(1, 2, 30.0);
+        mesh.act(1, WIPE);
+        mesh.act(2, WIPE);
+        let id = try_once(&mut mesh, &message);
+        if has_record {
+            mesh.run_for(1.0);
+            crate::records::present(&mut mesh, 2, None);
+        }
+        mesh.meet(2, 3, 20.0);
+        mesh.meet(1, 2, 20.0);
+        let lacks = mesh.in_doubt(2);
+        mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
+        mesh.meet(1, 2, 60.0);
+        let (runs, case) = (has_record && !newer_ran, format!("{has_record} {newer_ran}"));
+        assert_eq!(mesh.delivered(2), Vec::from_iter(newer.or(runs.then_some(id))), "{case}");
+        assert_eq!((mesh.was_skipped(id), mesh.holdings(2)), (!runs, vec![]), "{case}");
+        assert_eq!(mesh.outcomes(id).pop(), Some(if runs { Delivered } else { Expired }), "{case}");
+    }
 }
 
 #[test]
@@ -226,20 +238,6 @@ fn the_retry_of_a_task_that_was_skipped_for_a_newer_one_is_skipped_too() {
     let id = try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(id), mesh.was_skipped(id)), (vec![new], vec![Expired], true));
-}
-
-#[test]
-fn a_first_try_that_runs_on_the_strength_of_its_retry_shuts_out_no_later_task() {
-    let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
-    mesh.act(1, WIPE);
-    let before = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 2, 30.0);
-    mesh.meet(2, 3, 90.0);
-    // A second loss hides the newer task from the issuer, which would otherwise give the retry up.
-    mesh.act(1, WIPE);
-    let (id, after) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
-    mesh.meet(1, 2, 60.0);
-    assert_eq!(mesh.delivered(2), [before, id, after]);
 }
 
 #[test]
@@ -479,4 +477,67 @@ fn a_task_that_an_old_disk_has_lost_does_not_run_after_a_new_one() {
     let (first, lost, second) = (mesh.task(1, 2, DAY_S), try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
     mesh.meet(1, 2, 60.0);
     assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![before, first, second], true));
+}
+
+#[test]
+fn a_retry_does_not_run_after_a_newer_task_however_many_disks_its_issuer_has_lost() {
+    for (losses, first_try_arrives) in [(0, false), (1, false), (1, true), (3, false)] {
+        let (mut mesh, message) = with_a_reply_lost(Class::Task, 300);
+        mesh.act(1, WIPE);
+        let newer = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        mesh.meet(2, 3, if first_try_arrives { 90.0 } else { 0.0 });
+        (0..losses).for_each(|_| mesh.act(1, WIPE));
+        let (id, last) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
+        mesh.meet(1, 2, 60.0);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![newer, last], vec![Expired]), "{losses}");
+    }
+}
+
+#[test]
+fn a_retry_that_nothing_has_passed_runs_with_no_round_trip_however_many_disks_its_issuer_has_lost() {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, POWER_CUT);
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    for fault in [WIPE, POWER_CUT, WIPE] {
+        mesh.act(1, fault);
+        mesh.run_for(5.0);
+    }
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 3, 30.0);
+    mesh.meet(2, 3, 30.0);
+    assert_eq!(mesh.delivered(2), [first, id]);
+}
+
+#[test]
+fn a_first_try_does_not_run_after_the_retry_of_a_later_task_of_its_start() {
+    let mut mesh = Harness::new(&[Post, Post, Drone]);
+    let earlier = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    mesh.act(1, WIPE);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, POWER_CUT);
+    mesh.meet(2, 3, 60.0);
+    assert!(mesh.delivered(2) == [id] && mesh.was_skipped(earlier));
+}
+
+/// The device has the first try, which waits for a task that is on no disk.
+#[test]
+fn a_retried_task_holds_up_no_new_one_for_a_predecessor_that_is_lost_for_good() {
+    let mut mesh = pair();
+    let before = mesh.disk(1).data_bytes();
+    let lost = mesh.send(1, 2, Class::Task, &[0; 2000], DAY_S).unwrap();
+    mesh.disk(1).scramble_at(before + 1000, 16);
+    let message = booked(&mut mesh, Class::Task, 300, DAY_S);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    try_once(&mut mesh, &message);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![id, new], true));
 }

@@ -8,7 +8,7 @@ use crate::bookings::{booked, try_once};
 use crate::*;
 
 /// Presents all that the node's application has been served, as a record that reaches back `covers_s`.
-fn present(mesh: &mut Harness, node: u32, covers_s: Option<f64>) {
+pub fn present(mesh: &mut Harness, node: u32, covers_s: Option<f64>) {
     let mut record = Record { covers: covers_s.map(Duration::from_secs_f64), ..Record::default() };
     mesh.inbox(node).iter().for_each(|entry| record.note(entry));
     assert!(matches!(mesh.call(node, Request::PresentRecord(Box::new(record))), Reply::Done));
@@ -97,6 +97,22 @@ fn a_record_lets_a_replaced_node_say_truly_how_lifetimes_ended() {
 
 #[test]
 fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_run_a_task() {
+    let mut mesh = pair();
+    let [one, other] = [(); 2].map(|()| booked(&mut mesh, Class::Task, 300, DAY_S));
+    mesh.act(1, POWER_CUT);
+    let (new, retried) = (mesh.task(1, 2, DAY_S), try_once(&mut mesh, &one));
+    mesh.meet(1, 2, 30.0);
+    mesh.act(1, WIPE);
+    mesh.act(2, WIPE);
+    mesh.run_for(1.0);
+    present(&mut mesh, 2, None);
+    let old = try_once(&mut mesh, &other);
+    mesh.meet(1, 2, 30.0);
+    assert!(mesh.delivered(2) == [new, retried] && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
+}
+
+#[test]
+fn neither_a_retry_nor_a_copy_from_before_two_lost_disks_runs_after_a_task_in_the_record() {
     let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
     let message = booked(&mut mesh, Class::Task, 300, DAY_S);
     try_once(&mut mesh, &message);
@@ -105,7 +121,6 @@ fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_
     mesh.act(1, WIPE);
     let new = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
-    // A second loss hides the newer task from the issuer, which would otherwise give the retry up.
     mesh.act(1, WIPE);
     let retried = try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
@@ -114,5 +129,5 @@ fn a_retry_under_an_old_id_does_not_make_a_record_forget_that_a_later_start_has_
     present(&mut mesh, 2, None);
     mesh.meet(2, 3, 90.0);
     mesh.meet(1, 2, 30.0);
-    assert!(mesh.delivered(2) == [new, retried] && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
+    assert!(mesh.delivered(2) == [new] && mesh.was_skipped(retried) && mesh.was_skipped(old), "{:?}", mesh.inbox(2));
 }

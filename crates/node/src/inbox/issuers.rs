@@ -1,7 +1,8 @@
 //! Task order across an issuer's starts. Once a task from one start has run, none from an earlier start may.
 //!
-//! No clock says which start came first. A task names starts that its issuer knows to be earlier, and if neither of two
-//! starts names the other, the device [asks](super::vouching).
+//! A task belongs to the start that booked it, whichever accepts it. No clock says which start came first: a task names
+//! those that its issuer knows to be earlier. One that does not name the last that ran needs its issuer's
+//! [word](super::vouching).
 
 use std::collections::BTreeMap;
 
@@ -33,17 +34,20 @@ pub enum Precedence {
 /// Where a task stands among its issuer's starts.
 pub struct Descent {
     issuer: NodeId,
-    /// The start that accepted it. For a retry, that is later than the one that numbered it.
     start: Epoch,
     earlier: Vec<Epoch>,
 }
 
 impl Descent {
-    pub fn of(id: FlowId, order: &Order, retry: Option<Retry>) -> Self {
-        let start = retry.map_or(id.epoch, |retry| retry.start);
-        let listed = order.after.iter().filter_map(|span| span.epoch);
-        let named = [id.epoch].into_iter().chain(order.follows.iter().copied()).chain(listed);
-        Self { issuer: id.source, start, earlier: named.filter(|&epoch| epoch != start).collect() }
+    /// A task has the place of its booking. A retry lists tasks from later starts too, so only its names count.
+    pub fn of(id: FlowId, order: &Order, is_retry: bool) -> Self {
+        let listed = order.after.iter().filter_map(|span| span.epoch).filter(|_| !is_retry);
+        Self { issuer: id.source, start: id.epoch, earlier: order.follows.iter().copied().chain(listed).collect() }
+    }
+
+    /// Its issuer has said that no try before `retry` is open, so it has the place of that one.
+    pub fn move_to(&mut self, retry: Retry) {
+        self.earlier.insert(0, std::mem::replace(&mut self.start, retry.start));
     }
 }
 

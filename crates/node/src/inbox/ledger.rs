@@ -115,6 +115,11 @@ impl Ledger {
         self.vouching.since_loss(id.epoch).without(&self.may_have_run.0)
     }
 
+    /// The pieces that the application has had as messages, or may have had, or is about to have.
+    pub(super) fn handed_over(&self) -> Ranges {
+        self.may_have_run.0.intersection(&self.tally.in_doubt).union(&self.tally.delivered).union(&self.queued)
+    }
+
     /// The pieces that are not to be given an entry: they have had one, or are over, or are in doubt.
     pub(super) fn placed(&self) -> Ranges {
         self.tally.arrived().without(&self.lacked).union(&self.queued)

@@ -10,7 +10,8 @@ use super::issuers::{Descent, Precedence};
 use crate::context::Destination;
 use crate::core::{STALL, every_epoch_of};
 use crate::flow::Held;
-use crate::piece::Span;
+use crate::outbox::LOST_TASK_AWAITED_S;
+use crate::piece::{Order, Span};
 
 /// By this long after a deadline, the issuer has raised `overdue`.
 pub const SKIP_MARGIN_MS: u64 = 1500;
@@ -102,13 +103,17 @@ impl Destination<'_> {
             self.lose_to_damage(id, &(task.seq..task.seq + 1).into());
             return Turn::Taken;
         };
-        let descent = Descent::of(id, &order, self.ledger_mut(id).vouching.retry_of(task.seq).or(retry));
-        let may_run = match self.precedence(id, task, &descent) {
-            Precedence::Earlier => Ok(false),
-            Precedence::SameOrLater if !is_doubtful => Ok(true),
-            Precedence::SameOrLater => self.issuers_word(id, task.seq, None),
-            Precedence::Unknown => self.issuers_word(id, task.seq, self.inbox.issuers.last_start(id.source)),
+        let mut descent = Descent::of(id, &order, retry.is_some());
+        let may_run = match (self.precedence(id, task, &descent), retry) {
+            _ if self.has_run_a_later_one(id, task) => Ok(false),
+            (Precedence::SameOrLater, _) if !is_doubtful => Ok(true),
+            (Precedence::SameOrLater, _) => self.issuers_word(id, task.seq, None),
+            // Its issuer would not vouch for these, so the tasks behind need not wait for a round trip.
+            (Precedence::Earlier, None) => Ok(false),
+            (_, Some(retry)) if retry.start == id.epoch => Ok(false),
+            _ => self.issuers_word(id, task.seq, self.inbox.issuers.last_start(id.source)),
         };
+        self.ledger_mut(id).vouching.retry_of(task.seq).into_iter().for_each(|retry| descent.move_to(retry));
         match may_run {
             Ok(true) => {}
             Ok(false) => return taken_if(self.skip(id, [task.onward()])),
@@ -116,7 +121,7 @@ impl Destination<'_> {
         }
         for span in &order.after {
             if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
-                return Turn::Waits(until);
+                return Turn::Waits(until.into_iter().chain(self.pass_forgotten(id, task, &order, span)).min());
             }
         }
         if !self.can_amend(id, 32) {
@@ -127,16 +132,15 @@ impl Destination<'_> {
     }
 
     /// Where `task` stands beside the last that the application had from its issuer, on this disk or a lost one.
-    fn precedence(&mut self, id: FlowId, task: &Held, descent: &Descent) -> Precedence {
-        if !self.may_predate_loss(task.stamp, task.retried.earlier_s()) {
-            return self.inbox.issuers.precedence(descent, None);
-        }
+    fn precedence(&self, id: FlowId, task: &Held, descent: &Descent) -> Precedence {
+        let is_old = self.may_predate_loss(task.stamp, task.retried.earlier_s());
+        self.inbox.issuers.precedence(descent, self.inbox.recall.last_start(id.source).filter(|_| is_old))
+    }
+
+    /// Whether the application has had, or is about to have, a later task of the same flow.
+    fn has_run_a_later_one(&mut self, id: FlowId, task: &Held) -> bool {
         let had = self.inbox.recall.had(id);
-        let ledger = self.ledger_mut(id);
-        if ledger.tally.delivered.union(&had).last() > Some(task.seq) {
-            return Precedence::Earlier;
-        }
-        self.inbox.issuers.precedence(descent, self.inbox.recall.last_start(id.source))
+        self.ledger_mut(id).handed_over().union(&had).last() > Some(task.seq)
     }
 
     /// Lets `task` past the tasks of `span`, if each has had its turn or can be waited for no longer.
@@ -186,6 +190,30 @@ impl Destination<'_> {
             true if !may_have_run => Turn::Taken,
             _ => Turn::Waits(Some(now + STALL)),
         }
+    }
+
+    /// `task` waits for `span`, which may in turn wait for tasks that `task` does not list. Their issuer has lost those,
+    /// and nobody else may have them. This skips them after a short time, and returns when that is.
+    fn pass_forgotten(&mut self, id: FlowId, task: &Held, order: &Order, span: &Span) -> Option<Instant> {
+        let flow = span.flow(id);
+        let is_listed = |flow, seq| order.after.iter().any(|one| one.flow(id) == flow && one.pieces().contains(&seq));
+        let is_earlier = |held: &Held| is_listed(flow, held.seq) || (held.seq < span.first && !held.retried.is_one());
+        let may_be_long = flow != id && span.ends_in_s > LOST_TASK_AWAITED_S;
+        let blocked = self.waiting(flow, 1).pop().filter(|held| may_be_long && is_earlier(held))?;
+        let wait_ms = (u64::from(LOST_TASK_AWAITED_S) * 1000).saturating_sub(self.clock.held_for_ms(task.stamp));
+        if wait_ms > 0 {
+            return Some(self.now() + Duration::from_millis(wait_ms));
+        }
+        let mut done = true;
+        for gap in self.order_of(&blocked)?.after {
+            let of = gap.flow(flow);
+            let lost: Vec<_> = self.still_to_come(of, &gap).filter(|one| !is_listed(of, one.start)).collect();
+            if !lost.is_empty() && self.doubtful_among(flow, &blocked, &gap).is_empty() {
+                done &= self.end_doubt(of, &lost.iter().cloned().collect()) && self.skip(of, lost);
+                self.dirty.extend(done.then_some(flow));
+            }
+        }
+        self.unless_done(done)
     }
 
     /// The tasks of `span` that are still to come and that a lost disk may have run. A span gives only its oldest age, so

@@ -48,7 +48,8 @@ impl Destination<'_> {
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
             self.note_loss();
-            self.outbox.learn_of_start(read.from.map_or(self.epoch, |position| position.place.epoch));
+            let start = read.from.map_or(self.epoch, |position| position.place.epoch);
+            self.outbox.learn_of_start(start, self.inbox.log.last_served_in().is_some(), self.vault);
             self.drop_old_parts();
             self.unqueue_since_loss();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;

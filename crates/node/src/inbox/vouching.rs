@@ -2,9 +2,9 @@
 //!
 //! An issuer that has had a task ever since accepting it has listed it in every later one, so none can have passed it
 //! unseen. It *vouches* for such a task. It cannot for one that came back from a mirror or with an old disk, since it may
-//! have issued others while that one was lost.
+//! have issued others while that one was lost. Nor can it for a retry, if it has lost a disk since the booking.
 //!
-//! A device needs that word if neither the task's start nor the last that ran names the other, or if it has lost its disk
+//! A device needs that word if the task does not name the last start that ran, or if it has lost its disk
 //! and has no record of what ran. The issuer also knows the tasks' ages best, and so can clear a doubt that came of a guess.
 
 use std::time::Duration;
@@ -42,7 +42,7 @@ pub struct Voucher {
     pub open: Vec<(Epoch, Ranges)>,
     /// Those of them that were surely accepted after the device's loss.
     pub since_loss: Vec<(Epoch, Ranges)>,
-    /// The tasks that it has as retries. The device may have their first tries, which name an earlier start.
+    /// The retries that may run. Each takes the place of the start that accepted it, whichever try the device has.
     pub retries: Vec<(Seq, Retry)>,
 }
 wire_struct!(Voucher { may_run, open, since_loss, retries });

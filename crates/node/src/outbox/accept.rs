@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
-use super::Fingerprint;
 use super::identity::{IdSource, Identity, Refused};
+use super::{Booking, Fingerprint};
 use crate::api::{Accepted, Envelope, MAX_LIFETIME, Refusal, Reply, RequestId, Submission};
 use crate::clock::{Age, Stamp};
 use crate::context::Source;
@@ -97,7 +97,6 @@ impl Source<'_> {
         } else if flow.class == Class::Task {
             // A device takes a flow's tasks in the order of their numbers.
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
-            self.outbox.latest_tasks.note_new(id, self.inbox.lost_at(), self.vault);
         }
         self.counters.accepted += 1;
         if flow.class.is_urgent() {
@@ -109,16 +108,17 @@ impl Source<'_> {
         Ok(Accepted { id, is_repeat: false, outcome: None })
     }
 
-    /// A task that has missed its turn is given up. Only its device can say whether its first try ran.
+    /// A task that a later one of its flow has passed is given up. Only its device can say whether its first try ran.
     fn place_retry(&mut self, draft: &Draft) -> Result<(), Refusal> {
-        let id = draft.id;
-        self.adopt(id.flow, draft.pieces(), draft.origin)?;
-        match self.flow_mut(id.flow).get(id.seq).copied().filter(|_| id.flow.class == Class::Task) {
-            Some(first) if self.is_overtaken(id, &first) => return self.give_up(id.flow, &first),
-            Some(_) => self.outbox.latest_tasks.note_retry(id, self.epoch),
-            None => {}
+        let MessageId { flow: id, seq } = draft.id;
+        self.adopt(id, draft.pieces(), draft.origin)?;
+        if id.class == Class::Task {
+            self.outbox.lineage.learn(id.epoch);
         }
-        Ok(())
+        let flow = self.flow_mut(id);
+        let is_later = |other: &Held| other.is_first && other.seq > seq && other.origin == Origin::AcceptedWithReceipt;
+        let passed = flow.get(seq).copied().filter(|_| id.class == Class::Task && flow.all().any(is_later));
+        passed.map_or(Ok(()), |first| self.give_up(id, &first))
     }
 
     /// Takes back what has been written of a message that is not accepted. None of that has left.
@@ -168,7 +168,7 @@ impl Source<'_> {
         let (&Envelope { to, class, lifetime, .. }, now) = (envelope, self.now());
         let to = match place {
             IdSource::Next => self.resolve(to, class)?,
-            IdSource::Booked(id) | IdSource::Retried(id, _) => id.flow.destination,
+            IdSource::Booked(id) | IdSource::Retried(Booking { id, .. }, _) => id.flow.destination,
         };
         let post = (class == Class::Alert && self.keyring.is_post(to)).then_some(to);
         self.check_address(to, class, len)?;
@@ -207,14 +207,12 @@ impl Source<'_> {
         len: u64,
     ) -> Result<Draft, Refusal> {
         let flow = FlowId { destination: to, source: self.me, class, epoch: self.epoch };
-        let (MessageId { flow, seq }, retry) = match place {
-            IdSource::Next => (MessageId { flow, seq: self.outbox.next_seq(flow) }, None),
-            IdSource::Booked(id) => (id, None),
-            IdSource::Retried(id, retry) => (id, Some(retry)),
+        let (id @ MessageId { flow, seq }, booking, retry) = match place {
+            IdSource::Next => (MessageId { flow, seq: self.outbox.next_seq(flow) }, None, None),
+            IdSource::Booked(id) => (id, None, None),
+            IdSource::Retried(booking, retry) => (booking.id, Some(booking), Some(retry)),
         };
-        let mut order = (class == Class::Task).then(|| self.order_for(flow)).transpose()?.map(Box::new);
-        // Later tasks of a retry's own flow may have come back after a lost disk.
-        order.iter_mut().for_each(|order| order.after.retain(|span| span.epoch.is_some() || span.first < seq));
+        let order = (class == Class::Task).then(|| self.order_for(id, booking)).transpose()?.map(Box::new);
         let extra = order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
         self.vault.room_to_note(self.outbox.keys.note_bytes())?;
@@ -225,7 +223,7 @@ impl Source<'_> {
         }
         let (lifetime_ms, first) = (lifetime.as_millis() as u32, (pieces_in(len) > 1).then_some(seq));
         Ok(Draft {
-            id: MessageId { flow, seq },
+            id,
             mirrors: mirrors_for(class),
             head: Head {
                 extensions: Vec::new(),

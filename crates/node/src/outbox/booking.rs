@@ -8,10 +8,11 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use embermesh_bundle::{BadName, Class, MessageId, NodeId, Seq, Wire};
+use embermesh_bundle::{BadName, Class, Epoch, MessageId, NodeId, Seq, Wire};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use super::STARTS_NAMED;
 use crate::piece::pieces_in;
 
 /// The start of a body's SHA-256. It guards against mistakes; an application gains nothing by deceiving its own node.
@@ -52,13 +53,21 @@ pub struct Booking {
     pub(super) body: Fingerprint,
     /// Unix time. It can widen a destination's doubt, and decides nothing else.
     pub(super) booked_s: u32,
+    /// For a task, the starts that came before the one that booked it. A lost disk cannot take its place from it.
+    follows: [Epoch; STARTS_NAMED],
+    named: u8,
     /// It is left out of the text form, since what has been stored may have been tried.
     is_first_try: bool,
 }
 
 impl Booking {
-    pub(super) fn new(id: MessageId, len: u64, body: Fingerprint, booked_s: u32) -> Self {
-        Self { id, len, body, booked_s, is_first_try: false }
+    pub(super) fn new(id: MessageId, len: u64, body: Fingerprint, booked_s: u32, starts: &[Epoch]) -> Self {
+        let follows = std::array::from_fn(|index| starts.get(index).copied().unwrap_or_default());
+        Self { id, len, body, booked_s, follows, named: starts.len().min(STARTS_NAMED) as u8, is_first_try: false }
+    }
+
+    pub(super) fn follows(&self) -> &[Epoch] {
+        &self.follows[..self.named.into()]
     }
 
     /// Says whether every earlier try, if there was any, is known to have been refused. A node that has restarted since
@@ -82,7 +91,9 @@ impl Booking {
 
     /// A booking that was mistyped or cut short could name another message's pieces.
     fn checksum(&self) -> u32 {
-        let digest = blake3::hash(&((self.id, self.len), (self.body, self.booked_s)).to_bytes());
+        let mut bytes = ((self.id, self.len), (self.body, self.booked_s)).to_bytes();
+        self.follows().iter().for_each(|start| start.encode(&mut bytes));
+        let digest = blake3::hash(&bytes);
         u32::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
     }
 }
@@ -90,7 +101,8 @@ impl Booking {
 impl fmt::Display for Booking {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let body = u64::from_be_bytes(self.body.0);
-        write!(f, "{}.{}.{body:016x}{:08x}{:08x}", self.id, self.len, self.booked_s, self.checksum())
+        write!(f, "{}.{}.{body:016x}{:08x}{:08x}", self.id, self.len, self.booked_s, self.checksum())?;
+        self.follows().iter().try_for_each(|start| write!(f, ".{start}"))
     }
 }
 
@@ -99,11 +111,12 @@ impl FromStr for Booking {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let parse = || {
-            let mut parts = text.splitn(3, '.');
+            let mut parts = text.split('.');
             let (id, len): (MessageId, u32) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
             let bits = u128::from_str_radix(parts.next()?, 16).ok()?;
             let body = Fingerprint(((bits >> 64) as u64).to_be_bytes());
-            let booking = Self::new(id, len.into(), body, (bits >> 32) as u32);
+            let follows: Vec<Epoch> = parts.map(|name| name.parse().ok()).collect::<Option<_>>()?;
+            let booking = Self::new(id, len.into(), body, (bits >> 32) as u32, &follows);
             (booking.checksum() == bits as u32 && id.seq < crate::piece::MAX_SEQ / 2).then_some(booking)
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a booking, exactly as the node gave it" })
@@ -130,16 +143,19 @@ mod tests {
 
     /// Applications store this form, so it must be read by every later release.
     const TEXT: &str = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d";
+    const WITH_NAMES: &str = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d200b2533842.000000000abc.000000000def";
 
     #[test]
     fn a_booking_keeps_its_text_form_and_one_with_any_character_wrong_is_refused() {
         let id = "41-1-reading-00c0ffee1234-7".parse().unwrap();
-        let booking = Booking::new(id, 5, Fingerprint::of(b"smoke"), 1_800_000_000);
-        assert_eq!((booking.to_string(), TEXT.parse().ok()), (TEXT.to_owned(), Some(booking)));
-        for at in 0..TEXT.len() {
-            let other = if &TEXT[at..=at] == "2" { "3" } else { "2" };
-            assert!([&TEXT[..at], other, &TEXT[at + 1..]].concat().parse::<Booking>().is_err(), "{at}");
-            assert!(TEXT[..at].parse::<Booking>().is_err(), "{at}");
+        for (text, follows) in [(TEXT, &[][..]), (WITH_NAMES, &[Epoch::new(0xabc), Epoch::new(0xdef)])] {
+            let booking = Booking::new(id, 5, Fingerprint::of(b"smoke"), 1_800_000_000, follows);
+            assert_eq!((booking.to_string(), text.parse().ok()), (text.to_owned(), Some(booking)));
+            for at in 0..text.len() {
+                let other = if &text[at..=at] == "2" { "3" } else { "2" };
+                assert!([&text[..at], other, &text[at + 1..]].concat().parse::<Booking>().is_err(), "{at}");
+                assert!(text[..at].parse::<Booking>().is_err(), "{at}");
+            }
         }
     }
 }

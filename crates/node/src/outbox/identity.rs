@@ -8,9 +8,8 @@ use super::accept::stored_bytes;
 use super::awaited::{AWAITED_BYTES, Told};
 use super::numbering::BookingState;
 use super::{Booking, Fingerprint, Intent};
-use crate::api::{Accepted, Envelope, Outcome, Refusal, Report};
+use crate::api::{Accepted, Envelope, Outcome, Refusal, Reply, Report, RequestId};
 use crate::context::Source;
-use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::keys::{Digest, digest};
 use crate::notes::{Origin, StoredPiece};
@@ -24,7 +23,7 @@ pub enum IdSource {
     Booked(MessageId),
     /// It may have been used already, on a disk that is lost or for a message that is long over. An old disk looks
     /// just like a restart, so that goes for every booking of an earlier start.
-    Retried(MessageId, Retry),
+    Retried(Booking, Retry),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -34,13 +33,13 @@ pub enum Identity {
 }
 
 impl Source<'_> {
-    /// Gives each message an id. Nothing is written: a start's ids are its own, whatever its disk has lost.
-    pub fn book(&mut self, intents: &[Intent]) -> Vec<Result<Booking, Refusal>> {
+    /// Gives each message an id. None is written down: a start's ids are its own, whatever its disk has lost.
+    pub fn book(&mut self, request: RequestId, intents: &[Intent]) -> Option<Reply> {
         let (now, booked_s) = (self.now(), seconds(self.clock.likely_date_ms()));
         let (mut refused, mut batch_bytes) = (Refused::default(), 0);
         let mut book = |&Intent { to, class, len, body, ref key }: &Intent| {
             if let Some(id) = self.id_under(key.as_deref().map(digest), to, class, Some(body))? {
-                return Ok(Booking::new(id, len, body, booked_s));
+                return Ok(Booking::new(id, len, body, booked_s, &[]));
             }
             refused.holds_up(to, class)?;
             let flow = FlowId { destination: self.resolve(to, class)?, source: self.me, class, epoch: self.epoch };
@@ -54,11 +53,17 @@ impl Source<'_> {
             let numbering = &mut self.outbox.outflows.entry(flow).or_default().numbering;
             refused.note(to, class, numbering.may_book(floor, now).then_some(()).ok_or(Refusal::TooManyUnused))?;
             batch_bytes += stored_bytes(len, 0);
-            Ok(Booking::new(MessageId { flow, seq: numbering.book(pieces_in(len), now) }, len, body, booked_s))
+            let id = MessageId { flow, seq: numbering.book(pieces_in(len), now) };
+            let follows = if class == Class::Task { self.starts_before(flow) } else { Vec::new() };
+            Ok(Booking::new(id, len, body, booked_s, &follows))
         };
         let results: Vec<_> = intents.iter().map(&mut book).collect();
         self.counters.submissions_refused += results.iter().filter(|result| result.is_err()).count() as u64;
-        results
+        if self.outbox.lineage.awaits_a_sync(self.vault) {
+            // The next start must know of this one, to answer for its bookings.
+            return self.reply_when_synced(request, Reply::Booked(results));
+        }
+        Some(Reply::Booked(results))
     }
 
     /// An upload has no fingerprint of its `body` until its end.
@@ -100,8 +105,9 @@ impl Source<'_> {
                 let booked_s_ago = seconds(*self.clock.date_ms().end())
                     .checked_sub(booking.booked_s)
                     .map_or(u32::MAX, |seconds| seconds + 1);
-                let retry = Retry { start: self.epoch, booked_s_ago };
-                Ok(Identity::New(IdSource::Retried(id, retry)))
+                let start =
+                    if self.outbox.lineage.is_unbroken_since(id.flow.epoch) { self.epoch } else { id.flow.epoch };
+                Ok(Identity::New(IdSource::Retried(booking, Retry { start, booked_s_ago })))
             }
         }
     }
@@ -166,31 +172,6 @@ impl Source<'_> {
         flow.sweep_by(now);
         flow.holdings.replace(Held::new(&stored, record, bytes)).into_iter().for_each(|old| self.vault.remove(old));
         Ok(())
-    }
-
-    /// Whether a retried task can no longer have its turn, because one that must follow it has been accepted.
-    pub(super) fn is_overtaken(&mut self, task: MessageId, first: &Held) -> bool {
-        // A lost disk may have answered its first try, and then it comes before all that has been accepted since.
-        let may_be_lost = self.may_predate_loss(first.stamp, first.retried.earlier_s())
-            || self.outbox.outdated.0.contains(&task.flow.epoch);
-        let latest = &self.outbox.latest_tasks;
-        let is_passed = latest.tasked_since(self.inbox.lost_at(), task, self.epoch).is_some_and(|start| {
-            // An old disk has no trace of what it lost, so after one, only the order of the two starts is left to go by.
-            let is_later = start == self.epoch || self.outbox.lineage.since(task.flow.epoch).contains(&start);
-            may_be_lost || (is_later && self.outbox.outdated.1.is_written())
-        });
-        if is_passed || latest.has_later_than(task) {
-            return true;
-        }
-        let firsts =
-            self.flows.range(every_epoch_of(task.flow)).flat_map(|(&id, flow)| flow.all().map(move |held| (id, *held)));
-        firsts.filter(|(_, held)| held.is_first).collect::<Vec<_>>().iter().any(|(id, other)| {
-            if *id == task.flow {
-                return other.seq > task.seq && other.origin == Origin::AcceptedWithReceipt;
-            }
-            let mut listed = self.order_of(other).into_iter().flat_map(|order| order.after);
-            listed.any(|span| span.flow(*id) == task.flow && span.pieces().contains(&task.seq))
-        })
     }
 
     fn knows_of(&self, id: MessageId, pieces: Range<Seq>) -> bool {

@@ -5,7 +5,7 @@
 use embermesh_bundle::Epoch;
 
 use crate::notes::Note;
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{NoteSlot, Ticket, Vault};
 
 pub const STARTS_NAMED: usize = 8;
 
@@ -14,17 +14,24 @@ pub struct Lineage {
     /// Those from which a device is likeliest to have run its last task come first.
     earlier: Vec<Epoch>,
     slot: NoteSlot,
-    is_saved: bool,
+    /// The latest starts that booked tasks, and since which this disk has lost nothing that it knows of.
+    unbroken: (Vec<Epoch>, NoteSlot),
+    saved: Option<Ticket>,
 }
 
 impl Lineage {
     pub fn new(this_start: Epoch) -> Self {
-        Self { this_start, earlier: Vec::new(), slot: NoteSlot::default(), is_saved: false }
+        Self { this_start, earlier: Vec::new(), slot: NoteSlot::default(), unbroken: Default::default(), saved: None }
     }
 
     pub fn recover(&mut self, mut earlier: Vec<Epoch>, slot: NoteSlot) {
         earlier.truncate(STARTS_NAMED);
         (self.earlier, self.slot) = (earlier, slot);
+    }
+
+    pub fn recover_unbroken(&mut self, mut starts: Vec<Epoch>, slot: NoteSlot, vault: &mut Vault) {
+        starts.truncate(STARTS_NAMED);
+        vault.erase(std::mem::replace(&mut self.unbroken, (starts, slot)).1);
     }
 
     /// Adds a start that a lost disk took with it, and that the application's position or a device has named.
@@ -33,7 +40,7 @@ impl Lineage {
             // Such names take turns in the second half of a full list, so that no device can push out the rest.
             self.earlier.insert(self.earlier.len().min(STARTS_NAMED / 2), start);
             self.earlier.truncate(STARTS_NAMED);
-            self.is_saved = false;
+            self.saved = None;
         }
     }
 
@@ -50,13 +57,37 @@ impl Lineage {
         &self.earlier[..self.earlier.iter().position(|&one| one == start).unwrap_or(0)]
     }
 
+    /// Whether this disk would know it, had a task been accepted under a booking from `start`.
+    pub fn is_unbroken_since(&self, start: Epoch) -> bool {
+        self.unbroken.0.contains(&start)
+    }
+
+    /// The disk has turned out to be an old one. Only the starts `since` then are whole on it.
+    pub fn handle_old_disk(&mut self, since: &[Epoch], vault: &mut Vault) {
+        if self.unbroken.0.extract_if(.., |start| !since.contains(start)).count() > 0 {
+            // The old list must go even if there is no room for the new one.
+            vault.erase(std::mem::take(&mut self.unbroken.1));
+            self.saved = None;
+            self.save(vault);
+        }
+    }
+
     /// The starts for a new task to name. Later starts will name this one, if there is room to note it.
     pub fn for_a_task(&mut self, vault: &mut Vault) -> Vec<Epoch> {
-        if !self.is_saved && vault.can_note(0) {
-            self.is_saved = true;
-            let starts = [self.this_start].into_iter().chain(self.earlier.iter().copied()).collect();
-            vault.rewrite(&mut self.slot, &Note::Lineage(starts));
-        }
+        self.save(vault);
         self.earlier.clone()
+    }
+
+    pub fn awaits_a_sync(&self, vault: &Vault) -> bool {
+        self.saved.is_some_and(|ticket| !vault.is_synced(ticket))
+    }
+
+    fn save(&mut self, vault: &mut Vault) {
+        if self.saved.is_none() && vault.can_note(0) {
+            let with_this = |starts: &[Epoch]| [&[self.this_start], starts].concat();
+            vault.rewrite(&mut self.slot, &Note::Lineage(with_this(&self.earlier)));
+            vault.rewrite(&mut self.unbroken.1, &Note::Unbroken(with_this(&self.unbroken.0)));
+            self.saved = Some(vault.ticket());
+        }
     }
 }

@@ -6,7 +6,6 @@ mod booking;
 mod cancel;
 mod health;
 mod identity;
-mod latest;
 mod lineage;
 mod numbering;
 mod outcomes;
@@ -36,11 +35,11 @@ pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
 use health::Pulse;
 pub use health::{Gauges, Health};
-use latest::LatestTasks;
 use lineage::Lineage;
 pub use lineage::STARTS_NAMED;
 use numbering::Numbering;
 use posts::AlertLimit;
+pub use predecessors::LOST_TASK_AWAITED_S;
 pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 use upload::{Gathering, Upload};
@@ -61,7 +60,6 @@ struct Outflow {
 pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
     keys: Keys,
-    latest_tasks: LatestTasks,
     /// The last floor that was sent in a message of its own.
     floor_told: Option<(FlowId, Seq)>,
     /// There was a start before this one, of which the disk may have lost all or part.
@@ -95,7 +93,6 @@ impl Outbox {
         Self {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
-            latest_tasks: LatestTasks::default(),
             floor_told: None,
             has_a_past: false,
             lineage: Lineage::new(epoch),
@@ -175,8 +172,11 @@ impl Outbox {
     }
 
     /// The application has named a start of this node that a lost disk took with it.
-    pub fn learn_of_start(&mut self, start: Epoch) {
+    pub fn learn_of_start(&mut self, start: Epoch, is_old_disk: bool, vault: &mut Vault) {
         self.lineage.learn(start);
+        if is_old_disk {
+            self.lineage.handle_old_disk(&[], vault);
+        }
     }
 
     pub fn handle_resignation(&mut self, reader: &str, vault: &mut Vault) {

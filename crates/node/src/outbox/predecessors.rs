@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq};
 
+use super::Booking;
 use super::awaited::{Awaited, Told};
 use crate::api::Refusal;
 use crate::clock::Stamp;
@@ -21,16 +22,19 @@ const LISTED_SINGLY: usize = 4;
 const MOST_SPANS: usize = 256;
 const MOST_UNSETTLED: usize = 10_000;
 /// A task that came back after a lost disk may wait for one that nobody has any more. New tasks pass it after this.
-const LOST_TASK_AWAITED_S: u32 = 15;
+pub const LOST_TASK_AWAITED_S: u32 = 15;
 /// With the way there and back, this is within the minute for which a lost disk may hold up a task.
 const READER_AWAITED_MS: u64 = GRACE_MS - 10_000;
 
 impl Source<'_> {
-    /// Lists every task to the same device whose outcome is open, in any epoch.
-    pub(super) fn order_for(&mut self, flow: FlowId) -> Result<Order, Refusal> {
-        let mut open: Vec<Span> = Vec::new();
+    /// Lists every task to the same device whose outcome is open, in any epoch. A task that is `retried` names the
+    /// starts that its booking does, and leaves out the tasks that may be waiting for its first try.
+    pub(super) fn order_for(&mut self, task: MessageId, retried: Option<Booking>) -> Result<Order, Refusal> {
+        let (flow, mut open) = (task.flow, Vec::new());
+        let follows = retried.map_or_else(|| self.starts_before(flow), |booking| booking.follows().to_vec());
         for (&id, other) in self.flows.range(every_epoch_of(flow)) {
-            let firsts = other.all().filter(|held| held.is_first);
+            let may_wait = |held| retried.is_some() && self.had_lost(id, held) && !follows.contains(&id.epoch);
+            let firsts = other.all().filter(|held| held.is_first && (id == flow || !may_wait(held)));
             open.extend(firsts.map(|held| {
                 let message = MessageId { flow: id, seq: held.seq };
                 let span = self.span_of(flow, message, held.to_end, held.stamp, held.retried, held.lifetime_ms);
@@ -41,6 +45,7 @@ impl Source<'_> {
         open.extend(
             self.awaited_tasks(flow).map(|one| self.span_of(flow, one.id, one.pieces, one.stamp, one.retried, 0)),
         );
+        open.retain(|span: &Span| span.epoch.is_some() || span.first < task.seq);
         if open.len() >= MOST_UNSETTLED {
             return Err(Refusal::TooManyUnsettled);
         }
@@ -58,14 +63,13 @@ impl Source<'_> {
             return Err(Refusal::TooManyUnsettled);
         }
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
-        let mut follows = self.outbox.lineage.for_a_task(self.vault);
-        if flow.epoch == self.epoch
-            && self.outbox.remembered.get(&flow).is_some_and(|known| !known.delivered.is_empty())
-        {
-            // The device has run a task from this start, so it needs no names.
-            follows.clear();
-        }
         Ok(Order { uptime_s: 0, follows, issued_s, after, ..Order::default() })
+    }
+
+    /// The starts for a task of this one to name. A device that has run a task from this start needs none.
+    pub(super) fn starts_before(&mut self, flow: FlowId) -> Vec<Epoch> {
+        let has_run_one = self.outbox.remembered.get(&flow).is_some_and(|known| !known.delivered.is_empty());
+        if has_run_one { Vec::new() } else { self.outbox.lineage.for_a_task(self.vault) }
     }
 
     /// Answers a device's [question](crate::inbox::Query). Returns false if it has to wait.
@@ -82,18 +86,19 @@ impl Source<'_> {
             return false;
         }
         query.last_run.into_iter().for_each(|start| self.outbox.lineage.learn(start));
-        let is_outdated = |held: &Held| {
-            (may_be_old || self.outbox.outdated.0.contains(&id.epoch))
-                && !self.is_new_here(MessageId { flow: id, seq: held.seq })
-        };
+        let is_outdated = may_be_old || self.outbox.outdated.0.contains(&id.epoch);
         let tasks = self.flows.get(&id).into_iter().flat_map(|flow| flow.all());
-        let never_lost = tasks.filter(|held| !self.had_lost(id, held) && !is_outdated(held));
-        let never_lost: Vec<Held> = never_lost.copied().collect();
-        let may_run = never_lost.iter().map(|held| held.seq).collect();
-        let retried =
-            never_lost.iter().filter(|held| held.is_first && held.retried.is_one() && query.tasks.contains(held.seq));
-        let retries =
-            retried.filter_map(|held| Some((held.seq, self.vault.get_piece(held.record)?.piece.head.retry?))).collect();
+        let never_lost: Vec<Held> = tasks.filter(|held| !is_outdated && !self.had_lost(id, held)).copied().collect();
+        let mut may_run: Ranges = never_lost.iter().map(|held| held.seq).collect();
+        let mut retries = Vec::new();
+        for held in never_lost.iter().filter(|held| held.is_first && held.retried.is_one()) {
+            // The reader's position may have shown an old disk since this start accepted the retry.
+            let is_sound = |start| start != self.epoch || self.outbox.lineage.is_unbroken_since(id.epoch);
+            match self.vault.get_piece(held.record).and_then(|stored| stored.piece.head.retry) {
+                Some(retry) if retry.start != id.epoch && is_sound(retry.start) => retries.push((held.seq, retry)),
+                _ => may_run.remove(held.onward()),
+            }
+        }
         let mut open: BTreeMap<Epoch, Ranges> =
             self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held().clone())).collect();
         self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));

@@ -11,9 +11,7 @@ impl Source<'_> {
     pub fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Option<(Note, NoteSlot)> {
         match note {
             Note::Lineage(starts) => self.outbox.lineage.recover(starts, slot),
-            Note::LatestTask { task, after_loss } => {
-                self.outbox.latest_tasks.recover(task, after_loss, slot, self.vault)
-            }
+            Note::Unbroken(starts) => self.outbox.lineage.recover_unbroken(starts, slot, self.vault),
             Note::Keys(batch) => self.outbox.keys.recover(&batch, slot),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);

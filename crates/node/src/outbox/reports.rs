@@ -117,7 +117,7 @@ impl Source<'_> {
     }
 
     /// Whether this start stored an open message, as it does a retry. Then no old disk has brought it back.
-    pub(super) fn is_new_here(&self, id: MessageId) -> bool {
+    fn is_new_here(&self, id: MessageId) -> bool {
         let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(|held| held.stamp);
         let stamp = self.outbox.awaited.get(&id).map(|(one, _)| one.stamp).or(held);
         stamp.is_some_and(|stamp| stamp.at >= self.clock.start_stamp().at)
@@ -152,7 +152,7 @@ impl Source<'_> {
         if began_empty && !epochs.contains(&last_read) {
             return;
         }
-        self.outbox.latest_tasks.forget_before(self.epoch, self.vault);
+        self.outbox.lineage.handle_old_disk(&since, self.vault);
         let (outdated, slot) = &mut self.outbox.outdated;
         *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch && !since.contains(&epoch)).collect();
         // Reading is what frees a full store, so it cannot wait for this.
