@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_bundle::Role::{self, Drone, Post, Sensor};
 use embermesh_bundle::{Class, MessageId, NodeId, Wire};
 use embermesh_lab::explore::{FIRST_ALARM, FIRST_BEST_POST, search};
 use embermesh_lab::faults::Action;
@@ -66,6 +66,38 @@ fn an_alert_reaches_the_post_in_reach_at_once_and_the_other_when_it_can() {
     mesh.connect(1, 2);
     mesh.run_for(90.0);
     assert_eq!([mesh.delivered(1), mesh.delivered(2)], [[ids[0]], [ids[1]]]);
+}
+
+/// The bytes of one kind of record that all nodes have sent.
+fn spent(mesh: &mut Harness, kind: &str) -> i64 {
+    mesh.mesh().spending().bytes_by_kind().into_iter().filter(|(name, _)| name.contains(kind)).map(|it| it.1).sum()
+}
+
+fn counting(roles: &[Role]) -> Harness {
+    Harness::of(Harness::workload(roles), Options { counts_kinds: true, ..Options::default() })
+}
+
+/// With one post in reach, the other eleven messages are also mirrored, lifted and copied between the carriers.
+#[test]
+fn an_alert_crosses_a_link_once_however_many_posts_lie_beyond() {
+    for in_reach in [12, 1] {
+        let bytes_for = |len: usize| {
+            let mut mesh = counting(&[vec![Post; 12], vec![Drone, Drone, Sensor, Sensor]].concat());
+            (1..=in_reach).for_each(|post| mesh.connect(post, 13));
+            (13..16).for_each(|node| mesh.connect(node, node + 1));
+            mesh.run_for(60.0);
+            let body: Vec<u8> = ChaCha8Rng::seed_from_u64(1).random_iter().take(len).collect();
+            let messages = alert(&mut mesh, 16, &body);
+            submit(&mut mesh, 16, &messages).unwrap();
+            mesh.run_for(120.0);
+            for post in 1..=in_reach {
+                assert!(matches!(mesh.inbox(post), [Entry::Message(one)] if one.body.as_ref() == Some(&body)));
+            }
+            spent(&mut mesh, "")
+        };
+        let (crossings, links) = ((bytes_for(2048) - bytes_for(48)) as f64 / 2000.0, f64::from(3 + in_reach));
+        assert!((links..links + 2.0).contains(&crossings), "{crossings} crossings of {links} links");
+    }
 }
 
 #[test]
@@ -260,4 +292,45 @@ fn health_crosses_a_relay_every_few_minutes_and_takes_under_a_hundredth_of_the_r
         mesh.run_for(3600.0);
         assert_eq!((mesh.status(3).counters.pieces_sent, mesh.holdings(3)), (sent, vec![]), "it falls quiet");
     }
+}
+
+/// The nodes whose health has reached a post outside readings, with its age.
+fn checkups(mesh: &mut Harness, post: u32) -> Vec<(u32, Duration)> {
+    let Reply::Health(reports) = mesh.call(post, Request::TakeHealth) else { panic!() };
+    reports.iter().map(|one| (one.id.flow.source.0, one.age)).collect()
+}
+
+#[test]
+fn nodes_that_send_no_readings_give_their_health_for_under_a_hundredth_of_the_others_bytes() {
+    let mut mesh = counting(&[vec![Post, Drone], vec![Sensor; 4]].concat());
+    [(1, 3), (3, 2), (3, 4), (3, 5), (3, 6)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+    let mut heard = Vec::new();
+    for _ in 0..120 {
+        (3..=5).for_each(|node| _ = submit(&mut mesh, node, &[reading(&[7; 300], None)]).unwrap());
+        mesh.run_for(30.0);
+        heard.extend(checkups(&mut mesh, 1).into_iter().map(|(node, _)| node));
+    }
+    heard.sort_unstable();
+    assert_eq!(heard, [2, 2, 2, 6, 6, 6]);
+    assert!(100 * spent(&mut mesh, "Checkup") < 5 * 120 * 300, "they and the readings count once for each link");
+    let before = spent(&mut mesh, "Checkup");
+    mesh.run_for(3600.0);
+    assert_eq!(checkups(&mut mesh, 1).len(), 5);
+    assert!(spent(&mut mesh, "Checkup") - before < 5 * 3600 / 5, "a fifth of a byte a second for each node");
+}
+
+#[test]
+fn the_health_of_a_quiet_island_is_carried_by_way_of_a_drone_that_never_meets_a_post() {
+    let mut mesh = Harness::new(&[Post, Drone, Drone, Sensor, Sensor]);
+    mesh.connect(4, 5);
+    mesh.run_for(1300.0);
+    for (a, b) in [(1, 2), (3, 4), (2, 3), (1, 2)] {
+        mesh.connect(a, b);
+        mesh.run_for(40.0);
+        mesh.cut(a, b);
+        mesh.run_for(60.0);
+    }
+    let heard = checkups(&mut mesh, 1);
+    assert_eq!(heard.iter().map(|one| one.0).collect::<Vec<_>>(), [2, 3, 4, 5]);
+    assert!(heard[2..].iter().all(|one| one.1.as_secs() > 240), "its age includes the journey: {heard:?}");
 }

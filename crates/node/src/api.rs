@@ -78,6 +78,8 @@ pub enum Request {
     Trace(MessageId),
     /// Replaces what the application adds to this node's health, until the node stops. Replies `Done`.
     SetGauges(Gauges),
+    /// Replies `Health`, with what has reached this post outside readings since the last such request.
+    TakeHealth,
     /// Replies `Revoked`.
     ListRevoked,
     /// Replies `Posts`.
@@ -109,6 +111,7 @@ pub enum Reply {
     InDoubt(Vec<MessageId>),
     Trace(Trace),
     Posts(Posts),
+    Health(Vec<HealthReport>),
     Revoked(Vec<Revocation>),
     Status(Box<Status>),
     Done,
@@ -162,6 +165,15 @@ pub struct Revocation {
     pub up_to_generation: u16,
     /// There may be later keys for its number, whether or not anyone uses them. Only a post can rule that out.
     pub has_successor: bool,
+}
+
+/// The health of a node that sends no readings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HealthReport {
+    /// It names no message, but gives the source, and orders its reports as ids do.
+    pub id: MessageId,
+    pub age: Duration,
+    pub health: Health,
 }
 
 /// An alert for all posts. It is one message to each, so each has its own id, custody and reports.

@@ -145,6 +145,7 @@ impl Core {
             }
             Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
             Request::SetGauges(gauges) => self.source().set_gauges(gauges).map(|()| Some(Reply::Done)),
+            Request::TakeHealth => at_once(Reply::Health(self.source().take_health_reports())),
             Request::ListRevoked => at_once(Reply::Revoked(self.revocations())),
             Request::Posts => self.source().posts().map(|posts| Some(Reply::Posts(posts))),
             Request::Status => at_once(Reply::Status(Box::new(self.status()))),
@@ -181,7 +182,7 @@ impl Core {
         loop {
             self.follow_routes();
             if self.dirty.is_empty() {
-                return;
+                return self.source().forward_checkups();
             }
             while let Some(id) = self.dirty.pop_first() {
                 self.plan(id);

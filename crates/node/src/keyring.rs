@@ -15,6 +15,7 @@ const PIECE_DOMAIN: u8 = 1;
 pub const NOTICE_DOMAIN: u8 = 2;
 const ARRIVAL_DOMAIN: u8 = 3;
 const BULLETIN_DOMAIN: u8 = 4;
+const CHECKUP_DOMAIN: u8 = 5;
 
 /// A notice that its flow's destination has signed. Only [`Keyring::verify_notice`] makes one.
 #[derive(Clone, Debug)]
@@ -188,12 +189,24 @@ impl Keyring {
     }
 
     pub fn sign_bulletin(&self, marks: Watermarks) -> Bulletin {
-        let signature = self.credentials.sign(&bulletin_digest(&marks));
+        let signature = self.credentials.sign(&digest(BULLETIN_DOMAIN, &marks.to_bytes()));
         Bulletin { post: self.me().node, marks, certificate: self.introduction(), signature }
     }
 
     pub fn is_genuine_bulletin(&self, Bulletin { post, marks, certificate, signature }: &Bulletin) -> bool {
-        self.is_post(*post) && self.signer(*post, certificate.as_deref(), &bulletin_digest(marks), signature).is_some()
+        self.is_post(*post)
+            && self
+                .signer(*post, certificate.as_deref(), &digest(BULLETIN_DOMAIN, &marks.to_bytes()), signature)
+                .is_some()
+    }
+
+    pub fn sign_checkup(&self, figures: &[u8]) -> Signature {
+        self.credentials.sign(&digest(CHECKUP_DOMAIN, figures))
+    }
+
+    /// Only a post can tell.
+    pub fn is_genuine_checkup(&self, node: NodeId, figures: &[u8], signature: &Signature) -> bool {
+        self.signer(node, None, &digest(CHECKUP_DOMAIN, figures), signature).is_some()
     }
 
     /// Revocations come first.
@@ -306,8 +319,8 @@ impl Keyring {
     }
 }
 
-fn bulletin_digest(marks: &Watermarks) -> [u8; 32] {
-    blake3::Hasher::new().update(&[BULLETIN_DOMAIN]).update(&marks.to_bytes()).finalize().into()
+fn digest(domain: u8, bytes: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new().update(&[domain]).update(bytes).finalize().into()
 }
 
 pub fn tally_digest(domain: u8, flow: &FlowId, tally: &Tally, extra: &[u8]) -> [u8; 32] {

@@ -9,7 +9,7 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Profile};
 
-use crate::wire::{Record, SharedNotice};
+use crate::wire::{RecentAlerts, Record, SharedNotice};
 
 pub use turns::{Action, Tier, lane_of};
 use turns::{Pipe, Turns};
@@ -77,6 +77,8 @@ pub struct Neighbour {
     /// Destinations for which it wants no more backlog just now.
     pub holds: BTreeSet<(NodeId, Class)>,
     pub turns: Turns,
+    pub alerts_sent: RecentAlerts,
+    pub alerts_heard: RecentAlerts,
     /// How many flows depend on its still being there.
     pub watchers: usize,
     records: [VecDeque<Record>; 2],
@@ -114,6 +116,8 @@ impl Neighbour {
             on_probation_until: now,
             holds: BTreeSet::new(),
             turns: Turns::default(),
+            alerts_sent: RecentAlerts::default(),
+            alerts_heard: RecentAlerts::default(),
             watchers: 0,
             records: Default::default(),
             urgent_parcels: VecDeque::new(),

@@ -62,6 +62,7 @@ impl Timer {
             Self::Chores => {
                 core.chores_at = now + CHORES_EVERY;
                 core.save_calendar();
+                core.source().do_checkups();
                 core.source().forget_old_keys();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();

@@ -1,5 +1,6 @@
 //! The records that neighbours exchange over a link's lanes.
 
+mod abridge;
 mod kind;
 mod run;
 #[cfg(test)]
@@ -12,9 +13,11 @@ use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Signature};
 
 use crate::clock::{RunName, TimeReport};
+use crate::outbox::Checkup;
 use crate::relay::{Card, Parcel, Probe, SummaryVector};
 use crate::tally::Tally;
 
+pub use abridge::RecentAlerts;
 pub use kind::{RecordKind, Tap};
 pub use run::{RunReader, RunWriter};
 
@@ -75,6 +78,10 @@ pub enum Record {
     },
     /// Whether the sender has a use for the meeting. It starts with one.
     Needed(bool),
+    /// A record with alerts follows, as [`RecentAlerts`] shortens it.
+    Abridged,
+    /// Passed toward any post.
+    Checkup(Box<Checkup>),
 }
 wire_enum!(Record {
     0 => Run(header),
@@ -95,6 +102,8 @@ wire_enum!(Record {
     15 => Probe(probe),
     16 => Needed(is_needed),
     19 => Blocked { flow, below },
+    24 => Abridged,
+    25 => Checkup(checkup),
 });
 
 impl Record {
@@ -125,7 +134,7 @@ impl Record {
 
     /// Losing one of these costs only a copy.
     pub fn is_expendable(&self) -> bool {
-        matches!(self, Self::SummaryVector(_) | Self::Parcel(_))
+        matches!(self, Self::SummaryVector(_) | Self::Parcel(_) | Self::Checkup(_))
     }
 }
 

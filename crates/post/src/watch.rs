@@ -138,6 +138,11 @@ pub async fn poll_node(post: Post) -> Result<()> {
                     picture.history.record(*status, now);
                 });
             }
+            if let Ok(Reply::Health(all)) = post.node.call(Request::TakeHealth).await {
+                post.with(|picture, now| {
+                    all.iter().for_each(|one| picture.nodes.hear_health(one.id, now.minus(one.age), &one.health))
+                });
+            }
             if let Ok(Reply::Revoked(all)) = post.node.call(Request::ListRevoked).await {
                 post.with(|picture, now| all.into_iter().for_each(|one| picture.nodes.note_revoked(one, now)));
             }

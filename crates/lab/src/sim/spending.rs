@@ -18,6 +18,19 @@ enum Item {
     Record(RecordKind),
 }
 
+impl Item {
+    fn name(self) -> String {
+        match self {
+            Self::Broadcast => "broadcast".to_owned(),
+            Self::Link => "link".to_owned(),
+            Self::Record(RecordKind { name, detail, class }) => {
+                let words = [Some(name.to_owned()), detail.map(str::to_owned), class.map(|class| class.to_string())];
+                words.into_iter().flatten().collect::<Vec<_>>().join(" ")
+            }
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Amount {
     count: u64,
@@ -63,18 +76,15 @@ impl Spending {
         self.0.iter().try_for_each(|(&(channel, item), &Amount { count, bytes })| {
             let radio = &radios[channel];
             let frames_s = crate::airspace::profile(radio).airtime(0).as_secs_f64() * count as f64;
-            let (kind, frames_s) = match item {
-                Item::Broadcast => ("broadcast".to_owned(), frames_s),
-                Item::Link => ("link".to_owned(), frames_s),
-                Item::Record(RecordKind { name, detail, class }) => {
-                    let words =
-                        [Some(name.to_owned()), detail.map(str::to_owned), class.map(|class| class.to_string())];
-                    (words.into_iter().flatten().collect::<Vec<_>>().join(" "), 0.0)
-                }
-            };
+            let frames_s = if matches!(item, Item::Record(_)) { 0.0 } else { frames_s };
             let airtime_s = frames_s + 8.0 * bytes as f64 / radio.rate_bps as f64;
-            writeln!(out, "{},{kind},{count},{bytes},{airtime_s:.3}", radio.name)
+            writeln!(out, "{},{},{count},{bytes},{airtime_s:.3}", radio.name, item.name())
         })
+    }
+
+    /// A kind comes once for each radio.
+    pub fn bytes_by_kind(&self) -> Vec<(String, i64)> {
+        self.0.iter().map(|((_, item), amount)| (item.name(), amount.bytes)).collect()
     }
 
     fn charge(&mut self, key: (usize, Item), amount: Amount) {

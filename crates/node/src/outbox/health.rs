@@ -1,11 +1,11 @@
 //! A few bytes on a node's state, which ride to its post in the sealed head of a reading.
 //!
-//! Readings earn the bytes, so health adds no message, timer or custody, and a mesh with nothing to send stays quiet.
+//! Readings earn the bytes. A node that sends none gives a rare [checkup](super::checkups) instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, Malformed, Reader, Wire};
+use embermesh_bundle::{Class, Instant, Malformed, NodeId, Reader, Role, Wire};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,13 +20,19 @@ const EVERY: Duration = Duration::from_secs(300);
 const PRICE: u64 = 100;
 /// A run of pieces must write a head afresh for this one, and for the next.
 const HEAD_BYTES: u64 = 20;
+/// Less than a post's patience with a silent node, and under 1% of what a sensor sends at 300 bytes in each 30 s.
+const CHECKUP_EVERY: Duration = Duration::from_secs(1200);
+/// By then a sensor has usually sent a reading.
+const FIRST_CHECKUP: Duration = Duration::from_secs(60);
+/// Carriers are few, and a commander wants to see one soon after it is switched on.
+const CARRIERS_SPREAD: Duration = Duration::from_secs(120);
 const MOST_GAUGES: usize = 4;
 const MOST_NAME_BYTES: usize = 16;
 
 /// What an application adds to its node's health, such as `{"battery": 71}`.
 pub type Gauges = BTreeMap<String, f32>;
 
-/// The state of a node when it accepted a reading.
+/// The state of a node at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Health {
     /// The release that it runs.
@@ -47,10 +53,14 @@ pub struct Health {
 impl Eq for Health {}
 
 impl Health {
-    /// `None` too for what no honest node writes. The words are shown to operators and become labels of metrics.
     pub(crate) fn in_head(head: &Head) -> Option<Box<Self>> {
-        let health: Self = Reader::new(&head.extensions.iter().find(|one| one.kind == KIND)?.value).get().ok()?;
-        (is_name(&health.version, b".-+") && are_sound(&health.gauges)).then(|| Box::new(health))
+        Self::read(&head.extensions.iter().find(|one| one.kind == KIND)?.value).map(Box::new)
+    }
+
+    /// `None` for what no honest node writes. The words are shown to operators and become labels of metrics.
+    pub(super) fn read(bytes: &[u8]) -> Option<Self> {
+        let health: Self = Reader::new(bytes).get().ok()?;
+        (is_name(&health.version, b".-+") && are_sound(&health.gauges)).then_some(health)
     }
 }
 
@@ -87,13 +97,26 @@ pub struct Pulse {
     /// What the last attempt would have needed. It spares the node a survey for each reading.
     needed_bytes: u64,
     quiet_until: Instant,
+    /// How many times a checkup has fallen due, and whether a reading has been sent since the last.
+    checkups: u32,
+    has_read: bool,
 }
 
 impl Pulse {
     /// Counts a message to a post. Returns whether to [`poll`](Self::poll) for it.
     fn handle_message(&mut self, class: Class, len: u64, now: Instant) -> bool {
+        self.has_read |= class == Class::Reading;
         self.earned_bytes += if class == Class::Reading { len } else { 0 };
         class == Class::Reading && now >= self.quiet_until && self.earned_bytes > self.needed_bytes
+    }
+
+    /// Whether to make a checkup now. Each node has its own phase, so a fleet that starts together sends no burst.
+    pub(super) fn poll_checkup(&mut self, me: NodeId, role: Role, uptime: Duration) -> bool {
+        let spread = if role.is_carrier() { CARRIERS_SPREAD } else { CHECKUP_EVERY };
+        let phase = spread * u32::from(blake3::hash(&me.to_bytes()).as_bytes()[0]) / 256;
+        let Some(since) = uptime.checked_sub(FIRST_CHECKUP + phase) else { return false };
+        let due = 1 + (since.as_secs() / CHECKUP_EVERY.as_secs()) as u32;
+        std::mem::replace(&mut self.checkups, due) < due && !std::mem::take(&mut self.has_read)
     }
 
     /// What to add to the head of a reading of `len` bytes, if that has been earned.
@@ -122,7 +145,7 @@ impl Source<'_> {
         Ok(())
     }
 
-    fn health(&self) -> Health {
+    pub(super) fn health(&self) -> Health {
         let (mut backlog, mut oldest_ms, store) = (0, 0, self.vault.store());
         for flow in self.flows.values() {
             let owed = flow.owed();

@@ -4,6 +4,7 @@ mod accept;
 mod awaited;
 mod booking;
 mod cancel;
+mod checkups;
 mod health;
 mod identity;
 mod lineage;
@@ -33,6 +34,8 @@ pub use accept::{Draft, PIECE_OVERHEAD};
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
+pub use checkups::Checkup;
+use checkups::Checkups;
 use health::Pulse;
 pub use health::{Gauges, Health};
 use lineage::Lineage;
@@ -86,6 +89,7 @@ pub struct Outbox {
     refused_task: Option<(u64, Instant)>,
     alert_limit: AlertLimit,
     pulse: Pulse,
+    checkups: Checkups,
 }
 
 impl Outbox {
@@ -111,6 +115,7 @@ impl Outbox {
             refused_task: None,
             alert_limit: AlertLimit::default(),
             pulse: Pulse::default(),
+            checkups: Checkups::default(),
         }
     }
 

@@ -8,7 +8,7 @@ mod forgery;
 mod formats;
 mod keys;
 mod later_releases;
-mod mesh;
+pub(crate) mod mesh;
 mod proofs;
 mod rogue;
 mod upgrade;

@@ -17,6 +17,7 @@ impl RecordKind {
     fn of(record: &Record) -> Self {
         let (detail, class) = match record {
             Record::Run(run) => (Some(run.terms.purpose.variant()), Some(run.terms.flow.class)),
+            Record::Abridged => (None, Some(Class::Alert)),
             Record::Offer(offer) => (None, Some(offer.terms.flow.class)),
             Record::Answer(answer) => (None, Some(answer.terms.flow.class)),
             Record::Notice(notice) => (None, Some(notice.0.flow.class)),

@@ -8,6 +8,27 @@ use crate::piece::{Head, Piece, SealKind, TAG_BYTES, Travel};
 
 proptest! {
     #[test]
+    fn both_ends_remember_the_same_alerts_however_many_have_passed(
+        drawn in prop::collection::vec((0..4u8, 0..14_000usize), 0..20),
+        noise in prop::collection::vec(any::<u8>(), 0..40),
+    ) {
+        let (mut sent, mut heard) = (RecentAlerts::default(), RecentAlerts::default());
+        let flow = FlowId { destination: NodeId(1), source: NodeId(2), class: Class::Alert, epoch: Default::default() };
+        let terms = Terms { flow, purpose: Purpose::Forward, round: 0 };
+        for (which, len) in drawn {
+            let mut body = vec![0; len];
+            blake3::Hasher::new().update(&[which]).finalize_xof().fill(&mut body);
+            let record = [Record::Run(RunHeader { terms, sole_copy: true, fresh: true, takers_ms: 0 }).to_bytes(), body].concat();
+            let mut out = record.clone();
+            sent.abridge(&mut out, 0);
+            prop_assert_eq!(heard.restore(&out[1..]), Ok(record));
+        }
+        prop_assert!(heard.restore(&lz4_flex::block::compress(&Record::Abridged.to_bytes())).is_err());
+        prop_assert!(heard.restore(&lz4_flex::block::compress(&[0; 20_000])).is_err());
+        _ = heard.restore(&noise);
+    }
+
+    #[test]
     fn a_run_gives_back_its_pieces_and_their_ages(
         drawn in prop::collection::vec((0..3u64, 0..=2048usize, any::<u8>(), any::<u64>(), any::<u32>()), 0..12),
     ) {

@@ -90,7 +90,7 @@ impl Picture {
     pub fn hear(&mut self, message: &Delivery, in_doubt: bool, now: Moment) {
         let (source, mut heard) = (message.id.flow.source, Heard::of(message, now));
         self.nodes.hear(&heard);
-        message.health.iter().for_each(|health| self.nodes.hear_health(&heard, health));
+        message.health.iter().for_each(|health| self.nodes.hear_health(heard.id, heard.at, health));
         heard.place.inspect(|&fix| self.alerts.learn_place(source, fix));
         if message.id.flow.class == Class::Alert {
             heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));

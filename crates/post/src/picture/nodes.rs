@@ -48,7 +48,7 @@ struct Revoked {
     at: Moment,
 }
 
-/// A node's health, and the reading that brought it.
+/// A node's health, and what brought it.
 #[derive(Serialize, Deserialize)]
 pub struct Checkup {
     id: MessageId,
@@ -90,12 +90,12 @@ pub struct Known<'a> {
     pub is_revoked: bool,
 }
 
-impl Heard {
-    /// Within one flow the numbers are exact, where ages are only bounds.
-    fn is_after(&self, id: MessageId, at: Moment) -> bool {
-        if id.flow == self.id.flow { id.seq < self.id.seq } else { at < self.at }
-    }
+/// Within one flow the numbers are exact, where ages are only bounds.
+fn is_after((id, at): (MessageId, Moment), (old_id, old_at): (MessageId, Moment)) -> bool {
+    if id.flow == old_id.flow { old_id.seq < id.seq } else { old_at < at }
+}
 
+impl Heard {
     pub fn of(message: &Delivery, now: Moment) -> Self {
         let (id, at, body) = (message.id, now.minus(message.age), message.body.as_deref());
         let gives_place = matches!(id.flow.class, Class::Reading | Class::Alert);
@@ -186,10 +186,11 @@ impl Nodes {
         }
     }
 
-    pub fn hear_health(&mut self, heard: &Heard, health: &Health) {
-        let known = &mut self.sightings.edit_or_default(heard.id.flow.source).health;
-        if known.as_ref().is_none_or(|old| heard.is_after(old.id, old.at)) {
-            *known = Some(Checkup { id: heard.id, at: heard.at, health: health.clone() });
+    pub fn hear_health(&mut self, id: MessageId, at: Moment, health: &Health) {
+        let sighting = self.sightings.edit_or_default(id.flow.source);
+        if sighting.health.as_ref().is_none_or(|old| is_after((id, at), (old.id, old.at))) {
+            sighting.health = Some(Checkup { id, at, health: health.clone() });
+            sighting.alive = sighting.alive.max(Some(at));
         }
     }
 
@@ -202,7 +203,7 @@ impl Nodes {
         }
         let sighting = self.sightings.edit_or_default(source);
         sighting.alive = sighting.alive.max(Some(at));
-        let is_after = |old: &Heard| heard.is_after(old.id, old.at);
+        let is_after = |old: &Heard| is_after((heard.id, at), (old.id, old.at));
         if heard.id.flow.class == Class::Reading && sighting.reading.as_ref().is_none_or(is_after) {
             sighting.reading = Some(heard.clone());
         }

@@ -1,0 +1,157 @@
+//! The health of a node that has no reading to put it in.
+//!
+//! Only the latest matters, so a checkup needs no custody, copies or notice. It is handed toward any post and kept in
+//! memory meanwhile. If it is lost, the next takes its place.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, Malformed, MessageId, NodeId, Role, Wire, wire_struct};
+use embermesh_link::Lane;
+use embermesh_routing::Encounter;
+use embermesh_trust::Signature;
+
+use super::Health;
+use crate::api::HealthReport;
+use crate::context::Source;
+use crate::wire::Record;
+
+/// It ends any loop among routes that are changing.
+const MOST_HOPS: u8 = 64;
+const MOST_CARRIED: usize = 1024;
+const MOST_HEALTH_BYTES: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkup {
+    node: NodeId,
+    figures: Figures,
+    /// Not a tag, since its source cannot know which post it will reach.
+    signature: Signature,
+    age_ms: u32,
+    hops: u8,
+}
+wire_struct!(Checkup { node, figures, signature, age_ms, hops });
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Figures {
+    epoch: Epoch,
+    uptime_s: u32,
+    health: Vec<u8>,
+}
+wire_struct!(Figures { epoch, uptime_s, health });
+
+/// The latest checkup of each node that waits here, with when it came. At a post they are verified.
+#[derive(Debug, Default)]
+pub struct Checkups(BTreeMap<NodeId, (Checkup, Instant)>);
+
+impl Checkups {
+    fn keep(&mut self, new: Checkup, now: Instant) {
+        let is_older = |(old, came): &(Checkup, Instant)| old.age(now - *came) >= new.age(Duration::ZERO);
+        if self.0.get(&new.node).is_none_or(is_older) {
+            self.0.insert(new.node, (new, now));
+        }
+    }
+
+    fn take(&mut self, now: Instant) -> impl Iterator<Item = Checkup> + use<> {
+        std::mem::take(&mut self.0).into_values().map(move |(one, came)| Checkup { age_ms: one.age(now - came), ..one })
+    }
+}
+
+impl Checkup {
+    fn age(&self, here_for: Duration) -> u32 {
+        self.age_ms.saturating_add(here_for.as_millis().try_into().unwrap_or(u32::MAX))
+    }
+}
+
+impl Source<'_> {
+    /// Makes this node's checkup if one is due. A carrier with no route tries one that it would give readings to.
+    pub fn do_checkups(&mut self) {
+        let (role, uptime, now) = (self.keyring.me().role, self.clock.uptime(), self.now());
+        if role != Role::Post && self.outbox.pulse.poll_checkup(self.me, role, uptime) {
+            let figures =
+                Figures { epoch: self.epoch, uptime_s: uptime.as_secs() as u32, health: self.health().to_bytes() };
+            let signature = self.keyring.sign_checkup(&figures.to_bytes());
+            self.outbox.checkups.keep(Checkup { node: self.me, figures, signature, age_ms: 0, hops: 0 }, now);
+        }
+        self.forward_checkups();
+        if role.is_carrier()
+            && !self.outbox.checkups.0.is_empty()
+            && let Some(post) = self.posts().ok().and_then(|posts| posts.best)
+        {
+            let is_better = |one: &Encounter| self.scheme.swaps_from(post, *one, 1, now) == Some(Duration::ZERO);
+            let carriers = self.neighbours().filter_map(|one| one.encounter()).filter(|one| one.role.is_carrier());
+            let better = carriers.filter(is_better).map(|one| one.peer).next();
+            if let Some(carrier) = better {
+                self.hand_checkups_to(carrier);
+            }
+        }
+    }
+
+    /// Sends what waits toward the nearest post, or else toward this island's carrier.
+    pub fn forward_checkups(&mut self) {
+        if self.outbox.checkups.0.is_empty() || self.keyring.me().role == Role::Post {
+            return;
+        }
+        let posts = self.router.reachable_posts().filter(|&post| self.keyring.is_post(post));
+        let nearest = posts.filter_map(|post| self.router.route(post)).min_by_key(|hop| hop.cost);
+        if let Some(next) = nearest.map(|hop| hop.via).or_else(|| self.router.uplink()) {
+            self.hand_checkups_to(next);
+        }
+    }
+
+    fn hand_checkups_to(&mut self, peer: NodeId) {
+        if self.neighbours().any(|one| one.node == peer) {
+            for checkup in self.outbox.checkups.take(self.now()).filter(|one| one.hops < MOST_HOPS) {
+                self.tell(peer, Lane::Normal, Record::Checkup(Box::new(Checkup { hops: checkup.hops + 1, ..checkup })));
+            }
+        }
+    }
+
+    pub fn hear_checkup(&mut self, checkup: Checkup) -> Result<(), Malformed> {
+        let Checkup { node, figures, signature, .. } = &checkup;
+        let is_post = self.keyring.me().role == Role::Post;
+        if figures.health.len() > MOST_HEALTH_BYTES
+            || is_post && !self.keyring.is_genuine_checkup(*node, &figures.to_bytes(), signature)
+        {
+            return Err(Malformed("a checkup is not its node's"));
+        }
+        if is_post || self.outbox.checkups.0.len() < MOST_CARRIED {
+            self.outbox.checkups.keep(checkup, self.clock.now());
+        }
+        Ok(())
+    }
+
+    /// What has reached this post since the last call.
+    pub fn take_health_reports(&mut self) -> Vec<HealthReport> {
+        let (destination, now) = (self.me, self.now());
+        let report = |Checkup { node, figures, age_ms, .. }| {
+            let flow = FlowId { destination, source: node, class: Class::Control, epoch: figures.epoch };
+            let (id, age) = (MessageId { flow, seq: figures.uptime_s.into() }, Duration::from_millis(age_ms.into()));
+            Some(HealthReport { id, age, health: Health::read(&figures.health)? })
+        };
+        match self.keyring.me().role {
+            Role::Post => self.outbox.checkups.take(now).filter_map(report).collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::mesh::Mesh;
+
+    #[test]
+    fn a_post_takes_a_checkup_only_as_its_node_signed_it() {
+        let mut mesh = Mesh::new(&[Role::Post, Role::Truck, Role::Truck], &[]);
+        mesh.run_for(240);
+        let own = mesh.core(2).outbox.checkups.0[&NodeId(2)].0.clone();
+        let later = Figures { uptime_s: 9999, ..own.figures.clone() };
+        let mut post = mesh.core(1).source();
+        assert!(post.hear_checkup(Checkup { node: NodeId(3), ..own.clone() }).is_err());
+        assert!(post.hear_checkup(Checkup { figures: later, ..own.clone() }).is_err());
+        assert!(post.take_health_reports().is_empty());
+        assert!(post.hear_checkup(own).is_ok());
+        assert_eq!(post.take_health_reports().len(), 1);
+    }
+}

@@ -1,0 +1,50 @@
+//! An alert crosses a link once, however many posts it is for.
+//!
+//! Its messages differ only in their destination and tag. So a record with alerts is written as its difference from
+//! those before it in the meeting, which both ends remember because a lane delivers in order.
+
+use embermesh_bundle::{Class, Malformed, Reader, Wire};
+use embermesh_link::MAX_RECORD_BYTES;
+use lz4_flex::block::{compress_with_dict, decompress_into_with_dict};
+
+use super::Record;
+
+/// Two of the longest records, or some 200 short alerts.
+const REMEMBERED_BYTES: usize = 2 * MAX_RECORD_BYTES;
+
+/// The latest records with alerts that have crossed a link in one direction, in this meeting.
+#[derive(Debug, Default)]
+pub struct RecentAlerts(Vec<u8>);
+
+impl RecentAlerts {
+    /// Rewrites the record that `out` has from `start`, if it carries alerts. It must then be sent on the urgent lane.
+    pub fn abridge(&mut self, out: &mut Vec<u8>, start: usize) {
+        let has_alerts = match Reader::new(&out[start..]).get() {
+            Ok(Record::Run(header)) => header.terms.flow.class == Class::Alert,
+            Ok(Record::Parcel(parcel)) => parcel.kind().1 == Some(Class::Alert),
+            _ => false,
+        };
+        if has_alerts {
+            let record = out.split_off(start);
+            Record::Abridged.encode(out);
+            out.extend(compress_with_dict(&record, &self.0));
+            self.remember(&record);
+        }
+    }
+
+    /// The record that `abridged` stands for.
+    pub fn restore(&mut self, abridged: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let mut record = vec![0; MAX_RECORD_BYTES];
+        let len = decompress_into_with_dict(abridged, &mut record, &self.0).ok();
+        // One inside another could go on for ever.
+        let len = len.filter(|_| !record.starts_with(&Record::Abridged.to_bytes()));
+        record.truncate(len.ok_or(Malformed("an abridged record cannot be restored"))?);
+        self.remember(&record);
+        Ok(record)
+    }
+
+    fn remember(&mut self, record: &[u8]) {
+        self.0.drain(..(self.0.len() + record.len()).saturating_sub(REMEMBERED_BYTES));
+        self.0.extend_from_slice(record);
+    }
+}
