@@ -381,6 +381,24 @@ def wait_in_dtn7s_store(bench: Bench) -> None:
     )
 
 
+def export_by_a_wrong_clock(bench: Bench) -> None:
+    """Gateway 1 is three days behind, and an export lives for one."""
+    settings = bench.home(1) / "gateway.toml"
+    (bench.folder / "offset").write_text(str(-3 * 86_400))
+    wrong = f"clock_offset_file = '{bench.folder}/offset'\n"
+    settings.write_text(wrong + settings.read_text())
+    for name in "dtn7-300", "gateway-1":
+        bench.stop(name)
+    bench.start_gateway(1)
+    bench.on_relay("send", "--to", 1, "--class", "alert", "by a wrong clock")
+    time.sleep(PARTITION_S)
+    bench.start_dtn7(300)
+    wait_until(
+        "an export outlasts a wrong clock at its gateway",
+        lambda: b"by a wrong clock" in bench.dtn7_inbox(300),
+    )
+
+
 def check_the_wire(bench: Bench) -> None:
     # The capture trails the traffic, and the last custody signal may still be on its way.
     time.sleep(2)
@@ -498,6 +516,7 @@ def main() -> None:
             reach_mesh_applications(bench)
             check_the_wire(bench)
             wait_in_dtn7s_store(bench)
+            export_by_a_wrong_clock(bench)
             keep_custody_through_crashes(bench)
             outlive_the_nodes_disk(bench)
         except SystemExit:

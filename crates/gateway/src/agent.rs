@@ -82,6 +82,7 @@ pub struct Agent {
     opened: (Instant, u64),
     clock_ms: u64,
     wall_ms: i64,
+    witnesses: dating::Witnesses,
 }
 
 impl Agent {
@@ -107,6 +108,7 @@ impl Agent {
             opened: (now.mono, spool.state.clock_ms),
             clock_ms: spool.state.clock_ms,
             wall_ms: now.wall_ms,
+            witnesses: Default::default(),
             spool,
         };
         for ticket in agent.spool.tickets() {
@@ -124,6 +126,15 @@ impl Agent {
         let (mono, clock_ms) = self.opened;
         self.clock_ms = clock_ms + millis(now.mono - mono);
         self.wall_ms = now.wall_ms;
+    }
+
+    /// Takes what the clocks of the node's neighbours read now.
+    pub fn hear_clocks(&mut self, unix_ms: impl Iterator<Item = i64>) {
+        self.witnesses.hear_mesh(unix_ms, self.now());
+    }
+
+    pub fn trusts_its_date(&self) -> bool {
+        self.witnesses.bear_out(self.now())
     }
 
     /// Call it a few times a second. Custody signals gather between calls.
@@ -301,9 +312,9 @@ impl Agent {
         let id = Id { source: self.own.clone(), timestamp, fragment_info: None };
         let mut bundle = Bundle::new(id, to, Eid::Null, REPORT_LIFETIME, record);
         bundle.primary.flags.is_admin_record = true;
-        if !self.spool.has_room_for(Origin::Gateway)
-            || self.hold(Origin::Gateway, &bundle, Duration::ZERO, None).is_err()
-        {
+        let age =
+            if self.trusts_its_date() { Duration::ZERO } else { dating::leave_undated(&mut bundle, Duration::ZERO) };
+        if !self.spool.has_room_for(Origin::Gateway) || self.hold(Origin::Gateway, &bundle, age, None).is_err() {
             tracing::warn!("no room in the spool for {}", describe(&bundle));
         }
     }

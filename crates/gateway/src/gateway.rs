@@ -8,6 +8,7 @@ use std::time::Duration;
 use embermesh_bundle::NodeId;
 use embermesh_client::{Client, Recorder};
 use embermesh_daemon::{Clock, Fault};
+use embermesh_node::status::Status;
 use embermesh_store::{Failed, FolderDisk, LogStore, Site, Store};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, watch};
@@ -83,11 +84,13 @@ async fn serve(
     let client = Client::unix(&settings.socket);
     tokio::pin!(stop);
     let mut reaching = Fault::new("reaching the node");
-    let node = tokio::select! {
-        status = node::persist(&mut reaching, || client.status()) => status.node,
+    let status = tokio::select! {
+        status = node::persist(&mut reaching, || client.status()) => status,
         () = &mut stop => return Ok(()),
     };
+    let node = status.node;
     let gateway = Gateway::open(settings.clone(), node, Box::new(store))?;
+    gateway.hear_clocks(&status);
     // A disk that lets the spool open may still take no write.
     let proof = gateway.with(Agent::force_commit);
     let application = async {
@@ -124,6 +127,9 @@ impl Gateway {
     pub fn open(settings: impl Into<Arc<Settings>>, node: NodeId, store: Box<dyn Store>) -> Result<Self, Error> {
         let (settings, clock) = (settings.into(), Clock::default());
         settings.check_exports(Some(node)).map_err(|why| Error::Settings { node, why })?;
+        if let Some(path) = &settings.clock_offset_file {
+            clock.read_offset(path).map_err(|why| Error::Settings { node, why: format!("{why:#}") })?;
+        }
         Ok(Self {
             agent: Arc::new(Mutex::new(Agent::open(settings.clone(), node, store, clock.now(), rand::random()))),
             settings,
@@ -158,6 +164,11 @@ impl Gateway {
             () = serving => Ok(()),
             failed = self.keep_committing() => Err(failed.into()),
         }
+    }
+
+    pub(crate) fn hear_clocks(&self, status: &Status) {
+        let clocks = status.neighbours.iter().filter_map(|neighbour| Some((neighbour.clock_s? * 1000.0) as i64));
+        self.with(|agent| agent.hear_clocks(clocks));
     }
 
     pub(crate) fn settings(&self) -> &Settings {

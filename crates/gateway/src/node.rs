@@ -1,7 +1,8 @@
 //! The gateway as its node's application: it submits messages, and reads the inbox and the reports.
 
+use std::cell::Cell;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use embermesh_client::{Client, Error, Recorder, json};
 use embermesh_daemon::Fault;
@@ -24,11 +25,18 @@ struct Application<'a> {
     submitting: Mutex<()>,
     /// What has been spooled, from which a node that loses its disk settles its doubts.
     recorder: Mutex<Recorder>,
+    clocks_heard: Cell<Option<Instant>>,
 }
 
 pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> Infallible {
     let client = &client.reading_as(Reader { name: "gateway".into(), claim: Claim::Own });
-    let application = Application { gateway, client, submitting: Mutex::default(), recorder: recorder.into() };
+    let application = Application {
+        gateway,
+        client,
+        submitting: Mutex::default(),
+        recorder: recorder.into(),
+        clocks_heard: Cell::default(),
+    };
     tokio::select! {
         never = repeat("submitting to the node", || application.submit()) => never,
         never = repeat("reading the node's inbox", || application.read_inbox()) => never,
@@ -96,6 +104,7 @@ impl Application<'_> {
     async fn read_inbox(&self) -> Result<(), Error> {
         let read = self.next_read(Log::Inbox).await;
         let page = self.recorder.lock().await.read(self.client, read).await?;
+        self.hear_clocks().await?;
         for (entry, next) in page.items {
             if let Entry::Message(message) = entry
                 && !self.take(message).await?
@@ -107,6 +116,16 @@ impl Application<'_> {
             self.gateway.with(|agent| agent.set_position(Log::Inbox, next));
         }
         self.gateway.with(|agent| agent.set_position(Log::Inbox, page.next));
+        Ok(())
+    }
+
+    /// The neighbour that has just brought a message is most likely still there.
+    async fn hear_clocks(&self) -> Result<(), Error> {
+        if self.clocks_heard.get().is_none_or(|at| at.elapsed() > RETRY) {
+            let status = self.client.status().await?;
+            self.gateway.hear_clocks(&status);
+            self.clocks_heard.set(status.neighbours.first().map(|_| Instant::now()));
+        }
         Ok(())
     }
 

@@ -34,6 +34,8 @@ pub struct Settings {
     pub listen: Option<SocketAddr>,
     #[serde(default)]
     pub status_reports: bool,
+    /// For tests: a file with the seconds by which the wall clock is to be wrong.
+    pub clock_offset_file: Option<PathBuf>,
     /// The mesh nodes to whose applications peers may send.
     #[serde(default)]
     pub mesh: Vec<Nodes>,
@@ -122,6 +124,7 @@ impl Settings {
         let beside = |file: &Path| path.parent().unwrap_or(Path::new("")).join(file);
         settings.socket = beside(&settings.socket);
         settings.spool = beside(&settings.spool);
+        settings.clock_offset_file = settings.clock_offset_file.as_deref().map(beside);
         if let Some(TlsFiles { certificate, key, authorities }) = &settings.tls_files {
             settings.tls = Some(
                 Tls::load(&beside(certificate), &beside(key), &beside(authorities))

@@ -36,6 +36,9 @@ impl Agent {
             bundle.extensions.iter().any(|block| is_unknown(block) && block.flags.report_on_failure);
         let claim = Claim::of(&bundle)?.map(|claim| (claim.counter(&bundle.primary.destination), claim));
 
+        if let Sender::Peer(_) = sender {
+            self.witnesses.hear_peer(&bundle, self.now());
+        }
         let outcome = self.admit(sender, bundle);
         match &outcome {
             Ok(Arrival::New) if asks_about_a_block => self.report(&subject, Event::ReceivedUnknownBlock),

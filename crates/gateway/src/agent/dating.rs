@@ -1,18 +1,65 @@
 //! The creation times of the gateway's own bundles.
 //!
-//! RFC 9171 lets a node without a clock write zero, but some peers take that for a date and delete the bundle as
-//! expired. So a bundle waits in the spool undated, under a name that no clock enters, and is dated as it leaves.
+//! RFC 9171 lets a node without a good clock write zero, but some peers take that for a date and delete the bundle as
+//! expired. They do the same with a date that is too early. So a bundle is dated only if other clocks bear the gateway's
+//! out, and is otherwise [left undated](leave_undated) in a way that such peers keep. It waits in the spool under a name
+//! that no clock enters, and is dated as it leaves.
 
 use std::time::Duration;
 
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::bp::{Bundle, DTN_EPOCH_UNIX_MS, Type, millis};
-use crate::spool::{Origin, Parcel};
+use crate::spool::{Moment, Origin, Parcel};
 
 /// The start of 2025. A clock that reads less has not been set.
 const EARLIEST_UNIX_MS: i64 = 1_735_689_600_000;
 const MINUTE_MS: u64 = 60_000;
+const AGREE_WITHIN_MS: u64 = MINUTE_MS;
+const CENTURY: Duration = Duration::from_secs(36_525 * 86_400);
+
+/// What other clocks have said of the date. Each reading is kept less the gateway's running time, so it stays current.
+#[derive(Default)]
+pub struct Witnesses {
+    /// The last neighbours of the node that had set clocks. `None` until the node has been asked.
+    mesh: Option<Vec<i64>>,
+    /// The last dated bundle from a peer. It may have waited on its way, so the date is at least this.
+    peer: Option<i64>,
+}
+
+impl Witnesses {
+    pub fn hear_mesh(&mut self, dates_ms: impl Iterator<Item = i64>, now: Moment) {
+        let set = dates_ms.filter(|&date| date >= EARLIEST_UNIX_MS).map(|date| date - now.clock_ms as i64);
+        self.mesh =
+            Some(set.collect()).filter(|set: &Vec<_>| !set.is_empty()).or(self.mesh.take()).or(Some(Vec::new()));
+    }
+
+    pub fn hear_peer(&mut self, bundle: &Bundle, now: Moment) {
+        if let Some(created) = bundle.primary.id.timestamp.creation_time() {
+            self.peer = Some((DTN_EPOCH_UNIX_MS - now.clock_ms as i64).saturating_add_unsigned(created.millisecs()));
+        }
+    }
+
+    /// The peers' clocks are the ones that will judge a date, so they count for most.
+    pub fn bear_out(&self, now: Moment) -> bool {
+        let own = now.wall_ms - now.clock_ms as i64;
+        let agrees = |other: &&i64| other.abs_diff(own) <= AGREE_WITHIN_MS;
+        match &self.peer {
+            Some(peer) if agrees(&peer) => true,
+            Some(peer) if *peer > own => false,
+            _ => self.mesh.as_ref().is_none_or(|all| 2 * all.iter().filter(agrees).count() > all.len()),
+        }
+    }
+}
+
+/// Adds a century to both the age and the lifetime, and returns the new age. A peer that goes by the age, as RFC 9171
+/// asks, finds the same time left. One that counts from the year 2000 finds the bundle still alive.
+pub fn leave_undated(bundle: &mut Bundle, age: Duration) -> Duration {
+    bundle.primary.lifetime += CENTURY;
+    bundle.primary.set_creation_time(None);
+    bundle.set_age(age + CENTURY);
+    age + CENTURY
+}
 
 /// Whether the gateway made this bundle, and has still to date it. One from another gateway has an age block.
 pub fn is_undated(parcel: &Parcel, bundle: &Bundle) -> bool {
@@ -31,9 +78,10 @@ pub fn created(wall_ms: i64, age: Duration) -> Option<DtnTime> {
 /// The time is part of the bundle's identity, so it comes from the parcel, and is the same at each sending.
 ///
 /// Only if the date has since run far ahead of the bundle's `age`, so that the peer would soon delete it, does the
-/// date at `wall_ms` decide.
-pub fn created_for(parcel: &Parcel, lifetime: Duration, age: Duration, wall_ms: i64) -> Option<DtnTime> {
+/// date at `wall_ms` decide, if that can be trusted.
+pub fn created_for(parcel: &Parcel, lifetime: Duration, age: Duration, wall_ms: Option<i64>) -> Option<DtnTime> {
     let age_on_arrival = Duration::from_millis(parcel.age_on_arrival_ms);
+    let Some(wall_ms) = wall_ms else { return created(parcel.arrived_wall_ms, age_on_arrival) };
     let since_arrival = Duration::from_millis(wall_ms.saturating_sub(parcel.arrived_wall_ms).max(0) as u64);
     let ahead = (age_on_arrival + since_arrival).saturating_sub(age);
     created(parcel.arrived_wall_ms, age_on_arrival)

@@ -48,12 +48,15 @@ impl Agent {
             return Ok(());
         }
         self.require_room(Origin::Mesh)?;
-        self.hold(Origin::Mesh, &bundle, message.age, None)
+        let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
+        let age = if stays_undated { dating::leave_undated(&mut bundle, message.age) } else { message.age };
+        self.hold(Origin::Mesh, &bundle, age, None)
     }
 
     fn date_fragments_of(&mut self, message: &Delivery) -> Option<DtnTime> {
         self.exporting.take_if(|(id, _)| *id != message.id);
-        self.exporting.get_or_insert((message.id, dating::created(self.wall_ms, message.age))).1
+        let created = dating::created(self.wall_ms, message.age).filter(|_| self.trusts_its_date());
+        self.exporting.get_or_insert((message.id, created)).1
     }
 
     fn export_peer(&self, class: Class) -> Option<&Peer> {

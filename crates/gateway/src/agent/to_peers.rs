@@ -75,7 +75,7 @@ impl Agent {
 
     /// Brings up to date the blocks that change with every hop.
     pub(super) fn stamp(&self, parcel: &Parcel, bundle: &mut Bundle, at: Moment) -> Result<(), Unacceptable> {
-        let age = Self::age(parcel, at);
+        let mut age = Self::age(parcel, at);
         if age >= bundle.primary.lifetime {
             return Err(expired());
         }
@@ -86,7 +86,11 @@ impl Agent {
             bundle.set(Type::HopCount, &HopInfo { limit, count: count + 1 });
         }
         if dating::is_undated(parcel, bundle) {
-            bundle.primary.set_creation_time(dating::created_for(parcel, bundle.primary.lifetime, age, at.wall_ms));
+            let wall_ms = self.witnesses.bear_out(at).then_some(at.wall_ms);
+            match dating::created_for(parcel, bundle.primary.lifetime, age, wall_ms) {
+                None => age = dating::leave_undated(bundle, age),
+                created => bundle.primary.set_creation_time(created),
+            }
         }
         bundle.set_age(age);
         if self.routes.hop(&bundle.primary.id.source) == Some(Hop::Own) {

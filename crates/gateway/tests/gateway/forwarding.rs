@@ -331,6 +331,37 @@ fn a_wrong_date_at_the_gateway_does_not_expire_an_export_at_the_peer() {
 }
 
 #[test]
+fn an_export_is_dated_only_by_a_clock_that_others_bear_out() {
+    const DAY_MS: i64 = 86_400_000;
+    let exported = |neighbours_ahead_ms: &[i64], peer_ahead_ms: Option<i64>| {
+        let mut rig = Rig::new("", "", "");
+        let wall_ms = rig.now.wall_ms;
+        rig.agent.hear_clocks(neighbours_ahead_ms.iter().map(|ms| wall_ms + ms));
+        rig.agent.hear_clocks([].into_iter());
+        if let Some(ms) = peer_ahead_ms {
+            let mut dated = bundle("ipn:100.1", "ipn:41.3", 1, b"x");
+            let since_2000_ms = wall_ms + ms - embermesh_gateway::bp::DTN_EPOCH_UNIX_MS;
+            dated.primary.set_creation_time(Some(hardy_bpv7::dtn_time::DtnTime::new(since_2000_ms as u64)));
+            rig.receive(0, &dated).unwrap();
+        }
+        rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
+        rig.wait(SECOND);
+        // The new start has heard no clocks, and must not judge afresh.
+        rig.lose_power();
+        let sent = rig.sent_to(0).remove(0);
+        let left = sent.primary.lifetime - sent.age().unwrap();
+        assert!((24 * HOUR - 9 * SECOND..=24 * HOUR).contains(&left), "{left:?}");
+        let created = created_unix_ms(&sent);
+        assert!(created == Some(wall_ms - 5000) || (created.is_none() && sent.primary.lifetime > 876_000 * HOUR));
+        created.is_some()
+    };
+    assert!(exported(&[900, -900, 3 * DAY_MS, -20_000 * DAY_MS], None));
+    assert!(exported(&[0], Some(-DAY_MS)) && exported(&[DAY_MS], Some(0)));
+    assert!(!exported(&[3 * DAY_MS], None) && !exported(&[-3 * DAY_MS, 0], None) && !exported(&[], None));
+    assert!(!exported(&[0], Some(DAY_MS)));
+}
+
+#[test]
 fn the_fragments_of_an_export_share_a_date_even_across_a_crash() {
     let mut rig = Rig::new("max_bundle_bytes = 40000", "", "");
     let (file, message) = (payload(100_000), delivery(Class::Bulk, 0, 100_000));
