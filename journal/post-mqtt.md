@@ -23,8 +23,12 @@ digest of the fleet's key. It does not have the topic: a changed topic would the
 grow unanswered. Instead the topic of each publication is checked, and an old one is refused aloud and unsubscribed.
 
 Two fleets that both keep the default topic would still both obey it, and changing the default would break every
-consumer. So the first post retains a claim on the topic, and a second takes no tasks from it. Two that first connect in
-the same instant can both miss the other's claim until they next connect.
+consumer. So the first post retains a claim on the topic, and a second takes no tasks from it.
+
+Reading and then writing a claim is a race: two posts that were held in step both won it. MQTT has no compare-and-swap,
+but a broker serves a client id on one connection at a time. So all posts claim a topic under one id, made from the topic, and a rival's
+arrival ends the connection before a stale write. Flags written by each post and read back would also do, but a crash leaves both standing.
+The holder goes on listening to the claim, and gives way if it is cleared and another takes it.
 
 At each start the bridge empties the session of the old id, acknowledging only its own topic. A flag in the post's folder
 would spare that, but not cover a replaced post. A broker never says that a queue is empty, so 300 ms of quiet stands for it.
@@ -38,9 +42,24 @@ The guess that MQTT 5 would state the limit was half right:
 | `message_size_limit` | States nothing, and answers with reason 0x95, which is not allowed in an acknowledgement and which the library cannot read. |
 | any refusal, with `max_queued_messages 0` | Hangs up after answering. A limit that was learnt for one connection only gave an endless loop, so it is kept across them. |
 
-"No matching subscribers" counts as delivered, and raises a fault. Waiting would stop a post whose consumers want only some topics.
-A topic that the access list forbids holds up the inbox behind it, since a position acknowledges all before it. The console
-still shows what waits.
+A topic that the access list forbids holds up the inbox behind it. The console still shows what waits.
+
+## Nobody has subscribed
+
+"No matching subscribers" first counted as delivered, so a fire alert could be dropped with a receipt. The difficulty is that a position
+acknowledges all before it, and a consumer of alerts alone looks just like one whose readings' subscriber is down.
+
+| option | why not, or why |
+| --- | --- |
+| Wait, and nothing more | One unwanted reading stops every alert behind it. |
+| Wait only while nobody subscribes to anything | Alerts are lost while their consumer is down and another is up. |
+| Spool it in the post's folder, or under another topic | The source still hears `delivered`, and the spool has no bound. |
+| **Wait, publish what is behind it from a watch, and let `may_drop` name unwanted classes** | Chosen. No receipt is false, and subscribers get their messages on time and once. |
+
+The price is that receipts wait behind the unwanted message, and one that outlives its lifetime there is not reported as delivered though a subscriber had it,
+as with any watcher. Acknowledging single entries would end that; it needs a change to the inbox.
+
+## Rates
 
 On the dev build, at a load near 35 on 32 cores, one run: a backlog of 40,000 readings of 300 bytes reached mosquitto at
 41,000 a second, within its window of 20. Tasks came the other way at 180 a second, each with its two syncs; the fleet needs 0.6.

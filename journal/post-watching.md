@@ -105,3 +105,12 @@ Counts are now kept as states change.
   when a neighbour has confirmed a copy, and remembers that itself.
 - That the node's keys were enough to make an order safe to repeat. They last an hour, and a group can change between
   tries. So an order's members are synced before the first task, and its ids before the reply.
+
+## A task's words, and an order's ids
+
+The post saved a task's words just after the node had accepted it, so a kill in between left a task with no text. The node deletes the body on delivery, so
+it cannot be asked later. Saving before the request would not do either: a call without a booking has no id yet. So the daemon shows the post the reply that is
+waiting for the sync, and that sync waits, for 2 s at most, until the post has saved a *draft*. A draft is shown only once the node knows its task. It costs one more sync for each batch of tasks.
+
+An order's bookings were in the post's folder, which a replacement lacks. Only the caller outlives the post, so it now fetches them first, and keeps them.
+A member for which it has none is refused, since an id that the post chose by itself would be one that the caller never saw.

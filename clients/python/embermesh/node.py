@@ -208,24 +208,30 @@ class Node:
         """This and the calls from here to `call` need a node with a `[post]` table."""
         self.call("PUT", f"/v1/post/groups/{quote(name, safe='')}", {"members": list(members)})
 
+    def book_order(self, group: str, body: bytes | str, *, lifetime_s: float, key: str) -> list[str]:
+        """Returns `bookings` for `send_order`. Store them first, and no crash can send the order twice."""
+        order = {"group": group, "key": key, "lifetime_s": lifetime_s, "base64": encode(body)}
+        return list(self.call("POST", "/v1/post/bookings", order)["bookings"])
+
     def send_order(
         self, group: str, body: bytes | str, *, lifetime_s: float, key: str | None = None, bookings: Sequence[str] = ()
     ) -> Order:
         """Sends a task to every member. Those that are still refused after `patience_s` have the state "refused".
 
-        With `bookings`, one from `book` for each member's task, a retry is safe even if the whole post is replaced.
+        Its own retries are safe even if the whole post is replaced. With `bookings`, so are yours.
         """
         key = new_key() if key is None else key
-        order = {
-            "group": group,
-            "key": key,
-            "lifetime_s": lifetime_s,
-            "base64": encode(body),
-            "bookings": list(bookings),
-        }
+        order: Json = {"group": group, "key": key, "lifetime_s": lifetime_s, "base64": encode(body)}
+        order["bookings"] = list(bookings)
         for _ in self._transport.attempts():
+            if not bookings:
+                order |= self.call("POST", "/v1/post/bookings", order)
             reply = self.call("POST", "/v1/post/orders", order)
-            if reply["cancelled"] or not any(member.get("refused", {}).get("retry") for member in reply["members"]):
+            refusals = {str(member["node"]): member["refused"] for member in reply["members"] if "refused" in member}
+            lapsed = {node for node, why in refusals.items() if why["cause"] == "booking_lapsed" and not bookings}
+            # A booking begins with its source and its destination.
+            order["bookings"] = [booking for booking in order["bookings"] if booking.split("-")[1] not in lapsed]
+            if reply["cancelled"] or not (lapsed or any(why["retry"] for why in refusals.values())):
                 break
         return Order.from_json(reply)
 

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import shutil
 import socket
 import subprocess
 import time
@@ -38,6 +39,7 @@ class Rig:
     def __init__(self, folder):
         self.folder, self.processes, self.nodes, self.radios = folder, [], {}, {}
         self.token, self.console_port = secrets.token_hex(), free_port()
+        self.environment = os.environ | {"XDG_STATE_HOME": str(folder / "state")}
 
     def enrol(self, members="1,post,38.5,-122.7\n2,sensor,38.51,-122.71\n3,drone,,\n"):
         self.run("init", "fleet")
@@ -49,7 +51,8 @@ class Rig:
         return self
 
     def run(self, *arguments):
-        return subprocess.run([BINARY, *arguments], cwd=self.folder, check=True, stdout=subprocess.PIPE).stdout
+        command = [BINARY, *arguments]
+        return subprocess.run(command, cwd=self.folder, env=self.environment, check=True, stdout=subprocess.PIPE).stdout
 
     def home(self, node):
         return self.folder / "fleet/nodes" / str(node)
@@ -80,8 +83,16 @@ class Rig:
         self.nodes[node].kill()
         self.nodes[node].wait()
 
+    def replace_post(self):
+        """Node 1 starts again with neither its disk nor its post's folder."""
+        self.kill(1)
+        for folder in "data", "post":
+            shutil.rmtree(self.home(1) / folder)
+        self.run("enrol", "fleet", "--replace", "1")
+        return self.restart(1)
+
     def spawn(self, command, **options):
-        self.processes.append(subprocess.Popen(command, **options))
+        self.processes.append(subprocess.Popen(command, env=self.environment, **options))
         return self.processes[-1]
 
     def close(self):

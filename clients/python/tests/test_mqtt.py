@@ -5,12 +5,13 @@ import getpass
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 
 import paho.mqtt.client as mqtt
@@ -259,6 +260,110 @@ def test_a_second_fleet_takes_no_tasks_from_a_topic_that_the_first_has(rig, brok
     first = rig.restart(1)
     eventually(lambda: broker.replies("land"))
     assert (texts_of_tasks(first), texts_of_tasks(second)) == (["land"], [])
+
+
+class Lockstep:
+    """A way to the broker on which the first two subscriptions, and then publications, to a claim go on together."""
+
+    def __init__(self, broker):
+        self.listener, self.broker = socket.create_server(("127.0.0.1", 0)), broker
+        self.port, self.gates = self.listener.getsockname()[1], {0x82: threading.Barrier(2), 0x33: threading.Barrier(2)}
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        while True:
+            near, far = self.listener.accept()[0], socket.create_connection(("127.0.0.1", self.broker.port))
+            for ends in (near, far, self.gates), (far, near, {}):
+                threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, sink, gates):
+        with suppress(OSError):
+            while sent := source.recv(65536):
+                if gate := b"/claim" in sent and gates.get(sent.removeprefix(b"\xc0\0")[0]):
+                    with suppress(threading.BrokenBarrierError):
+                        gate.wait(5)
+                    gate.abort()
+                sink.sendall(sent)
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def test_of_two_fleets_that_claim_a_topic_in_the_same_instant_one_takes_its_tasks(rig, broker, other_fleet):
+    port = Lockstep(broker).port
+    posts = [broker.start_post(rig=fleet, port=port) for fleet in (rig, other_fleet)]
+    eventually(lambda: any("another post takes the tasks" in troubles(post) for post in posts))
+    broker.await_subscription()
+    for key in "ab":
+        broker.publish(task(key))
+    eventually(lambda: broker.replies("b"))
+    assert sorted(texts_of_tasks(post) for post in posts) == [[], ["a", "b"]]
+
+
+def test_a_post_whose_claim_was_cleared_gives_way_to_the_next(broker, other_fleet):
+    first = broker.start_post()
+    broker.await_subscription()
+    broker.client.publish("embermesh/1/claim", qos=1, retain=True).wait_for_publish(PATIENCE_S)
+    second = broker.start_post(rig=other_fleet)
+    eventually(lambda: "another post takes the tasks" in troubles(first))
+    eventually(lambda: broker.publish(task("land")) or texts_of_tasks(second))
+    assert texts_of_tasks(first) == []
+
+
+def subscribe_only_to(broker, topic):
+    broker.client.unsubscribe("#")
+    broker.client.subscribe([(topic, 1), ("ping", 1)])
+    eventually(lambda: broker.client.publish("ping").rc == 0 and ("ping", b"") in broker.seen)
+
+
+def test_a_message_waits_for_a_subscriber_and_those_behind_it_reach_theirs_once(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    readings = sensor.send_batch([Outgoing(1, f"{n:300}", receipt=True) for n in range(3000)])
+    photograph = sensor.send(Outgoing(1, os.urandom(200_000), "bulk", receipt=True))
+    eventually(lambda: post.status()["inbox_unread"] == 3001)
+    alert = sensor.send(Outgoing(1, "fire", "alert", receipt=True))
+    eventually(lambda: broker.on("alert/2") and "may_drop" in troubles(post))
+    assert sensor.read_reports(None, wait_s=3).items == []
+
+    broker.client.subscribe("embermesh/1/+/2", qos=1)
+    broker.client.unsubscribe("embermesh/1/alert/#")
+    eventually(lambda: sensor.status()["reports_unread"] == 3002 and not troubles(post))
+    eventually(lambda: len(broker.on("reading/2")) >= 3000 and len(broker.on("bulk/2")) >= 4)
+    seen = [one["id"] for kind in ("reading", "alert", "bulk") for one in broker.on(f"{kind}/2")]
+    assert sorted(seen) == sorted([*readings, alert, *[photograph] * 4])
+
+
+def test_a_message_that_nobody_subscribes_to_in_its_lifetime_is_never_called_delivered(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    unwanted = sensor.send(Outgoing(1, "smoke=4", receipt=True, lifetime_s=5))
+    eventually(lambda: sensor.read_reports(None).items and not post.status()["inbox_unread"])
+    alert = sensor.send(Outgoing(1, "fire", "alert", receipt=True))
+
+    def delivered():
+        return [report.id for report in sensor.read_reports(None).items if report.outcome == "delivered"]
+
+    assert eventually(delivered) == [alert] != [unwanted]
+
+
+def test_a_class_that_may_be_dropped_waits_for_nobody(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    post, sensor = broker.start_post(may_send=False, more="may_drop = ['reading']"), rig.start(2)
+    sensor.send(Outgoing(1, "smoke=4", receipt=True))
+    assert eventually(lambda: sensor.read_reports(None).items)[0].outcome == "delivered"
+    assert not troubles(post)
+
+
+def test_a_replacement_post_does_not_send_what_the_broker_had_given_to_the_lost_one(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    broker.publish(task("unanswered"))
+    eventually(lambda: broker.on("send")[-1]["key"] == "unanswered")
+    post = rig.replace_post()
+    broker.publish(task("land"))
+    eventually(lambda: broker.replies("land"))
+    assert broker.replies("unanswered")[0]["refused"]["cause"] == "in_doubt"
+    assert texts_of_tasks(post) == ["land"]
 
 
 def test_a_topic_that_was_changed_no_longer_tasks_the_fleet(rig, broker):

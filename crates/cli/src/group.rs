@@ -101,9 +101,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 lifetime_s: Seconds(*lifetime),
                 text: Some(text),
                 base64: None,
-                bookings: Vec::new(),
+                bookings: None,
             };
-            let order = client.json("POST", "/v1/post/orders", Some(&new)).await?;
+            let order = crate::order::send(&client, new).await?;
             show(&target, &order)?;
             let Some(problem) = order.members.into_iter().find_map(|member| member.refused) else { return Ok(()) };
             Err(embermesh_client::Error::from(problem)).context("some members were refused")

@@ -18,6 +18,7 @@ mod init;
 mod man;
 mod node;
 mod openapi;
+mod order;
 mod plan;
 mod post;
 mod publish;

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use embermesh_node::Node;
 use embermesh_node::api::{Reply, Request, RequestId};
@@ -12,6 +13,7 @@ use embermesh_node::status::{FaultStatus, Status};
 use embermesh_store::{Committed, Failed};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{self, JoinHandle};
+use tokio::time::timeout;
 
 use crate::Fault;
 use crate::alarm::Alarm;
@@ -21,6 +23,8 @@ use crate::radio::{BUFFER_BYTES, Radio};
 
 /// A busy node always has something to commit, so a stop waits for only this many commits.
 const COMMITS_AT_STOP: usize = 3;
+/// How long a commit waits for an observer. A service whose disk hangs must not stop the node.
+const OBSERVER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What outlives a node that has to be opened again.
 pub struct Surroundings {
@@ -68,6 +72,8 @@ pub struct Driver<'a> {
     /// Those of them that are reads. What is served counts as handed over, so the node must know who has left.
     reads: Vec<RequestId>,
     commit: Option<JoinHandle<Committed>>,
+    /// What the observers are saving ahead of the next commit.
+    saves: Vec<oneshot::Receiver<()>>,
     incoming: Box<[u8; BUFFER_BYTES]>,
     outgoing: Vec<u8>,
 }
@@ -75,7 +81,16 @@ pub struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(node: Node, world: &'a mut Surroundings) -> Self {
         let (incoming, outgoing) = (Box::new([0; BUFFER_BYTES]), Vec::new());
-        Self { node, world, waiting: HashMap::new(), reads: Vec::new(), commit: None, incoming, outgoing }
+        Self {
+            node,
+            world,
+            waiting: HashMap::new(),
+            reads: Vec::new(),
+            commit: None,
+            saves: Vec::new(),
+            incoming,
+            outgoing,
+        }
     }
 
     /// May be cancelled at any point, and followed by [`Self::finish`].
@@ -164,7 +179,11 @@ impl<'a> Driver<'a> {
         self.world.requests_made += 1;
         let id = RequestId(self.world.requests_made);
         self.world.observers.iter_mut().for_each(|observer| observer.request(id, &request));
+        let is_foreseen = matches!(request, Request::Submit(_)) && !self.world.observers.is_empty();
         self.node.handle_request(self.world.clock.now(), id, request);
+        if let Some(reply) = is_foreseen.then(|| self.node.pending_reply(id)).flatten() {
+            self.saves.extend(self.world.observers.iter_mut().filter_map(|observer| observer.foresee(id, reply)));
+        }
         id
     }
 
@@ -197,10 +216,18 @@ impl<'a> Driver<'a> {
     }
 
     fn start_commit(&mut self) {
-        if self.commit.is_none() {
-            let commit = self.node.poll_commit(self.world.clock.now());
-            self.commit = commit.map(|commit| task::spawn_blocking(|| commit.run()));
+        if self.commit.is_some() {
+            return;
         }
+        let Some(commit) = self.node.poll_commit(self.world.clock.now()) else { return };
+        let (saves, run) = (std::mem::take(&mut self.saves), || task::spawn_blocking(|| commit.run()));
+        if saves.is_empty() {
+            return self.commit = Some(run());
+        }
+        self.commit = Some(task::spawn(async {
+            let _ = timeout(OBSERVER_PATIENCE, futures_util::future::join_all(saves)).await;
+            run().await.expect("a commit does not panic")
+        }));
     }
 
     fn end_commit(&mut self, done: Result<Committed, task::JoinError>) -> Result<(), Failed> {

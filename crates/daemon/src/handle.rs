@@ -23,6 +23,9 @@ pub struct Unavailable;
 /// It is called on the node's thread, and must be quick. A request gets no reply if the node is closed first.
 pub trait Observer: Send {
     fn request(&mut self, id: RequestId, request: &Request);
+    /// Shows what a submission will be told once it is synced. If the observer must save something first, it returns a
+    /// channel, and the node's sync waits a short while for that to be used or closed.
+    fn foresee(&mut self, id: RequestId, reply: &Reply) -> Option<oneshot::Receiver<()>>;
     /// Called before the reply is handed over, even if its caller has left.
     fn reply(&mut self, id: RequestId, reply: &Reply);
     /// What is failing in its service, for the node's status.

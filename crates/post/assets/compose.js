@@ -71,8 +71,7 @@ export async function sendTask() {
     if (task.to) {
       await sendToOne(task, unconfirmed);
     } else {
-      const { members } = await call("POST", "/v1/post/orders", { ...task, key: unconfirmed.key });
-      const refused = members.filter((member) => member.refused);
+      const refused = await sendToMany(task, unconfirmed);
       if (refused.length) {
         return say("bad", `${number(refused.length)} refused: ${refused[0].refused.message}. Send again to retry only those.`);
       }
@@ -102,6 +101,18 @@ async function sendToOne({ to, text, lifetime_s }, attempt) {
     attempt.booking = null;
     await sendToOne({ to, text, lifetime_s }, attempt);
   }
+}
+
+/** The same for an order, even if the whole post is replaced. It returns the members that were refused. */
+async function sendToMany(task, attempt) {
+  const order = () => ({ ...task, key: attempt.key, bookings: attempt.bookings });
+  attempt.bookings = (await call("POST", "/v1/post/bookings", order())).bookings;
+  const { members, cancelled } = await call("POST", "/v1/post/orders", order());
+  const refused = members.filter((member) => member.refused);
+  const lapsed = new Set(refused.filter((member) => member.refused.cause === "booking_lapsed").map((member) => member.node));
+  // A booking begins with its source and its destination.
+  attempt.bookings = attempt.bookings.filter((booking) => !lapsed.has(Number(booking.split("-")[1])));
+  return lapsed.size && !cancelled ? sendToMany(task, attempt) : refused;
 }
 
 byId("to").oninput = labelButton;

@@ -60,7 +60,7 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
             picture.vantages.insert(log, next);
         });
         if from.is_none() {
-            post.save_soon();
+            drop(post.save_soon());
         }
     }
 }

@@ -12,20 +12,35 @@ type Answer = Result<MessageId, Refusal>;
 
 /// Each message has a key, and a destination of its own. The key stands for it for `memory` from its first try.
 pub async fn submit(desk: &impl Desk, batch: &[Submission], memory: Duration) -> Result<Vec<Answer>, Failure> {
-    let mut answers = try_all(desk, batch.iter().collect(), memory).await?;
+    let mut answers = try_all(desk, batch.iter().collect(), memory, true).await?;
     // A booking that has lapsed was never used, so the message can have another. A caller that keeps its own must get that.
     let lapsed: Vec<_> = (0..batch.len())
         .filter(|&index| answers[index] == Err(Refusal::BookingLapsed) && batch[index].envelope.booking.is_none())
         .collect();
     if !lapsed.is_empty() {
-        let again = try_all(desk, lapsed.iter().map(|&index| &batch[index]).collect(), memory).await?;
+        let again = try_all(desk, lapsed.iter().map(|&index| &batch[index]).collect(), memory, true).await?;
         lapsed.into_iter().zip(again).for_each(|(index, answer)| answers[index] = answer);
     }
     Ok(answers)
 }
 
-async fn try_all(desk: &impl Desk, batch: Vec<&Submission>, memory: Duration) -> Result<Vec<Answer>, Failure> {
-    let bookings = book(desk, &batch, memory).await?;
+/// For a caller that keeps the bookings. A message for which it has none is refused, with the reason or as lapsed.
+pub async fn submit_booked(desk: &impl Desk, batch: &[Submission], memory: Duration) -> Result<Vec<Answer>, Failure> {
+    try_all(desk, batch.iter().collect(), memory, false).await
+}
+
+async fn try_all(
+    desk: &impl Desk,
+    batch: Vec<&Submission>,
+    memory: Duration,
+    may_book: bool,
+) -> Result<Vec<Answer>, Failure> {
+    let mut bookings = book(desk, &batch, memory).await?;
+    for (message, booking) in batch.iter().zip(&mut bookings) {
+        if !may_book && message.envelope.booking.is_none() && booking.is_ok() {
+            *booking = Err(Refusal::BookingLapsed);
+        }
+    }
     let booked = batch.iter().zip(&bookings).filter_map(|(&message, booking)| {
         let mut message = message.clone();
         message.envelope.booking = Some(*booking.as_ref().ok()?);
@@ -52,7 +67,7 @@ async fn try_all(desk: &impl Desk, batch: Vec<&Submission>, memory: Duration) ->
 }
 
 /// Finds each message's booking, or makes one and saves it.
-async fn book(
+pub async fn book(
     desk: &impl Desk,
     batch: &[&Submission],
     memory: Duration,

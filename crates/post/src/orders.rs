@@ -22,7 +22,7 @@ const TASKS_PER_BATCH: usize = 128;
 const MAX_NAME_CHARACTERS: usize = 64;
 
 /// A task for every member of a group. Give its body as either `text` or `base64`.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewOrder {
     /// Give either this or `members`.
@@ -34,10 +34,11 @@ pub struct NewOrder {
     pub lifetime_s: Seconds,
     pub text: Option<String>,
     pub base64: Option<Base64>,
-    /// One for each member, which the caller keeps. A retry is then safe even if the post's folder is lost too.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<String>)]
-    pub bookings: Vec<Booking>,
+    /// From `POST /v1/post/bookings`. The caller keeps them, so a retry is safe even if the whole post is replaced.
+    /// A member that has none among them is refused as `booking_lapsed`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub bookings: Option<Vec<Booking>>,
 }
 
 pub enum Recipients {
@@ -106,10 +107,29 @@ impl Post {
         sent.unwrap_or(Err(Unavailable.into()))
     }
 
-    async fn send_in_turn(
-        &self,
-        NewOrder { group, members, key, lifetime_s, text, base64, bookings }: NewOrder,
-    ) -> Result<(), Failure> {
+    async fn send_in_turn(&self, order: NewOrder) -> Result<(), Failure> {
+        let (to, pattern) = self.read_order(&order)?;
+        let _turn = self.sending.lock().await;
+        send(self, order.key, to, pattern, order.bookings.as_deref()).await
+    }
+
+    /// The order's own bookings, and one more for each member that has none and still needs its task.
+    pub(crate) async fn book_order(&self, order: NewOrder) -> Result<Vec<Booking>, Failure> {
+        let (to, pattern) = self.read_order(&order)?;
+        let _turn = self.sending.lock().await;
+        let mut bookings = by_member(&order.bookings.unwrap_or_default());
+        let (_, mut unbooked) = self.with(|picture, now| plan(picture, now, &order.key, to, &pattern))?;
+        unbooked.retain(|member| !bookings.contains_key(member));
+        for members in unbooked.chunks(TASKS_PER_BATCH) {
+            let tasks = tasks_for(members, &order.key, &pattern, &bookings);
+            let booked = once::book(self, &Vec::from_iter(&tasks), MAX_LIFETIME).await?;
+            bookings.extend(by_member(&Vec::from_iter(booked.into_iter().flatten().map(|it| it.for_first_try(false)))));
+        }
+        Ok(bookings.into_values().collect())
+    }
+
+    fn read_order(&self, order: &NewOrder) -> Result<(Recipients, Submission), Failure> {
+        let NewOrder { group, members, key, lifetime_s, text, base64, .. } = order.clone();
         check_name(&key)?;
         let to = match (group, members) {
             (Some(group), None) => Recipients::Group(group),
@@ -130,9 +150,7 @@ impl Post {
             text,
             base64,
         };
-        let pattern = Submission::try_from(message).map_err(Failure::bad_request)?;
-        let _turn = self.sending.lock().await;
-        send(self, key, to, pattern, &bookings).await
+        Ok((to, Submission::try_from(message).map_err(Failure::bad_request)?))
     }
 
     pub(crate) async fn cancel_order(&self, key: &String) -> Result<(), Failure> {
@@ -147,25 +165,21 @@ pub async fn send(
     key: String,
     to: Recipients,
     pattern: Submission,
-    bookings: &[Booking],
+    bookings: Option<&[Booking]>,
 ) -> Result<(), Failure> {
-    let (is_new, unsent) = desk.with(|picture, now| begin(picture, now, &key, to, &pattern))?;
+    let (is_new, unsent) = desk.with(|picture, now| {
+        let (new, unsent) = plan(picture, now, &key, to, &pattern)?;
+        Ok::<_, Failure>((new.map(|order| picture.groups.add_order(key.clone(), order)).is_some(), unsent))
+    })?;
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
-    let digest = digest(&pattern);
-    let bookings: BTreeMap<_, _> = bookings.iter().map(|&booking| (booking.id().flow.destination, booking)).collect();
+    let given = by_member(bookings.unwrap_or_default());
     for (index, members) in unsent.chunks(TASKS_PER_BATCH).enumerate() {
-        let task_for = |&to: &NodeId| Submission {
-            envelope: Envelope {
-                to,
-                key: Some(task_key(&key, &digest, to)),
-                booking: bookings.get(&to).copied(),
-                ..pattern.envelope
-            },
-            body: pattern.body.clone(),
+        let tasks = tasks_for(members, &key, &pattern, &given);
+        let answers = match bookings {
+            Some(_) => once::submit_booked(desk, &tasks, MAX_LIFETIME).await?,
+            None => once::submit(desk, &tasks, MAX_LIFETIME).await?,
         };
-        let tasks: Vec<_> = members.iter().map(task_for).collect();
-        let answers = once::submit(desk, &tasks, MAX_LIFETIME).await?;
         // A bad lifetime or body is the order's fault, not a member's, and must not use up the key.
         let is_members_own = |it: &Refusal| {
             it.is_temporary() || matches!(it, Refusal::UnknownNode | Refusal::RevokedNode | Refusal::BookingLapsed)
@@ -217,14 +231,14 @@ pub async fn cancel(desk: &impl Desk, key: &String) -> Result<(), Failure> {
     desk.save().await
 }
 
-/// Returns whether the order is new, and the members that still need their task.
-fn begin(
-    picture: &mut Picture,
+/// Returns the order if it is new, and the members that still need their task.
+fn plan(
+    picture: &Picture,
     now: Moment,
     key: &String,
     to: Recipients,
     pattern: &Submission,
-) -> Result<(bool, Vec<NodeId>), Failure> {
+) -> Result<(Option<Order>, Vec<NodeId>), Failure> {
     let (group, listed) = match to {
         Recipients::Group(group) => (picture.groups.spelling_of(group), None),
         Recipients::Nodes(nodes) => (String::new(), Some(nodes)),
@@ -238,7 +252,7 @@ fn begin(
             return Err(Failure::new(StatusCode::CONFLICT, "key_in_use", advice));
         }
         let unsent = order.members.iter().filter(|(_, answer)| !order.cancelled && !matches!(answer, Some(Ok(_))));
-        return Ok((false, unsent.map(|(&node, _)| node).collect()));
+        return Ok((None, unsent.map(|(&node, _)| node).collect()));
     }
     let nodes: Vec<_> = listed
         .as_ref()
@@ -248,10 +262,25 @@ fn begin(
         .copied()
         .collect();
     let (body, members) = (Excerpt::of(&pattern.body), nodes.iter().map(|&node| (node, None)).collect());
-    picture
-        .groups
-        .add_order(key.clone(), Order { number: 0, group, sent: now, body, digest, cancelled: false, members });
-    Ok((true, nodes))
+    Ok((Some(Order { number: 0, group, sent: now, body, digest, cancelled: false, members }), nodes))
+}
+
+fn by_member(bookings: &[Booking]) -> BTreeMap<NodeId, Booking> {
+    bookings.iter().map(|&booking| (booking.id().flow.destination, booking)).collect()
+}
+
+fn tasks_for(
+    members: &[NodeId],
+    key: &str,
+    pattern: &Submission,
+    bookings: &BTreeMap<NodeId, Booking>,
+) -> Vec<Submission> {
+    let digest = digest(pattern);
+    let task_for = |&to: &NodeId| {
+        let (key, booking) = (Some(task_key(key, &digest, to)), bookings.get(&to).copied());
+        Submission { envelope: Envelope { to, key, booking, ..pattern.envelope }, body: pattern.body.clone() }
+    };
+    members.iter().map(task_for).collect()
 }
 
 /// The node may remember a key for longer than the post remembers its order, so the digest is part of it.

@@ -33,6 +33,8 @@ const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 pub struct Post {
     pub(crate) me: NodeId,
     pub(crate) node: Handle,
+    /// Its folder was empty at this start, so it knows nothing of what an earlier post with its number has sent.
+    pub(crate) is_new: bool,
     pub(crate) hide_controls: bool,
     /// Held while an order is sent, so that all devices get two orders in the same sequence.
     pub(crate) sending: Arc<tokio::sync::Mutex<()>>,
@@ -57,13 +59,15 @@ impl Post {
             site.look_or_begin()?;
             let (shelf, saved) = Shelf::open(&folder)?;
             remember(&mut site);
-            anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?))
+            anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?, saved.is_empty()))
         };
-        let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
+        let (shelf, picture, is_new) =
+            open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         let (save_requests, requests) = mpsc::unbounded_channel();
         let post = Self {
             me,
             node: daemon.handle(),
+            is_new,
             hide_controls: settings.hide_controls,
             sending: Arc::default(),
             troubles: Troubles::default(),
@@ -105,16 +109,16 @@ impl Post {
         work(&mut self.picture.lock().unwrap_or_else(PoisonError::into_inner), self.clock.now())
     }
 
-    pub(crate) fn save_soon(&self) {
-        let _ = self.save_requests.send(oneshot::channel().0);
-    }
-
-    /// Returns once every change so far is synced.
-    pub(crate) async fn save(&self) -> Result<(), Failure> {
+    /// The channel is used once every change so far is synced, and closed if that fails.
+    pub(crate) fn save_soon(&self) -> oneshot::Receiver<()> {
         let (done, saved) = oneshot::channel();
         let _ = self.save_requests.send(done);
+        saved
+    }
+
+    pub(crate) async fn save(&self) -> Result<(), Failure> {
         let advice = "the post cannot write to its folder; its log says why";
-        saved.await.map_err(|_| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "cannot_save", advice))
+        self.save_soon().await.map_err(|_| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "cannot_save", advice))
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use embermesh_bundle::Class;
 use embermesh_daemon::Fault;
 use embermesh_node::status::FaultStatus;
 
@@ -19,7 +18,8 @@ pub enum Part {
     Broker,
     Reading(Log),
     Publishing(Log),
-    Unheard(Class),
+    Unheard,
+    Claim,
     Sending,
     Replies,
     Tak,
@@ -36,7 +36,8 @@ impl Display for Part {
             Self::Reading(Log::Reports) => "reading the reports for MQTT",
             Self::Publishing(Log::Inbox) => "publishing messages to MQTT",
             Self::Publishing(Log::Reports) => "publishing reports to MQTT",
-            Self::Unheard(class) => return write!(f, "the MQTT topic for {}", class.name()),
+            Self::Unheard => "reaching a subscriber over MQTT",
+            Self::Claim => "claiming the MQTT topic",
             Self::Sending => "taking tasks from MQTT",
             Self::Replies => "publishing replies to MQTT",
             Self::Tak => "the feed to TAK",

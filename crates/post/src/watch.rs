@@ -9,6 +9,7 @@ use embermesh_daemon::{Observer, Unavailable};
 use embermesh_node::api::{Entry, Envelope, Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
 use futures_util::future::try_join_all;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::Post;
@@ -49,12 +50,18 @@ impl Observer for Watcher {
         self.calls.begin(id, request);
     }
 
+    /// Nothing in the node's logs would bring back a task's words after a crash, so they reach the disk before it does.
+    fn foresee(&mut self, id: RequestId, reply: &Reply) -> Option<oneshot::Receiver<()>> {
+        let (Some(Awaited::Tasks(tasks)), Reply::Submitted(results)) = (self.calls.0.get(&id), reply) else {
+            return None;
+        };
+        let drafts =
+            tasks.iter().filter_map(|(&index, about)| Some((results.get(index)?.as_ref().ok()?.id, about.clone())));
+        self.post.with(|picture, now| picture.tasks.draft(drafts, now)).then(|| self.post.save_soon())
+    }
+
     fn reply(&mut self, id: RequestId, reply: &Reply) {
         self.post.with(|picture, now| self.calls.end(id, reply, picture, now));
-        if matches!(reply, Reply::Submitted(_)) {
-            // Nothing in the node's logs would bring back a task's words after a crash.
-            self.post.save_soon();
-        }
     }
 
     fn faults(&self) -> Vec<FaultStatus> {
@@ -129,6 +136,11 @@ pub async fn trace(post: &impl Desk, tasks: &[MessageId]) -> Result<HashMap<Mess
 
 /// Samples the node's status, and follows open tasks even while nobody looks or reads the reports.
 pub async fn poll_node(post: Post) -> Result<()> {
+    // The node knows which of these it had accepted when the post last stopped.
+    let drafted: Vec<_> = post.with(|picture, _| picture.tasks.drafted().collect());
+    while trace(&post, &drafted).await.is_err() {
+        sleep(SAMPLE_EVERY).await;
+    }
     loop {
         for _ in 0..SAMPLES_PER_TRACE {
             if let Ok(Reply::Status(status)) = post.node.call(Request::Status).await {

@@ -6,6 +6,7 @@ use axum::extract::State;
 use embermesh_bundle::{MessageId, NodeId};
 use embermesh_client::json::{Done, Problem};
 use embermesh_daemon::http::{Failure, Json, Path};
+use embermesh_node::api::Booking;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -39,6 +40,12 @@ pub struct NewGroups {
 pub struct GroupList {
     /// Each name with its number of members.
     pub groups: BTreeMap<String, usize>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct OrderBookings {
+    #[schema(value_type = Vec<String>)]
+    pub bookings: Vec<Booking>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -169,6 +176,20 @@ pub(crate) async fn orders(State(post): State<Post>) -> Json<OrderList> {
         let newest = picture.groups.newest_orders().into_iter().take(ORDERS_LISTED);
         Json(OrderList { orders: newest.map(|(key, order)| OrderView::brief(key, order, picture, now)).collect() })
     })
+}
+
+/// Book an order's tasks, and send nothing
+///
+/// The reply has the order's own `bookings`, and one for each other member whose task can be accepted and has not been.
+#[utoipa::path(
+    post, path = "/v1/post/bookings", operation_id = "book_order", request_body = NewOrder,
+    responses((status = 200, body = OrderBookings), Failure),
+)]
+pub(crate) async fn book(
+    State(post): State<Post>,
+    Json(order): Json<NewOrder>,
+) -> Result<Json<OrderBookings>, Failure> {
+    post.book_order(order).await.map(|bookings| Json(OrderBookings { bookings }))
 }
 
 /// Send a task to every member of a group

@@ -52,6 +52,7 @@ pub(crate) fn routes(state: Post) -> Router {
         .route("/v1/post/layers/{name}", get(layers::show).put(layers::set).delete(layers::remove))
         .route("/v1/post/groups", get(groups::list).post(groups::set_all))
         .route("/v1/post/groups/{name}", get(groups::show).put(groups::set).delete(groups::remove))
+        .route("/v1/post/bookings", post(groups::book))
         .route("/v1/post/orders", get(groups::orders).post(groups::send))
         .route("/v1/post/orders/{key}", get(groups::order))
         .route("/v1/post/orders/{key}/cancel", post(groups::cancel))
@@ -81,6 +82,7 @@ pub(crate) fn routes(state: Post) -> Router {
     groups::set_all,
     groups::remove,
     groups::orders,
+    groups::book,
     groups::send,
     groups::order,
     groups::cancel,

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use axum::http::StatusCode;
 use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::Submission;
@@ -33,32 +35,51 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
 
-/// The short forms of the replies to orders that the broker has not yet taken. It may refuse a long one and hang up,
-/// and yet have taken the acknowledgement behind it, so the order does not come again. They outlast a connection.
-pub type Unconfirmed = Arc<Mutex<BTreeSet<Vec<u8>>>>;
+/// What outlasts a connection.
+#[derive(Default)]
+pub struct Lasting {
+    /// The short forms of the replies to orders that the broker has not yet taken. It may refuse a long one and hang up,
+    /// and yet have taken the acknowledgement behind it, so the order does not come again.
+    unconfirmed: Mutex<BTreeSet<Vec<u8>>>,
+    /// The broker has sent something for the first time, so what it sends again from now on was first sent to this post.
+    is_past_repeats: AtomicBool,
+}
 
 pub struct Inward {
     post: Post,
     topic: String,
     send_topic: String,
+    claim_topic: String,
+    own_claim: Vec<u8>,
     /// Why nothing is taken from the broker, if that is so. The broker may still have a subscription from before.
     objection: Option<String>,
-    unconfirmed: Unconfirmed,
+    is_outclaimed: bool,
+    lasting: Arc<Lasting>,
 }
 
 impl Inward {
-    pub fn new(post: Post, topic: &str, may_send: bool, unconfirmed: Unconfirmed) -> Self {
-        let objection = (!may_send).then(|| "this post does not take messages from MQTT; see `may_send`".into());
-        Self { post, topic: topic.to_owned(), send_topic: format!("{topic}/send"), objection, unconfirmed }
+    pub fn new(post: Post, topic: &str, client_id: &str, may_send: bool, lasting: Arc<Lasting>) -> Self {
+        Self {
+            post,
+            topic: topic.to_owned(),
+            send_topic: format!("{topic}/send"),
+            claim_topic: format!("{topic}/claim"),
+            own_claim: to_json(&json!({ "client_id": client_id })),
+            objection: (!may_send).then(|| "this post does not take messages from MQTT; see `may_send`".into()),
+            is_outclaimed: false,
+            lasting,
+        }
     }
 
     /// Two posts that listened on one topic would both send each task, so the first leaves its name with the broker.
-    pub async fn claim(&mut self, broker: Broker, mut publications: Receiver<Publish>, client_id: &str) -> Result<()> {
-        let (topic, mine) = (format!("{}/claim", self.topic), to_json(&json!({ "client_id": client_id })));
-        broker.subscribe(&topic).await?;
+    ///
+    /// A rival's connection ends this one, so no claim can be written between the reading and the writing here.
+    pub async fn claim(&mut self, broker: Broker, mut publications: Receiver<Publish>) -> Result<()> {
+        let topic = &self.claim_topic;
+        broker.subscribe(topic).await?;
         // What the broker has retained comes before its answer to this.
-        broker.unsubscribe(&topic).await?;
-        if let Some(other) = publications.try_recv().ok().filter(|claim| claim.payload != mine) {
+        broker.unsubscribe(topic).await?;
+        if let Some(other) = publications.try_recv().ok().filter(|claim| self.is_rivals(claim)) {
             let objection = format!(
                 "another post takes the tasks on {}: {}. Give this one its own `topic`, or clear the message that is \
                  retained on {topic}, and restart",
@@ -66,17 +87,31 @@ impl Inward {
                 String::from_utf8_lossy(&other.payload)
             );
             self.post.troubles.begin(Part::Sending, objection.clone());
-            self.objection = Some(objection);
+            (self.objection, self.is_outclaimed) = (Some(objection), true);
+        } else if broker.retain(topic, self.own_claim.clone()).await?.is_taken() {
+            self.post.troubles.end(Part::Claim);
         } else {
-            broker.retain(&topic, mine).await?;
+            let trouble =
+                format!("the broker refuses {topic}, so a second fleet on this topic would take its tasks too");
+            self.post.troubles.begin(Part::Claim, trouble);
         }
         Ok(())
     }
 
+    fn is_rivals(&self, claim: &Publish) -> bool {
+        claim.topic == self.claim_topic && !claim.payload.is_empty() && claim.payload != self.own_claim
+    }
+
     pub async fn subscribe(&self, broker: &Broker) -> Result<()> {
+        if self.is_outclaimed {
+            // Its refusals would contradict the other post's replies.
+            broker.unsubscribe(&self.send_topic).await?;
+        }
         if self.objection.is_some() {
             return Ok(());
         }
+        // Somebody may clear this post's claim, and then another may make one.
+        broker.overhear(&self.claim_topic).await?;
         if broker.subscribe(&self.send_topic).await?.is_taken() {
             self.post.troubles.end(Part::Sending);
         } else {
@@ -102,7 +137,12 @@ impl Inward {
                 tokio::select! {
                     biased;
                     Some(sent) = replies.next() => sent?,
-                    next = publications.recv() => replies.push(self.take(broker, next.context("it hung up")?).await),
+                    next = publications.recv() => match next.context("it hung up")? {
+                        claim if claim.topic.ends_with(b"/claim") => {
+                            ensure!(self.objection.is_some() || !self.is_rivals(&claim), "another post has claimed the topic");
+                        }
+                        publication => replies.push(self.take(broker, publication).await),
+                    },
                 }
             }
         };
@@ -174,7 +214,7 @@ impl Inward {
     }
 
     fn unconfirmed(&self) -> MutexGuard<'_, BTreeSet<Vec<u8>>> {
-        self.unconfirmed.lock().expect("nothing panics while it is held")
+        self.lasting.unconfirmed.lock().expect("nothing panics while it is held")
     }
 
     async fn answer(&self, publication: &Publish) -> Value {
@@ -183,9 +223,16 @@ impl Inward {
             key: Option<String>,
             group: Option<IgnoredAny>,
             members: Option<IgnoredAny>,
+            #[serde(alias = "bookings")]
+            booking: Option<IgnoredAny>,
         }
         let payload = crate::without_byte_order_mark(&publication.payload);
-        let Heading { key, group, members } = serde_json::from_slice(payload).unwrap_or_default();
+        let Heading { key, group, members, booking } = serde_json::from_slice(payload).unwrap_or_default();
+        let is_past_repeats = self.lasting.is_past_repeats.fetch_or(!publication.dup, Relaxed);
+        if self.post.is_new && publication.dup && !is_past_repeats && booking.is_none() {
+            let doubt = "the broker first gave this to a post whose folder is lost, which may have sent it";
+            return json!({ "key": key, "refused": Problem::from(Failure::new(StatusCode::CONFLICT, "in_doubt", doubt)) });
+        }
         let objection = if publication.topic != self.send_topic {
             let topic = String::from_utf8_lossy(&publication.topic);
             Some(format!("it was published on {topic}, and this post now listens on {}", self.send_topic))

@@ -8,10 +8,13 @@ mod session;
 
 use std::convert::Infallible;
 use std::future::pending;
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use embermesh_bundle::Class;
 use embermesh_client::Recorder;
 use embermesh_node::api::{Reply, Request};
 use embermesh_trust::Credentials;
@@ -36,9 +39,10 @@ pub struct Bridge {
     client_id: String,
     /// The client id that 0.2.0 used, until the broker has handed over what it queued there.
     earlier_id: Option<String>,
-    unconfirmed: inward::Unconfirmed,
+    lasting: Arc<inward::Lasting>,
     topic: String,
     may_send: bool,
+    may_drop: Vec<Class>,
     recorder: Option<Recorder>,
 }
 
@@ -59,16 +63,18 @@ impl Bridge {
             door,
             client_id,
             earlier_id,
-            unconfirmed: Default::default(),
+            lasting: Arc::default(),
             topic,
             may_send: settings.may_send,
+            may_drop: settings.may_drop.clone(),
             recorder,
         })
     }
 
     pub async fn run(mut self) -> Result<()> {
         let mut readers = Log::ALL.map(|log| {
-            (Reader::new(self.post.clone(), log, &self.topic, self.recorder.take_if(|_| log == Log::Inbox)), None)
+            let recorder = self.recorder.take_if(|_| log == Log::Inbox);
+            (Reader::new(self.post.clone(), log, &self.topic, self.may_drop.clone(), recorder), None)
         });
         loop {
             for (reader, _) in readers.iter().filter(|(_, page)| page.is_none()) {
@@ -77,15 +83,24 @@ impl Bridge {
             let Err(failure) = self.serve(&mut readers).await;
             let trouble = format!("messages wait here for {}: {failure:#}", self.door.address());
             self.post.troubles.begin(Part::Broker, trouble);
-            sleep(RECONNECT_AFTER).await;
+            // Two posts that cut each other's claims short must not come back in step.
+            sleep(RECONNECT_AFTER / 2 + Duration::from_millis(RandomState::new().hash_one(()) % 1000)).await;
         }
     }
 
     async fn serve(&mut self, [inbox, reports]: &mut [(Reader, Option<Page>); 2]) -> Result<Infallible> {
-        let mut inward = Inward::new(self.post.clone(), &self.topic, self.may_send, self.unconfirmed.clone());
+        let mut inward =
+            Inward::new(self.post.clone(), &self.topic, &self.client_id, self.may_send, self.lasting.clone());
         if self.may_send {
-            let session = self.door.open(&format!("{}-claim", self.client_id), Memory::Fleeting).await?;
-            session.run(|broker, publications| inward.claim(broker, publications, &self.client_id)).await?;
+            // Every post that claims this topic uses this id, and a broker serves an id on one connection at a time.
+            let turn = format!("embermesh-claim-{:.7}", blake3::hash(self.topic.as_bytes()).to_hex().as_str());
+            let session = match self.door.open(&turn, Memory::Fleeting).await {
+                Err(failure) if failure.downcast_ref().is_some_and(TurnedAway::is_final) => {
+                    self.door.open(&format!("{}-claim", self.client_id), Memory::Fleeting).await?
+                }
+                opened => opened?,
+            };
+            session.run(|broker, publications| inward.claim(broker, publications)).await?;
         }
         let inward = &inward;
         if let Some(earlier_id) = &self.earlier_id {

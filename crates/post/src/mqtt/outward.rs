@@ -1,19 +1,22 @@
 //! From the mesh to the broker: the inbox and the reports.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
 use embermesh_client::Recorder;
 use embermesh_client::json::{self, Base64};
-use embermesh_node::api::{self, Claim, Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request};
+use embermesh_node::api::{
+    self, Claim, Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request, Vantage, Watch,
+};
 use serde::Serialize;
 use serde_json::json;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::packets::Verdict;
 use super::session::Broker;
@@ -34,6 +37,11 @@ pub struct Reader {
     post: Post,
     log: Log,
     topic: String,
+    may_drop: Vec<Class>,
+    /// Messages that a subscriber has had, behind one that waits for a subscriber. They are not published again.
+    ahead: BTreeMap<FlowId, Ranges>,
+    /// How far the search for such messages has got.
+    vantage: Option<Vantage>,
     /// What the broker has had of the inbox, from which the node settles its doubts after a lost disk.
     recorder: Option<Arc<Mutex<Recorder>>>,
 }
@@ -47,7 +55,17 @@ pub struct Page {
 struct Item {
     topic: String,
     content: Content,
-    is_taken: bool,
+    /// Of an entry of the inbox.
+    id: Option<MessageId>,
+    /// What acknowledges it. An item that was only watched has none.
+    next: Option<Position>,
+    verdict: Option<Verdict>,
+}
+
+impl Item {
+    fn is_taken(&self) -> bool {
+        self.verdict == Some(Verdict::Taken)
+    }
 }
 
 enum Content {
@@ -81,8 +99,9 @@ struct Outcome {
 }
 
 impl Reader {
-    pub fn new(post: Post, log: Log, topic: &str, recorder: Option<Recorder>) -> Self {
-        Self { post, log, topic: topic.to_owned(), recorder: recorder.map(|it| Arc::new(Mutex::new(it))) }
+    pub fn new(post: Post, log: Log, topic: &str, may_drop: Vec<Class>, recorder: Option<Recorder>) -> Self {
+        let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
+        Self { post, log, topic: topic.to_owned(), may_drop, ahead: BTreeMap::new(), vantage: None, recorder }
     }
 
     /// Tells the node how far the broker has got, without taking more. Until then it delivers and expires nothing.
@@ -90,7 +109,7 @@ impl Reader {
         self.read(0).await;
     }
 
-    pub async fn publish_to(&self, broker: &Broker, page: &mut Option<Page>) -> Result<Infallible> {
+    pub async fn publish_to(&mut self, broker: &Broker, page: &mut Option<Page>) -> Result<Infallible> {
         loop {
             if page.is_none() {
                 *page = self.read(PAGE_ITEMS).await.and_then(|reply| self.page_of(reply));
@@ -100,18 +119,64 @@ impl Reader {
                 continue;
             };
             let has_bodies = self.publish(broker, items).await?;
-            if items.iter().all(|item| item.is_taken) {
+            if items.iter().all(Item::is_taken) {
                 self.post.troubles.end(Troubled::Publishing(self.log));
-                self.record(*next).await;
-                self.post.with(|picture, _| picture.bookmarks.insert(self.log, *next));
+                (self.log == Log::Inbox).then(|| self.post.troubles.end(Troubled::Unheard));
+                if items.is_empty() {
+                    (self.ahead, self.vantage) = Default::default();
+                }
+                self.pass(items, *next).await;
                 *page = None;
-                // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
-                let _ = self.post.save().await;
+            } else if items.iter().any(|item| item.verdict == Some(Verdict::Unheard)) {
+                // Nobody has had it, so it goes back to the node, which will not serve it once its lifetime is over.
+                let (taken, rest) = items.split_at(items.iter().take_while(|item| item.is_taken()).count());
+                self.note_ahead(rest);
+                if let Some(next) = taken.last().and_then(|item| item.next) {
+                    self.pass(taken, next).await;
+                }
+                *page = None;
+                self.publish_ahead(broker).await?;
             } else {
                 page.take_if(|_| !has_bodies);
                 broker.forget_refusals();
                 sleep(RETRY_AFTER).await;
             }
+        }
+    }
+
+    /// The next read acknowledges these items.
+    async fn pass(&mut self, items: &[Item], next: Position) {
+        for id in items.iter().filter_map(|item| item.id) {
+            self.ahead.entry(id.flow).and_modify(|had| had.remove(id.seq..id.seq + 1));
+        }
+        self.record(next).await;
+        self.post.with(|picture, _| picture.bookmarks.insert(self.log, next));
+        // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
+        let _ = self.post.save().await;
+    }
+
+    /// For a while, offers the alerts and readings that are behind a message which nobody has subscribed to.
+    ///
+    /// A position acknowledges all before it, so their receipts have to wait, but their subscribers need not.
+    async fn publish_ahead(&mut self, broker: &Broker) -> Result<()> {
+        let until = Instant::now() + RETRY_AFTER;
+        while let Some(wait) = until.checked_duration_since(Instant::now()) {
+            let watch = Watch { from: self.vantage, max_entries: PAGE_ITEMS, wait };
+            let Ok(Reply::InboxView(view)) = self.post.node.call(Request::WatchInbox(watch)).await else { break };
+            let may_overtake = |entry: &Entry| matches!(entry, Entry::Message(it) if it.body.is_some() && it.id.flow.class != Class::Task);
+            let entries = view.items.into_iter().filter(|(seen, _)| !seen.in_doubt && may_overtake(&seen.entry));
+            let mut items: Vec<_> = entries.map(|(seen, _)| self.item_of(seen.entry, None)).collect();
+            self.vantage = Some(view.next);
+            self.publish(broker, &mut items).await?;
+            self.note_ahead(&items);
+        }
+        sleep_until(until).await;
+        Ok(())
+    }
+
+    fn note_ahead(&mut self, items: &[Item]) {
+        for id in items.iter().filter(|item| item.is_taken()).filter_map(|item| item.id) {
+            self.ahead.entry(id.flow).or_default().insert_one(id.seq);
         }
     }
 
@@ -151,29 +216,22 @@ impl Reader {
     }
 
     fn page_of(&self, reply: Reply) -> Option<Page> {
-        let item = |kind: &str, node: NodeId, content| Item {
-            topic: format!("{}/{kind}/{node}", self.topic),
-            content,
-            is_taken: false,
-        };
         match reply {
             Reply::Inbox(page) => {
-                let now = self.post.now();
-                let items = page.items.into_iter().map(|(entry, _)| match entry {
-                    Entry::Message(message) => {
-                        let (flow, accepted) = (message.id.flow, now.minus(message.age));
-                        item(flow.class.name(), flow.source, Content::Message(message, accepted))
-                    }
-                    Entry::Skipped(id) => {
-                        item("skipped", id.flow.source, Content::Notice(to_json(&json!({ "id": id, "skipped": true }))))
-                    }
-                });
+                let items = page.items.into_iter().map(|(entry, next)| self.item_of(entry, Some(next)));
                 Some(Page { items: items.collect(), next: page.next })
             }
             Reply::Reports(page) => {
                 let items = page.items.into_iter().map(|report| {
                     let json::Report { id, outcome, .. } = report.into();
-                    item("report", id.flow.destination, Content::Notice(to_json(&Outcome { id, outcome })))
+                    let content = Content::Notice(to_json(&Outcome { id, outcome }));
+                    Item {
+                        topic: self.topic_of("report", id.flow.destination),
+                        content,
+                        id: None,
+                        next: None,
+                        verdict: None,
+                    }
                 });
                 Some(Page { items: items.collect(), next: page.next })
             }
@@ -181,11 +239,27 @@ impl Reader {
         }
     }
 
+    fn item_of(&self, entry: Entry, next: Option<Position>) -> Item {
+        let (id, kind, content) = match entry {
+            Entry::Message(message) => {
+                let (id, accepted) = (message.id, self.post.now().minus(message.age));
+                (id, id.flow.class.name(), Content::Message(message, accepted))
+            }
+            Entry::Skipped(id) => (id, "skipped", Content::Notice(to_json(&json!({ "id": id, "skipped": true })))),
+        };
+        let verdict = self.ahead.get(&id.flow).is_some_and(|had| had.contains(id.seq)).then_some(Verdict::Taken);
+        Item { topic: self.topic_of(kind, id.flow.source), content, id: Some(id), next, verdict }
+    }
+
+    fn topic_of(&self, kind: &str, node: NodeId) -> String {
+        format!("{}/{kind}/{node}", self.topic)
+    }
+
     /// Publishes what the broker has not taken yet. Returns false if the node no longer has a body to hand.
     async fn publish(&self, broker: &Broker, items: &mut [Item]) -> Result<bool> {
         // A payload larger than any before it goes alone, so that nothing passes it if it has to be split.
         let (mut under_way, mut largest_taken) = (Vec::new(), 0);
-        for item in items.iter_mut().filter(|item| !item.is_taken) {
+        for item in items.iter_mut().filter(|item| !item.is_taken()) {
             let whole = match &item.content {
                 Content::Message(message, at) => message.body.as_ref().map(|body| self.part(message, *at, None, body)),
                 Content::Notice(payload) => Some(payload.clone()),
@@ -235,9 +309,7 @@ impl Reader {
             let Ok(Reply::Body(body)) = self.post.node.call(request).await else { return Ok(None) };
             match broker.publish(topic, self.part(message, at, Some(offset), &body)).await? {
                 Verdict::TooLarge if max_bytes > LEAST_PART_BYTES => max_bytes /= 2,
-                verdict if verdict.is_taken() && offset + (max_bytes as u64) < message.len => {
-                    offset += max_bytes as u64
-                }
+                Verdict::Taken if offset + (max_bytes as u64) < message.len => offset += max_bytes as u64,
                 verdict => return Ok(Some(verdict)),
             }
         }
@@ -245,14 +317,19 @@ impl Reader {
 
     fn note(&self, item: &mut Item, verdict: Verdict) {
         let (troubles, topic) = (&self.post.troubles, &item.topic);
-        item.is_taken = verdict.is_taken();
-        match (verdict, &item.content) {
-            (Verdict::Taken, Content::Message(message, _)) => troubles.end(Troubled::Unheard(message.id.flow.class)),
-            (Verdict::Unheard, Content::Message(message, _)) => {
-                troubles
-                    .begin(Troubled::Unheard(message.id.flow.class), format!("the broker drops {topic}: {verdict}"));
+        let class = if let Content::Message(message, _) = &item.content { Some(message.id.flow.class) } else { None };
+        let may_drop = class.is_none_or(|class| self.may_drop.contains(&class));
+        let verdict = if verdict == Verdict::Unheard && may_drop { Verdict::Taken } else { verdict };
+        item.verdict = Some(verdict);
+        match (verdict, class) {
+            (Verdict::Taken, _) => {}
+            (Verdict::Unheard, Some(class)) => {
+                let trouble = format!(
+                    "messages wait here, since nobody has subscribed to all of {}/{class}/#; do so, or add \"{class}\" to `may_drop`",
+                    self.topic
+                );
+                troubles.begin(Troubled::Unheard, trouble);
             }
-            (Verdict::Taken | Verdict::Unheard, Content::Notice(_)) => {}
             _ => troubles.begin(Troubled::Publishing(self.log), format!("the broker refuses {topic}: {verdict}")),
         }
     }

@@ -252,6 +252,11 @@ impl Broker {
         self.ask(Packet::Subscribe(Subscribe::new(Filter::new(topic, QoS::AtLeastOnce), None)))
     }
 
+    /// Subscribes to what is published while this client is connected, and to what is retained.
+    pub fn overhear(&self, topic: &str) -> impl Future<Output = Result<Verdict>> + use<> {
+        self.ask(Packet::Subscribe(Subscribe::new(Filter::new(topic, QoS::AtMostOnce), None)))
+    }
+
     pub fn unsubscribe(&self, topic: &str) -> impl Future<Output = Result<Verdict>> + use<> {
         self.ask(Packet::Unsubscribe(Unsubscribe::new(topic, None)))
     }

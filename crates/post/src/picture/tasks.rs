@@ -17,6 +17,8 @@ use crate::shelf::{Row, Table, Which};
 /// A day's worth at 2,000 an hour.
 pub const MOST_TASKS: usize = 50_000;
 const FORGOTTEN_AT_ONCE: usize = 500;
+/// A draft that no task has taken up after this long in one run is of a task that was never accepted.
+const DRAFT_LIFE: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -67,6 +69,9 @@ pub struct Tasks {
     /// It repeats each state, so that a search by state looks nothing up.
     oldest_first: BTreeMap<u64, (MessageId, TaskState)>,
     census: Census,
+    /// The words of tasks that the node is about to accept. They are not shown, since a crash may yet prevent that.
+    drafts: Table<MessageId, (Excerpt, Duration, Moment)>,
+    drafts_swept: Option<Moment>,
 }
 
 pub type Counts = BTreeMap<TaskState, u64>;
@@ -93,11 +98,12 @@ impl Tasks {
         let mut census = Census::default();
         tasks.values().for_each(|task| census.add(task));
         let oldest_first = tasks.iter().map(|(&id, task)| (task.number, (id, task.state))).collect();
-        Ok(Self { tasks, oldest_first, census })
+        Ok(Self { tasks, oldest_first, census, drafts: Table::load("drafts", saved)?, drafts_swept: None })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.tasks.take_rows(which, out);
+        self.drafts.take_rows(which, out);
     }
 
     pub fn get(&self, id: &MessageId) -> Option<&Task> {
@@ -121,6 +127,22 @@ impl Tasks {
 
     pub fn open(&self) -> impl Iterator<Item = MessageId> {
         self.tasks.iter().filter(|(_, task)| task.state.is_open()).map(|(&id, _)| id)
+    }
+
+    /// Returns whether any of them is new.
+    pub fn draft(&mut self, tasks: impl Iterator<Item = (MessageId, (Excerpt, Duration))>, now: Moment) -> bool {
+        let swept = *self.drafts_swept.get_or_insert(now);
+        if now.since(swept) > DRAFT_LIFE {
+            let unused: Vec<_> = self.drafts.iter().filter(|(_, draft)| draft.2 <= swept).map(|(&id, _)| id).collect();
+            unused.iter().for_each(|id| _ = self.drafts.remove(id));
+            self.drafts_swept = Some(now);
+        }
+        let new = tasks.filter(|(id, _)| !self.tasks.contains_key(id));
+        new.map(|(id, (body, lifetime))| self.drafts.insert(id, (body, lifetime, now))).count() > 0
+    }
+
+    pub fn drafted(&self) -> impl Iterator<Item = MessageId> {
+        self.drafts.keys().copied()
     }
 
     /// A retry under the same key comes here again, and changes nothing.
@@ -156,6 +178,9 @@ impl Tasks {
     }
 
     pub fn trace(&mut self, trace: &Trace) {
+        if trace.state != status::State::Unknown && self.drafts.contains_key(&trace.id) {
+            self.add(trace.id, TaskState::Accepted);
+        }
         let Some(known) = self.get(&trace.id).map(|task| task.state) else { return };
         let state = match trace.state {
             // A node that restarts forgets who has copies, so only a confirmed copy moves a task on, and none back.
@@ -200,7 +225,9 @@ impl Tasks {
             self.forget_some();
         }
         self.oldest_first.insert(number, (id, state));
-        let (order, sent, lifetime_s, body, cancelled, result) = Default::default();
+        let draft =
+            self.drafts.remove(&id).map(|(body, span, sent)| (Some(body), Some(span.as_secs_f64()), Some(sent)));
+        let ((body, lifetime_s, sent), (order, cancelled, result)) = (draft.unwrap_or_default(), Default::default());
         let task = Task { number, state, order, sent, lifetime_s, body, cancelled, result };
         self.census.add(&task);
         self.tasks.insert(id, task);

@@ -157,7 +157,8 @@ async fn run(desk: SimulatedDesk, errand: Errand, number: usize, order: Order, n
         None => Some(Vec::new()),
     };
     let Some(bookings) = bookings else { return false };
-    orders::send(&desk, key.clone(), orders::Recipients::Group(key.clone()), pattern, &bookings).await.is_ok()
+    let bookings = notebook.is_some().then_some(&bookings[..]);
+    orders::send(&desk, key.clone(), orders::Recipients::Group(key.clone()), pattern, bookings).await.is_ok()
         && desk.with(|picture, _| {
             let sent = &picture.groups.orders[&key];
             let has_lapsed = |member| sent.members[&member] == Some(Err(Refusal::BookingLapsed));

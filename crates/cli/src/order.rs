@@ -1,0 +1,61 @@
+//! Sends an order under bookings, and keeps those in the user's state folder. So the command can be repeated even if
+//! the whole post has been replaced.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{env, fs, io};
+
+use anyhow::{Context, Result};
+use embermesh_client::Client;
+use embermesh_node::api::{Booking, Fingerprint, MAX_LIFETIME, Refusal};
+use embermesh_post::http::groups::{NewOrder, OrderBookings, OrderView};
+use embermesh_trust::Draft;
+
+pub async fn send(client: &Client, mut order: NewOrder) -> Result<OrderView> {
+    let post = client.status().await?;
+    let Fingerprint(name) = Fingerprint::of(&serde_json::to_vec(&(post.fleet, post.node, &order))?);
+    let file = folder().join(format!("{:016x}", u64::from_be_bytes(name)));
+    let saved = fs::read(&file).ok().map(|saved| serde_json::from_slice(&saved));
+    order.bookings = saved.transpose().with_context(|| file.display().to_string())?;
+    loop {
+        let OrderBookings { mut bookings } = client.json("POST", "/v1/post/bookings", Some(&order)).await?;
+        // An order must not wait for a home folder, and the post's own records cover all but the loss of the post.
+        if let Err(cause) = keep(&file, &bookings) {
+            eprintln!(
+                "warning: cannot save {}, so do not repeat this if the post is replaced: {cause}",
+                file.display()
+            );
+        }
+        order.bookings = Some(bookings.clone());
+        let sent: OrderView = client.json("POST", "/v1/post/orders", Some(&order)).await?;
+        let refusals =
+            sent.members.iter().filter_map(|member| Some((member.node, member.refused.as_ref()?.refusal()?)));
+        let lapsed: BTreeSet<_> =
+            refusals.filter(|(_, why)| *why == Refusal::BookingLapsed).map(|(node, _)| node).collect();
+        if lapsed.is_empty() || sent.cancelled {
+            return Ok(sent);
+        }
+        bookings.retain(|booking| !lapsed.contains(&booking.id().flow.destination.0));
+        order.bookings = Some(bookings);
+    }
+}
+
+fn folder() -> PathBuf {
+    let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    state.or_else(|| Some(env::home_dir()?.join(".local/state"))).unwrap_or_default().join("embermesh/orders")
+}
+
+/// It also forgets the orders whose tasks must all have ended.
+fn keep(file: &Path, bookings: &[Booking]) -> io::Result<()> {
+    fs::create_dir_all(folder())?;
+    for entry in fs::read_dir(folder())?.flatten() {
+        if entry
+            .metadata()
+            .and_then(|it| it.modified())
+            .is_ok_and(|at| at.elapsed().is_ok_and(|age| age > MAX_LIFETIME))
+        {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
+    Draft::holding(file, 0o600, &serde_json::to_vec(bookings)?)?.keep()
+}
