@@ -92,7 +92,7 @@ class Rig:
         return self.restart(1)
 
     def spawn(self, command, **options):
-        self.processes.append(subprocess.Popen(command, env=self.environment, **options))
+        self.processes.append(subprocess.Popen(command, **{"env": self.environment} | options))
         return self.processes[-1]
 
     def close(self):
