@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
-use super::{FIRST_ALARM, FIRST_BEST_POST, FIRST_DRILL, FIRST_OVERLOAD, overload};
+use super::{FIRST_ALARM, FIRST_BEST_POST, FIRST_DRILL, FIRST_FULL, FIRST_OVERLOAD, overload};
 use crate::Manners;
 use crate::check::sending_s;
 use crate::sim::Options;
@@ -43,7 +43,10 @@ impl Case {
         draw.mesh();
         let orders = if seed >= FIRST_DRILL { draw.orders() } else { Vec::new() };
         if orders.is_empty() {
-            draw.traffic();
+            draw.traffic(false);
+        }
+        if (FIRST_FULL..FIRST_ALARM).contains(&seed) {
+            draw.fill_stores();
         }
         if (FIRST_ALARM..FIRST_DRILL).contains(&seed) {
             draw.alarms();
@@ -168,8 +171,24 @@ impl Draw {
         all
     }
 
-    fn traffic(&mut self) {
-        let heavy = self.chance(0.15);
+    /// Gives most nodes the least store and more than it holds, and often puts a destination's messages in doubt.
+    fn fill_stores(&mut self) {
+        for index in 0..self.workload.nodes.len() {
+            self.workload.nodes[index].storage_bytes = self.pick(&[128_000, 128_000, 128_000, 256_000]);
+        }
+        self.workload.traffic.clear();
+        self.traffic(true);
+        for index in 0..self.workload.traffic.len() {
+            self.workload.traffic[index].lifetime_s = self.pick(&[60.0, 30.0 * DAY_S, 30.0 * DAY_S, 30.0 * DAY_S]);
+        }
+        if self.chance(0.4) {
+            let (at_s, node) = (self.moment(), self.workload.traffic[0].to);
+            self.workload.faults.push(Fault { at_s, node, kind: FaultKind::Wipe, for_s: 0.0, value: 0.0 });
+        }
+    }
+
+    fn traffic(&mut self, is_heavy: bool) {
+        let heavy = is_heavy || self.chance(0.15);
         for _ in 0..self.dice.random_range(1..=6) {
             let kind =
                 self.pick(&[Class::Task, Class::Task, Class::Reading, Class::Reading, Class::Alert, Class::Bulk]);

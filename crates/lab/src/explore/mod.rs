@@ -17,6 +17,8 @@ use rayon::prelude::*;
 
 pub use self::case::{Case, Symptom, Trial};
 
+/// From this seed on, small stores are given more than they hold.
+pub const FIRST_FULL: u64 = 850_000_000;
 /// The seeds from here on add more posts, and alerts for them all.
 pub const FIRST_ALARM: u64 = 900_000_000;
 /// The seeds from here on also add readings for the best post.
