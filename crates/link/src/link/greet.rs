@@ -18,7 +18,7 @@ use crate::handshake::{HANDSHAKE_BYTES, Party};
 use crate::meeting::PATIENCE;
 use crate::peer::{Path, Route};
 use crate::session::Session;
-use crate::wire::{Call, Incarnation, Intent, Purpose};
+use crate::wire::{Call, Incarnation, Intent, Mark, Pair, Purpose};
 use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 
 impl Link {
@@ -204,7 +204,7 @@ impl Link {
         }
     }
 
-    pub(super) fn handle_offer(&mut self, id: NodeId, route: Route, offer: &[u8]) {
+    pub(super) fn handle_offer(&mut self, id: NodeId, route: Route, offer: &[u8], pair: Option<Pair>) {
         let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut()) else { return };
         let incarnation = greeting.incarnation;
         match &greeting.step {
@@ -214,6 +214,7 @@ impl Link {
             _ => {
                 let answer = self.identity.answer(Party { node: id, incarnation }, offer);
                 if let Some(answer) = answer.filter(|answer| !self.is_banned(&answer.session)) {
+                    pair.into_iter().for_each(|pair| self.radios[route.radio].measure(self.now, pair));
                     self.note_answer(id);
                     self.set_greeting(id, route, incarnation, Step::Answering(Box::new(answer)));
                 }
@@ -221,12 +222,13 @@ impl Link {
         }
     }
 
-    pub(super) fn handle_answer(&mut self, id: NodeId, route: Route, answer: &[u8]) {
+    pub(super) fn handle_answer(&mut self, id: NodeId, route: Route, answer: &[u8], pair: Option<Pair>) {
         if let Some(greeting) = self.peers.get_mut(&id).and_then(|peer| peer.greeting.as_mut())
             && let Step::Offering(offer) = &mut greeting.step
             && let Some(session) =
                 self.identity.conclude(Party { node: id, incarnation: greeting.incarnation }, offer, answer)
         {
+            pair.into_iter().for_each(|pair| self.radios[route.radio].measure(self.now, pair));
             self.adopt(id, route, session);
         }
     }
@@ -260,8 +262,9 @@ impl Link {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let former = peer.greeting.take();
         let is_reopening = step.is_calling() && peer.session_with(incarnation).is_some();
-        let airtime =
-            self.radios[route.radio].channel.airtime(if is_reopening { REOPENING_BYTES } else { HANDSHAKE_BYTES });
+        let channel = &self.radios[route.radio].channel;
+        let handshake = channel.airtime(size_of::<Mark>()) + channel.airtime(HANDSHAKE_BYTES);
+        let airtime = if is_reopening { channel.airtime(REOPENING_BYTES) } else { handshake };
         let mut greeting = Box::new(Greeting::new(self.now, route, incarnation, step, Duration::from_nanos(airtime)));
         greeting.last_call = former.as_ref().and_then(|former| former.last_call);
         greeting.peer_crowd = peer.path(route.radio).map_or(0, |path| path.crowd);

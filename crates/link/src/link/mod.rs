@@ -24,7 +24,7 @@ use crate::radio::beacons::beacon_airtime;
 use crate::radio::{Radio, Turn};
 use crate::strangers::Strangers;
 use crate::wire::{CALL_BYTES, CallSeal, VERSION};
-use crate::{Dialect, Event, Heard, Lane, LinkReport, RadioReport, RadioSpec, Stranger};
+use crate::{Dialect, Event, Heard, Lane, LinkReport, RadioReport, RadioSpec, Stranger, Transmit};
 
 /// Sessions kept with peers that have gone. The longest gone is forgotten first.
 const MAX_ABSENT_PEERS: usize = 1024;
@@ -61,6 +61,8 @@ pub struct Link {
     strangers: Strangers,
     events: VecDeque<Event>,
     scratch: Vec<u8>,
+    /// The datagram whose mark has just gone.
+    marked: Option<(Transmit, Vec<u8>)>,
 }
 
 impl Link {
@@ -90,6 +92,7 @@ impl Link {
             strangers: Strangers::default(),
             events: VecDeque::new(),
             scratch: Vec::new(),
+            marked: None,
         }
     }
 

@@ -9,7 +9,7 @@ use crate::Oddity;
 use crate::greeting::Step;
 use crate::meeting::Arrival;
 use crate::peer::Route;
-use crate::wire::{CallSeal, FIRST_FRAME, HANDSHAKE_ANSWER, HANDSHAKE_OFFER, VERSION, call_version};
+use crate::wire::{CallSeal, FIRST_FRAME, HANDSHAKE_ANSWER, HANDSHAKE_OFFER, Pair, VERSION, call_version};
 
 /// No UDP datagram is longer.
 const LONGEST_DATAGRAM: usize = u16::MAX as usize;
@@ -21,6 +21,7 @@ impl Link {
         let Some(receiver) = self.radios.get_mut(radio).filter(|_| datagram.len() <= LONGEST_DATAGRAM) else { return };
         let airtime = receiver.channel.airtime(datagram.len());
         receiver.airtime.heard(self.now, airtime);
+        let pair = receiver.time(self.now, datagram);
         self.heard_at = self.now;
 
         let route = Route { radio, address: from };
@@ -29,9 +30,9 @@ impl Link {
             self.open_call(route, version, datagram);
         } else if let Some(&id) = self.routes.get(&route) {
             match kind {
-                HANDSHAKE_OFFER => self.handle_offer(id, route, datagram),
-                HANDSHAKE_ANSWER => self.handle_answer(id, route, datagram),
-                FIRST_FRAME.. => self.handle_frame(id, route, datagram),
+                HANDSHAKE_OFFER => self.handle_offer(id, route, datagram, pair),
+                HANDSHAKE_ANSWER => self.handle_answer(id, route, datagram, pair),
+                FIRST_FRAME.. => self.handle_frame(id, route, datagram, pair),
                 _ => return,
             }
             self.plan(id);
@@ -55,7 +56,7 @@ impl Link {
         }
     }
 
-    fn handle_frame(&mut self, id: NodeId, route: Route, datagram: &mut [u8]) {
+    fn handle_frame(&mut self, id: NodeId, route: Route, datagram: &mut [u8], pair: Option<Pair>) {
         self.confirm_answer(id, route, datagram);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(session) = &peer.session else { return };
@@ -77,6 +78,10 @@ impl Link {
             Ok(true) => {}
             Ok(false) => return,
             Err(_) => return self.end_meeting(id),
+        }
+        if let Some(pair) = pair {
+            meeting.report_pair(self.now, route.radio, pair);
+            self.radios[route.radio].measure(self.now, pair);
         }
         if let Some(path) = peer.path(route.radio) {
             path.heard = self.now;

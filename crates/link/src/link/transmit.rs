@@ -13,7 +13,16 @@ impl Link {
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
     pub fn poll_transmit(&mut self, now: Instant, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {
         self.now = self.now.max(now);
-        let transmit = self.write_beacon(source, out).or_else(|| self.write_for_peer(source, out))?;
+        let transmit = if let Some((transmit, datagram)) = self.marked.take() {
+            datagram.clone_into(out);
+            transmit
+        } else {
+            let transmit = self.write_beacon(source, out).or_else(|| self.write_for_peer(source, out))?;
+            if let Some(mark) = self.radios[transmit.radio].mark(out) {
+                self.marked = Some((transmit, std::mem::replace(out, mark.to_vec())));
+            }
+            transmit
+        };
         tracing::trace!(first = out[0], len = out.len(), to = ?transmit.to, "sending");
         self.radios[transmit.radio].sent(self.now, out.len());
         Some(transmit)

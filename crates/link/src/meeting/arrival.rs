@@ -9,7 +9,7 @@ use super::receipts::Receipts;
 use super::{FIRST_PATIENCE, Meeting};
 use crate::radio::Radio;
 use crate::session::Session;
-use crate::wire::{Ack, Frame, Header, Reply};
+use crate::wire::{Ack, Frame, Header, Pair, Reply};
 use crate::{Event, Lane};
 
 /// A frame that has been decrypted and parsed.
@@ -78,11 +78,6 @@ impl Meeting {
             self.addressed_by = number;
             self.answer_on(radio, radios);
         }
-        if let Some(pair) =
-            frame.flags.follows.then(|| self.receipts.time_pair(now, number, (radio, &radios[radio]), bytes)).flatten()
-        {
-            radios[radio].measure(now, pair);
-        }
         if newest {
             self.liveness.heard();
             self.account(now, peer, number, bytes, &frame, radios);
@@ -106,6 +101,14 @@ impl Meeting {
         Ok(true)
     }
 
+    /// Tells the peer how its marked frame was timed. It may be sending slowly until it knows.
+    pub fn report_pair(&mut self, now: Instant, radio: usize, pair: Pair) {
+        if radio == self.ack_radio() {
+            self.receipts.pair = Some(pair);
+            self.receipts.ack_due = self.receipts.has_unreported().then_some(now).or(self.receipts.ack_due);
+        }
+    }
+
     fn answer_on(&mut self, radio: usize, radios: &mut [Radio]) {
         if radio != self.receive_radio {
             self.grant.cancel(&mut radios[self.receive_radio]);
@@ -117,7 +120,7 @@ impl Meeting {
         let radio = &mut radios[self.receive_radio];
         let missing = number - self.receipts.largest - 1;
         // A survey serves both ends. The probe that follows a padded frame tells of one that was lost.
-        let missed_padding = frame.flags.follows && frame.flags.reply == Reply::Now && missing > 0 && number > 2;
+        let missed_padding = frame.flags.follows && missing > 0;
         if (frame.is_padded || missed_padding) && radio.needs_survey(peer) {
             radio.note_frame(now, peer, radio.channel.frame_bytes, !frame.is_padded);
         }

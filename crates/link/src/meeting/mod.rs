@@ -62,7 +62,6 @@ pub struct Meeting {
     heard_bare: bool,
     /// Whether the radio wants to know if full frames cross this link.
     surveys: bool,
-    pads_next: bool,
     receipts: Receipts,
     recovery: Recovery,
     credit: Credit,
@@ -95,7 +94,6 @@ impl Meeting {
             urgent_streak: 0,
             heard_bare: false,
             surveys: false,
-            pads_next: false,
             receipts: Receipts::default(),
             recovery,
             credit: Credit::new(peer_crowd),

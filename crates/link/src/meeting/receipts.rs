@@ -36,7 +36,7 @@ pub struct Receipts {
     /// The sender is timing the round trip.
     is_timed: bool,
     /// The latest pair, until the sender has been told of it.
-    pair: Option<Pair>,
+    pub pair: Option<Pair>,
     pub ack_due: Option<Instant>,
 }
 
@@ -46,22 +46,6 @@ impl Receipts {
         let number = number.nearest(self.largest);
         let back = self.largest.checked_sub(number);
         (number > 0 && back.is_none_or(|back| back < Runs::DEPTH && !self.seen.has(back))).then_some(number)
-    }
-
-    /// Times a frame that was queued behind the one before it, if one radio has heard both and nothing between.
-    pub fn time_pair(
-        &mut self,
-        now: Instant,
-        number: u64,
-        (index, radio): (usize, &Radio),
-        bytes: usize,
-    ) -> Option<Pair> {
-        let is_pair = self.largest > 0
-            && number == self.largest + 1
-            && (index, radio.airtime.heard_before) == (self.largest_radio, self.largest_at);
-        let gap_us = u32::try_from((now - self.largest_at).as_micros()).ok().filter(|_| is_pair)?;
-        self.pair = Some(Pair { bytes: u16::try_from(bytes).ok()?, gap_us });
-        self.pair
     }
 
     pub fn record(

@@ -1,46 +1,74 @@
 //! Measures how long a radio really takes over a datagram.
 //!
-//! A frame that was queued behind another arrives one airtime after it, whatever the delay of the path: a *packet
-//! pair*. Other traffic can come between the two, and a host can hand them over together, so the gauge takes the lower
-//! quartile. Short frames show the price of a frame, and long ones the rate.
+//! A datagram that was queued behind another arrives one airtime after it, whatever the delay of the path: a *packet
+//! pair*. So a sender puts a *mark* ahead of a datagram that it wants timed. Short datagrams show the price of a
+//! frame, and long ones the rate. Other traffic lengthens a gap and a late mark shortens it, each by a different amount,
+//! so the gauge believes the gaps that agree best.
 
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
 
-use super::channel::{Channel, MILLISECOND, Nanos};
+use super::channel::{Channel, MILLISECOND, Nanos, SECOND};
 use crate::RadioSpec;
 use crate::wire::Pair;
 
 const MEMORY: usize = 9;
-/// Once the gauge has its fill of long pairs, this is often enough to follow a radio that changes its rate.
-const PAIRS_APART: Duration = Duration::from_secs(1);
+/// A datagram of this length is long enough to show the rate.
+const LONG_BYTES: usize = 64;
 /// With pairs of one length only, up to this much of their excess is taken for the price of a frame.
 const USUAL_PRICE: Nanos = 2 * MILLISECOND;
 /// No radio is slower than half the slowest that is supported, or has a higher price. A longer gap had another cause.
 const SLOWEST_BYTE: Nanos = 800_000;
 const HIGHEST_PRICE: Nanos = 20 * MILLISECOND;
+/// How far a radio of unknown rate may run ahead of the slowest: two handshakes.
+const BLIND_BURST: Duration = Duration::from_millis(300);
 
-/// The latest pairs of one length.
+/// The latest pairs of one kind, short or long, and when to send the next.
 #[derive(Default)]
 struct Samples {
-    /// By how much each gap exceeded the airtime at the configured rate, and the length of its frame.
-    ring: [(u32, u16); MEMORY],
+    /// The length of each datagram, and by how much its gap exceeded its airtime at the configured rate.
+    ring: [(u16, u32); MEMORY],
     count: usize,
+    /// The airtime sent since the last mark.
+    unmarked: Nanos,
+    /// The marks sent since the last sample came.
+    unreported: u8,
 }
 
 impl Samples {
-    fn add(&mut self, excess: Nanos, bytes: u16) {
-        self.ring[self.count % MEMORY] = (excess as u32, bytes);
-        self.count += 1;
+    fn add(&mut self, bytes: u16, excess: Nanos) {
+        self.ring[self.count % MEMORY] = (bytes, excess as u32);
+        (self.count, self.unreported) = (self.count + 1, 0);
     }
 
-    /// The sample at the lower quartile of `key`.
-    fn quartile(&self, key: impl Fn(f64, f64) -> f64) -> Option<(f64, f64)> {
-        let mut sorted = self.ring.map(|(excess, bytes)| (f64::from(excess), f64::from(bytes)));
-        let sorted = &mut sorted[..self.count.min(MEMORY)];
-        sorted.sort_unstable_by(|one, other| key(one.0, one.1).total_cmp(&key(other.0, other.1)));
-        sorted.get(sorted.len().checked_sub(1)? / 4).copied().filter(|_| self.count > 1)
+    /// Those that are not much shorter than `bytes`. A short one magnifies the error of the host's timers.
+    fn as_long_as(&self, bytes: usize) -> impl Iterator<Item = (f64, f64)> {
+        let samples = self.ring.into_iter().take(self.count).filter(move |(own, _)| 2 * usize::from(*own) >= bytes);
+        samples.map(|(bytes, excess)| (bytes.into(), excess.into()))
+    }
+
+    /// The middle of the three samples whose `key` agrees best, or the lower of two.
+    fn mode(&self, key: impl Fn((f64, f64)) -> f64) -> Option<(f64, f64)> {
+        let mut lengths = self.ring.map(|(bytes, _)| bytes);
+        lengths.sort_unstable();
+        let mut sorted: Vec<_> = self.as_long_as(lengths[MEMORY - 2].into()).collect();
+        sorted.sort_by(|one, other| key(*one).total_cmp(&key(*other)));
+        let spread = |three: &[(f64, f64)]| key(three[2]) - key(three[0]);
+        let closest = sorted.windows(3).min_by(|one, other| spread(one).total_cmp(&spread(other)));
+        closest.map(|three| three[1]).or(sorted.first().copied())
+    }
+
+    /// Marks come often until there are enough samples, and then just often enough to follow a radio that changes its
+    /// rate. They thin out while none is reported, as over a long round trip.
+    fn wants(&mut self, bytes: usize, channel: &Channel) -> bool {
+        self.unmarked += channel.airtime(bytes);
+        let is_settled = self.as_long_as(bytes).count() > MEMORY / 2;
+        let is_due = self.unmarked >= if is_settled { SECOND } else { SECOND.min(channel.frame << self.unreported) };
+        if is_due {
+            (self.unmarked, self.unreported) = (0, (self.unreported + 1).min(20));
+        }
+        is_due
     }
 }
 
@@ -49,13 +77,14 @@ pub struct Gauge {
     told: Channel,
     short: Samples,
     long: Samples,
-    next_pair_at: Instant,
+    /// When the slowest radio would have sent all that this one was given before it was timed.
+    blind_until: Instant,
 }
 
 impl Gauge {
     pub fn new(spec: RadioSpec) -> Self {
         let (short, long) = Default::default();
-        Self { told: Channel::new(spec), short, long, next_pair_at: Instant::ZERO }
+        Self { told: Channel::new(spec), short, long, blind_until: Instant::ZERO }
     }
 
     pub fn told(&self) -> &Channel {
@@ -63,39 +92,51 @@ impl Gauge {
     }
 
     pub fn knows_rate(&self) -> bool {
-        self.long.count > 1
+        self.long.count > 0
     }
 
-    pub fn wants_pair(&mut self, now: Instant) -> bool {
-        let is_due = self.next_pair_at <= now;
-        if is_due {
-            self.next_pair_at = now + if self.long.count < MEMORY { PAIRS_APART / 8 } else { PAIRS_APART };
-        }
-        is_due
+    /// A setting can be far too high, so until a radio has been timed it sends no more than the slowest could.
+    pub fn gate(&self) -> Instant {
+        let blind_for = if self.knows_rate() { Duration::ZERO } else { self.blind_until - Instant::ZERO };
+        Instant::ZERO + blind_for.saturating_sub(BLIND_BURST)
+    }
+
+    pub fn sent(&mut self, now: Instant, bytes: usize) {
+        let slowest = (bytes as u64 + Channel::FRAMING_BYTES) * SLOWEST_BYTE;
+        let risk = slowest.saturating_sub(2 * self.told.airtime(bytes));
+        self.blind_until = self.blind_until.max(now) + Duration::from_nanos(risk);
+    }
+
+    /// Whether to time the datagram that is about to go.
+    pub fn wants_mark(&mut self, bytes: usize, channel: &Channel) -> bool {
+        self.samples(bytes).wants(bytes, channel) || bytes >= LONG_BYTES && !self.knows_rate()
     }
 
     /// Takes a pair that was timed at either end of a link, and returns the radio as it now seems.
     pub fn measure(&mut self, Pair { bytes, gap_us }: Pair) -> Channel {
         let excess = (Nanos::from(gap_us) * 1000).saturating_sub(self.told.airtime(bytes.into()));
-        if excess < HIGHEST_PRICE + Nanos::from(bytes) * SLOWEST_BYTE {
-            let is_short = usize::from(bytes) * 4 < self.told.frame_bytes;
-            if is_short { &mut self.short } else { &mut self.long }.add(excess, bytes);
+        if excess < HIGHEST_PRICE + (Nanos::from(bytes) + Channel::FRAMING_BYTES) * SLOWEST_BYTE {
+            self.samples(bytes.into()).add(bytes, excess);
         }
-        let short = self.short.quartile(|excess, _| excess);
-        let floor = short.map_or(0.0, |(excess, _)| excess);
-        let long = self.long.quartile(|excess, bytes| (excess - floor) / bytes);
-        let (price, per_byte) = match (short, long) {
+        let on_air = |bytes| bytes + Channel::FRAMING_BYTES as f64;
+        let short = self.short.mode(|(_, excess)| excess);
+        let (short_bytes, floor) = short.unwrap_or_default();
+        let per_byte = |(bytes, excess): (f64, f64)| ((excess - floor) / (bytes - short_bytes)).max(0.0);
+        let (price, per_byte) = match (short, self.long.mode(per_byte)) {
             (None, None) => (0.0, 0.0),
-            (Some((excess, bytes)), None) | (None, Some((excess, bytes))) => {
+            (Some((bytes, excess)), None) | (None, Some((bytes, excess))) => {
                 let price = excess.min(USUAL_PRICE as f64);
-                (price, (excess - price) / (bytes + Channel::FRAMING_BYTES as f64))
+                (price, (excess - price) / on_air(bytes))
             }
-            (Some((_, short_bytes)), Some((excess, bytes))) => {
-                let per_byte = ((excess - floor) / (bytes - short_bytes)).max(0.0);
-                let per_byte = per_byte.min(excess / (bytes + Channel::FRAMING_BYTES as f64));
-                (excess - per_byte * (bytes + Channel::FRAMING_BYTES as f64), per_byte)
+            (Some(_), Some((bytes, excess))) => {
+                let per_byte = per_byte((bytes, excess)).min(excess / on_air(bytes));
+                (excess - per_byte * on_air(bytes), per_byte)
             }
         };
         self.told.slowed(price as Nanos, (per_byte.min(SLOWEST_BYTE as f64 / 2.0) * 1000.0) as u64)
+    }
+
+    fn samples(&mut self, bytes: usize) -> &mut Samples {
+        if bytes < LONG_BYTES { &mut self.short } else { &mut self.long }
     }
 }

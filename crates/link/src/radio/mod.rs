@@ -27,8 +27,8 @@ use self::quality::Links;
 use self::strain::Strain;
 use crate::handshake::HANDSHAKE_BYTES;
 use crate::meeting::EAGER_INTERVAL;
-use crate::wire::{CALL_BYTES, Call, Pair};
-use crate::{Lane, RadioReport, RadioSpec};
+use crate::wire::{CALL_BYTES, Call, FIRST_FRAME, Mark, Pair, call_version, mark_for};
+use crate::{Lane, MIN_MTU, RadioReport, RadioSpec};
 
 /// How many turns in a row go to the urgent lane while the normal one waits.
 const URGENT_STREAK: u8 = 7;
@@ -63,6 +63,8 @@ pub struct Radio {
     /// As measured.
     pub channel: Channel,
     gauge: Gauge,
+    /// The last datagram heard, if it was as long as a mark.
+    mark: Option<Mark>,
     pub links: Links,
     strain: Strain,
     /// The shortest round trip on any of its links.
@@ -93,6 +95,7 @@ impl Radio {
         Self {
             channel,
             gauge: Gauge::new(spec),
+            mark: None,
             links: Links::new(now),
             strain: Strain::default(),
             promptest: Duration::MAX,
@@ -142,10 +145,20 @@ impl Radio {
         self.gauge.told().lane_window(min_round_trip)
     }
 
+    /// Times a datagram that has just arrived, if the one before it was its mark.
+    pub fn time(&mut self, now: Instant, datagram: &[u8]) -> Option<Pair> {
+        let mark = std::mem::replace(&mut self.mark, datagram.try_into().ok());
+        let gap_us = u32::try_from((now - self.airtime.heard_before).as_micros()).ok()?;
+        (mark? == mark_for(datagram)?).then_some(Pair { bytes: datagram.len() as u16, gap_us })
+    }
+
+    /// Takes the timing of a datagram that has proved genuine.
     pub fn measure(&mut self, now: Instant, pair: Pair) {
         // Calls would come between every pair. The radio would then seem too full to send, and never be measured again.
-        if !self.airtime.is_full_of_calls(now) {
+        let is_slower = u64::from(pair.gap_us) * 1000 > self.channel.airtime(pair.bytes.into());
+        if !(is_slower && self.airtime.is_full_of_calls(now)) {
             self.channel = self.gauge.measure(pair);
+            tracing::trace!(?pair, bps = self.channel.rate_bps(), price_ns = self.channel.price, "measured");
             self.airtime.retune(now, self.channel);
         }
     }
@@ -155,14 +168,19 @@ impl Radio {
         self.pair_for = Some(peer);
     }
 
-    /// Whether its settings say that a few frames too many would overflow its queue.
-    pub fn is_told_slow(&self) -> bool {
-        self.gauge.told().is_slow()
+    /// The mark to send ahead of a datagram. The peer may be new, so a handshake always has one.
+    pub fn mark(&mut self, datagram: &[u8]) -> Option<Mark> {
+        let is_wanted = match datagram[0] {
+            FIRST_FRAME.. => self.gauge.wants_mark(datagram.len(), &self.channel),
+            first => call_version(first).is_none(),
+        };
+        mark_for(datagram).filter(|_| is_wanted)
     }
 
-    /// Whether the gauge needs a pair of data frames now.
-    pub fn wants_pair(&mut self, now: Instant) -> bool {
-        !self.completes_pair && self.gauge.wants_pair(now)
+    /// How long the next frame to a neighbour may be. Until the radio has been timed, short ones give it more tries.
+    pub fn next_frame_bytes(&mut self, now: Instant, peer: NodeId) -> usize {
+        let bytes = self.links.to(now, peer).next_frame_bytes(&self.channel);
+        if self.gauge.knows_rate() { bytes } else { bytes.min(MIN_MTU) }
     }
 
     pub fn needs_survey(&self, peer: NodeId) -> bool {
@@ -233,6 +251,7 @@ impl Radio {
     pub fn sent(&mut self, now: Instant, datagram_bytes: usize) {
         let airtime = self.channel.airtime(datagram_bytes);
         self.airtime.sent(now, airtime);
+        self.gauge.sent(now, datagram_bytes);
         if self.hearing.is_deaf(now, self.crowd, &self.channel) {
             // A crowd whose probes can take their full quarter of the radio is left half of it, and a smaller one less.
             let fullness = self.channel.probe_spacing(self.crowd).div_duration_f32(EAGER_INTERVAL).min(1.0);
@@ -257,7 +276,7 @@ impl Radio {
         if let Some(peer) = self.pair_for.take() {
             return Some((Turn::Control, peer));
         }
-        if self.is_idle() {
+        if self.is_idle() || now < self.gauge.gate() {
             return None;
         }
         let grant = order(self.grant_streak)
@@ -310,6 +329,7 @@ impl Radio {
             (Turn::Grant(Lane::Normal), self.grant_gate(Lane::Normal)),
         ] {
             if self.waits(turn) {
+                let gate = gate.max(self.gauge.gate());
                 deadline = deadline.min(if gate > now { gate.max(now + SHORTEST_SLEEP) } else { gate });
             }
         }

@@ -50,7 +50,7 @@ pub struct Flags {
     pub ack: AckForm,
     /// By lane.
     pub has_segment: [bool; 2],
-    /// The frame was queued behind the one before it, so the gap between them is its airtime.
+    /// It is the probe that follows a padded frame.
     pub follows: bool,
 }
 

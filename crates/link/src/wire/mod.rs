@@ -17,10 +17,18 @@ pub const VERSION: u8 = 2;
 
 pub const HANDSHAKE_OFFER: u8 = VERSION << 2 | 1;
 pub const HANDSHAKE_ANSWER: u8 = VERSION << 2 | 2;
+const MARK: u8 = VERSION << 2 | 3;
 /// From here on, the first byte is the [`Flags`] of a frame.
 pub const FIRST_FRAME: u8 = 0x40;
 
 /// The version of a datagram that starts with this byte, if it is a call.
 pub fn call_version(first: u8) -> Option<u8> {
     (first < FIRST_FRAME && first.is_multiple_of(4)).then_some(first >> 2)
+}
+
+/// The datagram that goes just ahead of one that is to be timed. It names that one by the end of its tag.
+pub type Mark = [u8; 3];
+
+pub fn mark_for(datagram: &[u8]) -> Option<Mark> {
+    datagram.last_chunk().map(|[one, other]| [MARK, *one, *other])
 }
