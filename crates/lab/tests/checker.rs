@@ -177,10 +177,22 @@ fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
 #[test]
 fn a_skipped_task_is_in_doubt_with_no_disk_lost_only_after_a_crash_that_could_take_its_page() {
     let doubted = || faultless().edit(ReportExpired, Some(SHORT_TASK), |event| event.kind = ReportInDoubt);
-    assert_eq!(doubted().fault(20.0, SENSOR, FaultKind::Kill, 1.0).broken(), NOTHING);
-    for (at_s, node) in [(5.0, SENSOR), (200.0, SENSOR), (20.0, RELAY)] {
-        let broken = doubted().fault(at_s, node, FaultKind::Kill, 1.0).broken();
-        assert_eq!(broken, ["in doubt with no disk lost", "no final expiry report on a connected path"]);
+    let reachable = || {
+        doubted()
+            .with(|run| run.workload.contacts.push(Contact { start_s: 15.0, end_s: 16.0, ..run.workload.contacts[1] }))
+    };
+    let seen = |served| reachable().with(|run| run.inside.served = Some(vec![served; 4]));
+    assert_eq!(reachable().fault(20.0, SENSOR, FaultKind::Kill, 1.0).broken(), NOTHING);
+    assert_eq!(seen(true).broken(), NOTHING);
+    let crashes = [(5.0, SENSOR), (12.0, SENSOR), (50.0, SENSOR), (200.0, SENSOR), (20.0, RELAY)];
+    let others = [
+        doubted().fault(20.0, SENSOR, FaultKind::Kill, 1.0),
+        reachable().fault(20.0, SENSOR, FaultKind::Pause, 1.0),
+        seen(false).fault(20.0, SENSOR, FaultKind::Kill, 1.0),
+    ];
+    for run in crashes.map(|(at_s, node)| reachable().fault(at_s, node, FaultKind::Kill, 1.0)).into_iter().chain(others)
+    {
+        assert_eq!(run.broken(), ["in doubt with no disk lost", "no final expiry report on a connected path"]);
     }
 }
 

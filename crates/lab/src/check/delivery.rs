@@ -6,6 +6,8 @@ use crate::EventKind;
 
 /// `overdue` needs no path, only a source that runs and an application that reads for this long.
 const OVERDUE_WITHIN_S: f64 = 60.0;
+/// The floor counts only the whole seconds of a link.
+const FLOOR_GRAIN_S: f64 = 2.0;
 
 pub(super) fn check(case: &Case, findings: &mut Findings) {
     let mut handed_over = vec![false; case.lives.len()];
@@ -31,11 +33,13 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
     }
 }
 
-/// A crash took a page before the application had it, or just may have, and it was served again too late to start.
+/// It was in a page that the application never kept, and it was served again too late to start. From outside, that takes
+/// a crash within its lifetime, once a copy could have come.
 pub(super) fn lost_its_page(case: &Case, story: &Story) -> bool {
-    let (offered_s, skipped_s) = (story.life.offered_s, story.life.skipped_s);
-    let mut faults = case.troubles.interruptions(story.sent.to);
-    skipped_s.is_finite() && faults.any(|fault| (offered_s..=skipped_s).contains(&fault.start))
+    let exposed = story.life.floor_s - FLOOR_GRAIN_S..=story.latest_end_s().min(story.life.skipped_s);
+    let from_outside = || case.troubles.crashes(story.sent.to).any(|at_s| exposed.contains(&at_s));
+    let was_served = case.inside.served.as_ref().map_or_else(from_outside, |served| served[story.msg as usize]);
+    story.life.skipped_s.is_finite() && was_served
 }
 
 /// `in_doubt` needs a disk or a page that the destination has lost by then, and no warning takes back a final report.

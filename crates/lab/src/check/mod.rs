@@ -97,6 +97,8 @@ pub struct Inside {
     /// When an accepted message was first seen to be owed by no synced disk.
     pub without_custodian: Vec<(f64, Msg)>,
     pub sightings: Vec<Sighting>,
+    /// By message: its destination put it in a page, or died as it was about to. `None` if nobody saw.
+    pub served: Option<Vec<bool>>,
     /// Those that nothing can excuse.
     pub findings: Findings,
 }
@@ -130,6 +132,7 @@ pub(crate) fn check(script: &Script, record: &Record, inside: &Inside) -> (Vec<L
         lives: history::lives(script, record),
         peak_disk_bytes: history::peak_disk_bytes(script, record),
     };
+    floor::fill_in(script, &case.troubles, &mut case.lives);
     let mut findings = inside.findings.clone();
     for check in [custody::check, limits::check, delivery::check, order::check] {
         check(&case, &mut findings);
@@ -138,6 +141,5 @@ pub(crate) fn check(script: &Script, record: &Record, inside: &Inside) -> (Vec<L
         let life = &mut case.lives[msg as usize];
         life.promised_s = life.promised_s.min(limit_s);
     }
-    floor::fill_in(script, &case.troubles, &mut case.lives);
     (case.lives, findings)
 }

@@ -72,6 +72,12 @@ impl Troubles {
         self.of(node).filter(|trouble| trouble.kind != FaultKind::Clock).map(|trouble| trouble.span.clone())
     }
 
+    /// When it or its application stopped, and could have lost a reply.
+    pub fn crashes(&self, node: NodeId) -> impl Iterator<Item = f64> {
+        let is_crash = |trouble: &&Trouble| !matches!(trouble.kind, FaultKind::Clock | FaultKind::Pause);
+        self.of(node).filter(is_crash).map(|trouble| trouble.span.start)
+    }
+
     /// The first time at which the node and its application have had `span_s` in peace, counted from `since_s`.
     pub fn after_peace(&self, node: NodeId, since_s: f64, span_s: f64) -> f64 {
         let restart =

@@ -12,7 +12,7 @@ use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};
 
 use super::drill::{self, Order};
-use crate::check::{Findings, Promise, Troubles};
+use crate::check::{Findings, Inside, Promise, Troubles};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
 use crate::{EventKind, Manners, Msg, Record, Script, Summary};
 
@@ -158,7 +158,7 @@ impl Case {
         let (script, digest) = (Script::new(as_played), mesh.digest());
         let (record, mut inside) = mesh.finish()?;
         let script = script.as_played(&record).into_owned();
-        self.check_outcomes(&script, &record, &mut findings);
+        self.check_outcomes(&script, &record, &inside, &mut findings);
         inside.findings.0.extend(findings.0);
 
         let mut summary = Summary::new(&script, &record, Some(&inside));
@@ -261,7 +261,7 @@ impl Case {
         self.workload.nodes.iter().map(|node| node.id).map(of_node).collect()
     }
 
-    fn check_outcomes(&self, script: &Script, record: &Record, findings: &mut Findings) {
+    fn check_outcomes(&self, script: &Script, record: &Record, inside: &Inside, findings: &mut Findings) {
         let (mut first_s, troubles) = (HashMap::new(), Troubles::new(&script.workload.faults));
         for event in record.events.iter().filter(|event| event.t_s <= self.settled_s) {
             first_s.entry((event.msg, event.kind as usize)).or_insert(event.t_s);
@@ -280,8 +280,9 @@ impl Case {
             if self.demand == Demand::Recovery && is_late && accepted_s + sent.lifetime_s > due_s {
                 findings.add(Promise::Settles, "no recovery from an overload", example);
             }
-            // The checker holds this outcome to a crash that took the page on which it was served.
-            let lost_its_page = happened(msg, EventKind::Skipped) && happened(msg, EventKind::ReportInDoubt);
+            let was_served = inside.served.as_ref().is_some_and(|served| served[msg as usize]);
+            let lost_its_page =
+                was_served && happened(msg, EventKind::Skipped) && happened(msg, EventKind::ReportInDoubt);
             if lost_its_page && !happened(msg, EventKind::Delivered) {
                 continue;
             }

@@ -10,7 +10,7 @@ use embermesh_post::picture::tasks::{Counts, TaskState};
 use embermesh_workload::FaultKind;
 
 use super::Drill;
-use super::device::{Device, result_of};
+use super::device::{Device, Run, result_of};
 use super::post::Errand;
 use crate::check::{DOUBT_S, Promise, RESTART_S, Troubles};
 
@@ -101,7 +101,7 @@ impl Drill<'_> {
                 self.orders[number].members.contains(&node)
                     && earlier.iter().all(|one| one.order != number)
                     && run.at_s < self.earliest_end_s(number)
-                    && !self.may_have_given_up(node, number, run.at_s)
+                    && !self.may_have_given_up(device, number, run)
             };
             let is_in_turn = !(0..run.order).any(was_passed) || !self.case.kept_its_disk(self.post.node);
             self.demand(is_in_turn, Promise::TaskOrder, "an order passed one within its lifetime", run.order, node);
@@ -127,17 +127,13 @@ impl Drill<'_> {
         let desk = self.post.desk.clone().expect("a post that kept its disk is up after the heal");
         let case = self.case;
         for member in self.orders[number].members.clone().into_iter().filter(|&member| case.kept_its_disk(member)) {
-            let has_crashed =
-                case.workload.faults.iter().any(|fault| fault.node == member && fault.kind != FaultKind::Clock)
-                    || self.harness.mesh().reopenings().iter().any(|reopening| reopening.node == member);
             let is_settled = desk.with(|picture, _| {
                 let Some(Ok(id)) = picture.groups.orders.get(&number.to_string())?.members.get(&member)? else {
                     return None;
                 };
                 let is_final =
                     matches!(picture.tasks.get(id)?.state, TaskState::Done | TaskState::Failed | TaskState::Expired);
-                // A crash took the page on which it was served, or just may have.
-                let lost_its_page = has_crashed
+                let lost_its_page = self.harness.mesh().may_have_served(*id)
                     && picture.tasks.get(id)?.state == TaskState::InDoubt
                     && self.harness.inbox(member.0).contains(&Entry::Skipped(*id));
                 Some(is_final || lost_its_page)
@@ -154,20 +150,29 @@ impl Drill<'_> {
             .any(|run| run.order == number)
     }
 
-    /// Whether, by `at_s`, the device had lost a disk that may have run the order, and been served a skip a minute on.
-    fn may_have_given_up(&self, device: NodeId, number: usize, at_s: f64) -> bool {
+    /// Whether the device had lost a disk that may have run the order, and was told a minute on, before `run`, that this
+    /// very order is skipped. One that presents its record leaves nothing in doubt.
+    fn may_have_given_up(&self, device: &Device, number: usize, run: &Run) -> bool {
+        let (node, faults) = (device.node, &self.case.workload.faults);
         let sent_s = self.post.tried_s.get(&(Errand::Send, number)).copied().unwrap_or(f64::INFINITY);
-        let mut losses = self
-            .case
-            .workload
-            .faults
+        let id = self.post.desk.as_ref().and_then(|desk| {
+            desk.with(|picture, _| picture.groups.orders.get(&number.to_string())?.members.get(&node)?.clone()?.ok())
+        });
+        let is_before = |entry: &&Entry| !matches!(entry, Entry::Message(task) if task.id == run.id);
+        let was_told = self
+            .harness
+            .inbox(node.0)
             .iter()
-            .filter(|fault| fault.node == device && matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback));
-        let was_told = self.harness.inbox(device.0).iter().any(|entry| matches!(entry, Entry::Skipped(_)));
+            .take_while(is_before)
+            .any(|entry| Some(entry) == id.map(Entry::Skipped).as_ref());
+        let mut losses = faults
+            .iter()
+            .filter(|fault| fault.node == node && matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback));
         was_told
+            && !device.presents_record
             && losses.any(|loss| {
-                let back_s = Troubles::new(&self.case.workload.faults).after_peace(device, loss.at_s + loss.for_s, 0.0);
-                sent_s <= back_s + RESTART_S && back_s + DOUBT_S <= at_s
+                let back_s = Troubles::new(faults).after_peace(node, loss.at_s + loss.for_s, 0.0);
+                sent_s <= back_s + RESTART_S && back_s + DOUBT_S <= run.at_s
             })
     }
 

@@ -25,7 +25,7 @@ pub struct Device {
     call: Option<RequestId>,
     retry_s: f64,
     settle_s: f64,
-    presents_record: bool,
+    pub presents_record: bool,
 }
 
 /// Differs between orders and between devices, so that a result in the wrong place shows.
@@ -37,7 +37,7 @@ impl Device {
     pub fn new(node: NodeId, settles: bool, presents_record: bool) -> Self {
         let (runs, entries_seen, to_ask, call, retry_s) = Default::default();
         let settle_s = if settles { 0.0 } else { f64::INFINITY };
-        Self { node, runs, entries_seen, to_ask, call, retry_s, settle_s, presents_record }
+        Self { node, runs, entries_seen, to_ask, call, retry_s, settle_s, presents_record: settles && presents_record }
     }
 
     pub fn work(&mut self, harness: &mut Harness) {
