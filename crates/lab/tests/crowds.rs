@@ -181,3 +181,22 @@ fn an_overloaded_crowd_goes_on_delivering_and_then_drains() {
     mesh.run_for(draining_s);
     assert_eq!(mesh.delivered(1).len(), sent);
 }
+
+/// Six sensors offer their backlogs to two drones at once.
+#[test]
+fn copies_that_yield_to_a_full_channel_go_once_it_has_room() {
+    let mut mesh = fleet(250_000, &[(Role::Post, 1), (Role::Sensor, 6), (Role::Drone, 2)]);
+    gather(&mut mesh, 2..=7);
+    mesh.run_for(30.0);
+    let sent: Vec<_> =
+        (0..50).flat_map(|_| 2..=7).collect::<Vec<_>>().into_iter().map(|from| reading(&mut mesh, from, 1)).collect();
+    mesh.run_for(60.0);
+    (2..=7).for_each(|sensor| [8, 9].into_iter().for_each(|drone| mesh.connect_with_loss(sensor, drone, LOSS)));
+    let is_slowed = |mesh: &mut Harness| (2..=7).any(|sensor| mesh.status(sensor).radios[0].pace < 0.1);
+    assert!(mesh.run_until(30.0, is_slowed), "no radio was congested, so this tests nothing");
+    let is_on_both = |mesh: &mut Harness| {
+        [8, 9].map(|drone| mesh.holdings(drone).iter().map(|one| one.held.count()).sum::<u64>())
+            == [sent.len() as u64; 2]
+    };
+    assert!(mesh.run_until(120.0, is_on_both));
+}

@@ -11,6 +11,7 @@ const COURIER: u32 = 2;
 /// Has heard of the post only once, long ago.
 const STRAY: u32 = 3;
 const SENSORS: [u32; 6] = [4, 5, 6, 7, 8, 9];
+const BYSTANDERS: [u32; 5] = [10, 11, 12, 13, 14];
 
 fn meet(mesh: &mut Harness, a: u32, b: u32, for_s: f64) {
     mesh.connect(a, b);
@@ -29,7 +30,8 @@ fn reading(mesh: &mut Harness, from: u32) -> MessageId {
 
 /// The courier has called at the post and at the first sensor five times. The next two sensors are an island.
 fn after_some_rounds(policy: Policy) -> Harness {
-    let roles = [[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; SENSORS.len()]].concat();
+    let roles =
+        [[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; SENSORS.len() + BYSTANDERS.len()]].concat();
     let options = Options { tuning: Tuning { policy, ..Tuning::default() }, ..Options::default() };
     let mut mesh = Harness::of(Harness::workload(&roles), options);
     mesh.connect(SENSORS[1], SENSORS[2]);
@@ -53,7 +55,10 @@ fn bridge(mesh: &mut Harness) {
 #[test]
 fn a_reading_crosses_sensors_to_a_better_placed_carrier_and_not_back() {
     let mut mesh = after_some_rounds(Policy::Ember);
-    let (downhill, uphill) = (reading(&mut mesh, STRAY), reading(&mut mesh, COURIER));
+    let uphill = reading(&mut mesh, COURIER);
+    // Its first five copies would go to anybody.
+    BYSTANDERS.into_iter().for_each(|sensor| meet(&mut mesh, COURIER, sensor, 4.0));
+    let downhill = reading(&mut mesh, STRAY);
     bridge(&mut mesh);
     assert!(holds(&mesh, COURIER, downhill));
     assert!(!holds(&mesh, STRAY, uphill));
@@ -108,6 +113,35 @@ fn a_copy_left_on_a_sensor_is_collected_by_a_carrier_that_passes_later() {
 }
 
 #[test]
+fn a_copy_left_on_an_island_is_collected_by_a_carrier_that_touches_it_elsewhere() {
+    let mut mesh = after_some_rounds(Policy::Ember);
+    let id = reading(&mut mesh, STRAY);
+    meet(&mut mesh, STRAY, SENSORS[1], 4.0);
+    assert!(holds(&mesh, SENSORS[1], id) && !holds(&mesh, SENSORS[2], id));
+    meet(&mut mesh, SENSORS[2], COURIER, 4.0);
+    assert!(holds(&mesh, COURIER, id) && !holds(&mesh, SENSORS[2], id));
+}
+
+/// How many of ten lone sensors get a reading from a drone that passes them. None has heard of the post.
+fn copies_left_blindly(rate_bps: u64) -> usize {
+    let (drone, source, sensors) = (2, 3, 4..14);
+    let mut workload = Harness::workload(&[[Role::Post, Role::Drone].as_slice(), &[Role::Sensor; 11]].concat());
+    workload.radios[0].rate_bps = rate_bps;
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.run_for(20.0);
+    let id = reading(&mut mesh, source);
+    meet(&mut mesh, source, drone, 4.0);
+    assert!(holds(&mesh, drone, id));
+    sensors.clone().for_each(|sensor| meet(&mut mesh, drone, sensor, 4.0));
+    sensors.filter(|&sensor| holds(&mesh, sensor, id)).count()
+}
+
+#[test]
+fn only_the_first_copies_of_a_reading_go_to_any_place_and_only_over_a_fast_radio() {
+    assert_eq!([1_000_000, 50_000].map(copies_left_blindly), [4, 0]);
+}
+
+#[test]
 fn an_island_is_left_one_copy() {
     let mut mesh = after_some_rounds(Policy::Ember);
     mesh.connect(SENSORS[0], SENSORS[1]);
@@ -141,10 +175,10 @@ fn a_bulletin_clears_spares_of_what_another_carrier_delivered() {
     assert!(ids.iter().zip(sources).all(|(&id, &source)| holds(&mesh, source, id)), "a bulletin releases no promise");
 }
 
-/// Both drones hold the backlog, and their ways to the post meet only at the last sensor.
-#[test]
-fn only_one_holder_sends_a_backlog_when_a_path_appears() {
-    let mut mesh = after_some_rounds(Policy::Ember);
+/// Both drones hold a backlog of 40, and their ways to the post meet only at the last sensor. Returns how many
+/// pieces the two sensors before that take in once the post appears, and how many it does.
+fn sends_when_a_path_appears(policy: Policy) -> [u64; 2] {
+    let mut mesh = after_some_rounds(policy);
     let ids: Vec<_> = (0..40).map(|_| reading(&mut mesh, STRAY)).collect();
     meet(&mut mesh, STRAY, COURIER, 40.0);
     assert!(ids.iter().all(|&id| holds(&mesh, COURIER, id)));
@@ -152,13 +186,20 @@ fn only_one_holder_sends_a_backlog_when_a_path_appears() {
     [(STRAY, left), (COURIER, right), (left, last), (right, last)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
     mesh.run_for(30.0);
 
-    let received = |mesh: &mut Harness| [left, right].map(|sensor| mesh.status(sensor).counters.pieces_received);
-    let before: u64 = received(&mut mesh).iter().sum();
+    let received = |mesh: &mut Harness| [left, right, last].map(|sensor| mesh.status(sensor).counters.pieces_received);
+    let before = received(&mut mesh);
     mesh.connect(last, POST);
     mesh.run_for(20.0);
     assert_eq!(mesh.delivered(POST).len(), ids.len());
     let after = received(&mut mesh);
-    assert_eq!(after.iter().sum::<u64>() - before, ids.len() as u64, "{after:?}");
+    [after[0] + after[1] - before[0] - before[1], after[2] - before[2]]
+}
+
+#[test]
+fn only_one_holder_sends_a_backlog_when_a_path_appears() {
+    assert_eq!(sends_when_a_path_appears(Policy::EmberLean), [40, 40]);
+    // Here the drones have left copies on those two sensors, so there are four holders.
+    assert_eq!(sends_when_a_path_appears(Policy::Ember), [0, 40]);
 }
 
 #[test]

@@ -76,6 +76,9 @@ impl Node {
             self.link.handle_timeout(now.mono);
         }
         self.core.router.set_wall_clock(now.mono, now.wall_ms);
+        if self.core.relay.congestion.sample(&self.link, self.core.neighbours.keys().copied(), now.mono) {
+            self.core.resume_copies();
+        }
         timers::handle_timeout(&mut self.core);
         self.settle();
     }

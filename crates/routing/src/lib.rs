@@ -16,6 +16,6 @@ mod table;
 mod trails;
 
 pub use gossip::{Gossip, Lookup, Way};
-pub use policy::{Appetite, Encounter, Policy, Profile, Scheme, Visit};
+pub use policy::{Appetite, Encounter, Policy, Profile, Reach, Scheme, Selection, Visit};
 pub use quests::Zeal;
 pub use router::{Hop, Router};

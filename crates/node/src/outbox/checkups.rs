@@ -78,7 +78,7 @@ impl Source<'_> {
             && !self.outbox.checkups.0.is_empty()
             && let Some(post) = self.posts().ok().and_then(|posts| posts.best)
         {
-            let is_better = |one: &Encounter| self.scheme.swaps_from(post, *one, 1, now) == Some(Duration::ZERO);
+            let is_better = |one: &Encounter| self.scheme.is_better_placed(post, *one, now);
             let carriers = self.neighbours().filter_map(|one| one.encounter()).filter(|one| one.role.is_carrier());
             let better = carriers.filter(is_better).map(|one| one.peer).next();
             if let Some(carrier) = better {

@@ -13,8 +13,6 @@ use super::swaps::Lot;
 use crate::core::Core;
 use crate::flow::{Held, Proof};
 
-/// On a slower link, in µs for 1,000 bytes, the copies would cost the readings more than they gain the tasks.
-const DEAREST_LINK: u32 = 40_000;
 /// By now every hub has a copy, and tasks for a device that has burnt would otherwise fill the depots for weeks.
 const STOCKED_FOR: Duration = Duration::from_secs(7200);
 /// About what waits in a fleet of 4,000. Without a limit, a sensor's memory would grow with the fleet.
@@ -31,7 +29,7 @@ impl Core {
     /// One that stays put needs none, since whoever passes those islands can reach the hub itself.
     pub(super) fn depots_in_reach(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         let is_way_in = |peer: &NodeId| {
-            self.neighbours.get(peer).is_some_and(|one| one.role == Role::Sensor && one.cost <= DEAREST_LINK)
+            self.neighbours.get(peer).is_some_and(|one| one.role == Role::Sensor) && self.has_air_to_spare(*peer)
         };
         let uses_depots = self.scheme.uses_depots() && self.scheme.is_roaming(self.now()) && !self.scheme.is_gathered();
         let sensors = self.relay.partners.iter().filter(move |(peer, _)| uses_depots && is_way_in(peer));

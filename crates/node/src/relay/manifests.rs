@@ -111,6 +111,12 @@ impl Core {
         if cargo == Cargo::Urgent && self.relay.partners.get(&giver).is_some_and(|one| one.role == Role::Sensor) {
             want.settled = self.settled_lots(&manifest.pieces);
         }
+        // A sensor cannot tell from a route whether a carrier moves. One that stands still is no further chance.
+        let is_from_afar = !self.neighbours.contains_key(&giver)
+            && self.relay.partners.get(&giver).is_none_or(|one| one.role == Role::Sensor);
+        if cargo == Cargo::Readings && is_from_afar && !self.scheme.is_roaming(now) {
+            return Want { is_full: true, ..want };
+        }
         let most_flows = if cargo == Cargo::Urgent { self.room_in_depot() } else { usize::MAX };
         for (id, listed) in manifest.pieces.0 {
             let mut wanted = self.missing_of(id, &listed).split_lowest(MOST_RANGES_LISTED);

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_routing::{Reach, Selection};
 
 use super::manifests::{Cargo, Listing, MOST_FLOWS_LISTED, MOST_RANGES_LISTED, Manifest};
 use super::partners::Partner;
@@ -27,15 +28,23 @@ impl Core {
         let is_out_of_reach = |&post: &NodeId| {
             ![self.me, peer].contains(&post) && self.keyring.is_post(post) && self.router.route(post).is_none()
         };
+        let first_hop = *partner.way.get(1).filter(|&&hop| !self.relay.congestion.affects(hop))?;
+        let reach = Reach { hops: partner.hops(), has_air_to_spare: self.has_air_to_spare(first_hop) };
         self.destinations().filter(is_out_of_reach).find_map(|post| {
-            let min_age = self.scheme.swaps_from(post, partner.encounter(peer), partner.hops(), self.now())?;
+            let Selection { min_age, most_depth } =
+                self.scheme.readings_for(post, partner.encounter(peer), reach, self.now())?;
             let flows = self.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading);
             let undelivered = flows.map(|(&id, flow)| {
-                // What else a sensor holds drains toward any carrier, flow by flow.
-                let stock = if self.role == Role::Sensor { flow.idle() } else { flow.sendable() };
+                // What else a sensor holds goes flow by flow, to its nearest carrier and to those that it hears.
+                let lists_all = self.role != Role::Sensor || (id.source == self.me && reach.hops > 1);
+                let stock = if lists_all { flow.sendable() } else { flow.idle() };
                 let mut pieces = self.unoffered(partner.place(peer, cargo), id, flow, stock);
                 if !pieces.is_empty() {
                     pieces.remove(0..self.relay.bulletins.mark(&id));
+                }
+                if most_depth < u8::MAX {
+                    let is_chosen = |held: &&Held| held.depth <= most_depth;
+                    pieces = flow.among(&pieces).filter(is_chosen).map(|held| held.seq).collect();
                 }
                 (id, &**flow, pieces)
             });

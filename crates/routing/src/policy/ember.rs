@@ -7,15 +7,21 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 use super::news::{HORIZON_S, News};
 use super::roaming::Roaming;
 use super::timetable::Timetable;
-use super::{Appetite, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, Profile, Scheme, Visit};
+use super::{Appetite, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, Profile, Reach, Scheme, Selection, Visit};
 
 /// Sensors pass messages to the posts around them, and are told of no others.
 const POSTS_TOLD_TO_SENSORS: usize = 3;
 const POSTS_TOLD_TO_HUBS: usize = 16;
 /// A carrier leaves copies on an island whose wait is up to this share of its own.
-const LEFT_UP_TO: f32 = 0.9;
-/// A sensor's copy goes nowhere by itself, so it is worth a carrier whose wait is up to this many times the island's.
-const COLLECTED_UP_TO: f32 = 1.5;
+const LEFT_UP_TO: f32 = 0.8;
+/// Waits are rough, so with air to spare a hub gets copies if its wait is up to this many times the giver's.
+const SWAPPED_UP_TO: f32 = 1.3;
+/// Each sensor between two hubs sends a copy once more, so the taker's wait must be shorter by this much for each.
+const TOLL_S: f32 = 30.0;
+/// While a reading has few copies, any other place is a real further chance, however it ranks.
+const FREE_UP_TO_DEPTH: u8 = 4;
+/// Where the wait is shorter than this, a copy has too little to gain for a field radio to carry it.
+const SHORT_WAIT_S: f32 = 100.0;
 /// With nothing to go by, a reading first gets this long to find a route.
 const BLIND_AFTER: Duration = Duration::from_secs(30);
 /// A file has too few copies to cross the fleet by halving, so its last moves on to a wait this much shorter.
@@ -159,27 +165,39 @@ impl Scheme for Ember {
         self.wait_s(post, now).map(Duration::from_secs_f32)
     }
 
-    fn swaps_from(&self, post: NodeId, other: Encounter, hops: usize, now: Instant) -> Option<Duration> {
-        let (ratio, slack_s) = match (self.role, other.role, self.breadth) {
-            (Role::Sensor, ..) => (COLLECTED_UP_TO, 0.0),
-            (_, Role::Sensor, _) if !(self.role.is_carrier() && self.is_roaming(now)) => return None,
-            (_, role, Breadth::Lean) if role == Role::Sensor || hops > 1 => return None,
+    fn readings_for(&self, post: NodeId, other: Encounter, reach: Reach, now: Instant) -> Option<Selection> {
+        let (to_island, is_lean) = (other.role == Role::Sensor, matches!(self.breadth, Breadth::Lean));
+        let is_afar = reach.hops > 1;
+        let mine_s = self.wait_s(post, now);
+        let is_near_post = mine_s.is_some_and(|mine_s| mine_s < SHORT_WAIT_S);
+        if (to_island || is_afar) && is_lean {
+            return None;
+        }
+        if self.role == Role::Sensor {
+            // A sensor's copy goes nowhere by itself, so any carrier is worth one.
+            return (!is_afar || (reach.has_air_to_spare && !is_near_post)).then_some(Selection::ALL);
+        }
+        if to_island && !(self.role.is_carrier() && self.is_roaming(now)) {
+            return None;
+        }
+        let is_free =
+            reach.has_air_to_spare && !is_lean && !is_near_post && self.is_roaming(now) && !self.roaming.is_parked(now);
+        let toll_s = TOLL_S * (reach.hops - 1) as f32;
+        let (ratio, slack_s) = match self.breadth {
             _ if self.roaming.is_gathered() => (GATHERED_UP_TO, -GATHERED_MARGIN_S),
-            (_, Role::Sensor, _) => (LEFT_UP_TO, 0.0),
-            (.., Breadth::Wide) => (1.0, WIDE_SLACK_S),
-            _ => (1.0, 0.0),
+            _ if to_island => (LEFT_UP_TO, 0.0),
+            Breadth::Wide => (SWAPPED_UP_TO, WIDE_SLACK_S),
+            _ if is_free => (SWAPPED_UP_TO, -toll_s),
+            _ => (1.0, -toll_s),
         };
-        match (self.wait_s(post, now), other.profile.prospect(post)) {
-            (Some(mine_s), Some(theirs_s)) => {
-                (f32::from(theirs_s) < mine_s * ratio + slack_s).then_some(Duration::ZERO)
-            }
-            (None, Some(_)) => Some(Duration::ZERO),
-            (Some(_), None) => None,
+        match (mine_s, other.profile.prospect(post)) {
+            (Some(mine_s), Some(theirs_s)) if f32::from(theirs_s) < mine_s * ratio + slack_s => Some(Selection::ALL),
+            (None, Some(_)) => Some(Selection::ALL),
             // Neither has heard of the post, so any hub that moves is a further chance.
-            (None, None) => {
-                let among_hubs = self.role != Role::Sensor && other.role != Role::Sensor;
-                (among_hubs && other.profile.roaming && !self.roaming.is_parked(now)).then_some(BLIND_AFTER)
+            (None, None) if !to_island && other.profile.roaming && !self.roaming.is_parked(now) => {
+                Some(Selection { min_age: BLIND_AFTER, ..Selection::ALL })
             }
+            _ => is_free.then_some(Selection { most_depth: FREE_UP_TO_DEPTH, ..Selection::ALL }),
         }
     }
 

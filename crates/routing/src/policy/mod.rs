@@ -108,6 +108,26 @@ pub struct Appetite {
     pub hand_over: bool,
 }
 
+/// The way to a partner.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    pub hops: usize,
+    /// Its first link is fast enough to carry copies that will probably not be needed.
+    pub has_air_to_spare: bool,
+}
+
+/// Which readings a partner is offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Selection {
+    pub min_age: Duration,
+    /// Those whose share has been halved more often than this are left out.
+    pub most_depth: u8,
+}
+
+impl Selection {
+    pub const ALL: Self = Self { min_age: Duration::ZERO, most_depth: u8::MAX };
+}
+
 pub trait Scheme: Send {
     /// A meeting has begun, and the neighbour has said who it is. It may have been in earshot for long.
     fn meet(&mut self, _other: Encounter, _heard_since: Instant, _now: Instant) {}
@@ -168,8 +188,14 @@ pub trait Scheme: Send {
         None
     }
 
-    /// The age from which readings for `post` are worth copying to `other`, if they are at all.
-    fn swaps_from(&self, _post: NodeId, _other: Encounter, _hops: usize, _now: Instant) -> Option<Duration> {
+    /// Whether `other` expects a shorter wait for `post` than this node does.
+    fn is_better_placed(&self, post: NodeId, other: Encounter, now: Instant) -> bool {
+        let theirs = other.profile.prospect(post).map(|wait_s| Duration::from_secs(wait_s.into()));
+        theirs.is_some_and(|theirs| self.expected_wait(post, now).is_none_or(|mine| theirs < mine))
+    }
+
+    /// Which readings for `post` are worth copying to `other`, if any are.
+    fn readings_for(&self, _post: NodeId, _other: Encounter, _reach: Reach, _now: Instant) -> Option<Selection> {
         None
     }
 
