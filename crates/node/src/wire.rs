@@ -71,11 +71,6 @@ pub enum Record {
     },
     /// Passed along a chain of holders: does any of them act on these?
     Probe(Probe),
-    /// Passed back: the pieces below this are in doubt, and their destination has no room for more such.
-    Blocked {
-        flow: FlowId,
-        below: Seq,
-    },
     /// Whether the sender has a use for the meeting. It starts with one.
     Needed(bool),
     /// A record with alerts follows, as [`RecentAlerts`] shortens it.
@@ -101,7 +96,6 @@ wire_enum!(Record {
     14 => Disowned { flow, pieces },
     15 => Probe(probe),
     16 => Needed(is_needed),
-    19 => Blocked { flow, below },
     24 => Abridged,
     25 => Checkup(checkup),
 });
@@ -229,8 +223,16 @@ pub enum Reason {
     Invalid,
     StoreFull,
     DiskFull,
+    /// There is no room, and the pieces below this are in doubt at a destination that has no room for more such.
+    Blocked(Seq),
 }
-wire_enum!(Reason { 0 => Needless, 1 => Invalid, 2 => StoreFull, 3 => DiskFull });
+wire_enum!(Reason { 0 => Needless, 1 => Invalid, 2 => StoreFull, 3 => DiskFull, 4 => Blocked(below) });
+
+impl Reason {
+    pub fn is_full(self) -> bool {
+        matches!(self, Self::StoreFull | Self::DiskFull | Self::Blocked(_))
+    }
+}
 
 /// A destination's signed word on what has become of a flow.
 #[derive(Clone, Debug, PartialEq, Eq)]

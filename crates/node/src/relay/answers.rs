@@ -21,6 +21,9 @@ impl Core {
         let flow = self.flows.get_mut(&id)?;
         let held = answer.refused.as_ref().map(|_| flow.held().clone()).unwrap_or_default();
         let exchange = flow.exchange_mut(from)?;
+        if let Some((Reason::Blocked(below), _)) = answer.refused {
+            exchange.handle_blocked(below, now);
+        }
         if purpose.moves_custody() && round != exchange.round {
             return None;
         }
@@ -36,12 +39,12 @@ impl Core {
         transfer.wanted = transfer.wanted.intersection(&transfer.open);
         if purpose.moves_custody() {
             exchange.refused.subtract(&answer.wanted);
-            if let Some((Reason::StoreFull | Reason::DiskFull, pieces)) = &refused {
+            if let Some((_, pieces)) = refused.as_ref().filter(|(reason, _)| reason.is_full()) {
                 exchange.refused = exchange.refused.intersection(&held).union(pieces);
             }
         }
         if let Some((reason, pieces)) = &refused {
-            let (reason, is_full) = (*reason, matches!(reason, Reason::StoreFull | Reason::DiskFull));
+            let (reason, is_full) = (*reason, reason.is_full());
             let is_aside =
                 is_full && purpose == Purpose::Forward && pieces.without(&exchange.set_aside(id, now)).is_empty();
             let retry_at = &mut exchange.retry_at[purpose as usize];

@@ -154,7 +154,6 @@ impl Core {
             }
         }
         for peer in peers {
-            self.tell_of_blockage(peer, id);
             self.tell(peer, lane_of(id.class), Record::Arrived(word.clone()));
         }
     }

@@ -8,19 +8,19 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
 
-use super::arrivals::ATTEST_EVERY;
-use crate::core::Core;
+use crate::context::Context;
 use crate::flow::{Exchange, Flow};
-use crate::neighbour::lane_of;
-use crate::timers::CHORES_EVERY;
-use crate::wire::Record;
 
-/// It lasts until the destination next signs for its [arrivals](super::arrivals), which waits for the node's chores.
-const BELIEVED_FOR: Duration = ATTEST_EVERY.saturating_add(CHORES_EVERY).saturating_add(Duration::from_secs(5));
+/// Far longer than the pause before refused pieces are offered again, so each refusal renews it.
+const BELIEVED_FOR: Duration = Duration::from_secs(90);
 /// About what the smallest relay lets pass when it is full.
 const OVERTAKING_BYTES: u64 = 4 << 10;
 
 impl Exchange {
+    pub(super) fn handle_blocked(&mut self, below: Seq, now: Instant) {
+        (self.blocked_below, self.blocked_until) = (below, now + BELIEVED_FOR);
+    }
+
     /// The pieces that this neighbour has lately said their destination has no room to doubt.
     fn blocked(&self, now: Instant) -> Ranges {
         Ranges::from(0..if now < self.blocked_until { self.blocked_below } else { 0 })
@@ -62,24 +62,15 @@ impl Flow {
     }
 }
 
-impl Core {
-    /// Goes ahead of a refusal for want of room, and of the destination's word, which also reaches those who were not refused.
-    pub(super) fn tell_of_blockage(&mut self, peer: NodeId, id: FlowId) {
+impl Context<'_> {
+    /// How far the pieces that the destination has no room to doubt are known to reach, for a refusal to `peer`.
+    pub(super) fn blocked_below(&self, peer: NodeId, id: FlowId) -> Option<Seq> {
         let last = if id.destination == self.me {
             self.inbox.last_turned_away_in_doubt(id, self.room())
         } else {
-            let onward = self.router.route(id.destination).filter(|hop| hop.via != peer);
-            onward.and_then(|hop| self.flows.get(&id)?.exchange(hop.via)?.blocked(self.now()).last())
+            let onward = self.router.route(id.destination).filter(|hop| hop.via != peer)?;
+            self.flows.get(&id)?.exchange(onward.via)?.blocked(self.now()).last()
         };
-        if let Some(last) = last {
-            self.tell(peer, lane_of(id.class), Record::Blocked { flow: id, below: last.saturating_add(1) });
-        }
-    }
-
-    pub(super) fn hear_blocked(&mut self, from: NodeId, id: FlowId, below: Seq) {
-        let until = self.now() + BELIEVED_FOR;
-        if let Some(exchange) = self.flows.get_mut(&id).and_then(|flow| flow.exchange_mut(from)) {
-            (exchange.blocked_below, exchange.blocked_until) = (below, until);
-        }
+        last.map(|last| last.saturating_add(1))
     }
 }
