@@ -167,7 +167,7 @@ impl Core {
             Err(_) if Control::is_retired(body) => true,
             // The notice goes on to the mirrors, so it must fit in a record.
             Ok(Control::Outcomes(notice))
-                if between(&notice.0.flow, self.me, sender) && notice.0.tally.most_ranges() <= MOST_RANGES =>
+                if between(&notice.0.flow, self.me, sender) && notice.0.most_ranges() <= MOST_RANGES =>
             {
                 self.hear_outcomes(notice)
             }

@@ -25,7 +25,7 @@ use crate::relay::Relay;
 use crate::status::Counters;
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Ticket, Vault};
-use crate::wire::Record;
+use crate::wire::{Pending, Record};
 
 /// How soon to try again what a full store prevented.
 pub const STALL: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ pub enum Effect {
     Reply(RequestId, Reply),
     LiftEmbargo(FlowId, Ranges),
     Publish(FlowId, Tally),
-    Attest(FlowId, Ranges),
+    Attest(FlowId, Pending),
 }
 
 pub struct Core {
@@ -164,7 +164,7 @@ impl Core {
                     self.flow_mut(id).holdings.lift_embargo(&pieces);
                     self.note_stock(id);
                 }
-                Effect::Attest(id, pieces) => self.sign_for(id, pieces),
+                Effect::Attest(id, pending) => self.sign_for(id, pending),
                 Effect::Publish(id, tally) => self.destination().publish(id, tally),
             }
         }

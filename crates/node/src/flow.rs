@@ -19,7 +19,7 @@ use crate::expiring::ExpiringRanges;
 use crate::invariants::{Broken, require, require_within};
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{NO_SHARE, Retried};
-use crate::relay::{ChainCheck, OpenQuestion, Stall};
+use crate::relay::{Inquiry, OpenQuestion, Stall};
 use crate::vault::{NoteSlot, Ticket, Vault};
 use crate::wire::Purpose;
 
@@ -114,10 +114,10 @@ pub struct Flow {
     pub no_share: Ranges,
     /// The destination signed for these, unread or refused.
     pub attested: DatedRanges,
-    /// The part of a file that is attested, and so is sent nowhere until that is due to be checked again.
+    /// The part of a file that is attested, and so is sent nowhere unless a query shows that it is wanted.
     pub at_destination: Ranges,
     pub stall: Option<Stall>,
-    pub chain_check: Option<Box<ChainCheck>>,
+    pub inquiry: Inquiry,
     /// Since when offers have been put off for another neighbour's, with nothing arriving.
     pub put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
@@ -182,6 +182,7 @@ impl Flow {
             &mut self.fresh,
             &mut self.stowed,
             &mut self.still_wanted,
+            &mut self.at_destination,
             &mut self.spent.pieces,
             &mut self.no_share,
         ];
@@ -216,6 +217,7 @@ impl Flow {
             ("fresh", &self.fresh),
             ("stowed", &self.stowed),
             ("in_doubt", &self.in_doubt),
+            ("at_destination", &self.at_destination),
             spent,
         ];
         of_held.into_iter().try_for_each(|set| require_within(set, held))?;

@@ -9,11 +9,11 @@ use crate::api::Refusal;
 use crate::piece::{Head, Piece, SealKind};
 use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
-use crate::wire::{Notice, SharedNotice};
+use crate::wire::{Notice, Pending, SharedNotice};
 
 const PIECE_DOMAIN: u8 = 1;
-pub const NOTICE_DOMAIN: u8 = 2;
-const ARRIVAL_DOMAIN: u8 = 3;
+const NOTICE_DOMAIN: u8 = 2;
+const PENDING_DOMAIN: u8 = 3;
 const BULLETIN_DOMAIN: u8 = 4;
 const CHECKUP_DOMAIN: u8 = 5;
 
@@ -167,25 +167,17 @@ impl Keyring {
     /// The tasks in doubt below `end` are [given up](Notice::given_up).
     pub fn sign_notice(&self, flow: FlowId, tally: Tally, end: Seq) -> Notice {
         let says_more = flow.class == Class::Task && tally.in_doubt.first().is_some_and(|first| first < end);
-        self.sign_tally(NOTICE_DOMAIN, flow, tally, if says_more { end.to_bytes() } else { Vec::new() })
+        self.sign_tally(flow, tally, None, if says_more { end.to_bytes() } else { Vec::new() })
+    }
+
+    pub fn sign_pending(&self, flow: FlowId, pending: Pending) -> Notice {
+        self.sign_tally(flow, Tally::default(), Some(Box::new(pending)), Vec::new())
     }
 
     pub fn verify_notice(&self, notice: &SharedNotice) -> Option<Verified> {
-        self.is_signed_as(NOTICE_DOMAIN, &notice.0).then(|| Verified(notice.clone()))
-    }
-
-    /// It has the form of a notice, but cannot pass for one.
-    pub fn sign_arrival(&self, flow: FlowId, unread: Ranges, refused: Ranges) -> Notice {
-        self.sign_tally(
-            ARRIVAL_DOMAIN,
-            flow,
-            Tally { delivered: unread, in_doubt: refused, ..Tally::default() },
-            Vec::new(),
-        )
-    }
-
-    pub fn is_genuine_arrival(&self, word: &Notice) -> bool {
-        self.is_signed_as(ARRIVAL_DOMAIN, word)
+        let Notice { flow, tally, pending, certificate, extra, signature } = &*notice.0;
+        let digest = notice_digest(flow, tally, pending.as_deref(), extra);
+        self.signer(flow.destination, certificate.as_deref(), &digest, signature).map(|_| Verified(notice.clone()))
     }
 
     pub fn sign_bulletin(&self, marks: Watermarks) -> Bulletin {
@@ -250,14 +242,9 @@ impl Keyring {
         (!self.credentials.is_post(me.node) || me.generation > 0).then(|| Box::new(me.clone()))
     }
 
-    fn sign_tally(&self, domain: u8, flow: FlowId, tally: Tally, extra: Vec<u8>) -> Notice {
-        let signature = self.credentials.sign(&tally_digest(domain, &flow, &tally, &extra));
-        Notice { flow, tally, certificate: self.introduction(), extra, signature }
-    }
-
-    fn is_signed_as(&self, domain: u8, notice: &Notice) -> bool {
-        let digest = tally_digest(domain, &notice.flow, &notice.tally, &notice.extra);
-        self.signer(notice.flow.destination, notice.certificate.as_deref(), &digest, &notice.signature).is_some()
+    fn sign_tally(&self, flow: FlowId, tally: Tally, pending: Option<Box<Pending>>, extra: Vec<u8>) -> Notice {
+        let signature = self.credentials.sign(&notice_digest(&flow, &tally, pending.as_deref(), &extra));
+        Notice { flow, tally, pending, certificate: self.introduction(), extra, signature }
     }
 
     fn certificates(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {
@@ -323,9 +310,10 @@ fn digest(domain: u8, bytes: &[u8]) -> [u8; 32] {
     blake3::Hasher::new().update(&[domain]).update(bytes).finalize().into()
 }
 
-pub fn tally_digest(domain: u8, flow: &FlowId, tally: &Tally, extra: &[u8]) -> [u8; 32] {
-    let mut bytes = (domain, *flow).to_bytes();
+pub fn notice_digest(flow: &FlowId, tally: &Tally, pending: Option<&Pending>, extra: &[u8]) -> [u8; 32] {
+    let mut bytes = (if pending.is_some() { PENDING_DOMAIN } else { NOTICE_DOMAIN }, *flow).to_bytes();
     tally.encode(&mut bytes);
+    pending.iter().for_each(|pending| pending.encode(&mut bytes));
     bytes.extend_from_slice(extra);
     blake3::hash(&bytes).into()
 }

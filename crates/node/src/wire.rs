@@ -14,7 +14,7 @@ use embermesh_trust::{Certificate, Decree, Signature};
 
 use crate::clock::{RunName, TimeReport};
 use crate::outbox::Checkup;
-use crate::relay::{Card, Parcel, Probe, SummaryVector};
+use crate::relay::{Card, Parcel, Query, SummaryVector};
 use crate::tally::Tally;
 
 pub use abridge::RecentAlerts;
@@ -49,11 +49,8 @@ pub enum Record {
         held: bool,
     },
     Decree(Box<Decree>),
-    /// Passed toward the destination: are these still wanted? A notice answers for any that are not.
-    Question {
-        flow: FlowId,
-        pieces: Ranges,
-    },
+    /// Passed toward the destination: what has become of these?
+    Query(Query),
     /// Passed back: these are wanted, and nobody else has been told to send them.
     GoAhead {
         flow: FlowId,
@@ -61,16 +58,11 @@ pub enum Record {
     },
     SummaryVector(SummaryVector),
     Parcel(Parcel),
-    /// Passed back: the pieces that the tally calls delivered are at their destination, unread, and it has no room for
-    /// those that it calls in doubt. It releases nothing.
-    Arrived(SharedNotice),
     /// Passed back: the destination found the seals of these false.
     Disowned {
         flow: FlowId,
         pieces: Ranges,
     },
-    /// Passed along a chain of holders: does any of them act on these?
-    Probe(Probe),
     /// Whether the sender has a use for the meeting. It starts with one.
     Needed(bool),
     /// A record with alerts follows, as [`RecentAlerts`] shortens it.
@@ -88,13 +80,11 @@ wire_enum!(Record {
     6 => Returned { flow, pieces },
     7 => Hold { destination, class, held },
     8 => Decree(decree),
-    9 => Question { flow, pieces },
+    9 => Query(query),
     10 => GoAhead { flow, pieces },
     11 => SummaryVector(summary),
     12 => Parcel(parcel),
-    13 => Arrived(word),
     14 => Disowned { flow, pieces },
-    15 => Probe(probe),
     16 => Needed(is_needed),
     24 => Abridged,
     25 => Checkup(checkup),
@@ -114,12 +104,11 @@ impl Record {
     /// Refuses what no honest node sends, and what would be costly to keep or too long to pass on.
     pub fn check_size(&self, encoded_bytes: usize) -> Result<(), Malformed> {
         let ranges = match self {
-            Self::Notice(notice) | Self::Arrived(notice) => notice.0.tally.most_ranges(),
-            Self::Parcel(parcel) => parcel.notice().map_or(0, |notice| notice.0.tally.most_ranges()),
-            Self::Offer(Offer { pieces, .. })
-            | Self::Question { pieces, .. }
-            | Self::GoAhead { pieces, .. }
-            | Self::Probe(Probe { pieces, .. }) => pieces.iter().len(),
+            Self::Notice(notice) => notice.0.most_ranges(),
+            Self::Parcel(parcel) => parcel.notice().map_or(0, |notice| notice.0.most_ranges()),
+            Self::Offer(Offer { pieces, .. }) | Self::Query(Query { pieces, .. }) | Self::GoAhead { pieces, .. } => {
+                pieces.iter().len()
+            }
             _ => 0,
         };
         let fits = ranges <= MOST_RANGES && encoded_bytes <= LONGEST_RECORD_BYTES;
@@ -234,11 +223,21 @@ impl Reason {
     }
 }
 
+/// What has no outcome yet, as its destination finds it just now. It releases no keeper.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pending {
+    pub stored: Ranges,
+    pub no_room: Ranges,
+}
+wire_struct!(Pending { stored, no_room });
+
 /// A destination's signed word on what has become of a flow.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Notice {
     pub flow: FlowId,
     pub tally: Tally,
+    /// Only in answer to a query, and then the tally is empty.
+    pub pending: Option<Box<Pending>>,
     /// Left out by posts, whose certificates every node has.
     pub certificate: Option<Box<Certificate>>,
     /// Optional signed fields. The first is for [`Notice::given_up`]. Relays pass on those of a later release.
@@ -247,6 +246,11 @@ pub struct Notice {
 }
 
 impl Notice {
+    pub fn most_ranges(&self) -> usize {
+        let pending = self.pending.iter().flat_map(|pending| [&pending.stored, &pending.no_room]);
+        pending.map(|set| set.iter().len()).fold(self.tally.most_ranges(), usize::max)
+    }
+
     /// The tasks in doubt that their device has skipped for good, as its application knows. Nobody need keep them.
     pub fn given_up(&self) -> Ranges {
         let end: Seq = Reader::new(&self.extra).get().unwrap_or(0);
@@ -262,11 +266,13 @@ impl Wire for Notice {
     fn encode(&self, out: &mut Vec<u8>) {
         self.flow.encode(out);
         self.tally.encode(out);
-        out.push(u8::from(self.certificate.is_some()) | u8::from(!self.extra.is_empty()) << 1);
+        let present = [self.certificate.is_some(), !self.extra.is_empty(), self.pending.is_some()].map(u8::from);
+        out.push(present[0] | present[1] << 1 | present[2] << 2);
         self.certificate.iter().for_each(|certificate| certificate.encode(out));
         if !self.extra.is_empty() {
             self.extra.encode(out);
         }
+        self.pending.iter().for_each(|pending| pending.encode(out));
         self.signature.encode(out);
     }
 
@@ -274,10 +280,11 @@ impl Wire for Notice {
         let ((flow, tally), flags): (_, u8) = input.get()?;
         let certificate = (flags & 1 != 0).then(|| input.get()).transpose()?;
         let extra: Vec<u8> = (flags & 2 != 0).then(|| input.get()).transpose()?.unwrap_or_default();
-        if flags > 3 || extra.len() > usize::from(u8::MAX) {
+        let pending = (flags & 4 != 0).then(|| input.get()).transpose()?;
+        if flags > 7 || extra.len() > usize::from(u8::MAX) {
             return Err(Malformed("a notice has fields that no release writes"));
         }
-        Ok(Self { flow, tally, certificate, extra, signature: input.get()? })
+        Ok(Self { flow, tally, pending, certificate, extra, signature: input.get()? })
     }
 }
 

@@ -1,6 +1,6 @@
 //! A holder that leaves a piece to a neighbour trusts that the chain of such holders ends in one that acts.
 //!
-//! This keeps that so when a holder goes or loses its copy. [Probes](super::probes) check it.
+//! This keeps that so when a holder goes or loses its copy. [Queries](super::queries) check it.
 
 use embermesh_bundle::{FlowId, NodeId, Ranges};
 
@@ -39,7 +39,9 @@ impl Core {
     }
 
     pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
-        let exchange = self.flows.get_mut(&id)?.exchange_mut(from)?;
+        let flow = self.flows.get_mut(&id)?;
+        flow.at_destination.subtract(&flow.exchange(from)?.has.intersection(pieces));
+        let exchange = flow.exchange_mut(from)?;
         let (succeeded, mirrored) = (exchange.succeeds.intersection(pieces), exchange.mirrors.intersection(pieces));
         let answered_for = exchange.answers_for.intersection(pieces);
         exchange.forget(pieces);

@@ -95,6 +95,10 @@ impl Core {
             self.counters.rejected += 1;
             return;
         };
+        if let Some(pending) = &notice.0.pending {
+            // It is true only of the moment, so it is never kept to answer others.
+            return self.hear_pending(from, &notice, pending);
+        }
         if self.tuning.notices {
             self.relay.board.pin(&verified, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
         }

@@ -98,10 +98,9 @@ impl Core {
         let now = self.now();
         self.heed_cancellations(id);
         self.review_ages(id);
-        let (recheck_at, lapse_at) = (self.recheck_doubts(id), self.review_at_destination(id));
+        let query_at = self.inquire(id);
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
         let ripe_at = self.heed_summary_vectors(id);
-        let probe_at = self.check_chains(id);
         let flow = self.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
         let outlook = Outlook::new(self, id, flow);
         let mut turns: SmallVec<[(NodeId, Tier, Action, Purpose); 4]> = SmallVec::new();
@@ -129,7 +128,7 @@ impl Core {
         if let Some(zeal) = search {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), zeal, now);
         }
-        [wake_at, suspicion_at, answer_by, ripe_at, probe_at, recheck_at, lapse_at].into_iter().flatten().min()
+        [wake_at, suspicion_at, answer_by, ripe_at, query_at].into_iter().flatten().min()
     }
 
     /// Updates what depends on age: which pieces are still fresh, and which may be split again.

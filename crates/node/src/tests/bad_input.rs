@@ -16,7 +16,7 @@ use crate::clock::Age;
 use crate::control::Control;
 use crate::fuzzing::{converse, decode};
 use crate::piece::{Head, Order, Piece, SealKind, Span, TAG_BYTES, Travel};
-use crate::relay::{Parcel, Probe};
+use crate::relay::{Parcel, Query};
 use crate::tally::Tally;
 use crate::wire::{Offer, Purpose, Record, SharedNotice, Terms};
 
@@ -49,7 +49,9 @@ fn offers_and_questions_about_endless_flows_take_bounded_memory() {
             FlowId { destination: NodeId(1), source: NodeId(5), class: Class::Reading, epoch: Epoch::new(number) };
         let (terms, pieces) = (Terms { flow, purpose: Purpose::Forward, round: 0 }, Ranges::from(0..9));
         let offer = Record::Offer(Offer { terms, pieces: pieces.clone(), bytes: 900, mirrors: 0 });
-        mesh.rogue().voice.say(NodeId(2), &if number % 2 == 0 { offer } else { Record::Question { flow, pieces } });
+        mesh.rogue()
+            .voice
+            .say(NodeId(2), &if number % 2 == 0 { offer } else { Record::Query(Query::new(flow, pieces)) });
     }
     mesh.run_for(60);
     assert!((1000..2100).contains(&mesh.flows_in_memory(2)), "{}", mesh.flows_in_memory(2));
@@ -135,14 +137,14 @@ fn parcel_from(sender: u32, contents: &[u8]) -> Record {
 }
 
 #[test]
-fn the_reply_to_a_probe_of_a_flow_full_of_holes_fits_in_a_record() {
+fn the_reply_to_a_query_of_a_flow_full_of_holes_fits_in_a_record() {
     let (mut mesh, replies) = beside_a_rogue_that_counts(|record| matches!(record, Record::Returned { .. }));
     let flow = FlowId { destination: NodeId(5), source: NodeId(ROGUE), class: Class::Reading, epoch: Epoch::new(1) };
     for number in 0..3000 {
         mesh.rogue().voice.forge(2, MessageId { flow, seq: number << 36 }, Purpose::Forward, b"");
     }
-    let probe = ((flow, Ranges::from(0..3000 << 36)), (NodeId(ROGUE), 0_u8)).to_bytes();
-    mesh.rogue().voice.say(NodeId(2), &Record::Probe(Probe::from_bytes(&probe).unwrap()));
+    let query = Query { is_entrusted: true, ..Query::new(flow, (0..3000 << 36).into()) };
+    mesh.rogue().voice.say(NodeId(2), &Record::Query(query));
     mesh.run_for(60);
     assert_eq!(mesh.core(2).flows[&flow].held().count(), 3000);
     assert_eq!((replies.get(), mesh.neighbours(2)), (1, vec![1, ROGUE]));

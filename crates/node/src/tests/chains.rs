@@ -1,4 +1,4 @@
-//! Whatever bug breaks a chain of holders, a probe finds the break.
+//! Whatever bug breaks a chain of holders, a query finds the break.
 
 use std::sync::Arc;
 

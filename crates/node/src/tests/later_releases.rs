@@ -11,7 +11,7 @@ use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Reader, Wire};
 use super::mesh::{Mesh, ROGUE};
 use super::rogue::Voice;
 use crate::clock::Age;
-use crate::keyring::{NOTICE_DOMAIN, tally_digest};
+use crate::keyring::notice_digest;
 use crate::piece::{Extension, Head, Piece, Travel};
 use crate::tally::Tally;
 use crate::wire::{Notice, Purpose, Record, SharedNotice};
@@ -92,7 +92,7 @@ fn a_notice_keeps_its_unknown_fields_under_its_signature() {
     let (mut mesh, _) = line();
     let flow = FlowId { destination: NodeId(ROGUE), source: NodeId(1), class: Class::Task, epoch: Epoch::new(1) };
     let (plain, extra) = (mesh.rogue().voice.keyring.sign_notice(flow, Tally::default(), 0), b"new".to_vec());
-    let signature = mesh.credentials(ROGUE).sign(&tally_digest(NOTICE_DOMAIN, &flow, &plain.tally, &extra));
+    let signature = mesh.credentials(ROGUE).sign(&notice_digest(&flow, &plain.tally, None, &extra));
     let relayed: Notice = Reader::new(&Notice { extra, signature, ..plain }.to_bytes()).get().unwrap();
     let mut is_genuine = |notice| mesh.core(1).keyring.verify_notice(&SharedNotice(notice)).is_some();
     assert!(is_genuine(relayed.clone().into()));

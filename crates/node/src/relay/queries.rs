@@ -1,0 +1,252 @@
+//! The one way to ask what has become of some pieces.
+//!
+//! A *query* follows the holders to whom the pieces were left, and the route from wherever it finds none. It ends at
+//! the first node that can answer:
+//!
+//! | that node | answers |
+//! | --- | --- |
+//! | has a notice of them | the notice |
+//! | is their destination, and has them unread or no room for them | a notice that says [so](super::arrivals) |
+//! | is moving them, or has told another to | nothing |
+//! | is counted on for them, and does not have them | `Returned` |
+//! | is the end of the route | `GoAhead`: send them |
+//!
+//! A query moves no piece, so a slow drain is never taken for a loss. No unsigned answer ends a promise.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, wire_struct};
+
+use super::asking::PATIENCE;
+use super::notices::DOUBT_BELIEVED_FOR;
+use crate::flow::{Exchange, Flow};
+use crate::wire::{MOST_RANGES, Purpose, Record};
+
+const FIRST_WAIT: Duration = Duration::from_secs(8);
+pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(40);
+/// A doubt can last for days, except a task's, which ends a minute after its device's application reads.
+const LONGEST_WAIT_IN_DOUBT: Duration = Duration::from_secs(640);
+/// With no route to ask along, pieces in doubt go again themselves, once no carrier would turn them back.
+const RESEND_AFTER: Duration = DOUBT_BELIEVED_FOR.saturating_mul(2);
+/// How long a node passes answers back to one that has asked.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Query {
+    pub flow: FlowId,
+    pub pieces: Ranges,
+    /// The sender has left these pieces to the receiver.
+    pub is_entrusted: bool,
+    /// One that can count no further is going round a loop.
+    pub hops: u8,
+}
+wire_struct!(Query { flow, pieces, is_entrusted, hops });
+
+/// Records for neighbours.
+pub type Outgoing = Vec<(NodeId, Record)>;
+
+impl Query {
+    pub fn new(flow: FlowId, pieces: Ranges) -> Self {
+        Self { flow, pieces, is_entrusted: false, hops: 0 }
+    }
+
+    /// Asks each neighbour about the pieces that were left to it, and keeps the rest.
+    fn follow_holders<'a>(&mut self, exchanges: impl Iterator<Item = &'a Exchange>, out: &mut Outgoing) {
+        for exchange in exchanges {
+            let pieces = self.pieces.extract(&exchange.left_to_it());
+            Self { pieces, is_entrusted: true, ..*self }.send(exchange.peer, out);
+        }
+    }
+
+    pub(super) fn send(mut self, peer: NodeId, out: &mut Outgoing) {
+        self.pieces = self.pieces.split_lowest(MOST_RANGES);
+        out.extend((!self.pieces.is_empty()).then_some((peer, Record::Query(self))));
+    }
+}
+
+/// Asks about a piece once it has been waiting at two checks running, and checks half as often after each asking.
+#[derive(Debug)]
+struct Backoff {
+    waiting: Ranges,
+    wait: Duration,
+    due: Instant,
+}
+
+impl Backoff {
+    /// Returns the pieces to ask about now. `state` lasts only while some are `waiting`.
+    fn poll(state: &mut Option<Box<Self>>, now: Instant, longest: Duration, waiting: impl Fn() -> Ranges) -> Ranges {
+        if state.as_ref().is_some_and(|last| now < last.due) {
+            return Ranges::default();
+        }
+        let waiting = waiting();
+        let (silent, last_wait) =
+            state.take().map(|last| (last.waiting.intersection(&waiting), last.wait)).unwrap_or_default();
+        let wait = if silent.is_empty() { FIRST_WAIT } else { (2 * last_wait).min(longest) };
+        *state = (!waiting.is_empty()).then(|| Box::new(Self { waiting, wait, due: now + wait }));
+        silent
+    }
+}
+
+/// When a holder asks about the pieces of one flow that it is not moving. Each new route starts it afresh.
+#[derive(Debug, Default)]
+pub struct Inquiry {
+    unconfirmed: Option<Box<Backoff>>,
+    /// Those in doubt have their own, so that a doubt of days delays no other query.
+    doubted: Option<Box<Backoff>>,
+    /// When those go again, unless a query can go first.
+    resend_at: Option<Instant>,
+}
+
+impl Inquiry {
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        [&self.unconfirmed, &self.doubted].into_iter().flatten().map(|backoff| backoff.due).chain(self.resend_at).min()
+    }
+}
+
+/// What a relay made of a query.
+#[derive(Default)]
+pub(super) struct Relayed {
+    pub out: Outgoing,
+    /// Their holders are waiting for one another, so this node must take them up.
+    pub looped: Ranges,
+}
+
+impl Flow {
+    /// Sends the queries that are due. Returns the pieces in doubt that have waited too long for a route.
+    pub(super) fn poll_queries(
+        &mut self,
+        id: FlowId,
+        me: NodeId,
+        via: Option<NodeId>,
+        now: Instant,
+        out: &mut Outgoing,
+    ) -> Ranges {
+        let mut inquiry = std::mem::take(&mut self.inquiry);
+        // Whoever has just handed these over is counting on this node to move them.
+        self.in_doubt.subtract(self.holdings.custody());
+        if let Some(via) = via {
+            let longest = if id.class == Class::Task { LONGEST_WAIT } else { LONGEST_WAIT_IN_DOUBT };
+            let doubted = Backoff::poll(&mut inquiry.doubted, now, longest, || self.in_doubt.clone());
+            inquiry.resend_at.take_if(|_| !doubted.is_empty());
+            let silent =
+                Backoff::poll(&mut inquiry.unconfirmed, now, LONGEST_WAIT, || self.unconfirmed(id.source == me));
+            let mut query = Query::new(id, silent.union(&doubted));
+            query.follow_holders(self.exchanges.iter(), out);
+            query.send(via, out);
+        } else {
+            (inquiry.unconfirmed, inquiry.doubted) = (None, None);
+        }
+        let resends = inquiry.resend_at.take_if(|at| *at <= now).is_some();
+        inquiry.resend_at = (!self.in_doubt.is_empty()).then(|| inquiry.resend_at.unwrap_or(now + RESEND_AFTER));
+        self.inquiry = inquiry;
+        if resends { self.in_doubt.clone() } else { Ranges::default() }
+    }
+
+    /// The pieces that are with others or have been refused, and that no holder before this one will ask about.
+    fn unconfirmed(&self, is_source: bool) -> Ranges {
+        // Their destination would only ask for those that are too old again and again.
+        let pieces = self.sendable().without(&self.too_old).without(&self.active().without(&self.refused()));
+        if is_source { pieces } else { pieces.without(&self.counted_on()) }
+    }
+
+    fn refused(&self) -> Ranges {
+        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.refused))
+    }
+
+    /// Notes who has asked, and takes from the query what is on its way between the two and may have crossed it.
+    pub(super) fn note_query(&mut self, from: NodeId, round: u32, query: &mut Query, now: Instant) {
+        let exchange = self.open_exchange(from, round);
+        exchange.awaits_notice.add(&query.pieces, now, ANSWERED_WITHIN);
+        if query.is_entrusted {
+            query.pieces.subtract(&exchange.expected.at(now).union(&exchange.open(Purpose::moves_custody)));
+        }
+    }
+
+    /// Passes on a query that has been [noted](Self::note_query). `onward` is the next hop, unless that is `from`.
+    pub(super) fn relay_query(
+        &mut self,
+        from: NodeId,
+        mut query: Query,
+        me: NodeId,
+        onward: Option<NodeId>,
+        now: Instant,
+    ) -> Relayed {
+        let (id, mut relayed) = (query.flow, Relayed::default());
+        if query.is_entrusted {
+            let left_to_asker = self.exchange(from).map(Exchange::left_to_it).unwrap_or_default();
+            relayed.looped = query.pieces.extract(if query.hops == u8::MAX { self.held() } else { &left_to_asker });
+            if id.source == me && query.hops == 0 {
+                // The source asks for itself, and its mirrors hear what it does.
+                query.pieces.subtract(self.held());
+            }
+        }
+        let Some(hops) = query.hops.checked_add(1) else { return relayed };
+        query.hops = hops;
+        query.follow_holders(self.exchanges.iter().filter(|exchange| exchange.peer != from), &mut relayed.out);
+        let here = self.held().without(self.damaged());
+        let (unclaimed, reply) = self.answer_query(from, &mut query, &here, onward.is_none(), now);
+        relayed.out.extend(reply.map(|reply| (from, reply)));
+        // Only a destination can say which part of a file it has, or that it has no room.
+        if id.class != Class::Bulk {
+            query.pieces = query.pieces.intersection(&unclaimed.union(&self.refused()));
+        }
+        onward.into_iter().for_each(|via| Query { is_entrusted: false, ..query.clone() }.send(via, &mut relayed.out));
+        relayed
+    }
+
+    /// Returns the pieces that nobody else is seeing to, and the unsigned answer, if one is due from here.
+    pub(super) fn answer_query(
+        &mut self,
+        from: NodeId,
+        query: &mut Query,
+        here: &Ranges,
+        is_last: bool,
+        now: Instant,
+    ) -> (Ranges, Option<Record>) {
+        let flow = query.flow;
+        let mut unclaimed = query.pieces.without(&self.active());
+        for other in self.exchanges.iter().filter(|exchange| exchange.peer != from) {
+            unclaimed.subtract(&other.handed_on().union(&other.awaits_go_ahead.at(now)).union(&other.expected.at(now)));
+        }
+        if query.is_entrusted {
+            let pieces = query.pieces.extract(&query.pieces.without(here)).split_lowest(MOST_RANGES);
+            return (unclaimed, (!pieces.is_empty()).then_some(Record::Returned { flow, pieces }));
+        }
+        if let Some(exchange) = self.exchange_mut(from).filter(|_| !unclaimed.is_empty()) {
+            exchange.awaits_go_ahead.add(&unclaimed, now, PATIENCE);
+        }
+        // Offering what is here already is how the asker comes to leave it to this node.
+        let pieces = unclaimed.union(&query.pieces.intersection(here)).split_lowest(MOST_RANGES);
+        (unclaimed, (is_last && !pieces.is_empty()).then_some(Record::GoAhead { flow, pieces }))
+    }
+
+    /// Passes a go-ahead to those who asked first. Returns the pieces in doubt that their destination wants after all.
+    pub(super) fn handle_go_ahead(
+        &mut self,
+        flow: FlowId,
+        pieces: &Ranges,
+        now: Instant,
+        out: &mut Outgoing,
+    ) -> Ranges {
+        self.at_destination.subtract(pieces);
+        let own = self.asked.as_mut().map(|asked| asked.pieces.extract(pieces)).unwrap_or_default();
+        self.still_wanted.add(&own);
+        let mut cleared = own.clone();
+        for exchange in &self.exchanges {
+            let mut theirs = exchange.awaits_go_ahead.at(now).intersection(pieces).without(&own);
+            cleared.add(&theirs);
+            let pieces = theirs.split_lowest(MOST_RANGES);
+            out.extend((!pieces.is_empty()).then_some((exchange.peer, Record::GoAhead { flow, pieces })));
+        }
+        self.cleared.add(&cleared, now, PATIENCE);
+        if self.inquiry.doubted.is_some() { self.in_doubt.intersection(pieces) } else { Ranges::default() }
+    }
+}
+
+impl Exchange {
+    /// The pieces for which the next move is this neighbour's.
+    fn left_to_it(&self) -> Ranges {
+        let unsent = self.transfers.iter().fold(Ranges::default(), |all, transfer| all.union(&transfer.wanted));
+        self.open(Purpose::moves_custody).without(&unsent).union(&self.succeeds).union(&self.answers_for)
+    }
+}
