@@ -43,10 +43,8 @@ const WATCHERS_SHARE: u64 = 5;
 const WATCHERS_UNDER: u64 = 75;
 /// Each piece that is kept takes memory too.
 const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
-/// Some tens of thousands of reports.
-const MOST_LODGED_BYTES: u64 = 1 << 20;
-/// Each lodging has a signature and a seal, so in the smallest store this is about a minute of unread reports.
-const LODGED_SHARE: u64 = 10;
+/// A report takes under a quarter as much lodged as in its log, so its own store fills before a like neighbour's share.
+const LODGED_SHARE: u64 = 25;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
 /// In a small store that share is only a piece or two for each round trip. So this many more of a flow's pieces may
@@ -205,12 +203,12 @@ impl Room<'_> {
         self.fits_beside(0, FILLS_A_GAP, bytes)
     }
 
-    /// Whether more of the unread reports of `owner` may wait here on their way to `node`. Either may be this one.
+    /// Whether more of the unread reports of `owner` may wait here on their way to `node`.
     pub fn has_room_to_lodge(&self, owner: NodeId, node: NodeId) -> bool {
         let level = if owner == self.me { OWN_REPORTS } else { MIRRORS };
         let controls = self.flows.range(flows_to(node)).filter(|(id, _)| id.class == Class::Control);
         let bytes: u64 = controls.map(|(_, flow)| flow.bytes()).sum();
-        bytes < self.share(LODGED_SHARE).min(MOST_LODGED_BYTES) && self.fits(level, 0).is_ok()
+        bytes < self.share(LODGED_SHARE) && self.fits(level, 0).is_ok()
     }
 
     /// How much may be kept for watchers now.

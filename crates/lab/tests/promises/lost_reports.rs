@@ -86,3 +86,34 @@ fn unread_reports_outlive_the_disk_of_a_full_node() {
         assert!(done.iter().all(|&id| mesh.outcomes(id) == [Outcome::Delivered]), "{class:?}: {:?}", mesh.reports(1));
     }
 }
+
+#[test]
+fn a_small_node_refuses_messages_before_it_has_more_unread_reports_than_a_small_neighbour_can_keep() {
+    for every_s in [0.1, 2.0, 45.0] {
+        let mut mesh = with_small_stores(&[Role::Sensor, Role::Sensor, Role::Post, Role::Post], &[1, 2]);
+        [(1, 2), (2, 3), (2, 4)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        mesh.run_for(20.0);
+        mesh.act(1, [Action::StopApplication]);
+        let mut sent = Vec::new();
+        let send = |mesh: &mut Harness, to| match mesh.call(1, submit(envelope(to, Class::Reading, None))) {
+            Reply::Submitted(mut results) => results.remove(0).ok(),
+            _ => None,
+        };
+        while let Some(accepted) = send(&mut mesh, 3 + sent.len() as u32 % 2) {
+            sent.push(accepted.id);
+            mesh.run_for(every_s);
+            assert!(sent.len() < 20_000, "the node never refuses");
+        }
+        mesh.run_for(60.0);
+        mesh.act(1, WIPE);
+        mesh.act(1, [Action::StartApplication]);
+        mesh.run_for(120.0);
+        let reported = sorted(mesh.reports(1).iter().map(|report| report.id));
+        assert!(
+            sent.len() > 1000 && reported == sorted(sent.clone()),
+            "{every_s}: {} of {}",
+            reported.len(),
+            sent.len()
+        );
+    }
+}

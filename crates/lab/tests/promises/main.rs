@@ -16,6 +16,7 @@ mod lost_tasks;
 mod many_starts;
 mod needless_doubt;
 mod old_sources;
+mod overdue;
 mod readers;
 mod records;
 mod reports;

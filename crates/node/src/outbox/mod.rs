@@ -78,6 +78,8 @@ pub struct Outbox {
     /// How recent messages ended, for a trace or a repeat.
     remembered: BTreeMap<FlowId, Tally>,
     reports: Log<Vec<Report>>,
+    /// The indexes of the warnings that were in that log before they were known to be outdated.
+    withheld: Ranges,
     safekeeping: Safekeeping,
     /// The starts whose messages a lost disk may already have reported, or issued tasks past.
     outdated: (Vec<Epoch>, NoteSlot),
@@ -108,6 +110,7 @@ impl Outbox {
             close_at: None,
             remembered: BTreeMap::new(),
             reports: Log::new(epoch),
+            withheld: Ranges::default(),
             safekeeping: Safekeeping::default(),
             outdated: Default::default(),
             doubted: BTreeMap::new(),
@@ -170,6 +173,10 @@ impl Outbox {
     /// Whether a control message is to stay with its sender for now, as the second copy of unread reports.
     pub fn leaves_unanswered(&self, message: MessageId) -> bool {
         self.safekeeping.is_unanswered(message)
+    }
+
+    pub fn is_lodging_reports(&self) -> bool {
+        self.safekeeping.is_in_use()
     }
 
     pub fn note_past(&mut self, has_a_past: bool) {

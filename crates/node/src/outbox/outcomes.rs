@@ -108,6 +108,8 @@ impl Source<'_> {
         }
         let is_answered = |one: &&Awaited| match one.told {
             Told::GivenUp => tally.delivered.contains(one.id.seq),
+            // A confirmed age may yet clear the doubt.
+            Told::Nothing if self.clock.is_unsure_of(one.stamp) => closed.contains(one.id.seq),
             _ => arrived.contains(one.id.seq),
         };
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(is_answered).cloned().collect();
@@ -119,16 +121,12 @@ impl Source<'_> {
                 awaited.retried,
             );
             let outcome = outcome.filter(|outcome| awaited.told != Told::Forgotten || *outcome == Outcome::Delivered);
-            // The application cancelled it and no final report will follow, so it gets its `overdue` now.
-            if outcome == Some(Outcome::InDoubt) && awaited.told == Told::Nothing {
-                reports.push(Report { id: awaited.id, outcome: Outcome::Overdue });
-            }
             reports.extend(outcome.map(|outcome| Report { id: awaited.id, outcome }));
         }
         // In a tight store each batch makes room for the next, so progress is kept batch by batch.
         let is_reported = reports.chunks(PER_BATCH).all(|batch| {
             let fits = self.report(batch.to_vec());
-            let outcomes = batch.iter().filter(|report| fits && report.outcome != Outcome::Overdue);
+            let outcomes = batch.iter().filter(|_| fits);
             outcomes.for_each(|report| self.retire(report.id, report.outcome == Outcome::InDoubt));
             fits
         });
@@ -164,8 +162,15 @@ impl Source<'_> {
 
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
     pub(super) fn retire(&mut self, id: MessageId, in_doubt: bool) {
-        if let Some((mut awaited, slot)) = self.outbox.awaited.remove(&id) {
-            if in_doubt && id.flow.epoch != self.epoch {
+        if let Some((mut awaited, mut slot)) = self.outbox.awaited.remove(&id) {
+            if in_doubt && awaited.told == Told::Nothing {
+                // It was given up early, and is `overdue` only when its lifetime ends.
+                awaited.told = Told::GivenUp;
+                if self.vault.can_note(AWAITED_BYTES) {
+                    self.vault.rewrite(&mut slot, &Note::Awaited(awaited.clone()));
+                }
+                self.outbox.awaited.insert(id, (awaited, slot));
+            } else if in_doubt && id.flow.epoch != self.epoch {
                 // This is not written down, so a restart repeats the report.
                 awaited.told = Told::InDoubt;
                 self.outbox.awaited.insert(id, (awaited, slot));

@@ -42,5 +42,6 @@ impl Source<'_> {
             self.outbox.safekeeping.handle_unread(self.clock.now());
         }
         self.outbox.remember_unread_outcomes();
+        self.withhold_outdated();
     }
 }

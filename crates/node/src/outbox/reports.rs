@@ -38,7 +38,8 @@ pub(super) fn one_by_one<'a>(
 
 impl Source<'_> {
     /// Appends at most [`PER_BATCH`] reports, if there is room.
-    pub fn report(&mut self, reports: Vec<Report>) -> bool {
+    pub fn report(&mut self, mut reports: Vec<Report>) -> bool {
+        reports.retain(|report| !self.is_outdated(report));
         if reports.is_empty() {
             return true;
         }
@@ -55,6 +56,7 @@ impl Source<'_> {
         self.vault.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
             self.note_outdated(position.place.epoch);
+            self.withhold_outdated();
             self.outbox.lineage.learn(position.place.epoch);
         }
         let log = &mut self.outbox.reports;
@@ -77,7 +79,7 @@ impl Source<'_> {
         self.drop_withheld();
         let log = &self.outbox.reports;
         let waiter = log.waiter.as_ref()?;
-        let items = self.readable_reports()?.filter(|(report, _)| !self.is_withheld(report));
+        let items = self.readable_reports()?.filter(|&(_, after)| !self.outbox.withheld.contains(after - 1));
         let items = items.map(|(report, after)| (report.clone(), log.position(after)));
         let page: Page<Report> = log.page(items.take(waiter.max_entries).collect(), self.clock.now())?;
         self.replies.push_back((self.outbox.reports.waiter.take()?.request, Reply::Reports(page)));
@@ -97,7 +99,7 @@ impl Source<'_> {
             let mut view = watcher.empty_view(log.retained_from());
             for (report, after) in one_by_one(log.synced_from(view.next.index, self.vault)).take(watcher.most) {
                 view.next.index = after;
-                view.items.extend((!self.is_withheld(report)).then(|| (report.clone(), view.next)));
+                view.items.extend((!self.outbox.withheld.contains(after - 1)).then(|| (report.clone(), view.next)));
             }
             if let Some((request, view)) = self.outbox.reports.watchers.answer(watcher, view, self.clock.now()) {
                 self.replies.push_back((request, Reply::ReportsView(view)));
@@ -109,8 +111,14 @@ impl Source<'_> {
         self.outbox.reports.readable(self.vault).map(one_by_one)
     }
 
+    /// Decides once for each report, so that an owner and its watchers see the same, whenever they look.
+    pub(super) fn withhold_outdated(&mut self) {
+        let outdated = one_by_one(self.outbox.reports.items_from(0)).filter(|(report, _)| self.is_outdated(report));
+        self.outbox.withheld = outdated.map(|(_, after)| after - 1).collect();
+    }
+
     /// `overdue` would take back a final report, if the application has had one.
-    fn is_withheld(&self, report: &Report) -> bool {
+    fn is_outdated(&self, report: &Report) -> bool {
         report.outcome == Outcome::Overdue
             && self.outbox.outdated.0.contains(&report.id.flow.epoch)
             && !self.is_new_here(report.id)
@@ -125,7 +133,8 @@ impl Source<'_> {
 
     /// The application will never acknowledge what it is not shown, unless something follows it.
     fn drop_withheld(&mut self) -> Option<()> {
-        let (_, after) = self.readable_reports()?.take_while(|(report, _)| self.is_withheld(report)).last()?;
+        let (_, after) =
+            self.readable_reports()?.take_while(|&(_, after)| self.outbox.withheld.contains(after - 1)).last()?;
         self.vault.room_to_acknowledge(2 * self.outbox.reports.marks_bytes()).ok()?;
         self.outbox.reports.acknowledge(after, self.vault);
         Some(())

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
 use embermesh_trust::Signature;
 
 use super::reports::{PER_BATCH, one_by_one};
@@ -21,18 +21,56 @@ const LODGED_AT_THE_LATEST: Duration = Duration::from_secs(20);
 /// What has not come back by now is lodged with another neighbour, at doubling intervals.
 const RETURNED_WITHIN: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 7;
-const MOST_LODGED_AT_ONCE: usize = 4 * PER_BATCH;
+const MOST_LODGED_AT_ONCE: usize = 8 * PER_BATCH;
+/// A signature and a seal cost as much as this many reports. Smaller lodgings are made again as one, once there are enough.
+const SMALL_LODGING: u64 = 64;
+const SMALL_LODGINGS_JOINED: usize = 12;
 
 /// Reports with their indexes in the log. They are signed, so that no neighbour can invent one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Lodged {
     epoch: Epoch,
-    reports: Vec<(u64, Report)>,
+    reports: Vec<Alike>,
     signature: Signature,
 }
 wire_struct!(Lodged { epoch, reports, signature });
 
-fn digest(epoch: Epoch, reports: &[(u64, Report)]) -> [u8; 32] {
+/// Reports of one outcome in one flow. The numbers of their messages rise with their indexes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Alike {
+    flow: FlowId,
+    outcome: Outcome,
+    indexes: Ranges,
+    seqs: Ranges,
+}
+wire_struct!(Alike { flow, outcome, indexes, seqs });
+
+fn as_ranges(reports: Vec<(u64, Report)>) -> Vec<Alike> {
+    let mut all: Vec<Alike> = Vec::new();
+    for (index, Report { id: MessageId { flow, seq }, outcome }) in reports {
+        match all.iter_mut().find(|one| one.flow == flow && one.outcome == outcome && one.seqs.last() < Some(seq)) {
+            Some(alike) => {
+                alike.indexes.insert_one(index);
+                alike.seqs.insert_one(seq);
+            }
+            None => all.push(Alike { flow, outcome, indexes: (index..index + 1).into(), seqs: (seq..seq + 1).into() }),
+        }
+    }
+    all
+}
+
+fn in_log_order(all: &[Alike]) -> Vec<(u64, Report)> {
+    let mut reports = Vec::new();
+    for Alike { flow, outcome, indexes, seqs } in all {
+        let each =
+            seqs.iter().flatten().map(|seq| Report { id: MessageId { flow: *flow, seq }, outcome: outcome.clone() });
+        reports.extend(indexes.iter().flatten().zip(each));
+    }
+    reports.sort_unstable_by_key(|&(index, _)| index);
+    reports
+}
+
+fn digest(epoch: Epoch, reports: &[Alike]) -> [u8; 32] {
     blake3::derive_key("embermesh 2 lodged reports", &(epoch, reports.to_vec()).to_bytes())
 }
 
@@ -47,12 +85,12 @@ pub struct Safekeeping {
     /// The indexes that have been lodged and have not come back, and when to give up on them.
     away: (Ranges, Instant),
     failures: u32,
-    /// The indexes that have come back, and so are on a second disk.
-    safe: Ranges,
-    /// The messages that brought them, each with how far the application must read before it is answered.
-    unanswered: BTreeMap<MessageId, u64>,
+    /// The messages that have come back, each with the start that lodged it and the unread indexes that it keeps.
+    unanswered: BTreeMap<MessageId, (Epoch, Ranges)>,
     /// The messages whose final reports have been put back in this start.
     restored: BTreeSet<MessageId>,
+    /// The indexes that have been put back, by the start that lodged them. A joined lodging may come with its parts.
+    restored_indexes: BTreeMap<Epoch, Ranges>,
 }
 
 impl Safekeeping {
@@ -65,15 +103,44 @@ impl Safekeeping {
         (now + wait).bring_forward(&mut self.lodge_at);
     }
 
+    pub fn is_in_use(&self) -> bool {
+        !(self.unanswered.is_empty() && self.away.0.is_empty())
+    }
+
     pub fn is_unanswered(&self, message: MessageId) -> bool {
         self.unanswered.contains_key(&message)
     }
 
     /// Returns the messages that can be answered now.
     pub fn handle_read(&mut self, acknowledged: u64) -> impl Iterator<Item = MessageId> {
-        self.safe.remove(0..acknowledged);
         self.away.0.remove(0..acknowledged);
-        self.unanswered.extract_if(.., move |_, end| *end <= acknowledged).map(|(message, _)| message)
+        let is_read = move |_: &MessageId, (_, indexes): &mut (Epoch, Ranges)| {
+            indexes.remove(0..acknowledged);
+            indexes.is_empty()
+        };
+        self.unanswered.extract_if(.., is_read).map(|(message, _)| message)
+    }
+
+    /// The indexes that need not be lodged, since they are away or on a second disk.
+    fn lodged(&self, this_start: Epoch) -> Ranges {
+        let is_small = |(epoch, indexes): &&(Epoch, Ranges)| *epoch == this_start && indexes.count() < SMALL_LODGING;
+        let are_joined = self.unanswered.values().filter(is_small).count() >= SMALL_LODGINGS_JOINED;
+        let staying = self.unanswered.values().filter(|lodging| !(are_joined && is_small(lodging)));
+        staying.flat_map(|(_, indexes)| indexes.iter()).chain(self.away.0.iter()).collect()
+    }
+
+    /// Leaves `message` unanswered if it is needed. Returns the smaller ones that it makes needless.
+    fn handle_returned(&mut self, message: MessageId, epoch: Epoch, unread: Ranges) -> Vec<MessageId> {
+        self.away.0.subtract(&unread);
+        let is_part =
+            |indexes: &Ranges| !indexes.is_empty() && *indexes != unread && indexes.without(&unread).is_empty();
+        let others = self.unanswered.values().filter(|(_, indexes)| !is_part(indexes));
+        if others.fold(unread.clone(), |left, (_, indexes)| left.without(indexes)).is_empty() {
+            return Vec::new();
+        }
+        let parts = self.unanswered.extract_if(.., |_, (_, indexes)| is_part(indexes)).map(|(part, _)| part).collect();
+        self.unanswered.insert(message, (epoch, unread));
+        parts
     }
 }
 
@@ -84,7 +151,7 @@ impl Source<'_> {
         if now >= keeping.away.1 && !keeping.away.0.is_empty() {
             (keeping.away.0, keeping.failures) = (Ranges::default(), keeping.failures + 1);
         }
-        let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.safe).without(&keeping.away.0);
+        let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.lodged(self.epoch));
         let reports = exposed.iter().flat_map(|indexes| {
             one_by_one(log.items_from(indexes.start)).take_while(move |&(_, after)| after <= indexes.end)
         });
@@ -108,11 +175,12 @@ impl Source<'_> {
         neighbours.sort_unstable();
         let failures = self.outbox.safekeeping.failures;
         let &(.., neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
-        if ![self.me, neighbour].into_iter().all(|to| self.room().has_room_to_lodge(self.me, to)) {
+        if !self.room().has_room_to_lodge(self.me, neighbour) {
             return None;
         }
         self.outbox.reports.note_start(self.vault)?;
         let indexes: Ranges = reports.iter().map(|&(index, _)| index).collect();
+        let reports = as_ranges(reports);
         let signature = self.keyring.sign_for_itself(&digest(self.epoch, &reports));
         self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.epoch, reports, signature })).ok()?;
         let (now, (away, until)) = (self.clock.now(), &mut self.outbox.safekeeping.away);
@@ -133,7 +201,8 @@ impl Source<'_> {
     /// Returns whether the neighbour need keep them no longer.
     pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, reports, signature }: Lodged) -> bool {
         let is_genuine = self.keyring.has_signed(&digest(epoch, &reports), &signature);
-        let Some((last, report)) = reports.last().filter(|_| is_genuine) else { return true };
+        let reports = if is_genuine { in_log_order(&reports) } else { Vec::new() };
+        let Some((last, report)) = reports.last() else { return true };
         let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
         let is_still_here = one_by_one(log.items_from(*last)).next() == Some((report, last + 1));
         if !(log.had_reached(epoch, last + 1) || is_still_here) {
@@ -141,20 +210,15 @@ impl Source<'_> {
         }
         let unread: Ranges =
             reports.iter().map(|&(index, _)| index).filter(|&index| index >= log.acknowledged()).collect();
-        if unread.without(&keeping.safe).is_empty() {
-            return true;
-        }
-        keeping.safe.add(&unread);
-        keeping.away.0.subtract(&unread);
-        keeping.unanswered.insert(message, last + 1);
-        false
+        self.dirty.extend(keeping.handle_returned(message, epoch, unread).into_iter().map(|part| part.flow));
+        !keeping.is_unanswered(message)
     }
 
     /// Puts back what a lost disk had lodged in the start `epoch`.
     fn restore_reports(&mut self, message: MessageId, epoch: Epoch, mut reports: Vec<(u64, Report)>) -> bool {
         let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
         if !log.is_open() && reports.iter().any(|(_, report)| is_warning(report)) {
-            keeping.unanswered.insert(message, 0);
+            keeping.unanswered.insert(message, (epoch, Ranges::default()));
             return false;
         }
         // A warning goes back only if the application is known to have had no final report since: from the lost disk,
@@ -170,14 +234,19 @@ impl Source<'_> {
         let ended: Vec<MessageId> = finals.map(|(_, report)| report.id).collect();
         reports
             .retain(|(index, report)| *index >= read_to.unwrap_or(0) && (!is_warning(report) || may_warn(report.id)));
-        let reports: Vec<Report> = reports.into_iter().map(|(_, report)| report).collect();
+        let known = keeping.restored_indexes.get(&epoch);
+        let (indexes, reports): (Vec<u64>, Vec<Report>) =
+            reports.into_iter().filter(|&(index, _)| !known.is_some_and(|known| known.contains(index))).unzip();
         if log.began_empty() {
             keeping.restored.extend(reports.iter().filter(|report| !is_warning(report)).map(|report| report.id));
         }
         let is_done = self.vault.can_note(2 * reports.to_bytes().len())
             && reports.chunks(PER_BATCH).all(|batch| self.report(batch.to_vec()));
         // An old disk may still have these as open, and would warn of them.
-        ended.into_iter().filter(|_| is_done).for_each(|id| self.retire(id, false));
+        if is_done {
+            ended.into_iter().for_each(|id| self.retire(id, false));
+            self.outbox.safekeeping.restored_indexes.entry(epoch).or_default().add(&indexes.into_iter().collect());
+        }
         is_done
     }
 }

@@ -94,7 +94,9 @@ impl Source<'_> {
         }
         // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.
         let stuck_bytes = self.room().urgent_bytes() + self.outbox.keys().stored_bytes() + NOTES_BYTES;
-        let level = FILLS_A_GAP.min(PASSING + stuck_bytes / self.room().share(1).max(1));
+        // The reports of a trickle stay if nobody reads them, so it must stop while they can still be lodged.
+        let most = if self.outbox.is_lodging_reports() { URGENT } else { FILLS_A_GAP };
+        let level = most.min(PASSING + stuck_bytes / self.room().share(1).max(1));
         self.room().fits(level, bytes + QUESTION_BYTES)
     }
 }

@@ -1,0 +1,48 @@
+//! `overdue` comes when a lifetime ends, once, and to every reader.
+
+use embermesh_node::api::Outcome::{Expired, InDoubt, Overdue};
+use embermesh_node::api::Watch;
+
+use crate::*;
+
+#[test]
+fn a_task_that_is_given_up_early_and_ends_in_doubt_is_overdue_only_at_its_end() {
+    for restarts in [false, true] {
+        let mut mesh = pair();
+        mesh.meet(1, 2, 20.0);
+        let id = mesh.task(1, 2, HOUR_S);
+        mesh.act(2, WIPE);
+        mesh.call(1, Request::Cancel(id));
+        mesh.connect(1, 2);
+        mesh.run_for(60.0);
+        mesh.act(1, POWER_CUT.into_iter().filter(|_| restarts));
+        mesh.run_for(HOUR_S - 70.0);
+        assert_eq!(mesh.outcomes(id), [InDoubt]);
+        mesh.run_for(20.0);
+        assert_eq!((mesh.outcomes(id), mesh.holdings(1)), (vec![InDoubt, Overdue], vec![]));
+    }
+}
+
+#[test]
+fn a_late_watcher_sees_the_overdue_of_a_retry_on_an_old_disk() {
+    let mut mesh = pair();
+    let look = |mesh: &mut Harness, from| {
+        let watch = Watch { from, max_entries: 100, wait: Duration::ZERO };
+        let Reply::ReportsView(view) = mesh.call(1, Request::WatchReports(watch)) else { panic!() };
+        view
+    };
+    let retry = crate::bookings::booked(&mut mesh, Class::Reading, 300, 60.0);
+    // The old disk has an open message of the start that booked the retry, and the application reads on past it.
+    mesh.reading(1, 2, DAY_S);
+    mesh.act(1, [Action::Kill, Action::Snapshot(0), Action::Start]);
+    mesh.run_for(10.0);
+    mesh.act(1, [Action::Kill, Action::Restore(0), Action::Start]);
+    mesh.run_for(10.0);
+    let from = look(&mut mesh, None).next;
+    let id = answer(&mut mesh, &retry).unwrap().id;
+    mesh.run_for(90.0);
+    mesh.meet(1, 2, 60.0);
+    let seen = look(&mut mesh, Some(from)).items.into_iter().filter(|(report, _)| report.id == id);
+    let seen: Vec<_> = seen.map(|(report, _)| report.outcome).collect();
+    assert_eq!((seen, mesh.outcomes(id)), (vec![Overdue, Expired], vec![Overdue, Expired]));
+}
