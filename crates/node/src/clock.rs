@@ -4,6 +4,7 @@
 //! counts toward the lower bound of an age, which deletes, only if a [monotonic clock](stopwatches) ran through it.
 //! Wall clocks move only the upper bound, which withholds, and that can be taken back.
 
+mod merged;
 mod starts;
 mod stopwatches;
 #[cfg(test)]
@@ -15,8 +16,10 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Now, Role, Wire, wire_struct};
 
-use self::starts::UNBOUNDED;
+use self::merged::MergedStarts;
+pub use self::merged::Totals;
 pub use self::starts::{Basis, Start, Starts};
+use self::starts::{TimeOff, UNBOUNDED};
 pub use self::stopwatches::RunName;
 use self::stopwatches::{Reading, Stopwatches};
 
@@ -145,6 +148,7 @@ pub struct Clock {
     steady_at_start: u64,
     run: RunName,
     calendar: Calendar,
+    merged: MergedStarts,
     /// The stopwatches as they were at this start. New readings may crowd these out of the calendar before they are used.
     read_before: Stopwatches,
     needs_saving: bool,
@@ -158,18 +162,34 @@ pub struct Clock {
     news: News,
 }
 
+/// What a disk holds that a clock starts from.
+#[derive(Default)]
+pub struct Past {
+    pub calendar: Option<Calendar>,
+    pub totals: Vec<Totals>,
+    /// The latest steady time in anything that was recovered.
+    pub latest_stamp: u64,
+    /// The steady times of the messages that are kept. Wall clocks go on dating these exactly, however many starts follow.
+    pub stamps: BTreeSet<u64>,
+    /// Those of tasks, whose starts are the last to be merged, since a merged start loses some of its proofs.
+    pub precious: BTreeSet<u64>,
+}
+
 impl Clock {
-    /// `latest_stamp` is the latest steady time in anything that was recovered. The ages of what was stamped at the
-    /// `precious` times stay exact, however many starts follow.
-    pub fn start(saved: Option<Calendar>, latest_stamp: u64, precious: &BTreeSet<u64>, now: Now) -> Self {
-        let steady_at_start = latest_stamp.max(saved.as_ref().map_or(0, |calendar| calendar.saved_at)) + 1;
+    /// Also returns the totals that are to be stored.
+    pub fn start(past: Past, now: Now) -> (Self, Option<Totals>) {
+        let steady_at_start = past.latest_stamp.max(past.calendar.as_ref().map_or(0, |saved| saved.saved_at)) + 1;
         let wall_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
-        let mut calendar = match saved {
+        let (mut merged, mut totals) = (MergedStarts::default(), None);
+        past.totals.iter().for_each(|totals| merged.recover(totals));
+        let mut calendar = match past.calendar {
             Some(mut calendar) => {
-                if let Some(blurred) = calendar.starts.begin(steady_at_start, precious) {
-                    // Such a reading would prove time off from before the forgotten start to what was stamped in it.
-                    calendar.stopwatches.forget(|reading| blurred.contains(&reading.at));
-                }
+                let pairs = calendar.starts.begin(steady_at_start, &past.precious);
+                // Such a reading would prove time off from before the forgotten start to what was stamped in it.
+                calendar
+                    .stopwatches
+                    .forget(|reading| pairs.iter().any(|[one, _]| (one.at..one.end).contains(&reading.at)));
+                totals = merged.keep(pairs.concat(), &past.stamps);
                 calendar
             }
             None => Calendar::new(wall_ms, Starts::new(Vec::new())),
@@ -185,6 +205,7 @@ impl Clock {
             run,
             read_before: calendar.stopwatches.clone(),
             calendar,
+            merged,
             needs_saving: true,
             neighbour_time: None,
             first_wall_ms: wall_ms,
@@ -195,7 +216,7 @@ impl Clock {
         };
         clock.weigh();
         clock.news = News::default();
-        clock
+        (clock, totals)
     }
 
     pub fn tick(&mut self, now: Now) {
@@ -317,7 +338,7 @@ impl Clock {
     }
 
     pub fn age(&self, stamp: Stamp) -> Age {
-        let off = self.calendar.starts.time_off(stamp.at, self.steady_ms());
+        let off = self.time_off(stamp.at, self.steady_ms());
         stamp.age_at(self.steady_ms()).widened(off.proven_ms, off.most_ms, off.is_guessed)
     }
 
@@ -335,6 +356,12 @@ impl Clock {
         self.age(Stamp { least: 0, slack: 0, ..stamp }).least
     }
 
+    /// The same, with the time off on which two clocks agree. It may end a task that holds up others, and nothing else.
+    pub fn agreed_for_ms(&self, stamp: Stamp) -> u64 {
+        let off = self.time_off(stamp.at, self.steady_ms());
+        self.held_for_ms(stamp) + (off.agreed_ms - off.proven_ms).saturating_sub(TOLERANCE_MS)
+    }
+
     /// The earliest and the latest that the Unix time can be, by this node's calendar and its wall clock.
     pub fn date_ms(&self) -> RangeInclusive<i64> {
         let total_ms = self.calendar.starts.confirmed_floor_ms().saturating_add(self.steady_ms());
@@ -349,7 +376,7 @@ impl Clock {
 
     /// How long until every clock that this node has heard says that a lifetime is over.
     pub fn until_overdue_ms(&self, stamp: Stamp, lifetime_ms: u32) -> u64 {
-        let off = self.calendar.starts.time_off(stamp.at, self.steady_ms());
+        let off = self.time_off(stamp.at, self.steady_ms());
         let off_ms = off.likely_ms.saturating_sub(2 * DRIFT_STEP_MS).max(off.proven_ms);
         u64::from(lifetime_ms).saturating_sub(stamp.age_at(self.steady_ms()).least.saturating_add(off_ms))
     }
@@ -360,7 +387,7 @@ impl Clock {
     pub fn ages_together(&self, one: Stamp, other: Stamp) -> (Age, Age) {
         let at = one.at.max(other.at);
         let age = |stamp: Stamp| {
-            let off = self.calendar.starts.time_off(stamp.at, at);
+            let off = self.time_off(stamp.at, at);
             stamp.age_at(at).widened(off.agreed_ms, off.most_ms, off.is_guessed)
         };
         (age(one), age(other))
@@ -379,6 +406,10 @@ impl Clock {
 
     pub fn mark_saved(&mut self) {
         (self.needs_saving, self.calendar.saved_at) = (false, self.steady_ms());
+    }
+
+    fn time_off(&self, from: u64, to: u64) -> TimeOff {
+        self.calendar.starts.time_off(from, to, &self.merged)
     }
 
     fn read_stopwatch(&mut self, reading: Reading) -> bool {

@@ -133,6 +133,18 @@ impl Core {
         if flow.in_doubt.contains(seq) {
             return (State::InDoubt, Some(format!("the application on node {destination} to settle it")));
         }
+        if let Some(held) = flow.get(seq).filter(|held| !held.is_in_time(id.flow.class, &self.clock)) {
+            let reason = match self.clock.is_unsure_of(held.stamp) {
+                true => "a clock that agrees on how long this node was off",
+                false => "proof that its lifetime is over",
+            };
+            let state = match flow.overdue.contains(seq) {
+                true => State::Overdue,
+                false if destination == self.me => State::Arrived,
+                false => State::Accepted,
+            };
+            return (state, Some(format!("{reason}; it is withheld, since it may be stale")));
+        }
         if destination == self.me {
             let is_whole = flow.get(seq).is_some_and(|held| flow.held().covers(held.onward()));
             let reason = match self.inbox.ledgers().get(&id.flow) {

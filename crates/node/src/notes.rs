@@ -7,7 +7,7 @@ use embermesh_bundle::{Epoch, FlowId, Malformed, NodeId, Ranges, Reader, Wire, w
 use embermesh_trust::Decree;
 
 use crate::api::Report;
-use crate::clock::{Calendar, Stamp};
+use crate::clock::{Calendar, Stamp, Totals};
 use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Pack};
 use crate::keys::KeyBatch;
@@ -29,6 +29,7 @@ pub enum Note {
     },
     Owner(NodeId),
     Calendar(Calendar),
+    MergedStarts(Totals),
     /// This node is a mirror of what it holds of this flow.
     Keeping(FlowId),
     Keys(KeyBatch),
@@ -112,6 +113,7 @@ wire_enum!(Note {
     50 => Issuer(issuer),
     51 => Grace(reads),
     60 => Calendar(calendar),
+    61 => MergedStarts(totals),
     71 => Unbroken(starts),
 });
 

@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Wir
 use embermesh_routing::Router;
 use embermesh_store::{Failed, Full, RecordId, Store};
 
-use crate::clock::{Calendar, Clock};
+use crate::clock::{Clock, Past};
 use crate::config::Config;
 use crate::core::Core;
 use crate::flow::{Flow, Held, Proof};
@@ -88,6 +88,25 @@ impl DiskContents {
     }
 }
 
+fn past_of(pieces: &BTreeMap<FlowId, Vec<Held>>, notes: &[(Note, NoteSlot)]) -> Past {
+    let mut past = Past::default();
+    for (id, pieces) in pieces {
+        past.stamps.extend(pieces.iter().map(|held| held.stamp.at));
+        past.precious.extend(pieces.iter().filter(|_| id.class == Class::Task).map(|held| held.stamp.at));
+    }
+    for (note, _) in notes {
+        match note {
+            Note::Calendar(calendar) => _ = past.calendar.get_or_insert_with(|| calendar.clone()),
+            Note::MergedStarts(totals) => past.totals.push(totals.clone()),
+            Note::Awaited(awaited) => _ = past.stamps.insert(awaited.stamp.at),
+            _ => {}
+        }
+    }
+    let noted = notes.iter().filter_map(|(note, _)| note.steady_ms());
+    past.latest_stamp = noted.chain(past.stamps.last().copied()).max().unwrap_or(0);
+    past
+}
+
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
         let DiskContents { pieces, notes, surplus, mut survey } = DiskContents::read(&mut *store);
@@ -98,14 +117,9 @@ impl Core {
         };
         let notes: Vec<_> = notes.into_iter().filter_map(decode).collect();
         let version = survey.verdict()?;
-        let tasks = pieces.iter().filter(|(id, _)| id.class == Class::Task).flat_map(|(_, pieces)| pieces);
-        let tasks: BTreeSet<u64> = tasks.map(|held| held.stamp.at).collect();
-        let stamps = pieces.values().flatten().map(|held| held.stamp.at);
-        let latest_stamp = stamps.chain(notes.iter().filter_map(|(note, _)| note.steady_ms())).max().unwrap_or(0);
-        let calendar: Option<Calendar> = notes.iter().find_map(|(note, _)| match note {
-            Note::Calendar(calendar) => Some(calendar.clone()),
-            _ => None,
-        });
+        let past = past_of(&pieces, &notes);
+        let is_spent = |note: &Note| matches!(note, Note::MergedStarts(totals) if !totals.holds_any(&past.stamps));
+        let (spent, notes): (Vec<_>, Vec<_>) = notes.into_iter().partition(|(note, _)| is_spent(note));
         let notes_checksum = notes.iter().fold(0, |sum: u32, (_, slot)| sum.wrapping_add(slot.fingerprint));
         let mut recorded = notes
             .iter()
@@ -116,12 +130,9 @@ impl Core {
         } else {
             store.damaged_records() == 0
         };
-        let mut core = Self::new(
-            config,
-            Vault::new(store, notes_checksum),
-            Clock::start(calendar, latest_stamp, &tasks, now),
-            seed,
-        );
+        let (clock, totals) = Clock::start(past, now);
+        let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
+        spent.into_iter().for_each(|(_, slot)| core.vault.erase(slot));
         surplus.into_iter().for_each(|record| core.vault.remove(record));
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);
@@ -147,6 +158,10 @@ impl Core {
             core.inbox.save_enrolment(&mut core.vault);
         }
         core.save_calendar();
+        // Without room for these, the bounds on some ages are only wider.
+        if let Some(totals) = totals.filter(|totals| core.vault.can_note(totals.to_bytes().len())) {
+            core.vault.write(&Note::MergedStarts(totals));
+        }
         core.outbox.note_past(is_owned || has_lost);
         core.vault.sync();
         Ok(core)
@@ -215,7 +230,7 @@ impl Core {
         match note {
             Note::NotesChecksum(sum) => self.vault.recover_notes_checksum(sum, slot),
             Note::Owner(owner) if owner != self.me => return Err(OpenError::WrongOwner { owner }),
-            Note::Owner(_) => {}
+            Note::Owner(_) | Note::MergedStarts(_) => {}
             Note::Calendar(_) => self.vault.erase(std::mem::replace(&mut self.calendar_slot, slot)),
             Note::Keeping(id) => match self.flows.get_mut(&id) {
                 Some(flow) => {

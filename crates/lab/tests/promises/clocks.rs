@@ -179,7 +179,7 @@ fn time_off_ends_a_lifetime_at_once_if_a_neighbour_ran_through_it_and_otherwise_
     for is_witnessed in [true, false] {
         let mut mesh = pair();
         mesh.meet(1, 2, 20.0);
-        let (stale, fresh) = (mesh.task(1, 2, 600.0), mesh.task(1, 2, DAY_S));
+        let stale = mesh.task(1, 2, 600.0);
         mesh.act(1, [Kill]);
         mesh.act(2, (!is_witnessed).then_some(Kill));
         mesh.run_for(HOUR_S);
@@ -190,7 +190,76 @@ fn time_off_ends_a_lifetime_at_once_if_a_neighbour_ran_through_it_and_otherwise_
             assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![], vec![Overdue]));
             mesh.meet(1, 2, 600.0);
         }
-        assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![fresh], vec![Overdue, Expired]));
+        assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![], vec![Overdue, Expired]));
+    }
+}
+
+fn lose_power_together(mesh: &mut Harness, nodes: &[u32], for_s: f64) {
+    nodes.iter().for_each(|&node| mesh.act(node, [Kill, Action::LoseUnsynced]));
+    mesh.run_for(for_s);
+    nodes.iter().for_each(|&node| mesh.act(node, [Start]));
+}
+
+#[test]
+fn no_task_waits_out_a_power_cut_behind_one_that_went_stale_in_it() {
+    // The fresh task is accepted before the cut, while its issuer is alone after it, or once the two have met.
+    for (moment, has_arrived) in [0, 1, 2].into_iter().flat_map(|moment| [(moment, false), (moment, true)]) {
+        let mut mesh = pair();
+        mesh.meet(1, 2, 20.0);
+        mesh.act(2, [StopApplication]);
+        let (stale, mut fresh) = (mesh.task(1, 2, HOUR_S), Vec::new());
+        fresh.extend((moment == 0).then(|| mesh.task(1, 2, DAY_S)));
+        has_arrived.then(|| mesh.meet(1, 2, 20.0));
+        lose_power_together(&mut mesh, &[1, 2], 2.0 * HOUR_S);
+        mesh.act(2, [StartApplication]);
+        fresh.extend((moment == 1).then(|| mesh.task(1, 2, DAY_S)));
+        mesh.connect(1, 2);
+        (moment == 2).then(|| mesh.run_for(60.0));
+        fresh.extend((moment == 2).then(|| mesh.task(1, 2, DAY_S)));
+        mesh.run_for(30.0);
+        assert_eq!((mesh.inbox(2).first(), mesh.delivered(2)), (Some(&Entry::Skipped(stale)), fresh), "{moment}");
+        assert_eq!(mesh.outcomes(stale), [Overdue, Expired], "{moment} {has_arrived}");
+    }
+}
+
+#[test]
+fn a_device_passes_a_task_that_went_stale_in_a_power_cut_with_no_word_from_its_issuer() {
+    for is_carried in [false, true] {
+        let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Truck]);
+        mesh.act(2, [StopApplication]);
+        mesh.meet(2, 3, 20.0);
+        let (stale, fresh) = (mesh.task(1, 2, HOUR_S), mesh.task(1, 2, DAY_S));
+        mesh.meet(1, 3, 60.0);
+        (!is_carried).then(|| mesh.meet(2, 3, 30.0));
+        lose_power_together(&mut mesh, &[1, 2, 3], 2.0 * HOUR_S);
+        mesh.act(2, [StartApplication]);
+        mesh.meet(2, 3, 30.0);
+        assert_eq!((mesh.inbox(2).first(), mesh.delivered(2)), (Some(&Entry::Skipped(stale)), vec![fresh]));
+    }
+}
+
+/// The post's clock is ahead, or the device's stood still through a long power cut. Both nodes see the same in each.
+#[test]
+fn a_task_that_two_restarted_clocks_differ_on_is_traced_as_withheld_until_a_third_decides() {
+    for (off_s, offsets_s, runs) in [(0.0, [600.0, 0.0], true), (600.0, [0.0, -600.0], false)] {
+        let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+        mesh.meet(1, 2, 20.0);
+        mesh.meet(2, 3, 20.0);
+        let id = mesh.task(1, 2, 240.0);
+        [1, 2].into_iter().for_each(|node| mesh.act(node, [Kill]));
+        mesh.run_for(off_s);
+        (1..).zip(offsets_s).for_each(|(node, offset_s)| mesh.act(node, [SetClock { offset_s }, Start]));
+        mesh.connect(1, 2);
+        mesh.run_for(100.0);
+        let Reply::Trace(trace) = mesh.call(1, Request::Trace(id)) else { panic!() };
+        assert!(
+            trace.waiting_for.as_ref().is_some_and(|reason| reason.starts_with("a clock that agrees")),
+            "{trace:?}"
+        );
+        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![], vec![]));
+        mesh.meet(2, 3, 60.0);
+        assert_eq!(mesh.delivered(2) == [id], runs);
+        assert_eq!(mesh.outcomes(id).first(), Some(if runs { &Delivered } else { &Overdue }));
     }
 }
 

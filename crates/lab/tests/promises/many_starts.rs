@@ -1,5 +1,7 @@
 //! A source that starts afresh for each message is never locked out, and no copy of an old one is delivered again.
 
+use embermesh_node::api::Outcome;
+
 use super::*;
 
 fn used_bytes(mesh: &mut Harness, node: u32) -> u64 {
@@ -64,4 +66,64 @@ fn an_issuer_that_starts_afresh_for_each_task_has_them_run_in_order_on_a_small_d
     }
     mesh.run_for(120.0);
     assert!(mesh.delivered(2) == sent, "{} ran", mesh.delivered(2).len());
+}
+
+/// Sensor 2 boots for each of `count` readings.
+fn boot_for_each(mesh: &mut Harness, count: usize) -> Vec<MessageId> {
+    let boot = |_| {
+        let id = mesh.reading(2, 1, 30.0 * DAY_S);
+        mesh.run_for(5.0);
+        mesh.act(2, POWER_CUT);
+        id
+    };
+    (0..count).map(boot).collect()
+}
+
+#[test]
+fn the_smallest_destination_takes_any_number_of_starts_and_doubts_a_copy_from_one_that_it_has_forgotten() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
+    let mut sent = boot_for_each(&mut mesh, 1);
+    mesh.act(2, [Action::Kill, Action::Snapshot(0), Action::Start]);
+    mesh.connect(1, 2);
+    for _ in 0..4 {
+        sent.extend(boot_for_each(&mut mesh, 1500));
+        mesh.act(1, POWER_CUT);
+        assert!(used_bytes(&mut mesh, 1) < 128_000 / 3 + 8_000);
+    }
+    mesh.run_for(60.0);
+    mesh.act(2, [Action::Kill, Action::Restore(0), Action::Start]);
+    sent.extend(boot_for_each(&mut mesh, 3));
+    mesh.run_for(60.0);
+    assert!(mesh.received(1) == sorted(sent.clone()), "{} came", mesh.delivered(1).len());
+    assert_eq!(mesh.in_doubt(1), [sent[0]]);
+}
+
+#[test]
+fn the_smallest_destination_takes_a_backlog_from_two_thousand_starts() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
+    let sent = boot_for_each(&mut mesh, 2000);
+    mesh.meet(1, 2, 90.0);
+    assert!(mesh.received(1) == sorted(sent), "{} came", mesh.delivered(1).len());
+}
+
+#[test]
+fn readings_that_wait_through_hundreds_of_starts_are_overdue_on_time_and_delivered_until_then() {
+    let mut mesh = pair();
+    mesh.meet(1, 2, 20.0);
+    let mut sent = Vec::new();
+    for _ in 0..600 {
+        sent.push(mesh.reading(2, 1, 4.0 * HOUR_S));
+        mesh.act(2, [Action::Kill]);
+        mesh.run_for(30.0);
+        mesh.act(2, [Action::Start]);
+    }
+    // Four hours are 480 starts.
+    mesh.run_for(26.0);
+    let overdue = sent.iter().filter(|&&id| mesh.outcomes(id) == [Outcome::Overdue]).count();
+    assert!((121..=123).contains(&overdue), "{overdue}");
+    mesh.meet(1, 2, 60.0);
+    let delivered = mesh.delivered(1);
+    assert!(
+        sent[124..].iter().all(|id| delivered.contains(id)) && !sent[..121].iter().any(|id| delivered.contains(id))
+    );
 }

@@ -4,14 +4,16 @@
 //! span that only passes through that start.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use embermesh_bundle::{wire_enum, wire_struct};
 use smallvec::{SmallVec, smallvec};
 
 use super::TOLERANCE_MS;
+use super::merged::{MergedStarts, Total};
 
 pub(super) const MOST_STARTS: usize = 40;
+/// Their totals then share one note.
+const MERGED_AT_ONCE: usize = 8;
 /// The `latest_ms` of a start in which no clock gave a possible time. Later starts bound it.
 pub(super) const UNBOUNDED: u64 = u64::MAX;
 
@@ -89,12 +91,13 @@ impl Starts {
         self.get(settled).earliest_ms.saturating_add(proven_ms(&self.later[settled..]))
     }
 
-    /// Returns the steady times, if any, after which there has been a start that is now forgotten.
-    pub(super) fn begin(&mut self, at: u64, precious: &BTreeSet<u64>) -> Option<Range<u64>> {
-        let blurred = if self.later.len() >= MOST_STARTS { self.merge_two(at, precious) } else { None };
+    /// Returns each two starts that it has made one, as they were.
+    pub(super) fn begin(&mut self, at: u64, precious: &BTreeSet<u64>) -> Vec<[Total; 2]> {
+        let merges = if self.later.len() >= MOST_STARTS { MERGED_AT_ONCE } else { 0 };
+        let merged = (0..merges).filter_map(|_| self.merge_two(at, precious)).collect();
         let earliest_ms = self.present().earliest_ms;
         self.later.push(Start { at, earliest_ms, latest_ms: earliest_ms, basis: Basis::Guessed, ..Start::default() });
-        blurred
+        merged
     }
 
     /// Takes the present total to lie between two readings, until a second clock settles it.
@@ -130,14 +133,20 @@ impl Starts {
         gain_ms
     }
 
-    pub(super) fn time_off(&self, from: u64, to: u64) -> TimeOff {
+    pub(super) fn time_off(&self, from: u64, to: u64, merged: &MergedStarts) -> TimeOff {
         if from >= to.min(self.present().at) {
             return TimeOff::default();
         }
         let (first, last) = (self.index_of(from), self.index_of(to));
-        let latest_ms = |index| self.get(index).latest_ms.min(self.present().latest_ms);
+        let (mut from_earliest_ms, mut from_latest_ms) = (self.get(first).earliest_ms, self.get(first).latest_ms);
+        // A total that lies above its start's was overturned when that was settled.
+        let stands = |total: &&Total| first < last && total.earliest_ms <= from_latest_ms.saturating_add(TOLERANCE_MS);
+        if let Some(total) = merged.holding(from).filter(stands) {
+            (from_earliest_ms, from_latest_ms) = (total.earliest_ms, total.latest_ms.min(from_latest_ms));
+        }
+        let present_ms = self.present().latest_ms;
         let undisputed_ms = |last: usize| {
-            let total_ms = self.get(last).earliest_ms.saturating_sub(latest_ms(first));
+            let total_ms = self.get(last).earliest_ms.saturating_sub(from_latest_ms.min(present_ms));
             self.later[first..last].iter().fold(total_ms, |ms, start| ms.saturating_sub(start.disputed_ms))
         };
         // A proof may cover starts after its own, so it holds only for a span that ends in the present one.
@@ -146,7 +155,7 @@ impl Starts {
             proven_ms,
             agreed_ms: undisputed_ms(self.settled_up_to(last).max(first)).max(proven_ms),
             likely_ms: undisputed_ms(last).max(proven_ms),
-            most_ms: latest_ms(last).saturating_sub(self.get(first).earliest_ms).max(proven_ms),
+            most_ms: self.get(last).latest_ms.min(present_ms).saturating_sub(from_earliest_ms).max(proven_ms),
             is_guessed: self.later[first..last].iter().any(|start| start.basis != Basis::Confirmed),
         }
     }
@@ -165,7 +174,7 @@ impl Starts {
 
     /// Makes one start of two, whose bounds cover both. It picks those whose messages it ages least, in proportion,
     /// and spares those with a `precious` time if it can.
-    fn merge_two(&mut self, now: u64, precious: &BTreeSet<u64>) -> Option<Range<u64>> {
+    fn merge_two(&mut self, now: u64, precious: &BTreeSet<u64>) -> Option<[Total; 2]> {
         let present_ms = self.present().earliest_ms;
         let blur = |&index: &usize| {
             let (kept, merged) = (self.get(index), &self.later[index]);
@@ -175,6 +184,10 @@ impl Starts {
             (is_precious, (u128::from(width_ms) << 20) / (u128::from(age_ms) + 1))
         };
         let index = (0..self.later.len() - 1).min_by_key(blur)?;
+        let totals = [index, index + 1].map(|index| {
+            let &Start { at, earliest_ms, latest_ms, .. } = self.get(index);
+            Total { at, end: self.later[index].at, earliest_ms, latest_ms }
+        });
         let merged = self.later.remove(index);
         let next = &mut self.later[index];
         next.disputed_ms = next.disputed_ms.saturating_add(merged.disputed_ms);
@@ -185,7 +198,7 @@ impl Starts {
         kept.latest_ms = kept.latest_ms.max(merged.latest_ms);
         kept.proven_ms = proven_ms(&[*kept, merged]);
         kept.proven_to = kept.proven_to.max(merged.proven_to);
-        Some(kept.at..merged.at)
+        Some(totals)
     }
 }
 

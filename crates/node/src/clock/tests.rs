@@ -13,6 +13,8 @@ struct Bench {
     wrong_by_ms: i64,
     latest_stamp: u64,
     precious: BTreeSet<u64>,
+    stamps: BTreeSet<u64>,
+    totals: Vec<Totals>,
     /// The calendar is saved at the end of each life, not only as of its start.
     saves_late: bool,
 }
@@ -21,11 +23,13 @@ impl Bench {
     fn new(wrong_by_ms: i64) -> Self {
         let now = Now { mono: Instant::ZERO, wall_ms: EPOCH_MS + wrong_by_ms };
         Self {
-            clock: Clock::start(None, 0, &[].into(), now),
+            clock: Clock::start(Past::default(), now).0,
             true_ms: 0,
             wrong_by_ms,
             latest_stamp: 0,
             precious: [].into(),
+            stamps: [].into(),
+            totals: Vec::new(),
             saves_late: false,
         }
     }
@@ -46,7 +50,11 @@ impl Bench {
         self.clock.needs_saving = true;
         let saved = Calendar { saved_at, ..self.clock.unsaved().unwrap() };
         let saved = Calendar::from_bytes(&saved.to_bytes()).unwrap();
-        self.clock = Clock::start(Some(saved), self.latest_stamp, &self.precious, self.now());
+        let (totals, stamps, precious) = (self.totals.clone(), self.stamps.clone(), self.precious.clone());
+        let past = Past { calendar: Some(saved), totals, latest_stamp: self.latest_stamp, stamps, precious };
+        let totals;
+        (self.clock, totals) = Clock::start(past, self.now());
+        self.totals.extend(totals.map(|totals| Totals::from_bytes(&totals.to_bytes()).unwrap()));
     }
 
     /// Meets a neighbour for the first time.
@@ -72,6 +80,7 @@ impl Bench {
 
     fn stamp(&mut self) -> Stamp {
         self.latest_stamp = self.clock.steady_ms();
+        self.stamps.insert(self.latest_stamp);
         self.clock.stamp(Age::default())
     }
 }
@@ -103,7 +112,7 @@ fn a_neighbour_that_lies_about_its_monotonic_clock_cannot_age_anything_for_delet
 #[test]
 fn a_lifetime_never_ends_a_fraction_of_a_millisecond_early() {
     let at = |micros: u64| Now { mono: Instant::from_micros(micros), wall_ms: EPOCH_MS + micros as i64 / 1000 };
-    let mut clock = Clock::start(None, 0, &[].into(), at(0));
+    let mut clock = Clock::start(Past::default(), at(0)).0;
     clock.tick(at(999));
     let stamp = clock.stamp(Age::default());
     clock.tick(at(1_000_998));
@@ -124,7 +133,7 @@ fn a_restart_within_one_boot_needs_no_wall_clock() {
 }
 
 #[test]
-fn a_sensor_that_boots_for_each_reading_keeps_its_ages_close() {
+fn a_sensor_that_boots_for_each_reading_keeps_its_ages_exact() {
     let mut bench = Bench::new(0);
     bench.meet(0, true);
     let mut stamps = Vec::new();
@@ -134,7 +143,8 @@ fn a_sensor_that_boots_for_each_reading_keeps_its_ages_close() {
     }
     for (stamp, at_ms) in stamps {
         let (most, true_ms) = (bench.clock.age(stamp).most, bench.true_ms - at_ms);
-        assert!((true_ms..=true_ms * 3 / 2 + 1).contains(&most), "{most} for {true_ms}");
+        assert!((true_ms..true_ms + 100).contains(&most), "{most} for {true_ms}");
+        assert!(bench.clock.until_overdue_ms(stamp, true_ms as u32) < 100);
     }
 }
 
@@ -203,7 +213,11 @@ fn time_that_ran_before_the_calendar_was_saved_needs_no_neighbour_time() {
     let mut bench = Bench::new(0);
     let stamp = bench.stamp();
     bench.run(50_000, DAY_MS);
-    let clock = Clock::start(bench.clock.unsaved(), bench.latest_stamp, &[].into(), bench.now());
+    let clock = Clock::start(
+        Past { calendar: bench.clock.unsaved(), latest_stamp: bench.latest_stamp, ..Past::default() },
+        bench.now(),
+    )
+    .0;
     assert!(clock.age(stamp).least >= 50_000);
 }
 
@@ -320,7 +334,7 @@ proptest! {
     /// The node once had the right time, and may be wrong at any moment after; its neighbours are right.
     #[test]
     fn ages_lie_within_their_bounds_whatever_the_wall_clock_does(
-        lives in prop::collection::vec((0..100_000_000u64, wrong_clock(), 0..100_000u64, wrong_clock()), 1..8),
+        lives in prop::collection::vec((0..100_000_000u64, wrong_clock(), 0..100_000u64, wrong_clock()), 1..2 * MOST_STARTS),
         unstamped_ms in prop_oneof![Just(0), 0..100_000u64],
         saves_late: bool,
     ) {

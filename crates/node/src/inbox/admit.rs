@@ -53,7 +53,7 @@ impl Destination<'_> {
             // whose clock may be confirmed by then.
             return Err(Reason::Invalid);
         }
-        if !self.may_keep_ledger(id) {
+        if !(self.make_room_for_ledger(id) && self.may_doubt_forgotten(id, piece, age)) {
             return Err(Reason::StoreFull);
         }
         self.raise_floor(id, piece.head.floor);

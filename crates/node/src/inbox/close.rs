@@ -29,7 +29,7 @@ impl Destination<'_> {
                 break;
             }
             let pieces = Ranges::from(span.pieces());
-            let may_have_arrived = self.may_have_delivered(asked_at, span.oldest_s);
+            let may_have_arrived = self.may_have_delivered(id, asked_at, span.oldest_s);
             if !(self.recall_deliveries(id, span) && self.end_doubt(id, &pieces)) {
                 return false;
             }

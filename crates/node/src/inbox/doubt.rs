@@ -38,14 +38,16 @@ impl Inbox {
 
 impl Destination<'_> {
     /// Whether a former self may have seen it, at a time that the application's record does not reach.
-    pub(super) fn may_have_delivered(&self, stamp: Stamp, earlier_s: u32) -> bool {
-        self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, self.clock)
+    pub(super) fn may_have_delivered(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
+        (self.may_predate_loss(stamp, earlier_s) && !self.inbox.recall.covers(stamp, earlier_s, self.clock))
+            || self.may_be_forgotten(id, stamp, earlier_s)
     }
 
     /// Whether a former self may have given an entry to the message that begins with `first`.
     pub(super) fn is_doubtful(&self, id: FlowId, first: &Held) -> bool {
         let is_cleared = || self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.cleared(id).contains(first.seq));
-        (self.may_have_delivered(first.stamp, first.retried.earlier_s()) && !is_cleared())
+        (self.may_have_delivered(id, first.stamp, first.retried.earlier_s()) && !is_cleared())
+            || self.may_be_forgotten(id, first.stamp, first.retried.earlier_s())
             || self.inbox.recall.seen(id).contains(first.seq)
     }
 

@@ -248,6 +248,7 @@ impl Destination<'_> {
         self.inbox.ledgers.retire(is_old, |id| self.flows.contains_key(&id), self.vault);
         let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
         self.inbox.ledgers.tidy(self.clock.stamp(Age::default()), is_idle, self.vault);
+        self.forget_excess_starts();
         self.inbox.turned_away.retain(|id, _| self.inbox.ledgers.get(id).is_some());
     }
 }

@@ -1,7 +1,8 @@
 //! Every flow's ledger. A source begins a flow each time that it starts, so those that are finished are packed.
 //!
-//! Packing forgets nothing: a packed ledger is found like any other, and is unpacked when it changes. Some bytes must
-//! stay for each start, because only its random name tells it from a new start on an old copy of the source's disk.
+//! A packed ledger is found like any other, and is unpacked when it changes. Only a start's random name tells it from a
+//! new start on an old copy of the source's disk, so names are kept while there is room. Then the oldest are forgotten,
+//! and what was accepted before that is in doubt, as after a lost disk.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -19,22 +20,35 @@ use crate::vault::{NoteSlot, Vault};
 
 const STARTS_PER_PACK: usize = 32;
 /// What a small ledger takes in the store while it has a note of its own.
-const LOOSE_BYTES: u64 = 96;
+pub const LOOSE_BYTES: u64 = 96;
 
-/// The tallies of some starts of one source, for one class.
+/// The tallies of some starts of one source, for one class. A pack of none stands for all that have been forgotten.
 #[derive(Clone, Debug)]
 pub struct Pack {
     /// Its epoch is zero.
     series: FlowId,
     pub packed: Stamp,
     epochs: Vec<Epoch>,
-    /// One for each epoch, encoded.
+    /// Each with the number of consecutive epochs that have it, encoded.
     tallies: Box<[u8]>,
 }
 
 impl Pack {
-    fn unpack(&self) -> Vec<Tally> {
-        Vec::from_bytes(&self.tallies).expect("a pack is checked when it is read")
+    fn new(series: FlowId, packed: Stamp, mut starts: Vec<(Epoch, &Tally)>) -> Self {
+        starts.sort_by_cached_key(|(_, tally)| tally.to_bytes());
+        let alike = starts.chunk_by(|one, other| one.1 == other.1);
+        let tallies: Vec<(u8, Tally)> = alike.map(|alike| (alike.len() as u8, alike[0].1.clone())).collect();
+        Self {
+            series,
+            packed,
+            epochs: starts.iter().map(|start| start.0).collect(),
+            tallies: tallies.to_bytes().into(),
+        }
+    }
+
+    fn unpack(&self) -> impl Iterator<Item = Tally> {
+        let tallies: Vec<(u8, Tally)> = Vec::from_bytes(&self.tallies).expect("a pack is checked when it is read");
+        tallies.into_iter().flat_map(|(count, tally)| std::iter::repeat_n(tally, count.into()))
     }
 
     fn stored_bytes(&self) -> u64 {
@@ -50,13 +64,10 @@ impl Wire for Pack {
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let ((series, packed), (epochs, tallies)): (_, (Vec<Epoch>, Vec<Tally>)) = input.get()?;
-        let pack = (epochs.len() == tallies.len()).then(|| Self {
-            series,
-            packed,
-            epochs,
-            tallies: tallies.to_bytes().into(),
-        });
+        let (series, packed) = input.get()?;
+        let (epochs, tallies): (Vec<Epoch>, Vec<(u8, Tally)>) = input.get()?;
+        let pack = (epochs.len() == tallies.iter().map(|&(count, _)| usize::from(count)).sum::<usize>())
+            .then(|| Self { series, packed, epochs, tallies: tallies.to_bytes().into() });
         pack.ok_or(Malformed("a pack has a tally for each start"))
     }
 }
@@ -76,6 +87,15 @@ struct Series {
     /// Oldest first. A start that is in two has changed in between.
     packs: Vec<Shelved>,
     packed_bytes: u64,
+}
+
+impl Series {
+    fn erase_oldest(&mut self, packs: usize, vault: &mut Vault) {
+        for shelved in self.packs.drain(..packs) {
+            self.packed_bytes -= shelved.pack.stored_bytes();
+            vault.erase(shelved.slot);
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -125,15 +145,22 @@ impl Ledgers {
         self.loose.iter_mut()
     }
 
-    /// About what the ledgers of all the starts of this flow's source take in the store.
-    pub fn bytes_of_every_epoch(&self, id: FlowId) -> u64 {
-        self.series.get(&series_of(id)).map_or(0, |series| series.loose * LOOSE_BYTES + series.packed_bytes)
+    /// About what the unpacked ledgers of all the starts of this flow's source take in the store.
+    pub fn loose_bytes(&self, id: FlowId) -> u64 {
+        self.series.get(&series_of(id)).map_or(0, |series| series.loose * LOOSE_BYTES)
+    }
+
+    /// What this flow's source had sent by then may have been delivered, though no ledger says so.
+    pub fn forgotten_up_to(&self, id: FlowId) -> Option<Stamp> {
+        let packs = self.series.get(&series_of(id))?.packs.iter().map(|shelved| &shelved.pack);
+        packs.take_while(|pack| pack.epochs.is_empty()).last().map(|pack| pack.packed)
     }
 
     pub fn shelve(&mut self, pack: Pack, slot: NoteSlot) {
         let series = self.series.entry(pack.series).or_default();
         series.packed_bytes += pack.stored_bytes();
-        let at = series.packs.partition_point(|other| other.pack.packed.at <= pack.packed.at);
+        let place = |pack: &Pack| (!pack.epochs.is_empty(), pack.packed.at);
+        let at = series.packs.partition_point(|other| place(&other.pack) <= place(&pack));
         series.packs.insert(at, Shelved { pack, slot, opened: OnceCell::new() });
     }
 
@@ -144,16 +171,34 @@ impl Ledgers {
             series.packs.iter_mut().for_each(|shelved| _ = shelved.opened.take());
             crowded.extend((series.loose > STARTS_PER_PACK as u64).then_some(id));
         }
-        for series in crowded {
-            let all = self.loose.range(every_epoch_of(series));
-            let finished = all.filter(|&(&id, ledger)| ledger.is_finished() && is_idle(id));
-            let mut finished: Vec<_> = finished.map(|(&id, ledger)| (ledger.touched.at, id)).collect();
-            // The latest may be of the start that is running.
-            finished.sort_unstable();
-            finished.pop();
-            for some in finished.chunks_exact(STARTS_PER_PACK) {
-                self.pack(series, some.iter().map(|&(_, id)| id), now, vault);
-            }
+        crowded.into_iter().for_each(|series| self.pack_finished(series, now, &is_idle, vault));
+    }
+
+    /// The same for the source and class of one flow.
+    pub fn pack_finished(&mut self, id: FlowId, now: Stamp, is_idle: impl Fn(FlowId) -> bool, vault: &mut Vault) {
+        let all = self.loose.range(every_epoch_of(id));
+        let finished = all.filter(|&(&id, ledger)| ledger.is_finished() && is_idle(id));
+        let mut finished: Vec<_> = finished.map(|(&id, ledger)| (ledger.touched.at, id)).collect();
+        // The latest may be of the start that is running.
+        finished.sort_unstable();
+        finished.pop();
+        for some in finished.chunks_exact(STARTS_PER_PACK) {
+            self.pack(series_of(id), some.iter().map(|&(_, id)| id), now, vault);
+        }
+    }
+
+    /// Forgets the oldest packs of the sources that have most, until each has at most `each_bytes` and all `most_bytes`.
+    pub fn forget_beyond(&mut self, each_bytes: u64, most_bytes: u64, vault: &mut Vault) -> Option<()> {
+        loop {
+            let all_bytes: u64 = self.series.values().map(|series| series.packed_bytes).sum();
+            let largest = self.series.iter_mut().max_by_key(|(_, series)| series.packed_bytes);
+            let (&id, series) =
+                largest.filter(|(_, series)| series.packed_bytes > each_bytes || all_bytes > most_bytes)?;
+            let oldest = series.packs.iter().position(|shelved| !shelved.pack.epochs.is_empty())?;
+            let forgotten = Pack::new(id, series.packs[oldest].pack.packed, Vec::new());
+            let slot = vault.can_note(0).then(|| vault.write(&Note::Pack(forgotten.clone())))?;
+            series.erase_oldest(oldest + 1, vault);
+            self.shelve(forgotten, slot);
         }
     }
 
@@ -165,10 +210,7 @@ impl Ledgers {
         }
         self.series.retain(|_, series| {
             let old = series.packs.partition_point(|shelved| is_old(shelved.pack.packed));
-            for shelved in series.packs.drain(..old) {
-                series.packed_bytes -= shelved.pack.stored_bytes();
-                vault.erase(shelved.slot);
-            }
+            series.erase_oldest(old, vault);
             series.loose > 0 || !series.packs.is_empty()
         });
     }
@@ -176,7 +218,7 @@ impl Ledgers {
     fn packed(&self, id: FlowId) -> Option<&Ledger> {
         self.series.get(&series_of(id))?.packs.iter().rev().find_map(|Shelved { pack, opened, .. }| {
             let at = pack.epochs.iter().position(|&epoch| epoch == id.epoch)?;
-            let open = || pack.unpack().into_iter().map(|tally| Ledger::new(tally, pack.packed, NoteSlot::default()));
+            let open = || pack.unpack().map(|tally| Ledger::new(tally, pack.packed, NoteSlot::default()));
             opened.get_or_init(|| open().collect()).get(at)
         })
     }
@@ -184,9 +226,8 @@ impl Ledgers {
     fn pack(&mut self, series: FlowId, ids: impl Iterator<Item = FlowId> + Clone, now: Stamp, vault: &mut Vault) {
         // One that was unpacked only to answer a late copy is in a pack already.
         let is_new = |&id: &FlowId| self.packed(id).is_none_or(|packed| packed.tally != self.loose[&id].tally);
-        let (epochs, tallies): (Vec<_>, Vec<_>) =
-            ids.clone().filter(is_new).map(|id| (id.epoch, self.loose[&id].tally.clone())).unzip();
-        let pack = Pack { series, packed: now, epochs, tallies: tallies.to_bytes().into() };
+        let pack =
+            Pack::new(series, now, ids.clone().filter(is_new).map(|id| (id.epoch, &self.loose[&id].tally)).collect());
         if !vault.can_note(pack.to_bytes().len()) {
             return;
         }

@@ -160,8 +160,7 @@ impl Destination<'_> {
             }
         }
         let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
-        let to_end_ms =
-            (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.proven_age_ms(id.class, task));
+        let to_end_ms = (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.agreed_age_ms(task));
         let least_ms = if span.epoch.is_some() && span.ends_in_s > 0 { EARLIER_START_AWAITED_MS } else { 0 };
         let wait_ms = to_end_ms.max(least_ms.saturating_sub(self.clock.held_for_ms(task.stamp)));
         if wait_ms > 0 && !may_have_run {
@@ -220,7 +219,7 @@ impl Destination<'_> {
     /// this leaves out those that their issuer, or their own age, shows to be newer.
     fn doubtful_among(&mut self, id: FlowId, task: &Held, span: &Span) -> Ranges {
         let flow = span.flow(id);
-        if !self.may_have_delivered(task.stamp, span.oldest_s) {
+        if !self.may_have_delivered(id, task.stamp, span.oldest_s) {
             return Ranges::default();
         }
         let since_loss = self.ledger_mut(id).vouching.since_loss(flow.epoch);

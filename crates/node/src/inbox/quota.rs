@@ -3,13 +3,21 @@
 
 use embermesh_bundle::{Class, FlowId, Seq};
 
+use super::ledgers::LOOSE_BYTES;
 use crate::api::{MAX_INLINE_BYTES, MAX_MESSAGE_BYTES};
+use crate::clock::{Age, Stamp};
 use crate::context::Destination;
+use crate::core::every_epoch_of;
+use crate::piece::{Piece, Retried};
 use crate::status::PIECE_BYTES;
 
-/// The part of the store that the ledgers of one source's starts may take, for each class.
+/// The part of the store, or of the memory, that all finished starts may take.
+const ROOM_FOR_PACKS: u64 = 3;
+/// The part of the store that the ledgers of one source's starts may take, for each class, loose and again packed.
 const STORE_PER_SOURCE: u64 = 12;
-const LEAST_BYTES_PER_SOURCE: u64 = 24 << 10;
+const LEAST_LOOSE_BYTES: u64 = 24 << 10;
+const LEAST_PACKED_BYTES: u64 = 48 << 10;
+const STORE_FOR_DOUBT: u64 = 100;
 const MOST_RANGES: u64 = 16_384;
 const STORE_BYTES_PER_RANGE: u64 = 256;
 /// A control message is read into memory whole.
@@ -26,8 +34,41 @@ pub fn largest_of(class: Class) -> u64 {
 
 impl Destination<'_> {
     pub(super) fn may_keep_ledger(&self, id: FlowId) -> bool {
-        let most_bytes = (self.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_BYTES_PER_SOURCE);
-        self.inbox.ledgers.bytes_of_every_epoch(id) < most_bytes || self.inbox.ledgers.get(&id).is_some()
+        let most_bytes = (self.vault.store().capacity_bytes() / STORE_PER_SOURCE).max(LEAST_LOOSE_BYTES);
+        self.inbox.ledgers.loose_bytes(id) < most_bytes || self.inbox.ledgers.get(&id).is_some()
+    }
+
+    /// A backlog from many starts cannot wait for the chores to pack those that are finished.
+    pub(super) fn make_room_for_ledger(&mut self, id: FlowId) -> bool {
+        if !self.may_keep_ledger(id) {
+            let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
+            self.inbox.ledgers.pack_finished(id, self.clock.stamp(Age::default()), is_idle, self.vault);
+            self.forget_excess_starts();
+        }
+        self.may_keep_ledger(id)
+    }
+
+    pub(super) fn forget_excess_starts(&mut self) {
+        let store_bytes = self.vault.store().capacity_bytes();
+        let each_bytes = (store_bytes / STORE_PER_SOURCE).max(LEAST_PACKED_BYTES);
+        let most_bytes = store_bytes.min(self.room().memory_bytes) / ROOM_FOR_PACKS;
+        self.inbox.ledgers.forget_beyond(each_bytes, most_bytes, self.vault);
+    }
+
+    /// Whether a forgotten ledger may have had what was accepted `earlier_s` before the message with this stamp.
+    pub(super) fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
+        self.inbox.ledgers.forgotten_up_to(id).is_some_and(|forgotten| {
+            let (forgotten, message) = self.clock.ages_together(forgotten, stamp);
+            !forgotten.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))
+        })
+    }
+
+    /// A source can make its own starts be forgotten, so what is then in doubt must not fill the store.
+    pub(super) fn may_doubt_forgotten(&self, id: FlowId, piece: &Piece, age: Age) -> bool {
+        let of_source = self.flows.range(every_epoch_of(id));
+        let bytes = || of_source.map(|(_, flow)| flow.bytes() + LOOSE_BYTES).sum::<u64>();
+        !self.may_be_forgotten(id, self.clock.stamp(age), Retried::of(piece.head.retry).earlier_s())
+            || bytes() < self.vault.store().capacity_bytes() / STORE_FOR_DOUBT
     }
 
     /// A ledger that is full of holes takes only what follows on from something, which is how they get filled.

@@ -93,10 +93,10 @@ impl Destination<'_> {
     pub(super) fn begin_arrival(&mut self, id: FlowId, piece: &Piece, age: Age) -> Result<(), Full> {
         let message = piece.head.message(piece.seq);
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
-        let is_doubtful = self.may_have_delivered(self.clock.stamp(age), Retried::of(piece.head.retry).earlier_s());
+        let is_doubtful = self.may_have_delivered(id, self.clock.stamp(age), Retried::of(piece.head.retry).earlier_s());
         let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
         // One that a lost disk may have run may never come, and is waited for only a minute.
-        let may_have_run = |span: &Span| self.may_have_delivered(self.clock.stamp(age), span.oldest_s);
+        let may_have_run = |span: &Span| self.may_have_delivered(id, self.clock.stamp(age), span.oldest_s);
         let awaited = predecessors.clone().filter(|span| !(self.has_placed(span.flow(id), span) || may_have_run(span)));
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
         if pieces == 1 && largest_awaited == 0 && !is_doubtful {

@@ -63,19 +63,20 @@ fn offers_and_questions_about_endless_flows_take_bounded_memory() {
 #[test]
 fn one_source_cannot_fill_its_destination_with_epochs_or_holes() {
     let ways: [fn(u64) -> (u64, u64); 2] = [|number| (number, 0), |number| (0, number << 40)];
-    for way in ways {
+    // A flood of starts is forgotten in the end, and one of holes is refused.
+    for (way, count, is_refused) in [(ways[0], 20_000, false), (ways[0], 30_000, false), (ways[1], 20_000, true)] {
         let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
         mesh.capture(&[1], silent);
         mesh.run_for(30);
-        for (epoch, seq) in (0..20_000).map(way) {
+        for (epoch, seq) in (0..count).map(way) {
             let (source, epoch) = (NodeId(ROGUE), Epoch::new(epoch));
             let flow = FlowId { destination: NodeId(1), source, class: Class::Reading, epoch };
             mesh.rogue().voice.forge(1, MessageId { flow, seq }, Purpose::Forward, b"noise");
         }
         mesh.run_for(120);
         let status = mesh.status(1);
-        assert!(status.counters.delivered > 200 && status.counters.custody_refused > 0);
-        assert!(status.store_free_bytes > status.store_capacity_bytes / 10 * 9);
+        assert!(status.counters.delivered > 200 && (status.counters.custody_refused > 0 || !is_refused));
+        assert!(status.store_free_bytes > status.store_capacity_bytes / 10 * 9, "{count}");
         mesh.send(2, 1, Class::Reading, b"fire");
         mesh.run_for(5);
         assert_eq!(mesh.bodies(1).last(), Some(&"fire"));

@@ -126,7 +126,7 @@ impl Voice {
 
     fn greet(&mut self, peer: NodeId) {
         let (time, monotonic_ms) =
-            (Clock::start(None, 0, &[].into(), self.now).report_time(), self.now.mono.as_millis());
+            (Clock::start(Default::default(), self.now).0.report_time(), self.now.mono.as_millis());
         self.say(
             peer,
             &Record::Hello(Hello { time, monotonic_ms, former_runs: Vec::new(), card: Card::default(), decrees: 0 }),
