@@ -6,7 +6,8 @@ use embermesh_bundle::Instant;
 
 /// Longer than the cuts of a flapping link.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(2200);
+/// The longest delay that is supported, both ways.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(2200);
 /// However slow the radio, the peer gets this many chances, or twice as many where much may be lost.
 const FEWEST_PROBES: u32 = 6;
 /// A peer has stalled once this many probes are overdue, or thrice as many where much may be lost.

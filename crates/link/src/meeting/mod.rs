@@ -23,7 +23,7 @@ pub use self::compose::Supply;
 use self::credit::{Credit, Grant};
 use self::lane::{ReceiveLane, SendLane};
 use self::liveness::Liveness;
-pub use self::liveness::{EAGER_INTERVAL, PATIENCE};
+pub use self::liveness::{EAGER_INTERVAL, LONGEST_ROUND_TRIP, PATIENCE};
 use self::receipts::{LEISURE, Receipts};
 pub use self::recovery::HEAVY_LOSS;
 use self::recovery::Recovery;
@@ -160,10 +160,10 @@ impl Meeting {
             self.liveness.expect_answer(now + self.recovery.timeout(channel) + self.answer_delay(channel));
         }
         if self.liveness.probe_due {
-            need(self.probe_radio(), Turn::Control);
+            need(self.probe_radio(), Turn::Probe);
         }
         if self.must_ask(now, channel) {
-            need(self.send_radio, Turn::Control);
+            need(self.send_radio, Turn::Probe);
         }
         if let Some(lane) = self.grant_is_due(&radios[self.receive_radio].channel) {
             need(self.receive_radio, Turn::Grant(lane));

@@ -7,6 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 
 use super::lane::SendLane;
+use super::receipts::LEISURE;
 use crate::radio::{Channel, Radio};
 use crate::wire::{Ack, Reply};
 
@@ -41,6 +42,8 @@ pub struct RoundTrip {
     variation: Duration,
     /// When a sample last came near `min`.
     prompt_at: Instant,
+    /// The path has shown a steady delay of its own, beyond that of the radio's other links.
+    is_far: bool,
 }
 
 #[derive(Default)]
@@ -112,20 +115,8 @@ impl Recovery {
         let newest =
             self.in_flight.range(..covered).next_back().filter(|frame| frame.number == largest && arrived(frame));
         let newest = newest.filter(|frame| [frame.radio, index] == [self.radio; 2]);
-        if let Some((sent_at, bytes)) = newest.map(|frame| (frame.at, frame.bytes)) {
-            let (elapsed, tolerance) = (now - sent_at, radio.channel.tolerance());
-            if let Some(detail) = &ack.detail {
-                let is_first = self.round_trip.is_none();
-                let delay = self.sample(now, elapsed, Duration::from_millis(detail.delay_ms.get().into()), tolerance);
-                if is_first {
-                    radio.first_answered(elapsed);
-                } else {
-                    radio.answered(now, sent_at, bytes, delay, detail.full);
-                }
-            } else if self.round_trip.is_some_and(|round_trip| elapsed < round_trip.smoothed) {
-                // A brief one was held for an unknown time, so it can only lower the estimate.
-                self.sample(now, elapsed, Duration::ZERO, tolerance);
-            }
+        if let Some(newest) = newest.map(|frame| (frame.at, frame.bytes, frame.reply)) {
+            self.time(now, newest, ack, radio);
         }
         // Radios keep frames in order, so a gap is a loss at once, unless this path has shown otherwise.
         let grace = match self.round_trip {
@@ -170,22 +161,34 @@ impl Recovery {
         arrived_bytes
     }
 
-    /// As in RFC 9002, section 5.3. Returns by how much the sample exceeds the shortest.
-    fn sample(&mut self, now: Instant, elapsed: Duration, held: Duration, tolerance: Duration) -> Duration {
+    /// Learns from the round trip of a frame that `ack` answers, as in RFC 9002, section 5.3.
+    fn time(&mut self, now: Instant, (sent_at, bytes, reply): (Instant, usize, Reply), ack: &Ack, radio: &mut Radio) {
         // An acknowledgement that waited out a pause would stretch every timeout to minutes.
-        let elapsed = elapsed.min(LONGEST_SAMPLE);
-        let first = RoundTrip { min: elapsed, smoothed: elapsed, variation: elapsed / 4, prompt_at: now };
+        let (elapsed, tolerance) = ((now - sent_at).min(LONGEST_SAMPLE), radio.channel.tolerance());
+        // A brief acknowledgement does not say how long it was held, so that may have been as long as it could be.
+        let (least_held, most_held) = match &ack.detail {
+            Some(detail) => [Duration::from_millis(detail.delay_ms.get().into()); 2].into(),
+            None if self.round_trip.is_none() => return,
+            None => (Duration::ZERO, if reply == Reply::AtLeisure { LEISURE } else { radio.channel.ack_delay() }),
+        };
+        // A first round trip may have been all queue. Taken for the path's own, it would bring on long leads and echoes.
+        let nearest = radio.timed(elapsed);
+        let min = elapsed.min(nearest);
+        let first = RoundTrip { min, smoothed: elapsed, variation: elapsed / 4, prompt_at: now, is_far: false };
         let estimate = self.round_trip.get_or_insert(first);
-        estimate.min = estimate.min.min(elapsed);
-        let net = elapsed.saturating_sub(held).max(estimate.min);
-        estimate.variation = (3 * estimate.variation + estimate.smoothed.abs_diff(net)) / 4;
-        estimate.smoothed = (7 * estimate.smoothed + net) / 8;
-        let delay = net - estimate.min;
+        estimate.min = estimate.min.min(if estimate.is_far { elapsed } else { min });
+        let [shortest, longest] = [most_held, least_held].map(|held| elapsed.saturating_sub(held).max(estimate.min));
+        let net = estimate.smoothed.clamp(shortest, longest);
+        if shortest == longest || net != estimate.smoothed {
+            estimate.variation = (3 * estimate.variation + estimate.smoothed.abs_diff(net)) / 4;
+            estimate.smoothed = (7 * estimate.smoothed + net) / 8;
+        }
+        let delay = shortest - estimate.min;
         if delay < tolerance {
             estimate.prompt_at = now;
         } else if now > estimate.prompt_at + LONGEST_QUEUE && estimate.variation < tolerance / 4 {
-            (estimate.min, estimate.prompt_at) = (net.min(estimate.smoothed), now);
+            (estimate.min, estimate.prompt_at, estimate.is_far) = (net.min(estimate.smoothed), now, true);
         }
-        delay
+        radio.answered(now, sent_at, bytes, delay, ack.detail.as_ref().is_some_and(|detail| detail.full));
     }
 }

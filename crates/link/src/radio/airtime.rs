@@ -264,6 +264,7 @@ impl Airtime {
             return self.normal_gate();
         }
         instant(self.queue.saturating_sub(QUEUE_AHEAD).max(self.feared.saturating_sub(URGENT_OVERDRAFT)))
+            .max(self.governor.urgent_gate())
     }
 
     pub fn normal_gate(&self) -> Instant {

@@ -22,11 +22,12 @@ pub use self::airtime::LONG_ROUND_TRIP;
 use self::beacons::Beacons;
 pub use self::channel::Channel;
 use self::gauge::Gauge;
+use self::governor::Conditions;
 use self::hearing::Hearing;
 use self::quality::Links;
 use self::strain::Strain;
 use crate::handshake::HANDSHAKE_BYTES;
-use crate::meeting::EAGER_INTERVAL;
+use crate::meeting::{EAGER_INTERVAL, LONGEST_ROUND_TRIP};
 use crate::wire::{CALL_BYTES, Call, FIRST_FRAME, Mark, Pair, call_version, mark_for};
 use crate::{Lane, MIN_MTU, RadioReport, RadioSpec};
 
@@ -39,22 +40,25 @@ const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
 /// What a peer can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Turn {
-    /// An acknowledgement or a probe.
+    /// An acknowledgement.
     Control,
+    /// A probe, or a request for credit.
+    Probe,
     Greeting,
     Send(Lane),
     Grant(Lane),
 }
 
 impl Turn {
-    const COUNT: usize = 6;
+    const COUNT: usize = 7;
 
     pub fn index(self) -> usize {
         match self {
             Self::Control => 0,
-            Self::Greeting => 1,
-            Self::Send(lane) => 2 + lane as usize,
-            Self::Grant(lane) => 4 + lane as usize,
+            Self::Probe => 1,
+            Self::Greeting => 2,
+            Self::Send(lane) => 3 + lane as usize,
+            Self::Grant(lane) => 5 + lane as usize,
         }
     }
 }
@@ -98,7 +102,7 @@ impl Radio {
             mark: None,
             links: Links::new(now),
             strain: Strain::default(),
-            promptest: Duration::MAX,
+            promptest: LONGEST_ROUND_TRIP,
             meetings: 0,
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, now),
@@ -192,18 +196,16 @@ impl Radio {
     pub fn answered(&mut self, now: Instant, sent_at: Instant, bytes: usize, delay: Duration, peer_is_full: bool) {
         let queueing = delay.saturating_sub(Duration::from_nanos(self.channel.airtime_of_frames(bytes)));
         let queueing = if peer_is_full || self.is_full(now) { Duration::ZERO } else { queueing };
-        self.airtime.governor.answered(now, sent_at, queueing, &self.channel, self.crowd);
+        self.airtime.governor.answered(now, sent_at, queueing, &self.conditions());
         if queueing <= self.channel.tolerance() {
             self.strain.answered_in_time();
         }
     }
 
-    /// A meeting's first round trip has only the radio's other links to be compared with.
-    pub fn first_answered(&mut self, round_trip: Duration) {
+    /// Notes a round trip, and returns what a link's shortest should be if it is no farther than the others.
+    pub fn timed(&mut self, round_trip: Duration) -> Duration {
         self.promptest = self.promptest.min(round_trip);
-        if round_trip - self.promptest <= self.channel.tolerance() {
-            self.strain.answered_in_time();
-        }
+        self.promptest + Duration::from_nanos(self.channel.frame)
     }
 
     /// The least time until a meeting's next probe, given the `usual` for its crowd.
@@ -212,7 +214,7 @@ impl Radio {
             self.strain.repeated_probe(now, self.airtime.heard_at, usual);
             if self.strain.is_high(now) && now < self.airtime.heard_at + timeout {
                 let sent_at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(timeout);
-                self.airtime.governor.cut(now, sent_at, &self.channel, self.crowd);
+                self.airtime.governor.cut(now, sent_at, &self.conditions());
             }
         }
         // A probe that joins a queue only makes it longer.
@@ -297,12 +299,14 @@ impl Radio {
             let is_contested = self.waits(Turn::Send(Lane::Normal));
             self.send_streak = if is_contested { streak_after(lane, self.send_streak) } else { 0 };
             Turn::Send(lane)
+        } else if self.waits(Turn::Probe) && self.probe_gate() <= now {
+            Turn::Probe
         } else if self.airtime.control_gate() <= now {
             Turn::Control
         } else {
             return None;
         };
-        self.greeted_last = turn == Turn::Greeting || turn == Turn::Control && self.greeted_last;
+        self.greeted_last = turn == Turn::Greeting || matches!(turn, Turn::Control | Turn::Probe) && self.greeted_last;
         Some((turn, self.queues[turn.index()].pop_front()?))
     }
 
@@ -322,6 +326,7 @@ impl Radio {
         }
         for (turn, gate) in [
             (Turn::Control, self.airtime.control_gate()),
+            (Turn::Probe, self.probe_gate()),
             (Turn::Greeting, self.greeting_gate()),
             (Turn::Send(Lane::Urgent), self.airtime.urgent_gate()),
             (Turn::Send(Lane::Normal), self.airtime.normal_gate()),
@@ -355,6 +360,15 @@ impl Radio {
         }
         let handshake = Duration::from_nanos(self.channel.airtime(HANDSHAKE_BYTES));
         self.airtime.normal_gate().max(self.greeted_at + (self.strain.stretch(self.greeted_at, handshake) - handshake))
+    }
+
+    fn conditions(&self) -> Conditions {
+        let (channel, promptest, crowd) = (self.channel, self.promptest, self.crowd);
+        Conditions { channel, promptest, crowd, waiting: self.waiting(Turn::Send) }
+    }
+
+    fn probe_gate(&self) -> Instant {
+        self.airtime.control_gate().max(self.airtime.governor.urgent_gate())
     }
 
     fn grant_gate(&self, lane: Lane) -> Instant {
