@@ -4,8 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use base64_simd::STANDARD;
 use embermesh_bundle::NodeId;
 use embermesh_node::api::BEST_POST;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -19,7 +18,7 @@ pub struct Base64(pub Vec<u8>);
 
 impl Serialize for Base64 {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&STANDARD.encode(&self.0))
+        serializer.serialize_str(&STANDARD.encode_to_string(&self.0))
     }
 }
 
@@ -39,7 +38,8 @@ impl de::Visitor<'_> for Base64Visitor {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Base64, E> {
-        STANDARD.decode(text).map(Base64).map_err(|error| E::custom(format!("not Base64 ({error})")))
+        let advice = "not Base64, which has only A-Z, a-z, 0-9, + and /, and is padded with = to a multiple of four";
+        STANDARD.decode_to_vec(text).map(Base64).map_err(|_| E::custom(advice))
     }
 }
 
