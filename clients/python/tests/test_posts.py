@@ -1,12 +1,16 @@
 """Alerts for all posts, and readings for the best."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import pytest
-from rig import BINARY, eventually
+from rig import BINARY, await_growth, eventually
 from test_client import example
 
 from embermesh import Accepted, Alert, FileBookmark, Node, Outgoing, Refused
@@ -18,6 +22,10 @@ MEMBERS = "1,sensor,,\n2,post,,\n3,post,,\n4,post,,\n"
 def send(rig, *arguments):
     command = [BINARY, "send", "--socket", rig.home(1) / "api.sock", *arguments]
     return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def destination(message_id):
+    return int(message_id.split("-")[1])
 
 
 def drain(post):
@@ -130,3 +138,70 @@ def test_a_wrong_address_or_alert_is_refused_with_its_cause(rig):
         assert refusal.value.cause == cause
     assert "only an alert" in send(rig, "--to=all_posts", "--class=reading", "x").stderr
     assert sensor.status()["counters"]["accepted"] == 0
+
+
+def test_alerts_and_readings_arrive_once_under_load_while_posts_hang_and_are_killed(rig):
+    rig.enrol("1,truck,,\n2,post,,\n3,post,,\n4,post,,\n5,sensor,,\n6,sensor,,\n").start(1)
+    posts, sensors = {n: rig.start(n, "[post]") for n in (2, 3, 4)}, [rig.start(5), rig.start(6)]
+    alerts, readings, taken = [], [], {post: [] for post in posts}
+    has_sent, has_read = threading.Event(), threading.Event()
+
+    def send(sensor):
+        while not has_sent.wait(0.1):
+            readings.extend(sensor.send_batch([Outgoing("best_post", os.urandom(300)) for _ in range(40)]))
+
+    def raise_alerts():
+        while not has_sent.wait(0.6):
+            text = f"fire {len(alerts)} " * 50
+            answers = sensors[len(alerts) % 2].send_alert(Alert(text))
+            alerts.append((answers, text.encode()))
+
+    def take(post):
+        position = None
+        while not has_read.is_set():
+            page = posts[post].read_inbox(position, wait_s=0.2)
+            position = page.next
+            taken[post].extend(page.items)
+
+    def await_readings_elsewhere(post):
+        eventually(lambda: readings and all(destination(one) != post for one in readings[-160:]))
+        await_growth(readings, 400)
+
+    with ThreadPoolExecutor(8) as pool:
+        work = [*(pool.submit(send, one) for one in sensors), pool.submit(raise_alerts)]
+        readers = [pool.submit(take, post) for post in posts]
+        try:
+            for is_killed in False, True, True:
+                await_growth(readings, 400)
+                best = destination(readings[-1])
+                rig.nodes[best].send_signal(signal.SIGKILL if is_killed else signal.SIGSTOP)
+                await_readings_elsewhere(best)
+                for node in 1, 5:
+                    rig.kill(node)
+                    rig.restart(node)
+                rig.restart(best) if is_killed else rig.nodes[best].send_signal(signal.SIGCONT)
+            has_sent.set()
+            for one in work:
+                one.result()
+            for index, sensor in enumerate(sensors):
+                receipts = [(one, "delivered") for answers, _ in alerts[index::2] for one in answers.values()]
+                reports = list(islice(sensor.follow_reports(FileBookmark(rig.folder / str(index))), len(receipts)))
+                assert sorted((one.id, one.outcome) for one in reports) == sorted(receipts)
+                sensor.read_reports(reports[-1].next, most=0)
+            eventually(lambda: not any(owed["messages"] for one in sensors for owed in one.status()["owed"]))
+        finally:
+            has_sent.set()
+            has_read.set()
+        for one in readers:
+            one.result()
+
+    assert all(isinstance(one, Accepted) for one in readings)
+    for post, entries in taken.items():
+        raised = sorted((answers[post], text) for answers, text in alerts)
+        assert sorted((one.id, one.body) for one in entries if one.class_ == "alert") == raised
+        assert sorted(one["id"] for one in posts[post].alerts(most=10_000)) == [one for one, _ in raised]
+        chosen = sorted(one for one in readings if destination(one) == post)
+        assert sorted(one.id for one in entries if one.class_ == "reading") == chosen
+    bodies = [one.body for entries in taken.values() for one in entries if one.class_ == "reading"]
+    assert len(set(bodies)) == len(bodies)
+    print(f"{len(readings)} readings and {len(alerts)} alerts")

@@ -213,3 +213,40 @@ fn a_node_that_ends_without_a_fault_fails_the_run() {
     let (passed, text) = finish(runner);
     assert!(!passed && text.contains("node 2 ended by itself"), "{text}");
 }
+
+/// Three posts behind a truck. In turn, one is cut off, one is killed and one loses power, and so does a source.
+#[test]
+fn alerts_for_all_posts_and_readings_for_the_best_arrive_once_under_load_while_posts_fail() {
+    let trial = Trial { folder: TempDir::new().unwrap() };
+    let scenario = r#"
+        duration_s = 100
+        capacity_bound = false
+        radios.field = { rate_bps = 5000000, delay_ms = 2, mtu = 1200, loss = 0.02 }
+        nodes = [{ role = "post", count = 3 }, { role = "truck" }, { role = "sensor", count = 6 }]
+        contacts = [
+            { radio = "field", a = "truck", b = ["sensor", 2, 3] },
+            { radio = "field", a = 1, b = [4, 5, 6, 7], when = { until_s = 15 } },
+            { radio = "field", a = 1, b = 4, when = { from_s = 45 } },
+        ]
+        traffic = [
+            { kind = "reading", from = "sensor", to = "best_post", bytes = 300, lifetime_s = 3600, every_s = 0.05, until_s = 55 },
+            { kind = "alert", from = "sensor", to = "all_posts", bytes = 500, lifetime_s = 3600, every_s = 2, until_s = 55 },
+        ]
+        faults = [
+            { fault = "kill", nodes = 2, at_s = 25, for_s = 15 },
+            { fault = "power_loss", nodes = [3, 5], at_s = 35, for_s = 3 },
+        ]
+        "#;
+    fs::write(trial.path("workload"), scenario).unwrap();
+    let (passed, text) = finish(trial.start("out", &[]));
+    assert!(passed && text.contains("Every promise was kept"), "{text}");
+    let played = embermesh_workload::Workload::load(&trial.path("out/as-played")).unwrap();
+    let mut arrivals: Vec<_> = (1..=3)
+        .flat_map(|post| trial.events("out", "delivered", post).into_iter().map(move |[_, msg, _]| (msg as u32, post)))
+        .collect();
+    arrivals.sort_unstable();
+    assert!(arrivals.into_iter().eq((0..).zip(played.messages().map(|sent| sent.to.0))), "{text}");
+    let choices = || played.messages().filter(|sent| sent.from.0 == 6 && sent.bytes == 300);
+    assert!(choices().any(|sent| sent.to.0 == 1), "it used the post beside it");
+    assert!(choices().any(|sent| sent.to.0 != 1 && (15.0..45.0).contains(&sent.at_s)), "it moved on");
+}
