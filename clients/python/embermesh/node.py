@@ -249,9 +249,11 @@ class Node:
     def files(self, *, node: int | None = None, most: int = 100) -> list[Json]:
         return list(self.call("GET", "/v1/post/files", node=node, max=most)["files"])
 
-    def fleet_health(self, *, node: int | None = None, most: int = 100) -> list[Json]:
-        """The silent and the revoked come first."""
-        return list(self.call("GET", "/v1/post/health", node=node, max=most)["nodes"])
+    def fleet_health(
+        self, *, node: int | None = None, state: str | None = None, lowest: str | None = None, most: int = 100
+    ) -> list[Json]:
+        """The silent and the revoked come first, or else those with the `lowest` of a gauge such as "battery"."""
+        return list(self.call("GET", "/v1/post/health", node=node, state=state, lowest=lowest, max=most)["nodes"])
 
     def picture(self, message_id: str) -> bytes:
         return self._transport.call("GET", f"/v1/post/files/{quote(message_id, safe='')}", {}, b"")

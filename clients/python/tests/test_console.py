@@ -428,3 +428,27 @@ def test_the_post_shows_every_alert_and_picture_once_under_load_while_it_is_kill
     assert {file["id"]: post.picture(file["id"]) for file in post.files(most=1000)} == pictures
     eventually(lambda: post.call("GET", "/v1/post/nodes/2")["properties"]["reading_id"] == readings[-1])
     print(f"{len(readings)} readings, {len(alerts)} alerts and as many pictures")
+
+
+def test_on_a_tablet_an_alert_reads_as_its_fields_and_covers_nothing_that_it_leads_to(rig, page):
+    post = rig.enrol("1,post,38.5,-122.7\n2,sensor,38.6,-122.6,Mark West Ridge\n").start(1, "[post]")
+    alert_from(rig.start(2), '{"fire": "<b>east</b>", "serial": 12345678901234567891}')
+    page.set_viewport_size({"width": 1024, "height": 600})
+    log_in(page, rig)
+    expect(page.locator("#banner .body")).to_have_text("fire: <b>east</b> · serial: 12345678901234567891")
+    page.fill("#find", "west")
+    expect(page.locator("#names option")).to_have_attribute("value", "Mark West Ridge (2)")
+    page.fill("#find", "")
+    page.locator("#group-list").scroll_into_view_if_needed()
+    page.locator("#banner .link").tap()
+    banner = page.locator("#banner").bounding_box()
+    assert page.locator("#find").bounding_box()["y"] >= banner["y"] + banner["height"]
+    for _ in range(5):
+        page.click("#zoom-in")
+    expect(page.locator("#outside")).to_have_text("1 node outside this view")
+    for call in lambda: post.alerts(node="ridge"), lambda: post.acknowledge_alerts("all"):
+        with pytest.raises(Refused, match="expected a whole number"):
+            call()
+    page.locator("#group-list").scroll_into_view_if_needed()
+    rig.kill(1)
+    expect(page.locator("#pulse.bad")).to_be_in_viewport()

@@ -13,7 +13,7 @@ MEMBERS = "1,post,,\n2,sensor,,,Ridge\n3,sensor,,\n4,drone,,\n5,truck,,\n"
 def test_a_post_shows_health_and_who_is_silent_or_revoked_also_after_a_crash(rig, page):
     post, sensor, other = rig.enrol(MEMBERS).start(1, "[post]\nsilent_after_s = 6"), rig.start(2), rig.start(3)
     sensor.set_health(battery=71.5)
-    rig.run("health", "volts=12", "--socket", rig.home(3) / "api.sock")
+    rig.run("health", "volts=12", "battery=9", "--socket", rig.home(3) / "api.sock")
     for node in sensor, other:
         node.send_batch([Outgoing(1, bytes(300)) for _ in range(20)])
     eventually(lambda: sum(bool(one["health"]) for one in post.fleet_health()) == 2)
@@ -38,6 +38,14 @@ def test_a_post_shows_health_and_who_is_silent_or_revoked_also_after_a_crash(rig
         ["1 silent", "1 revoked", "1 heard", "1 never heard here"]
     )
     expect(page.locator("#health tr", has_text="Ridge (2)")).to_contain_text("battery 71.5")
+    page.click("#health-counts >> text=1 revoked")
+    expect(page.locator("#health td:first-child")).to_have_text(["drone 4"])
+    page.click("#health-counts >> text=1 revoked")
+    page.click("text=lowest battery")
+    expect(page.locator("#health td:first-child")).to_have_text(["sensor 3", "Ridge (2)"])
+    assert [one["node"] for one in post.fleet_health(state="silent", lowest="battery")] == [2]
+    listed = rig.run("post", "health", "--state=silent", "--lowest=battery", "--socket", rig.home(1) / "api.sock")
+    assert listed.startswith(b'node 2 "Ridge": silent') and listed.count(b"\n") == 1
     page.click("#health >> text=sensor 3")
     expect(page.locator("#health tr")).to_have_count(1)
 

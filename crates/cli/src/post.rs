@@ -12,7 +12,7 @@ use embermesh_client::Client;
 use embermesh_client::json::Done;
 use embermesh_post::http::alerts::{Acknowledgement, AlertList};
 use embermesh_post::http::files::FileList;
-use embermesh_post::http::health::{FleetHealth, NodeHealth};
+use embermesh_post::http::health::{Counts, FleetHealth, Liveness, NodeHealth};
 use embermesh_post::http::layers::LayerList;
 use embermesh_post::picture::Excerpt;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -51,7 +51,16 @@ enum Action {
         target: Target,
     },
     /// List the nodes' health, the silent and revoked first
-    Health(Latest),
+    Health {
+        /// Only the silent, revoked, heard or never_heard
+        #[arg(long)]
+        state: Option<Liveness>,
+        /// Sort by one of the applications' numbers, such as battery
+        #[arg(long, value_name = "GAUGE")]
+        lowest: Option<String>,
+        #[command(flatten)]
+        latest: Latest,
+    },
     /// List the map's layers
     Layers(Target),
     /// Add a GeoJSON file to the map, or replace the layer of that name
@@ -93,7 +102,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let AlertList { alerts } = client.json("GET", &latest.path("alerts"), NO_BODY).await?;
             alerts.iter().try_for_each(|alert| {
                 let state = if alert.acknowledged { "seen" } else { "NEW " };
-                let about = describe(alert.node, alert.raised_s_ago, &alert.body, alert.possible_repeat);
+                let about =
+                    describe(who(alert.node, &alert.name), alert.raised_s_ago, &alert.body, alert.possible_repeat);
                 latest.target.print(alert, || format!("{:6}  {state}  {about}", alert.number))
             })
         }),
@@ -106,16 +116,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let FileList { files } = client.json("GET", &latest.path("files"), NO_BODY).await?;
             files.iter().try_for_each(|file| {
                 let kind = file.picture.as_ref().map(|it| format!(", a picture of {} by {}", it.width, it.height));
-                let about = describe(file.node, file.sent_s_ago, &file.body, file.possible_repeat);
+                let about = describe(who(file.node, &file.name), file.sent_s_ago, &file.body, file.possible_repeat);
                 latest.target.print(file, || format!("{}  {about}{}", file.id, kind.unwrap_or_default()))
             })
         }),
         Action::Picture { id, target } => at_post(&target, async |client| {
             Ok(stdout().write_all(&client.bytes(&format!("/v1/post/files/{id}")).await?)?)
         }),
-        Action::Health(latest) => at_post(&latest.target, async |client| {
-            let FleetHealth { nodes, .. } = client.json("GET", &latest.path("health"), NO_BODY).await?;
-            nodes.iter().try_for_each(|node| latest.target.print(node, || describe_health(node)))
+        Action::Health { state, lowest, latest } => at_post(&latest.target, async |client| {
+            let mut path = latest.path("health");
+            path.extend(state.map(|state| format!("&state={state}")));
+            path.extend(lowest.map(|name| format!("&lowest={}", utf8_percent_encode(&name, NON_ALPHANUMERIC))));
+            let FleetHealth { nodes, counts } = client.json("GET", &path, NO_BODY).await?;
+            nodes.iter().try_for_each(|node| latest.target.print(node, || describe_health(node)))?;
+            let Counts { silent, revoked, heard, never_heard } = counts;
+            eprintln!("In all: {silent} silent, {revoked} revoked, {heard} heard, {never_heard} never heard here.");
+            Ok(())
         }),
         Action::Layers(target) => at_post(&target, async |client| {
             let list: LayerList = client.json("GET", "/v1/post/layers", NO_BODY).await?;
@@ -139,7 +155,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn describe_health(one: &NodeHealth) -> String {
     let time = |seconds: f64| humantime::format_duration(Duration::from_secs(seconds as u64));
-    let mut parts = vec![format!("node {}: {}", one.node, one.state.name().replace('_', " "))];
+    let mut parts = vec![format!("{}: {}", who(one.node.0, &one.name), one.state.name().replace('_', " "))];
     parts.extend(one.heard_s_ago.map(|seconds| format!("last alive {} ago", time(seconds))));
     if let Some((it, age_s)) = one.health.as_ref().zip(one.health_s_ago) {
         parts.push(format!("as of {} ago: version {}, store {}%", time(age_s), it.version, it.store_percent));
@@ -154,10 +170,14 @@ fn describe_health(one: &NodeHealth) -> String {
     parts.join(", ")
 }
 
-fn describe(node: u32, s_ago: f64, body: &Excerpt, possible_repeat: bool) -> String {
+fn who(node: u32, name: &Option<String>) -> String {
+    name.as_ref().map_or_else(|| format!("node {node}"), |name| format!("node {node} {name:?}"))
+}
+
+fn describe(source: String, s_ago: f64, body: &Excerpt, possible_repeat: bool) -> String {
     let age = humantime::format_duration(Duration::from_secs(s_ago as u64));
     let words = body.text.as_ref().map_or_else(|| format!("{} bytes", body.bytes), |text| format!("{text:?}"));
-    format!("node {node}, {age} ago: {words}{}", if possible_repeat { " (possible repeat)" } else { "" })
+    format!("{source}, {age} ago: {words}{}", if possible_repeat { " (possible repeat)" } else { "" })
 }
 
 pub fn at_post(target: &Target, command: impl AsyncFnOnce(Client) -> Result<()>) -> Result<ExitCode> {

@@ -1,6 +1,6 @@
 // Alerts: the banner, the title and the sound until an operator acknowledges them, and the list of older ones.
 
-import { ago, button, byId, count, duration, element, excerpt, fill, note, number, repeatMark, who } from "./text.js";
+import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number, repeatMark, who } from "./text.js";
 
 const BEEP_EVERY_MS = 2000;
 /** A finger that is on its way to one button must not acknowledge the alert that has just taken its place. */
@@ -26,7 +26,8 @@ export function showBanner({ alarms, unacknowledged }, postName) {
   }
   if (!isRinging) return;
   const all = button("", "acknowledgeAll", waiting[0].latest.number, "Acknowledge all");
-  fill(byId("banner-head"), [element("h2", {}, count(unacknowledged, "new alert")), ...(waiting.length > 1 ? [all] : [])]);
+  const sources = waiting.length > 2 ? [note(`from ${number(waiting.length)} nodes`)] : [];
+  fill(byId("banner-head"), [element("h2", {}, count(unacknowledged, "new alert")), ...sources, ...(waiting.length > 1 ? [all] : [])]);
   fill(byId("banner-rows"), lineUp.map((node) => bannerRow(byNode.get(node))));
 }
 
@@ -36,9 +37,21 @@ function bannerRow({ latest, unacknowledged }) {
     "li",
     {},
     source(latest),
-    element("div", { className: "words" }, excerpt(latest.body), " ", repeatMark(latest), note(ago(latest.raised_s_ago) + earlier)),
+    element("div", { className: "words" }, words(latest.body), " ", repeatMark(latest), note(ago(latest.raised_s_ago) + earlier)),
     button("", "acknowledge", `${latest.number} ${latest.node}`, "Acknowledge"),
   );
+}
+
+/** A sensor's JSON object reads as its fields, each as it was written. */
+function words(said) {
+  try {
+    const fields = JSON.parse(said.text, (_, value, { source }) => (typeof value === "number" ? JSON.rawJSON(source) : value));
+    const field = ([name, value]) => `${name}: ${typeof value === "string" ? value : JSON.stringify(value)}`;
+    if (fields.constructor === Object && Object.keys(fields).length) return body(Object.entries(fields).map(field).join(" · "));
+  } catch {
+    // It is plain text, or cut short.
+  }
+  return excerpt(said);
 }
 
 function source(alert) {
@@ -58,7 +71,7 @@ function entry(alert, ofNode = 1) {
   const heading = element("div", { className: "row" }, source(alert), note(ago(alert.raised_s_ago)));
   const others = ofNode > 1 ? button("link note", "select", alert.node, `${number(ofNode - 1)} earlier`) : null;
   const footing = element("div", { className: "row" }, note(whereRaised(alert)), repeatMark(alert), others);
-  return element("li", { className: alert.acknowledged ? "" : "new" }, heading, excerpt(alert.body), footing);
+  return element("li", { className: alert.acknowledged ? "" : "new" }, heading, words(alert.body), footing);
 }
 
 function whereRaised({ latitude, longitude, position_s_before }) {
@@ -81,6 +94,9 @@ export function sound() {
     tone.stop(audio.currentTime + 0.25 * (index + 1));
   });
 }
+
+// The banner covers the top of the page, so whatever is brought into view must stop below it.
+new ResizeObserver(() => document.documentElement.style.setProperty("--banner", `${byId("banner").offsetHeight}px`)).observe(byId("banner"));
 
 // A browser lets a page make sound only once somebody has touched it.
 for (const touch of ["click", "keydown"]) addEventListener(touch, () => audio.resume());

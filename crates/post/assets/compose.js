@@ -1,7 +1,7 @@
 // Sending a task. It goes to what the To field says and to nothing else, and the button says so too.
 
 import { Refused, call, inWords } from "./api.js";
-import { byId, count, number, who } from "./text.js";
+import { byId, count, element, fill, number, who } from "./text.js";
 
 /** The last task that may not have gone through. Sending the same again reuses its key or its booking, so it cannot run twice. */
 let unconfirmed = null;
@@ -38,6 +38,13 @@ export function findNodes(typed) {
   if (named.length === 1) return named;
   if (named.length) throw new RangeError(`${named.length} nodes have that name; use a number`);
   throw new RangeError(`this post knows no node or group called ${typed.trim()}`);
+}
+
+/** Nobody remembers 4,000 names whole, so a part of one offers those that have it. */
+export function suggestNames({ target }) {
+  const words = fold(target.value);
+  const alike = nodes.filter((node) => words && node.name && fold(node.name).includes(words)).slice(0, 30);
+  fill(byId("names"), alike.map((node) => element("option", { value: who(node) })));
 }
 
 function recipients() {

@@ -4,20 +4,26 @@ import { ago, button, byId, duration, element, fill, note, number, who } from ".
 
 const STATES = { silent: "silent", revoked: "revoked", heard: "heard", never_heard: "never heard here" };
 
-export function showHealth({ counts, nodes }, hasMore) {
-  const pills = Object.keys(STATES).filter((state) => counts[state]).map((state) => pill(state, `${number(counts[state])} `));
-  fill(byId("health-counts"), pills);
+/** Every gauge that has been seen, so that its button stays while the list is narrowed. */
+const gaugeNames = new Set();
+
+/** `narrowed` has the `state` and the `lowest` gauge that the user has chosen, if any. */
+export function showHealth({ counts, nodes }, narrowed, hasMore) {
+  const choice = (className, action, subject, isChosen, label) => Object.assign(button(className, action, subject, label), { ariaPressed: isChosen });
+  const states = Object.keys(STATES).filter((state) => counts[state] || state === narrowed.state);
+  const ofState = (state) => choice(`pill node-${state}`, "healthState", state, state === narrowed.state, `${number(counts[state])} ${STATES[state]}`);
+  fill(byId("health-counts"), states.map(ofState));
+  nodes.flatMap(({ health }) => Object.keys(health?.gauges ?? {})).forEach((name) => gaugeNames.add(name));
+  fill(byId("health-gauges"), [...gaugeNames].map((name) => choice("pill", "lowest", name, name === narrowed.lowest, `lowest ${name}`)));
   fill(byId("health"), nodes.map(row));
   byId("more-health").hidden = !hasMore;
 }
-
-const pill = (state, count = "") => element("span", { className: `pill node-${state}` }, count + STATES[state]);
 
 function row(node) {
   const { health } = node;
   const cells = [
     button("link", "locate", JSON.stringify([node.node]), who(node)),
-    pill(node.state),
+    element("span", { className: `pill node-${node.state}` }, STATES[node.state]),
     node.heard_s_ago == null ? "" : ago(node.heard_s_ago),
   ];
   if (health) {

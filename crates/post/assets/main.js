@@ -3,7 +3,7 @@
 import { showAlerts, showBanner, sound } from "./alerts.js";
 import { Refused, call, get, inWords, token } from "./api.js";
 import { drawCharts } from "./chart.js";
-import { address, findNodes, isTyping, knowRecipients, sendTask } from "./compose.js";
+import { address, findNodes, isTyping, knowRecipients, sendTask, suggestNames } from "./compose.js";
 import { showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
 import { showHealth } from "./health.js";
@@ -21,6 +21,8 @@ const [ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN] = [50, 12, 8];
 const map = new FleetMap(pickOnMap);
 /** Narrows the table of tasks, by `state`, `to` and `order`. */
 const filter = {};
+/** Narrows the table of health, by `state` and the `lowest` of a gauge. */
+const healthFilter = {};
 let selected = [];
 let [everyAlert, mostAlerts, mostFiles, mostHealth] = [false, ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN];
 let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
@@ -37,7 +39,7 @@ async function refresh() {
       get("/v1/post/orders"),
       get("/v1/post/groups"),
       get("/v1/post/files", { ...only, max: mostFiles }),
-      get("/v1/post/health", { ...only, max: mostHealth }),
+      get("/v1/post/health", { ...(only.node ? only : healthFilter), max: mostHealth }),
       only.node || everyAlert ? get("/v1/post/alerts", { ...only, max: mostAlerts }) : null,
       only.node && get(`/v1/post/nodes/${only.node}`),
     ]);
@@ -46,7 +48,7 @@ async function refresh() {
     showOverview(overview, tasks.counts, sizes, spanS);
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
     showFiles(files, { ...only, hasMore: files.length === mostFiles });
-    showHealth(health, health.nodes.length === mostHealth);
+    showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
     showTasks(tasks, filter);
     showOrders(orders);
     showNode(node);
@@ -108,9 +110,14 @@ function pickOnMap(ids, isArea) {
   select(ids);
 }
 
-function toggle(name, value) {
-  if (filter[name] === value) delete filter[name];
-  else filter[name] = value;
+function toggle(name, value, among = filter) {
+  if (among[name] === value) delete among[name];
+  else among[name] = value;
+}
+
+function narrowHealth(name, value) {
+  toggle(name, value, healthFilter);
+  if (selected.length === 1) select([]);
 }
 
 async function cancel(path, { cells: [, to, task] }) {
@@ -144,6 +151,8 @@ const ACTIONS = {
   olderAlerts: () => (mostAlerts *= 4),
   olderFiles: () => (mostFiles += FILES_SHOWN),
   moreHealth: () => (mostHealth *= 4),
+  healthState: (state) => narrowHealth("state", state),
+  lowest: (gauge) => narrowHealth("lowest", gauge),
   view: viewPicture,
   async viewGroup(name) {
     select((await get(groups.pathOf(name))).members, name);
@@ -198,6 +207,7 @@ byId("layer-file").onchange = async ({ target }) => {
   target.value = "";
   refresh();
 };
+byId("find").oninput = suggestNames;
 byId("find").onchange = ({ target }) => {
   try {
     pickOnMap(target.value.trim() ? findNodes(target.value).map((found) => found.node) : [], false);

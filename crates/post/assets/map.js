@@ -42,7 +42,7 @@ export class FleetMap {
       event.preventDefault();
       this.#zoom(Math.exp(-event.deltaY / 400), event.offsetX, event.offsetY);
     };
-    byId("zoom-in").onclick = () => this.#zoom(1.6);
+    byId("zoom-in").onclick = () => (this.#centreOnSelected(), this.#zoom(1.6));
     byId("zoom-out").onclick = () => this.#zoom(1 / 1.6);
     byId("zoom-fit").onclick = () => ((this.#isMoved = false), this.#draw());
     byId("lasso").onclick = () => this.#setLasso(!canvas.classList.contains("selecting"));
@@ -120,9 +120,9 @@ export class FleetMap {
     this.#tellOfOutside(placed.length - inView.length, rings.filter((ring) => !this.#isInView(ring)).length);
 
     if (hasMap) paintGrid(pen, this.#view, width, tray.top);
-    const labels = this.#layers.flatMap((layer) => paintLayer(pen, layer, (place) => this.#locate(this.#project(place))));
     const spacing = Math.sqrt((width * tray.top) / inView.length);
     paintNodes(pen, inView, Math.min(4.5, Math.max(1.5, spacing / 6)), this.#selected);
+    const labels = this.#layers.flatMap((layer) => paintLayer(pen, layer, (place) => this.#locate(this.#project(place))));
     paintRings(pen, rings);
     paintLabels(pen, this.#labels(inView, labels.filter(this.#isInView), spacing), width);
     if (unplaced.length) this.#drawTray(pen, unplaced, tray, height);
@@ -153,8 +153,8 @@ export class FleetMap {
     const isNamed = (node) => node.name && (spacing >= NAME_SPACING || node.role === "post");
     return [
       ...nodes.filter(isChosen).map(label(bright, 18)),
-      ...nodes.filter((node) => alerting.has(node.node) && !isChosen(node)).map(label(bright, 16)),
       ...ofLayers,
+      ...nodes.filter((node) => alerting.has(node.node) && !isChosen(node)).map(label(bright, 16)),
       ...nodes.filter((node) => isNamed(node) && !isChosen(node) && !alerting.has(node.node)).map(label(quiet, 11)),
     ];
   }
@@ -162,6 +162,12 @@ export class FleetMap {
   #tellOfOutside(nodes, alerts) {
     const parts = [nodes && count(nodes, "node"), alerts && count(alerts, "alert")].filter(Boolean);
     byId("outside").textContent = parts.length ? `${parts.join(" and ")} outside this view` : "";
+  }
+
+  /** Whoever has picked a node and zooms in wants a closer look at that one. */
+  #centreOnSelected() {
+    const only = this.#selected.size === 1 && this.#visible.find((node) => node.metres && this.#selected.has(node.node));
+    if (only) [this.#view.east, this.#view.north] = only.metres;
   }
 
   #zoom(factor, x = this.#width / 2, y = this.#groundHeight / 2) {

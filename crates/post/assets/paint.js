@@ -48,7 +48,7 @@ export function paintRings(pen, rings) {
 
 /** Returns the layer's labels. */
 export function paintLayer(pen, { tone, shapes }, locate) {
-  Object.assign(pen, { strokeStyle: tone, fillStyle: `${tone}14`, lineWidth: 1.3, lineJoin: "round" });
+  Object.assign(pen, { strokeStyle: tone, fillStyle: `${tone}14`, lineWidth: 2, lineJoin: "round" });
   return shapes.flatMap(({ label, isArea, lines }) => {
     const [path, located] = [new Path2D(), lines.map((line) => line.map(locate))];
     for (const line of located) {

@@ -34,7 +34,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
         let small = body.size_hint().upper().is_some_and(|len| len <= SMALL_JSON_BYTES as u64);
         let _turn = if small { None } else { LARGE_REQUESTS.acquire().await.ok() };
         let bytes = timeout(IDLE_CONNECTION, read(&mut body)).await.map_err(|_| Failure::too_slow())??;
-        serde_json::from_slice(&bytes).map(Self).map_err(Failure::bad_request)
+        serde_json::from_slice(&bytes).map(Self).map_err(in_plain_words)
     }
 }
 
@@ -48,6 +48,24 @@ async fn read(body: &mut Body) -> Result<Vec<u8>, Failure> {
         bytes.extend_from_slice(&chunk);
     }
     Ok(bytes)
+}
+
+/// The decoders name Rust's types, which mean nothing to an operator.
+fn in_plain_words(error: impl ToString) -> Failure {
+    const WHOLE: &str = "expected a whole number, 0 or more";
+    const PHRASES: [(&str, &str); 10] = [
+        ("Failed to deserialize query string: ", ""),
+        ("invalid digit found in string", WHOLE),
+        ("cannot parse integer from empty string", WHOLE),
+        ("number too large to fit in target type", "the number is too large"),
+        ("invalid float literal", "expected a number"),
+        ("expected u32", WHOLE),
+        ("expected u64", WHOLE),
+        ("expected usize", WHOLE),
+        ("expected f32", "expected a number"),
+        ("expected f64", "expected a number"),
+    ];
+    Failure::bad_request(PHRASES.iter().fold(error.to_string(), |text, (jargon, plain)| text.replace(jargon, plain)))
 }
 
 fn too_large() -> Failure {
@@ -72,7 +90,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
-        axum::extract::Query::try_from_uri(&parts.uri).map(|query| Self(query.0)).map_err(Failure::bad_request)
+        axum::extract::Query::try_from_uri(&parts.uri).map(|query| Self(query.0)).map_err(in_plain_words)
     }
 }
 
@@ -83,6 +101,6 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T>
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
         let path = axum::extract::Path::from_request_parts(parts, state).await;
-        path.map(|path| Self(path.0)).map_err(Failure::bad_request)
+        path.map(|path| Self(path.0)).map_err(in_plain_words)
     }
 }

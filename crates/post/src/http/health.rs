@@ -13,11 +13,26 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
-use super::{DEFAULT_PAGE, Latest};
+use super::DEFAULT_PAGE;
 use crate::Post;
 use crate::picture::nodes::Known;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Narrowing {
+    /// Only this node.
+    node: Option<u32>,
+    /// Only the nodes in this state.
+    #[param(inline)]
+    state: Option<Liveness>,
+    /// Only the nodes that have this gauge, such as `battery`, the lowest first.
+    lowest: Option<String>,
+    /// At most this many: 100 by default.
+    max: Option<usize>,
+}
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct FleetHealth {
@@ -85,15 +100,21 @@ fn count(nodes: &[NodeHealth], state: Liveness) -> usize {
 
 /// The health of the other nodes, and which are silent or revoked
 #[utoipa::path(
-    get, path = "/v1/post/health", operation_id = "fleet_health", params(Latest),
+    get, path = "/v1/post/health", operation_id = "fleet_health", params(Narrowing),
     responses((status = 200, body = FleetHealth), Failure),
 )]
-pub(crate) async fn list(State(post): State<Post>, Query(query): Query<Latest>) -> Json<FleetHealth> {
+pub(crate) async fn list(State(post): State<Post>, Query(query): Query<Narrowing>) -> Json<FleetHealth> {
     let mut nodes = survey(&post);
     let [silent, revoked, heard, never_heard] =
         [Liveness::Silent, Liveness::Revoked, Liveness::Heard, Liveness::NeverHeard].map(|state| count(&nodes, state));
-    nodes.retain(|one| query.node.is_none_or(|node| node == one.node.0));
+    nodes
+        .retain(|one| query.node.is_none_or(|node| node == one.node.0) && query.state.is_none_or(|it| it == one.state));
     nodes.sort_by_key(|one| (one.state, Reverse(one.health.as_ref().map(|it| (it.oldest_s, it.store_percent)))));
+    if let Some(name) = &query.lowest {
+        let gauge = |one: &NodeHealth| one.health.as_ref()?.gauges.get(name).copied();
+        nodes.retain(|one| gauge(one).is_some());
+        nodes.sort_by(|one, other| gauge(one).partial_cmp(&gauge(other)).expect("gauges are finite"));
+    }
     nodes.truncate(query.max.unwrap_or(DEFAULT_PAGE));
     Json(FleetHealth { counts: Counts { silent, revoked, heard, never_heard }, nodes })
 }
