@@ -205,6 +205,7 @@ fn a_scenario_gives_the_wait_until_the_first_post_has_an_alert() {
             nodes = [{{ role = "post", count = 3 }}, {{ role = "sensor" }}]
             contacts = [{{ radio = "field", a = 3, b = 4 }}]
             traffic = [{{ kind = "{kind}", from = 4, to = "all_posts", bytes = 80, lifetime_s = 3600, every_s = 50, until_s = 200 }}]
+            targets = [{{ kind = "alert", percent = 99, within_s = 30 }}, {{ kind = "alert", to = 1, percent = 99, within_s = 30 }}]
             "#
         );
         let folder = tempfile::tempdir().unwrap();
@@ -219,6 +220,7 @@ fn a_scenario_gives_the_wait_until_the_first_post_has_an_alert() {
     let summary = Summary::new(&script, &record, Some(&inside));
     let (all, first) = (summary.kinds[&Class::Alert].real, summary.first_post.unwrap());
     assert_eq!([all.due, all.delivered, first.due, first.delivered], [12, 4, 4, 4]);
+    assert_eq!(summary.targets.iter().map(|one| (one.judged, one.in_time)).collect::<Vec<_>>(), [(4, 4), (4, 0)]);
     assert!(summary.kept() && all.max.at_least && !first.max.at_least && first.max.seconds < 30.0, "{summary}");
 }
 

@@ -95,7 +95,7 @@ fn detail(run: &Run, &Delay { at_s, node, cause, missed_a_contact, .. }: &Delay)
             format!("the {radio} radio of {} was busy or silenced {} of the time", name(run, node), percent(load))
         }
         Cause::Predecessor(msg) => format!("an earlier task, message {msg}, had neither run nor been skipped"),
-        Cause::NotAccepted => "the node or its application was down or behind, or the store refused it".to_owned(),
+        Cause::NotAccepted => "the node or its application was down or behind, or the node refused it".to_owned(),
         Cause::Application => "the destination's application had yet to take it".to_owned(),
         Cause::Crossing => "it was crossing an open path".to_owned(),
         Cause::Unseen => "a real run does not show which carriers had copies; sim does".to_owned(),

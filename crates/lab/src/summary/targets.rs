@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use embermesh_workload::Target;
+use embermesh_workload::{Target, Traffic};
 use serde::Serialize;
 
 use crate::Script;
@@ -33,17 +33,24 @@ impl TargetVerdict {
     pub(super) fn of(target: &Target, script: &Script, lives: &[Life]) -> Self {
         let (workload, mut rest) = (&script.workload, lives);
         let (mut early, mut whole) = (Count::default(), Count::default());
-        for row in &workload.traffic {
-            let lives = rest.split_off(..row.count as usize).expect("each message has a life");
-            for (life, index) in lives.iter().zip(0..).take_while(|_| target.covers(row)) {
-                let due_s = row.message(index).at_s.max(0.0);
+        for rows in workload.traffic.chunk_by(Traffic::is_same_alert) {
+            let each = rows[0].count as usize;
+            let lives = rest.split_off(..rows.len() * each).expect("each message has a life");
+            let covered: Vec<usize> = (0..rows.len()).filter(|&row| target.covers(&rows[row])).collect();
+            for index in (0..each).take_while(|_| !covered.is_empty()) {
+                // An alert for all posts counts once, and is in time if any post that the target covers had it.
+                let first = |when: fn(&Life) -> f64| {
+                    covered.iter().map(|row| when(&lives[row * each + index])).fold(f64::INFINITY, f64::min)
+                };
+                let (delivered_s, floor_s) = (first(|life| life.delivered_s), first(|life| life.floor_s));
+                let due_s = rows[0].message(index as u64).at_s.max(0.0);
                 let limit_s = due_s + target.within_s;
                 for (count, counts) in
                     [(&mut early, limit_s <= workload.duration_s), (&mut whole, due_s < workload.duration_s)]
                 {
                     count.all += u64::from(counts);
-                    count.in_time += u64::from(counts && life.delivered_s <= limit_s);
-                    count.floor_in_time += u64::from(counts && life.floor_s.min(life.delivered_s) <= limit_s);
+                    count.in_time += u64::from(counts && delivered_s <= limit_s);
+                    count.floor_in_time += u64::from(counts && floor_s.min(delivered_s) <= limit_s);
                 }
             }
         }
