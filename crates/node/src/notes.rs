@@ -1,5 +1,6 @@
 //! What the node keeps on disk: pieces, and notes of everything else.
 
+mod outline;
 pub mod v1;
 pub mod version;
 
@@ -12,9 +13,10 @@ use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
-use crate::outbox::Awaited;
+use crate::outbox::{Awaited, Unsent};
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
+pub use outline::{OUTLINE_BYTES, Outline};
 
 /// Raised in each release that adds a tag, so that the one before refuses the store by name. [`v1`] says how to change
 /// a note.
@@ -84,6 +86,9 @@ pub enum Note {
     Lineage(Vec<Epoch>),
     /// The starts since which this disk has lost nothing that it knows of.
     Unbroken(Vec<Epoch>),
+    Unsent(Unsent),
+    /// It is written once, as the twin of its piece.
+    Outline(Outline),
     /// The steady times of the reads from which tasks that a lost disk holds up count their minute.
     Grace(Vec<u64>),
 }
@@ -115,6 +120,8 @@ wire_enum!(Note {
     60 => Calendar(calendar),
     61 => MergedStarts(totals),
     71 => Unbroken(starts),
+    72 => Unsent(unsent),
+    73 => Outline(outline),
 });
 
 impl Note {
@@ -144,6 +151,7 @@ impl Note {
             Self::Enrolment { lost_at, .. } => lost_at.map(|stamp| stamp.at),
             Self::Keys(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
+            Self::Unsent(unsent) => Some(unsent.noted.at),
             Self::Pack(pack) => Some(pack.packed.at),
             Self::Ledger { touched, .. } => Some(touched.at),
             Self::Grace(reads) => reads.last().copied(),

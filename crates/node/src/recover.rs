@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Reader, Seq, Wire};
 use embermesh_routing::Router;
 use embermesh_store::{Failed, Full, RecordId, Store};
 
@@ -69,14 +69,21 @@ struct DiskContents {
     notes: BTreeMap<Vec<u8>, NoteSlot>,
     /// Third and later copies.
     surplus: Vec<RecordId>,
+    /// The records of pieces, each with that of its outline.
+    outlined: Vec<(RecordId, RecordId)>,
+    /// The pieces of which only an outline is left.
+    damaged: Vec<(FlowId, Seq)>,
     survey: Survey,
 }
 
 impl DiskContents {
     fn read(store: &mut dyn Store) -> Self {
-        let mut contents = Self::default();
+        let (mut contents, mut outlines) = (Self::default(), Vec::new());
         store.scan(&mut |record, bytes| {
             if !StoredPiece::is_one(bytes) {
+                if let Ok(Note::Outline(outline)) = Reader::new(bytes).get() {
+                    return outlines.push((outline.flow, outline.stand_in(record)));
+                }
                 return contents.surplus.extend(contents.notes.entry(bytes.to_vec()).or_default().adopt(record));
             }
             if let Some(stored) = contents.survey.note(bytes, StoredPiece::decode(bytes)) {
@@ -84,6 +91,16 @@ impl DiskContents {
             }
         });
         contents.pieces.values_mut().for_each(|pieces| pieces.sort_unstable_by_key(|held| held.seq));
+        for (id, stand_in) in outlines {
+            let pieces = contents.pieces.entry(id).or_default();
+            match pieces.binary_search_by_key(&stand_in.seq, |held| held.seq) {
+                Ok(at) => contents.outlined.push((pieces[at].record, stand_in.record)),
+                Err(at) => {
+                    pieces.insert(at, stand_in);
+                    contents.damaged.push((id, stand_in.seq));
+                }
+            }
+        }
         contents
     }
 }
@@ -109,7 +126,7 @@ fn past_of(pieces: &BTreeMap<FlowId, Vec<Held>>, notes: &[(Note, NoteSlot)]) -> 
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let DiskContents { pieces, notes, surplus, mut survey } = DiskContents::read(&mut *store);
+        let DiskContents { pieces, notes, surplus, outlined, damaged, mut survey } = DiskContents::read(&mut *store);
         let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
             slot.fingerprint = note.fingerprint(&bytes);
@@ -134,9 +151,11 @@ impl Core {
         let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
         spent.into_iter().for_each(|(_, slot)| core.vault.erase(slot));
         surplus.into_iter().for_each(|record| core.vault.remove(record));
+        outlined.into_iter().for_each(|(piece, outline)| core.vault.recover_outline(piece, outline));
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);
         }
+        damaged.into_iter().for_each(|(id, seq)| core.source().lose_to_damage(id, &(seq..seq + 1).into()));
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
         notes.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
         core.destination().finish_recovery();

@@ -1,13 +1,15 @@
 //! The store as the node uses it: typed records, and tickets that say when they are synced.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, MessageId, Wire};
+use embermesh_bundle::{Class, Instant, MessageId, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Store};
 
 use crate::api::Refusal;
 use crate::escape_buffer::EscapeBuffer;
-use crate::notes::{Note, StoredPiece};
+use crate::flow::Held;
+use crate::notes::{Note, Origin, Outline, StoredPiece};
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
 const TIDY_WITHIN: Duration = Duration::from_secs(45);
@@ -41,6 +43,8 @@ impl NoteSlot {
 pub struct Vault {
     store: Box<dyn Store>,
     pub escape_buffer: EscapeBuffer,
+    /// The records of this node's own tasks, each with its [`Outline`].
+    outlines: BTreeMap<RecordId, RecordId>,
     begun: Ticket,
     synced: Ticket,
     /// The latest commit that something waits for.
@@ -59,6 +63,7 @@ impl Vault {
         Self {
             store,
             escape_buffer: EscapeBuffer::default(),
+            outlines: BTreeMap::new(),
             begun: none,
             synced: none,
             demanded: none,
@@ -122,7 +127,12 @@ impl Vault {
         stored.encode(&mut self.buffer);
         self.untidy = true;
         if !self.escape_buffer.pieces_of(stored.flow).contains(stored.piece.seq) {
-            return Ok((self.store.put(&self.buffer)?, self.buffer.len()));
+            let (record, bytes) = (self.store.put(&self.buffer)?, self.buffer.len());
+            if stored.flow.class == Class::Task && stored.origin != Origin::Received {
+                let outline = Note::Outline(Outline::of(stored.flow, Held::new(stored, record, bytes)));
+                self.outlines.extend(self.store.put(&outline.to_bytes()).map(|outline| (record, outline)));
+            }
+            return Ok((record, bytes));
         }
         let record = self.store.put(&Note::Placeholder.to_bytes())?;
         self.escape_buffer.records.insert(record, self.buffer.clone());
@@ -160,8 +170,12 @@ impl Vault {
 
     pub fn remove(&mut self, record: RecordId) {
         self.escape_buffer.remove(record);
-        self.store.remove(record);
+        self.outlines.remove(&record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
         self.untidy = true;
+    }
+
+    pub fn recover_outline(&mut self, piece: RecordId, outline: RecordId) {
+        self.outlines.insert(piece, outline).into_iter().for_each(|older| self.store.remove(older));
     }
 
     /// Whether one step of bookkeeping fits, along with `extra_bytes` of notes whose size varies.

@@ -541,3 +541,41 @@ fn a_retried_task_holds_up_no_new_one_for_a_predecessor_that_is_lost_for_good() 
     mesh.meet(1, 2, 30.0);
     assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![id, new], true));
 }
+
+/// Every other message expires, which is more gaps than the node remembers one by one.
+#[test]
+fn a_message_that_was_read_as_expired_is_not_delivered_when_it_is_submitted_again_after_a_restart() {
+    for class in [Class::Reading, Class::Task] {
+        let mut mesh = pair();
+        let mut send = |lifetime_s| {
+            let message = booked(&mut mesh, class, 300, lifetime_s);
+            (try_once(&mut mesh, &message), message)
+        };
+        let (short, long): (Vec<_>, Vec<_>) = (0..20).map(|_| (send(5.0), send(DAY_S).0)).unzip();
+        mesh.run_for(60.0);
+        assert!(short.iter().all(|(id, _)| mesh.outcomes(*id) == [Expired]));
+        mesh.act(1, POWER_CUT);
+        mesh.run_for(60.0);
+        mesh.act(1, POWER_CUT);
+        short.iter().for_each(|(_, message)| _ = try_once(&mut mesh, &with_lifetime(message.clone(), 600)));
+        mesh.meet(1, 2, 90.0);
+        assert_eq!((mesh.received(2), mesh.holdings(1)), (long, vec![]), "{class}");
+        assert!(short.iter().all(|(id, _)| mesh.outcomes(*id) == [Expired, Expired]), "{class}");
+    }
+}
+
+#[test]
+fn a_small_store_with_many_starts_leaves_expiry_to_the_destination_when_it_can_remember_no_more() {
+    let mut mesh = with_small_stores(&[Post, Post], &[1]);
+    let mut messages = Vec::new();
+    for _ in 0..30 {
+        let message = booked(&mut mesh, Class::Reading, 300, 5.0);
+        messages.push((try_once(&mut mesh, &message), message));
+        mesh.run_for(40.0);
+        mesh.act(1, POWER_CUT);
+    }
+    messages.iter().for_each(|(_, message)| _ = try_once(&mut mesh, &with_lifetime(message.clone(), 600)));
+    mesh.meet(1, 2, 90.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(messages[29].0)), (vec![], vec![Overdue, Expired]));
+    assert!(messages.iter().all(|(id, _)| mesh.outcomes(*id).pop() == Some(Expired)));
+}

@@ -39,6 +39,13 @@ macro_rules! cases {
 
 cases! {
     Timings::Many,
+    a_retry_that_nothing_has_passed_runs_after_a_wipe_and_lone_reboots: [40_403_286, 60_004_415, 71_003_004],
+    a_task_that_lost_its_entry_in_a_crash_is_served_as_skipped: [50_023_401, 1_039_402_180],
+    a_task_that_was_served_is_not_skipped_before_its_end: [1_070_088_106],
+    a_settled_task_that_a_mirror_brings_back_is_not_listed: [70_028_211],
+    a_crash_just_after_a_page_leaves_in_doubt_only_what_could_be_in_it: [70_056_207],
+    a_cancelled_task_is_cleared_of_a_doubt_that_came_of_a_guessed_age: [70_080_540],
+    a_reading_from_just_after_a_loss_is_cleared_of_doubt_by_its_source: [71_039_224],
     an_acknowledgement_is_synced_before_its_reply: [32_300_522, 32_300_634],
     an_old_disk_warns_of_nothing_whose_final_report_has_come_back: [33_418_124, 33_220_168],
     a_task_from_after_a_rollback_outlives_a_crash_before_the_first_read: [35_415_324],

@@ -2,7 +2,7 @@
 
 use embermesh_lab::faults::Action::{Kill, SetClock, Start};
 use embermesh_lab::sim::Harness;
-use embermesh_node::api::Outcome::{Expired, InDoubt, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::Read;
 
 use crate::*;
@@ -60,8 +60,8 @@ fn a_task_that_came_into_doubt_on_a_guessed_age_runs_once_its_issuer_knows_bette
 }
 
 #[test]
-fn a_doubt_that_came_of_a_guessed_age_ends_in_expired_once_the_clock_is_right() {
-    for lifetime_s in [20.0, 200.0] {
+fn a_doubt_that_came_of_a_guessed_age_ends_once_the_clock_is_right() {
+    for (lifetime_s, outcome) in [(20.0, Expired), (70.0, Expired), (200.0, Delivered)] {
         let mut mesh = after_a_loss();
         let id = mesh.reading(1, 2, lifetime_s);
         mesh.act(1, [Kill, SetClock { offset_s: -HOUR_S }, Start]);
@@ -70,7 +70,8 @@ fn a_doubt_that_came_of_a_guessed_age_ends_in_expired_once_the_clock_is_right() 
         assert_eq!(mesh.outcomes(id).last(), Some(&InDoubt));
         mesh.act(1, [SetClock { offset_s: 0.0 }]);
         mesh.meet(1, 2, 200.0);
-        assert_eq!((mesh.outcomes(id).last(), mesh.delivered(2)), (Some(&Expired), vec![]), "{lifetime_s}");
+        let delivered = Vec::from_iter((outcome == Delivered).then_some(id));
+        assert_eq!((mesh.outcomes(id).pop(), mesh.delivered(2)), (Some(outcome), delivered), "{lifetime_s}");
     }
 }
 

@@ -120,9 +120,8 @@ impl Destination<'_> {
         let (old, new): (Vec<Held>, Vec<Held>) =
             waiting.into_iter().partition(|held| self.is_doubtful(id, held) && !had_entry(held.seq));
         let old = old.iter().map(Held::onward).collect();
-        let done =
-            self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward)) & self.settle_from_record(id);
-        self.unless_done(done)
+        let done = self.cast_doubt(id, &old) & self.enter(id, new.iter().map(Held::onward)) & self.settle_unaided(id);
+        self.unless_done(done).into_iter().chain(self.ask_about_marginal_doubts(id)).min()
     }
 
     /// Gives entries to the messages of a flow that are ready for them, and returns when to try again.

@@ -33,11 +33,13 @@ impl Destination<'_> {
             if !(self.recall_deliveries(id, span) && self.end_doubt(id, &pieces)) {
                 return false;
             }
-            if !may_have_arrived && span.ends_in_s == 0 {
-                // These were put in doubt on a relay's loose bound on their age. The source's exact age shows that no
-                // lost disk had them.
+            if !may_have_arrived {
+                // These were put in doubt on a loose bound on their age. The source's exact age shows that no lost disk had
+                // them. One that is cancelled needs an entry, as below, and a task has had its own.
                 let cleared = self.ledger_mut(id).tally.in_doubt.intersection(&pieces);
-                if !self.expire(id, &cleared, span.each_message().filter(|one| cleared.contains(one.start)).count()) {
+                let messages: Vec<_> = span.each_message().filter(|one| cleared.contains(one.start)).collect();
+                let untold = messages.iter().filter(|_| span.ends_in_s > 0 && id.class != Class::Task);
+                if !(self.enter(id, untold.cloned()) && self.expire(id, &cleared, messages.len())) {
                     return false;
                 }
             }

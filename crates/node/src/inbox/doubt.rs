@@ -9,7 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
 use super::record::Recall;
-use super::{Inbox, RECORDED};
+use super::{GRACE_MS, Inbox, RECORDED};
 use crate::api::{Continuity, Read, Reader, Record, Refusal};
 use crate::clock::{Age, Clock, Stamp};
 use crate::context::Destination;
@@ -84,8 +84,30 @@ impl Destination<'_> {
         }
     }
 
-    /// Settles what the record knows of a flow's messages in doubt. Returns whether there was room.
-    pub(super) fn settle_from_record(&mut self, id: FlowId) -> bool {
+    /// Settles the doubts that the flow's source has cleared, and those that the record knows. Returns whether there was room.
+    pub(super) fn settle_unaided(&mut self, id: FlowId) -> bool {
+        let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else { return true };
+        let cleared = ledger
+            .cleared(id)
+            .intersection(&flow.in_doubt)
+            .without(&ledger.lacked)
+            .without(&self.inbox.recall.seen(id));
+        let is_clear = |held: &&Held| !self.is_doubtful(id, held);
+        let cleared = flow.whole_messages(&cleared).filter(is_clear).map(Held::onward).collect();
+        self.settle_flow(id, &cleared, false) && self.settle_from_record(id)
+    }
+
+    /// Asks the source if the latest message in doubt may be newer than the loss, for a minute from its arrival. Returns when
+    /// to ask again.
+    pub(super) fn ask_about_marginal_doubts(&mut self, id: FlowId) -> Option<Instant> {
+        let (flow, lost_at) = (self.flows.get(&id)?, self.inbox.lost_at?);
+        let latest = flow.get(flow.in_doubt.last()?)?.stamp;
+        let (loss, message) = self.clock.ages_together(lost_at, latest);
+        let is_marginal = !message.is_surely_older_than(loss) && self.clock.held_for_ms(latest) < GRACE_MS;
+        is_marginal.then(|| self.ask_issuer(id))
+    }
+
+    fn settle_from_record(&mut self, id: FlowId) -> bool {
         let recall = &self.inbox.recall;
         let Some(flow) = self.flows.get(&id).filter(|flow| recall.is_presented() && !flow.in_doubt.is_empty()) else {
             return true;
@@ -108,11 +130,7 @@ impl Destination<'_> {
 
     /// Ends the tasks that nobody has settled in their minute, and returns when to look again.
     pub(super) fn review_tasks_in_doubt(&mut self, id: FlowId) -> Option<Instant> {
-        let in_doubt = self.flows.get(&id)?.in_doubt.clone();
-        let ledger = self.inbox.ledgers.get(&id)?;
-        let cleared =
-            ledger.cleared(id).intersection(&in_doubt).without(&ledger.lacked).without(&self.inbox.recall.seen(id));
-        if !(self.settle_flow(id, &cleared, false) && self.settle_from_record(id)) {
+        if !self.settle_unaided(id) {
             return self.unless_done(false);
         }
         let unsettled = self.flows.get(&id)?.in_doubt.without(&self.inbox.ledgers.get(&id)?.lacked);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, Ranges, Seq, Wire};
 
+use super::RECORDED;
 use super::vouching::Vouching;
 use crate::api::MAX_LIFETIME;
 use crate::clock::{Age, Stamp};
@@ -193,6 +194,8 @@ impl Destination<'_> {
         self.ledger_mut(id).slot = slot;
         let flow = self.flows.entry(id).or_default();
         flow.discard(&closed, Proof::Ledger(&tally), self.vault);
+        // Kept, they would pass for doubts that can still be settled, and their `skipped` entries would not be served.
+        flow.discard(&unsure, Proof::Recorded(RECORDED), self.vault);
         flow.in_doubt = tally.in_doubt.intersection(flow.held());
         self.inbox.doubts.add(id, &flow.in_doubt.without(&awaited));
         flow.written = self.vault.ticket();

@@ -156,8 +156,11 @@ impl Inbox {
         self.log.hang_up(request)
     }
 
-    /// Takes back what the disk says may have been served, and was not.
+    /// Takes back what the disk says may have been served, and was not. Until that is synced, a crash leaves it in doubt.
     pub fn settle_served(&mut self, vault: &mut Vault) {
+        if self.served.allowed().min(self.log.end()) > self.served.end() {
+            vault.sync();
+        }
         self.served.settle(vault);
     }
 }

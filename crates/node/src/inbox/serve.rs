@@ -136,7 +136,8 @@ impl Destination<'_> {
 
     fn hand_over(&mut self, page: Page<Entry>, served_end: u64) -> Option<()> {
         let page = Page { continuity: self.continuity(), ..page };
-        self.inbox.served.handle_page(served_end, self.vault);
+        self.inbox.served.handle_page(served_end);
+        self.inbox.settle_served(self.vault);
         self.replies.push_back((self.inbox.log.waiter.take()?.request, Reply::Inbox(page)));
         Some(())
     }
@@ -220,9 +221,10 @@ impl Destination<'_> {
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return EntryState::Damaged };
         let was_served = index < self.inbox.served.end();
         let was_cut_off = was_served && id.class != Class::Task && self.may_have_been_cut_off(&first);
+        let is_over = self.clock.age(first.stamp).least >= first.lifetime_ms.into();
         if first.is_in_time(id.class, self.clock) || was_cut_off {
             self.delivery_of(MessageId { flow: id, seq }).map_or(EntryState::Damaged, EntryState::Ready)
-        } else if was_served && self.is_surely_ending(id.class, &first) {
+        } else if was_served && is_over && self.is_surely_ending(id.class, &first) {
             EntryState::Late
         } else {
             EntryState::Stale

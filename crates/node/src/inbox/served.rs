@@ -57,16 +57,16 @@ impl Served {
         self.allowed >= index
     }
 
-    pub fn handle_page(&mut self, end: u64, vault: &mut Vault) {
+    pub fn handle_page(&mut self, end: u64) {
         assert!(end <= self.allowed, "an entry was served before the disk knew");
         self.end = self.end.max(end);
-        self.settle(vault);
     }
 
     /// The owner is part of the way through a page that ends here. A disk from just before that page would not know.
     pub fn handle_page_in_hand(&mut self, end: u64, vault: &mut Vault) {
         if end > self.end && self.allow(end, vault) {
-            self.handle_page(end, vault);
+            self.handle_page(end);
+            self.settle(vault);
         }
     }
 

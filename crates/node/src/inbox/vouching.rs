@@ -5,7 +5,8 @@
 //! have issued others while that one was lost. Nor can it for a retry, if it has lost a disk since the booking.
 //!
 //! A device needs that word if the task does not name the last start that ran, or if it has lost its disk
-//! and has no record of what ran. The issuer also knows the tasks' ages best, and so can clear a doubt that came of a guess.
+//! and has no record of what ran. A source also knows its messages' ages best, and so can clear a doubt that came of a
+//! guess or a slow path, whatever their class.
 
 use std::time::Duration;
 
@@ -34,7 +35,7 @@ pub struct Query {
 }
 wire_struct!(Query { flow, tasks, start, last_run, loss });
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Voucher {
     /// The other tasks that were asked about never may run.
     pub may_run: Ranges,

@@ -14,7 +14,7 @@ use crate::core::Effect;
 use crate::flow::{Held, Proof};
 use crate::inbox::largest_of;
 use crate::keys::{Digest, Keyed, digest};
-use crate::notes::{Origin, StoredPiece};
+use crate::notes::{OUTLINE_BYTES, Origin, StoredPiece};
 use crate::piece::{Head, Piece, Travel, pieces_in};
 use crate::relay::{may_split, mirrors_for};
 use crate::status::PIECE_BYTES;
@@ -109,16 +109,23 @@ impl Source<'_> {
         Ok(Accepted { id, is_repeat: false, outcome: None })
     }
 
-    /// A task that a later one of its flow has passed is given up. Only its device can say whether its first try ran.
+    /// Gives up a message that may have been reported expired, or a task that a later one of its flow has passed. Only
+    /// its destination can say whether its first try was delivered.
     fn place_retry(&mut self, draft: &Draft) -> Result<(), Refusal> {
         let MessageId { flow: id, seq } = draft.id;
         self.adopt(id, draft.pieces(), draft.origin)?;
         if id.class == Class::Task {
             self.outbox.lineage.learn(id.epoch);
         }
+        let is_spent = self.outbox.unsent.may_include(draft.id);
         let flow = self.flow_mut(id);
+        if is_spent {
+            // `overdue` would take that report back.
+            flow.overdue.insert(draft.pieces());
+        }
         let is_later = |other: &Held| other.is_first && other.seq > seq && other.origin == Origin::AcceptedWithReceipt;
-        let passed = flow.get(seq).copied().filter(|_| id.class == Class::Task && flow.all().any(is_later));
+        let passed =
+            flow.get(seq).copied().filter(|_| is_spent || (id.class == Class::Task && flow.all().any(is_later)));
         passed.map_or(Ok(()), |first| self.give_up(id, &first))
     }
 
@@ -214,7 +221,8 @@ impl Source<'_> {
             IdSource::Retried(booking, retry) => (booking.id, Some(booking), Some(retry)),
         };
         let order = (class == Class::Task).then(|| self.order_for(id, booking)).transpose()?.map(Box::new);
-        let extra = order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64);
+        let extra =
+            order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64 + OUTLINE_BYTES);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
         self.vault.room_to_note(self.outbox.keys.note_bytes())?;
         // Only the start that numbered a flow knows which of its ids may still be used.

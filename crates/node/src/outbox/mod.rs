@@ -17,6 +17,7 @@ mod recover;
 mod refused;
 mod reports;
 mod safekeeping;
+mod unsent;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,8 @@ use posts::AlertLimit;
 pub use predecessors::LOST_TASK_AWAITED_S;
 pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
+pub use unsent::Unsent;
+use unsent::UnsentFlows;
 use upload::{Gathering, Upload};
 
 /// The outbox's word for [`Proof::Concluded`](crate::flow::Proof), which no other part can give.
@@ -77,6 +80,7 @@ pub struct Outbox {
     close_at: Option<Instant>,
     /// How recent messages ended, for a trace or a repeat.
     remembered: BTreeMap<FlowId, Tally>,
+    unsent: UnsentFlows,
     reports: Log<Vec<Report>>,
     /// The indexes of the warnings that were in that log before they were known to be outdated.
     withheld: Ranges,
@@ -109,6 +113,7 @@ impl Outbox {
             inquiries: BTreeMap::new(),
             close_at: None,
             remembered: BTreeMap::new(),
+            unsent: UnsentFlows::default(),
             reports: Log::new(epoch),
             withheld: Ranges::default(),
             safekeeping: Safekeeping::default(),
@@ -229,6 +234,7 @@ impl Source<'_> {
 
     pub fn forget_old_keys(&mut self) {
         self.outbox.keys.forget_old(self.clock, self.vault);
+        self.outbox.unsent.forget_old(self.clock, self.vault);
     }
 
     pub fn forget_gone_watchers(&mut self) {

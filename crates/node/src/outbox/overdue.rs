@@ -40,7 +40,10 @@ impl Source<'_> {
 
     /// The lifetimes of `pieces` are surely over.
     pub fn expire_own(&mut self, id: FlowId, pieces: &Ranges) -> bool {
-        let never_left = self.never_left(id, pieces);
+        let mut never_left = self.never_left(id, pieces);
+        if !(never_left.is_empty() || self.outbox.unsent.note(id, &never_left, self.clock, self.vault)) {
+            never_left = Ranges::default();
+        }
         let finished = self.end_each(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
             && self.end_each(id, &pieces.without(&never_left), |core, batch| {
                 let fits = core.vault.can_note(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);

@@ -38,7 +38,9 @@ impl Source<'_> {
             open.extend(firsts.map(|held| {
                 let message = MessageId { flow: id, seq: held.seq };
                 let span = self.span_of(flow, message, held.to_end, held.stamp, held.retried, held.lifetime_ms);
-                let longest_s = if self.had_lost(id, held) { LOST_TASK_AWAITED_S } else { u32::MAX };
+                // With no disk lost, a task comes back only from a mirror that has yet to hear its outcome.
+                let is_settled = self.outbox.lineage.is_unbroken_since(id.epoch) && other.held().covers(held.onward());
+                let longest_s = if self.had_lost(id, held) && !is_settled { LOST_TASK_AWAITED_S } else { u32::MAX };
                 Span { ends_in_s: span.ends_in_s.min(longest_s), ..span }
             }));
         }
@@ -75,12 +77,17 @@ impl Source<'_> {
     /// Answers a device's [question](crate::inbox::Query). Returns false if it has to wait.
     pub fn vouch(&mut self, query: Query, asked: Stamp) -> bool {
         let id = query.flow;
+        if id.class != Class::Task {
+            let voucher =
+                Voucher { since_loss: vec![(id.epoch, self.since_loss(id, &query, asked))], ..Voucher::default() };
+            return self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok();
+        }
         // Only the reader's position can show that this disk is old. New tasks do not wait for ever for that.
         let may_be_old = id.epoch != self.epoch && self.outbox.reports.awaits_its_reader();
         let has_new_task =
             self.flows.get(&FlowId { epoch: self.epoch, ..id }).is_some_and(|new| !new.held().is_empty());
         let is_pressed = has_new_task && self.clock.held_for_ms(asked) >= READER_AWAITED_MS;
-        if query.tasks.iter().len() > MOST_RANGES || id.class != Class::Task {
+        if query.tasks.iter().len() > MOST_RANGES {
             return true;
         } else if may_be_old && !is_pressed {
             return false;
@@ -102,16 +109,21 @@ impl Source<'_> {
         let mut open: BTreeMap<Epoch, Ranges> =
             self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held().clone())).collect();
         self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));
-        let is_since_loss = |held: &&Held| {
-            let (question, task) = self.clock.ages_together(asked, held.stamp);
-            let first_try = task.plus(u64::from(held.retried.earlier_s()) * 1000);
-            query.loss.is_some_and(|(_, ago_ms)| question.plus(ago_ms).is_surely_older_than(first_try))
-        };
-        let since_loss = self.flows.range(every_epoch_of(id)).map(|(other, flow)| {
-            (other.epoch, flow.whole_messages(flow.held()).filter(is_since_loss).map(Held::onward).collect())
-        });
+        let flows = self.flows.range(every_epoch_of(id));
+        let since_loss = flows.map(|(&other, _)| (other.epoch, self.since_loss(other, &query, asked)));
         let voucher = Voucher { may_run, open: open.into_iter().collect(), since_loss: since_loss.collect(), retries };
         self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok()
+    }
+
+    /// The messages of a flow that were surely accepted after the loss of the node that has asked.
+    fn since_loss(&self, id: FlowId, query: &Query, asked: Stamp) -> Ranges {
+        let is_since_loss = |held: &&Held| {
+            let (question, message) = self.clock.ages_together(asked, held.stamp);
+            let first_try = message.plus(u64::from(held.retried.earlier_s()) * 1000);
+            query.loss.is_some_and(|(_, ago_ms)| question.plus(ago_ms).is_surely_older_than(first_try))
+        };
+        let messages = self.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(flow.held()));
+        messages.filter(is_since_loss).map(Held::onward).collect()
     }
 
     /// Whether one of this node's own pieces is here only because a neighbour brought it back.

@@ -12,6 +12,10 @@ impl Source<'_> {
         match note {
             Note::Lineage(starts) => self.outbox.lineage.recover(starts, slot),
             Note::Unbroken(starts) => self.outbox.lineage.recover_unbroken(starts, slot, self.vault),
+            Note::Unsent(unsent) => {
+                self.outbox.remembered.entry(unsent.flow).or_default().expired.add(&unsent.pieces);
+                self.outbox.unsent.recover(unsent, slot, self.vault);
+            }
             Note::Keys(batch) => self.outbox.keys.recover(&batch, slot),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
@@ -40,6 +44,10 @@ impl Source<'_> {
         self.outbox.reports.last_served_in().into_iter().for_each(|start| self.outbox.lineage.follow(start));
         if self.outbox.reports.unread() > 0 {
             self.outbox.safekeeping.handle_unread(self.clock.now());
+        }
+        if self.vault.store().damaged_records() > 0 {
+            // Damage may have taken a task and its outline together.
+            self.outbox.lineage.handle_old_disk(&[], self.vault);
         }
         self.outbox.remember_unread_outcomes();
         self.withhold_outdated();

@@ -1,0 +1,40 @@
+//! Later tasks must list an earlier one, and its issuer must report it, even if damage has taken its record. So the
+//! issuer writes the index entry of each of its pieces too.
+
+use embermesh_bundle::{FlowId, Seq, wire_struct};
+use embermesh_store::RecordId;
+
+use crate::clock::Stamp;
+use crate::flow::Held;
+use crate::notes::Origin;
+use crate::piece::{NO_SHARE, Retried};
+
+/// What one usually takes in the store.
+pub const OUTLINE_BYTES: u64 = 48;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Outline {
+    pub flow: FlowId,
+    seq: Seq,
+    stamp: Stamp,
+    lifetime_ms: u32,
+    to_end: u32,
+    bytes: u16,
+    is_first: bool,
+    retried: Retried,
+    origin: Origin,
+}
+wire_struct!(Outline { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin });
+
+impl Outline {
+    pub fn of(flow: FlowId, held: Held) -> Self {
+        let Held { seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin, .. } = held;
+        Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin }
+    }
+
+    /// The entry of a piece that is lost. Its `record` is the outline's, which reads as a damaged piece.
+    pub fn stand_in(self, record: RecordId) -> Held {
+        let Self { seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin, .. } = self;
+        Held { seq, stamp, record, lifetime_ms, to_end, bytes, is_first, retried, origin, depth: NO_SHARE, mirrors: 0 }
+    }
+}
