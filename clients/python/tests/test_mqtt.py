@@ -281,7 +281,8 @@ class Lockstep:
             while sent := source.recv(65536):
                 if gate := b"/claim" in sent and gates.get(sent.removeprefix(b"\xc0\0")[0]):
                     with suppress(threading.BrokenBarrierError):
-                        gate.wait(5)
+                        # Then one falls behind, so that no chance reconnection makes it read the claim again.
+                        time.sleep(2 * gate.wait(5) * (gate is gates[0x33]))
                     gate.abort()
                 sink.sendall(sent)
             sink.shutdown(socket.SHUT_RDWR)
