@@ -56,8 +56,8 @@ acknowledges all before it, and a consumer of alerts alone looks just like one w
 | Spool it in the post's folder, or under another topic | The source still hears `delivered`, and the spool has no bound. |
 | **Wait, publish what is behind it from a watch, and let `may_drop` name unwanted classes** | Chosen. No receipt is false, and subscribers get their messages on time and once. |
 
-The price is that receipts wait behind the unwanted message, and one that outlives its lifetime there is not reported as delivered though a subscriber had it,
-as with any watcher. Acknowledging single entries would end that; it needs a change to the inbox.
+The price is that receipts wait behind the unwanted message, and one that outlives its lifetime there is reported in doubt. My first version let it be reported
+`expired` though a subscriber had it, so the bridge now tells the node what it has in hand first. Acknowledging single entries would give true receipts; it needs a change to the inbox.
 
 ## Rates
 

@@ -346,6 +346,24 @@ def test_a_message_that_nobody_subscribes_to_in_its_lifetime_is_never_called_del
     assert eventually(delivered) == [alert] != [unwanted]
 
 
+def test_an_alert_that_a_subscriber_had_ahead_of_its_turn_is_never_called_expired(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    sensor.send_batch([Outgoing(1, f"{n:300}") for n in range(1000)])
+    eventually(lambda: post.status()["inbox_unread"] == 1000)
+    sensor.send(Outgoing(1, "fire", "alert", receipt=True, lifetime_s=10))
+    eventually(lambda: broker.on("alert/2") and sensor.read_reports(None).items)
+    time.sleep(5)
+    broker.client.subscribe("embermesh/1/reading/#", qos=1)
+
+    def outcomes():
+        return {report.outcome for report in sensor.read_reports(None).items} - {"overdue"}
+
+    assert eventually(outcomes) == {"in_doubt"}
+    eventually(lambda: len(broker.on("reading/2")) == 1000)
+    assert len(broker.on("alert/2")) == 1 and post.doubts() == []
+
+
 def test_a_class_that_may_be_dropped_waits_for_nobody(rig, broker):
     subscribe_only_to(broker, "embermesh/1/alert/#")
     post, sensor = broker.start_post(may_send=False, more="may_drop = ['reading']"), rig.start(2)

@@ -30,13 +30,7 @@ impl Bookmark {
 
     /// The user's own, for one log of one node. A position means nothing to a node of another fleet.
     pub fn usual(node: &Status, log: &str) -> Result<Self> {
-        let find = || {
-            let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-            let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state"))).context("no home folder")?;
-            let folder = state.join("embermesh").join(format!("{}-{}", node.fleet, node.node));
-            fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
-            Self::at(&folder.join(log))
-        };
+        let find = || Self::at(&state_folder(node)?.join(log));
         find().context("there is nowhere to keep the position; name a file with --position")
     }
 
@@ -76,4 +70,13 @@ impl Bookmark {
         let draft = Draft::holding(&self.0, PRIVATE, format!("{position}\n").as_bytes());
         draft.and_then(Draft::keep).with_context(|| self.0.display().to_string())
     }
+}
+
+/// Where the commands keep what this user has done at one node.
+pub fn state_folder(node: &Status) -> Result<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state"))).context("no home folder")?;
+    let folder = state.join("embermesh").join(format!("{}-{}", node.fleet, node.node));
+    fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
+    Ok(folder)
 }

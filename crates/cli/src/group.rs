@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use embermesh_bundle::NodeId;
 use embermesh_client::Client;
 use embermesh_client::json::{Done, Seconds};
@@ -42,6 +43,7 @@ enum Action {
     },
     /// Remove a group. Its orders go on
     Remove {
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
         name: String,
         #[command(flatten)]
         target: Target,
@@ -61,12 +63,14 @@ enum Action {
     },
     /// Show how far an order has got
     State {
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
         key: String,
         #[command(flatten)]
         target: Target,
     },
     /// Cancel each of an order's tasks that has no outcome yet
     Cancel {
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
         key: String,
         #[command(flatten)]
         target: Target,

@@ -2,8 +2,8 @@
 //! the whole post has been replaced.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
-use std::{env, fs, io};
+use std::path::Path;
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use embermesh_client::Client;
@@ -11,20 +11,23 @@ use embermesh_node::api::{Booking, Fingerprint, MAX_LIFETIME, Refusal};
 use embermesh_post::http::groups::{NewOrder, OrderBookings, OrderView};
 use embermesh_trust::Draft;
 
+use crate::bookmark::state_folder;
+
 pub async fn send(client: &Client, mut order: NewOrder) -> Result<OrderView> {
-    let post = client.status().await?;
-    let Fingerprint(name) = Fingerprint::of(&serde_json::to_vec(&(post.fleet, post.node, &order))?);
-    let file = folder().join(format!("{:016x}", u64::from_be_bytes(name)));
-    let saved = fs::read(&file).ok().map(|saved| serde_json::from_slice(&saved));
-    order.bookings = saved.transpose().with_context(|| file.display().to_string())?;
+    let Fingerprint(name) = Fingerprint::of(&serde_json::to_vec(&order)?);
+    let folder = state_folder(&client.status().await?);
+    let file = folder.map(|folder| folder.join(format!("orders/{:016x}", u64::from_be_bytes(name))));
+    if let Some((file, saved)) = file.iter().find_map(|file| Some((file, fs::read(file).ok()?))) {
+        order.bookings = serde_json::from_slice(&saved).with_context(|| file.display().to_string())?;
+    }
     loop {
         let OrderBookings { mut bookings } = client.json("POST", "/v1/post/bookings", Some(&order)).await?;
         // An order must not wait for a home folder, and the post's own records cover all but the loss of the post.
-        if let Err(cause) = keep(&file, &bookings) {
-            eprintln!(
-                "warning: cannot save {}, so do not repeat this if the post is replaced: {cause}",
-                file.display()
-            );
+        let kept = file.as_ref().map_err(ToString::to_string);
+        if let Err(cause) =
+            kept.and_then(|file| keep(file, &bookings).map_err(|it| format!("{}: {it}", file.display())))
+        {
+            eprintln!("warning: cannot keep the bookings, so do not repeat this if the post is replaced: {cause}");
         }
         order.bookings = Some(bookings.clone());
         let sent: OrderView = client.json("POST", "/v1/post/orders", Some(&order)).await?;
@@ -40,15 +43,11 @@ pub async fn send(client: &Client, mut order: NewOrder) -> Result<OrderView> {
     }
 }
 
-fn folder() -> PathBuf {
-    let state = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
-    state.or_else(|| Some(env::home_dir()?.join(".local/state"))).unwrap_or_default().join("embermesh/orders")
-}
-
 /// It also forgets the orders whose tasks must all have ended.
 fn keep(file: &Path, bookings: &[Booking]) -> io::Result<()> {
-    fs::create_dir_all(folder())?;
-    for entry in fs::read_dir(folder())?.flatten() {
+    let folder = file.with_file_name("");
+    fs::create_dir_all(&folder)?;
+    for entry in fs::read_dir(&folder)?.flatten() {
         if entry
             .metadata()
             .and_then(|it| it.modified())

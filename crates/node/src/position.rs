@@ -43,6 +43,12 @@ impl Position {
         self.place.epoch
     }
 
+    /// For an owner that is about to act on what it has only watched. Once it has presented this, no entry before
+    /// `vantage` is reported expired. `None` unless both are from one start.
+    pub fn having_seen(self, vantage: Vantage) -> Option<Self> {
+        (self.start() == vantage.epoch).then(|| Self { page_end: self.page_end.max(vantage.index), ..self })
+    }
+
     /// The furthest place that the application has been handed.
     pub(crate) fn reach(self) -> Place {
         Place { index: self.page_end, ..self.place }

@@ -1,7 +1,7 @@
 //! The `[post]` table of a node's settings. docs/console.md and docs/bridges.md describe each key.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -70,13 +70,13 @@ pub struct Cot {
     pub transport: Transport,
     /// The network interface by which multicast or broadcast leaves.
     pub interface: Option<String>,
-    #[serde(default = "constant::<20>")]
+    #[serde(default = "constant::<20, _>")]
     pub events_per_s: NonZeroU16,
     /// The least time between two events about one node.
-    #[serde(default = "constant::<30>")]
-    pub node_every_s: NonZeroU16,
-    #[serde(default = "constant::<3600>")]
-    pub stale_after_s: NonZeroU16,
+    #[serde(default = "constant::<30, _>")]
+    pub node_every_s: NonZeroU32,
+    #[serde(default = "constant::<3600, _>")]
+    pub stale_after_s: NonZeroU32,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -145,8 +145,8 @@ pub fn members(path: &Path) -> Result<Vec<Member>> {
     Ok(if path.try_exists()? { read_members(path)? } else { Vec::new() })
 }
 
-fn constant<const VALUE: u16>() -> NonZeroU16 {
-    const { NonZeroU16::new(VALUE).unwrap() }
+fn constant<const N: u16, T: From<NonZeroU16>>() -> T {
+    const { NonZeroU16::new(N).unwrap() }.into()
 }
 
 fn host_and_port<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {

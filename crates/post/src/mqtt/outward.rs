@@ -10,7 +10,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
 use embermesh_client::Recorder;
 use embermesh_client::json::{self, Base64};
 use embermesh_node::api::{
-    self, Claim, Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request, Vantage, Watch,
+    self, Claim, Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request, Sighting, Vantage, View, Watch,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -161,8 +161,7 @@ impl Reader {
     async fn publish_ahead(&mut self, broker: &Broker) -> Result<()> {
         let until = Instant::now() + RETRY_AFTER;
         while let Some(wait) = until.checked_duration_since(Instant::now()) {
-            let watch = Watch { from: self.vantage, max_entries: PAGE_ITEMS, wait };
-            let Ok(Reply::InboxView(view)) = self.post.node.call(Request::WatchInbox(watch)).await else { break };
+            let Some(view) = self.take_in_hand(wait).await else { break };
             let may_overtake = |entry: &Entry| matches!(entry, Entry::Message(it) if it.body.is_some() && it.id.flow.class != Class::Task);
             let entries = view.items.into_iter().filter(|(seen, _)| !seen.in_doubt && may_overtake(&seen.entry));
             let mut items: Vec<_> = entries.map(|(seen, _)| self.item_of(seen.entry, None)).collect();
@@ -172,6 +171,24 @@ impl Reader {
         }
         sleep_until(until).await;
         Ok(())
+    }
+
+    /// The next entries to publish ahead. The node first learns that they are in hand, so it will never call them expired.
+    async fn take_in_hand(&self, wait: Duration) -> Option<View<Sighting>> {
+        let watch = async |max_entries, wait| {
+            let reply = self.post.node.call(Request::WatchInbox(Watch { from: self.vantage, max_entries, wait })).await;
+            if let Ok(Reply::InboxView(view)) = reply { Some(view) } else { None }
+        };
+        let view = watch(PAGE_ITEMS, wait).await?;
+        if view.items.is_empty() {
+            return Some(view);
+        }
+        let Reply::Inbox(page) = self.read(0).await? else { return None };
+        let read = Read { from: Some(page.next.having_seen(view.next)?), max_entries: 0, wait: Duration::ZERO };
+        let reader = api::Reader { name: READER.into(), claim: Claim::Own };
+        let Ok(Reply::Inbox(_)) = self.post.node.call(Request::ReadInboxAs(reader, read)).await else { return None };
+        // One of them may have expired meanwhile.
+        watch(view.items.len(), Duration::ZERO).await
     }
 
     fn note_ahead(&mut self, items: &[Item]) {
