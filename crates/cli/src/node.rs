@@ -45,6 +45,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let settings = AllSettings::read(&args.settings)?;
     Daemon::runtime()?.block_on(async {
         let daemon = settings.start().await?;
+        embermesh_heap::trim();
         sd_notify::notify(false, &[sd_notify::NotifyState::Ready])?;
         daemon.run().await
     })?;

@@ -31,6 +31,17 @@ pub fn switch(mode: Mode) {
     MODE.get_or_init(|| mode);
 }
 
+/// Gives the system's allocator's free pages back. Parsing the command line leaves more than an idle node uses.
+pub fn trim() {
+    #[cfg(target_env = "gnu")]
+    {
+        unsafe extern "C" {
+            safe fn malloc_trim(pad: usize) -> std::ffi::c_int;
+        }
+        malloc_trim(0);
+    }
+}
+
 /// The mode in which a block was made, if it was after the switch.
 fn mode_of(block: *mut u8) -> Option<&'static Mode> {
     // SAFETY: it looks the address up in a table, and takes any.

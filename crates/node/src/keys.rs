@@ -30,9 +30,8 @@ const URGENT_SHARE: u64 = 36;
 pub type Digest = [u8; 10];
 
 pub fn digest(key: &str) -> Digest {
-    let mut digest = Digest::default();
-    blake3::Hasher::new().update(key.as_bytes()).finalize_xof().fill(&mut digest);
-    digest
+    let hash = blake3::hash(key.as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 /// The message that was accepted under a key.

@@ -7,7 +7,9 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 
 use super::journal::UndoJournal;
 use super::unsynced::{self, Change};
@@ -29,7 +31,7 @@ pub struct FolderDisk {
     identity: (u64, u64),
     /// The most recently used comes last.
     open_files: Mutex<Vec<(u64, Arc<File>)>>,
-    available: Mutex<Option<(Instant, u64)>>,
+    available: Mutex<Option<(Duration, u64)>>,
     reserve_bytes: AtomicU64,
     journal: Option<Mutex<UndoJournal>>,
 }
@@ -174,9 +176,11 @@ impl Disk for FolderDisk {
     }
 
     fn available_bytes(&self) -> u64 {
-        let mut available = lock(&self.available);
+        // This runs several times for each message, so it reads the cheap, coarse clock.
+        let now = clock_gettime(ClockId::MonotonicCoarse);
+        let (now, mut available) = (Duration::new(now.tv_sec as u64, now.tv_nsec as u32), lock(&self.available));
         match *available {
-            Some((measured, bytes)) if measured.elapsed() < AVAILABLE_FRESH_FOR => bytes,
+            Some((measured, bytes)) if now.saturating_sub(measured) < AVAILABLE_FRESH_FOR => bytes,
             _ => {
                 let bytes = rustix::fs::fstatvfs(&self.folder).map_or(u64::MAX, |space| {
                     // A file system that reports no total gets the benefit of the doubt: its writes can still fail.
@@ -184,7 +188,7 @@ impl Disk for FolderDisk {
                     let in_blocks = left(space.f_blocks, space.f_bavail, space.f_frsize);
                     in_blocks.min(left(space.f_files, space.f_favail, SEGMENT_FLOOR_BYTES))
                 });
-                *available = Some((Instant::now(), bytes));
+                *available = Some((now, bytes));
                 bytes
             }
         }
