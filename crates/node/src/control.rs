@@ -2,20 +2,23 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, Malformed, MessageId, NodeId, Reader, Seq, Variant, Wire, wire_enum};
+use embermesh_bundle::{
+    Class, FlowId, Instant, Malformed, MessageId, NodeId, Reader, Role, Seq, Variant, Wire, wire_enum,
+};
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
 use crate::clock::Stamp;
 use crate::context::Source;
 use crate::core::{Core, Effect, STALL};
 use crate::inbox::{Query, Voucher};
-use crate::outbox::{Draft, Lodged};
+use crate::outbox::{Awaited, Draft, Lodged};
 use crate::piece::{Marked, SealKind, Span};
 use crate::relay::mirrors_for;
 use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A question that has had no answer by now is asked again.
 const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
+const CHASED_FOR: Duration = Duration::from_secs(1500);
 const RESULT_MIRRORS: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,9 +141,14 @@ impl Core {
     /// Takes in the answer to a question. Returns whether there was room to report it.
     pub fn hear_outcomes(&mut self, notice: SharedNotice) -> bool {
         let id = notice.0.flow;
+        // Other hubs may have copies of a cancelled task, and no holder is left to pass them its notice.
+        let left =
+            |one: &Awaited| Duration::from_millis(one.lifetime_ms.into()).checked_sub(self.clock.least_age(one.stamp));
+        let cancelled = self.outbox.awaited_in(id).filter(|one| notice.0.tally.is_closed(one.id.seq)).filter_map(left);
+        let chase_for = cancelled.max().filter(|_| id.class == Class::Task && self.role != Role::Sensor);
         let is_reported = self.source().conclude(id, &notice.0.tally);
         if is_reported {
-            self.hear_notice(self.me, notice, None);
+            self.hear_notice(self.me, notice, chase_for.map(|left| left.min(CHASED_FOR)));
             self.source().note_answered(id);
         }
         is_reported
