@@ -228,8 +228,10 @@ impl Reason {
 pub struct Pending {
     pub stored: Ranges,
     pub no_room: Ranges,
+    /// As in [`Reason::Blocked`], for the holders that nobody has refused.
+    pub blocked_below: Option<Seq>,
 }
-wire_struct!(Pending { stored, no_room });
+wire_struct!(Pending { stored, no_room, blocked_below });
 
 /// A destination's signed word on what has become of a flow.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, Ranges};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
 
 use super::queries::{LONGEST_WAIT, Outgoing, Query};
 use super::suspicion::SILENCE;
@@ -26,9 +26,12 @@ impl Flow {
     }
 
     /// Takes in a verified notice of what is `pending`.
-    pub(super) fn handle_pending(&mut self, notice: &SharedNotice, pending: &Pending, now: Instant) {
+    pub(super) fn handle_pending(&mut self, from: NodeId, notice: &SharedNotice, pending: &Pending, now: Instant) {
         let named = pending.stored.union(&pending.no_room);
         self.attested = DatedRanges { pieces: named.intersection(self.held()), at: now };
+        if let Some((exchange, below)) = self.exchange_mut(from).zip(pending.blocked_below) {
+            exchange.handle_blocked(below, now);
+        }
         if notice.0.flow.class == Class::Bulk {
             // It is as good as a custody signal from the destination.
             self.at_destination.add(&pending.stored.intersection(self.held()));
@@ -80,8 +83,11 @@ impl Context<'_> {
         // One who is about to send a whole message needs no signature: its offer will be answered.
         let wants_stored = query.is_entrusted || id.class == Class::Bulk;
         let answers = |set: &Ranges| !set.intersection(&query.pieces).is_empty();
-        ((wants_stored && answers(&stored)) || answers(&no_room))
-            .then(|| Pending { stored: stored.split_lowest(MOST_RANGES), no_room: no_room.split_lowest(MOST_RANGES) })
+        ((wants_stored && answers(&stored)) || answers(&no_room)).then(|| Pending {
+            stored: stored.split_lowest(MOST_RANGES),
+            no_room: no_room.split_lowest(MOST_RANGES),
+            blocked_below: self.blocked_below(self.me, id),
+        })
     }
 
     /// A relay may have lied about the age of a piece that looks too old to deliver, so another copy may take its place.

@@ -77,7 +77,7 @@ impl Core {
         let (id, now, mut out) = (notice.0.flow, self.now(), Outgoing::new());
         let Some(flow) = self.flows.get_mut(&id) else { return };
         if id.destination != self.me {
-            flow.handle_pending(notice, pending, now);
+            flow.handle_pending(from, notice, pending, now);
             self.dirty.insert(id);
         }
         flow.pass_pending(notice, pending, now, &mut out);
