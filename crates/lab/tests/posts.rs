@@ -336,3 +336,17 @@ fn the_health_of_a_quiet_island_is_carried_by_way_of_a_drone_that_never_meets_a_
     assert_eq!(heard.iter().map(|one| one.0).collect::<Vec<_>>(), [2, 3, 4, 5]);
     assert!(heard[2..].iter().all(|one| one.1.as_secs() > 240), "its age includes the journey: {heard:?}");
 }
+
+#[test]
+fn checkups_leave_a_long_idle_chain_quiet() {
+    let mut mesh = counting(&[vec![Post], vec![Sensor; 30]].concat());
+    (1..=30).for_each(|node| mesh.connect(node, node + 1));
+    mesh.run_for(1300.0);
+    assert_eq!(checkups(&mut mesh, 1).len(), 30);
+    let before = [spent(&mut mesh, "Checkup"), spent(&mut mesh, "")];
+    mesh.run_for(7200.0);
+    let each_s = |bytes: i64| bytes as f64 / 31.0 / 7200.0;
+    let (health, all) = (each_s(spent(&mut mesh, "Checkup") - before[0]), each_s(spent(&mut mesh, "") - before[1]));
+    assert!(health < 0.5 && all < 5.0, "{health} of {all} bytes a second for each node");
+    assert_eq!(checkups(&mut mesh, 1).len(), 30);
+}

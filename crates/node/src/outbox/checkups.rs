@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Epoch, FlowId, Instant, Malformed, MessageId, NodeId, Role, Wire, wire_struct};
 use embermesh_link::Lane;
-use embermesh_routing::Encounter;
+use embermesh_routing::{Encounter, Hop};
 use embermesh_trust::Signature;
 
 use super::Health;
@@ -67,7 +67,12 @@ impl Source<'_> {
     /// Makes this node's checkup if one is due. A carrier with no route tries one that it would give readings to.
     pub fn do_checkups(&mut self) {
         let (role, uptime, now) = (self.keyring.me().role, self.clock.uptime(), self.now());
-        if role != Role::Post && self.outbox.pulse.poll_checkup(self.me, role, uptime) {
+        // Routes have no count of hops, so this takes each to cost what the first does.
+        let hops = self.nearest_post().and_then(|route| {
+            let first = self.neighbours().find(|one| one.node == route.via)?;
+            Some((route.airtime(1000).as_micros() / u128::from(first.cost.max(1))).min(MOST_HOPS.into()) as u32)
+        });
+        if role != Role::Post && self.outbox.pulse.poll_checkup(self.me, role, uptime, hops.unwrap_or(0)) {
             let figures =
                 Figures { epoch: self.epoch, uptime_s: uptime.as_secs() as u32, health: self.health().to_bytes() };
             let signature = self.keyring.sign_checkup(&figures.to_bytes());
@@ -92,11 +97,14 @@ impl Source<'_> {
         if self.outbox.checkups.0.is_empty() || self.keyring.me().role == Role::Post {
             return;
         }
-        let posts = self.router.reachable_posts().filter(|&post| self.keyring.is_post(post));
-        let nearest = posts.filter_map(|post| self.router.route(post)).min_by_key(|hop| hop.cost);
-        if let Some(next) = nearest.map(|hop| hop.via).or_else(|| self.router.uplink()) {
+        if let Some(next) = self.nearest_post().map(|hop| hop.via).or_else(|| self.router.uplink()) {
             self.hand_checkups_to(next);
         }
+    }
+
+    fn nearest_post(&self) -> Option<Hop> {
+        let posts = self.router.reachable_posts().filter(|&post| self.keyring.is_post(post));
+        posts.filter_map(|post| self.router.route(post)).min_by_key(|hop| hop.cost)
     }
 
     fn hand_checkups_to(&mut self, peer: NodeId) {

@@ -22,6 +22,8 @@ const PRICE: u64 = 100;
 const HEAD_BYTES: u64 = 20;
 /// Less than a post's patience with a silent node, and under 1% of what a sensor sends at 300 bytes in each 30 s.
 const CHECKUP_EVERY: Duration = Duration::from_secs(1200);
+/// A node further than this from a post leaves out turns, so that an idle mesh is as quiet however wide it is.
+const HOPS_A_TURN: u32 = 6;
 /// By then a sensor has usually sent a reading.
 const FIRST_CHECKUP: Duration = Duration::from_secs(60);
 /// Carriers are few, and a commander wants to see one soon after it is switched on.
@@ -111,12 +113,13 @@ impl Pulse {
     }
 
     /// Whether to make a checkup now. Each node has its own phase, so a fleet that starts together sends no burst.
-    pub(super) fn poll_checkup(&mut self, me: NodeId, role: Role, uptime: Duration) -> bool {
+    pub(super) fn poll_checkup(&mut self, me: NodeId, role: Role, uptime: Duration, hops: u32) -> bool {
         let spread = if role.is_carrier() { CARRIERS_SPREAD } else { CHECKUP_EVERY };
         let phase = spread * u32::from(blake3::hash(&me.to_bytes()).as_bytes()[0]) / 256;
         let Some(since) = uptime.checked_sub(FIRST_CHECKUP + phase) else { return false };
         let due = 1 + (since.as_secs() / CHECKUP_EVERY.as_secs()) as u32;
-        std::mem::replace(&mut self.checkups, due) < due && !std::mem::take(&mut self.has_read)
+        let has_turn = (due - 1).is_multiple_of(hops.div_ceil(HOPS_A_TURN).max(1));
+        std::mem::replace(&mut self.checkups, due) < due && !std::mem::take(&mut self.has_read) && has_turn
     }
 
     /// What to add to the head of a reading of `len` bytes, if that has been earned.
