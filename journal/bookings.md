@@ -42,7 +42,7 @@ An old disk looks like a restart, so a later start never knows that an id is unu
 
 - An issuer gives up a retry from before its loss if it has tasked that device since, but it knew that only in memory. After a restart the old task ran after the new one.
   It now writes one note for each device and start. No note could serve: the lineage names starts but not devices, and using it would have skipped other devices' tasks.
-  A second lost disk still hides the newer task, and the retry then runs in the order in which it was submitted.
+  A second lost disk still hid the newer task, so [one rule at the device](place-of-a-retry.md) replaced that note.
 
 ## Keys
 
@@ -57,7 +57,17 @@ Of 40,000 readings with two lifetimes, every other one expired at its source. On
 The floor closes such gaps, but a piece carries the floor of when it was sealed, and a flow of an earlier start never has another piece. So a source that hears a notice with 64 ranges
 below its floor now sends the floor as a control message. `Close` could not serve: it would add each gap to the ledger as a range of its own. Sealing each piece afresh would not reach the copies that relays hold.
 
-## What cannot be closed
+## Expired, and then submitted again
 
-A message expires without leaving its source, the application reads that, the node restarts, and the application submits it again. It is then delivered.
-To prevent that, the source would have to ask the destination about every such message, or remember each for 30 days.
+A message expired without leaving its source, the application read that, the node restarted, and the application submitted it again. It was delivered,
+since its destination had never heard of it. I had called that unavoidable, thinking of one note for each message.
+
+| option | fault |
+| --- | --- |
+| Ask the destination about every such message | A note each, for a backlog of 288,000, and no `expired` without a path. |
+| Count the lifetime from the booking | A wall clock would end a message that was never sent. |
+| **One note for each flow, kept 31 days** | It goes with the disk. |
+
+The note (`Unsent`) has the last eight ranges and a number below which any piece may be one. A retry in a range is a repeat. One below the number is cancelled
+at once, so its destination says how it ended. A store keeps one note for each 8 KiB, and beyond that asks the destination, as for a message that has left.
+No note that existed could serve: reports go when they are read, and `Awaited` is one for each message.

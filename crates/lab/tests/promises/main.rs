@@ -21,6 +21,7 @@ mod readers;
 mod records;
 mod reports;
 mod served;
+mod shuffled_retries;
 mod slow_links;
 mod slow_recovery;
 mod stranded;

@@ -166,17 +166,3 @@ fn a_reading_whose_reply_a_crash_cut_off_is_given_again() {
         assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![id], vec![Outcome::Overdue, Outcome::Delivered]));
     }
 }
-
-/// Only the wall clocks say that the first is over, so its entry is taken back, and it gets a new one as skipped.
-#[test]
-fn a_task_whose_page_was_lost_with_the_power_is_served_as_skipped_before_the_next() {
-    let (mut mesh, tasks) = two_tasks();
-    read(&mut mesh, None, 10);
-    mesh.act(2, [Action::Kill]);
-    let next = mesh.task(1, 2, HOUR_S);
-    mesh.run_for(100.0);
-    mesh.act(2, [Action::Start, Action::StartApplication]);
-    mesh.run_for(60.0);
-    assert_eq!((&mesh.inbox(2)[..2], mesh.delivered(2)), (&tasks.map(Entry::Skipped)[..], vec![next]));
-    assert_eq!((mesh.inbox(2).len(), mesh.holdings(2)), (3, vec![]));
-}
