@@ -11,7 +11,8 @@ const COURIER: u32 = 2;
 /// Has heard of the post only once, long ago.
 const STRAY: u32 = 3;
 const SENSORS: [u32; 6] = [4, 5, 6, 7, 8, 9];
-const BYSTANDERS: [u32; 5] = [10, 11, 12, 13, 14];
+/// Sensors that were in reach of the post until lately.
+const BYSTANDERS: [u32; 8] = [10, 11, 12, 13, 14, 15, 16, 17];
 
 fn meet(mesh: &mut Harness, a: u32, b: u32, for_s: f64) {
     mesh.connect(a, b);
@@ -35,6 +36,7 @@ fn after_some_rounds(policy: Policy) -> Harness {
     let options = Options { tuning: Tuning { policy, ..Tuning::default() }, ..Options::default() };
     let mut mesh = Harness::of(Harness::workload(&roles), options);
     mesh.connect(SENSORS[1], SENSORS[2]);
+    BYSTANDERS.into_iter().for_each(|sensor| mesh.connect(POST, sensor));
     mesh.run_for(20.0);
     meet(&mut mesh, POST, STRAY, 5.0);
     for _ in 0..5 {
@@ -42,6 +44,8 @@ fn after_some_rounds(policy: Policy) -> Harness {
         meet(&mut mesh, SENSORS[0], COURIER, 10.0);
         mesh.run_for(60.0);
     }
+    BYSTANDERS.into_iter().for_each(|sensor| mesh.cut(POST, sensor));
+    mesh.run_for(15.0);
     mesh
 }
 
@@ -56,7 +60,7 @@ fn bridge(mesh: &mut Harness) {
 fn a_reading_crosses_sensors_to_a_better_placed_carrier_and_not_back() {
     let mut mesh = after_some_rounds(Policy::Ember);
     let uphill = reading(&mut mesh, COURIER);
-    // Its first five copies would go to anybody.
+    // Its first copies would go to a worse place too.
     BYSTANDERS.into_iter().for_each(|sensor| meet(&mut mesh, COURIER, sensor, 4.0));
     let downhill = reading(&mut mesh, STRAY);
     bridge(&mut mesh);
@@ -138,7 +142,7 @@ fn copies_left_blindly(rate_bps: u64) -> usize {
 
 #[test]
 fn only_the_first_copies_of_a_reading_go_to_any_place_and_only_over_a_fast_radio() {
-    assert_eq!([1_000_000, 50_000].map(copies_left_blindly), [4, 0]);
+    assert_eq!([1_000_000, 50_000].map(copies_left_blindly), [5, 0]);
 }
 
 #[test]

@@ -162,7 +162,7 @@ impl Core {
                 Effect::Reply(id, reply) => self.replies.push_back((id, reply)),
                 Effect::LiftEmbargo(id, pieces) => {
                     self.flow_mut(id).holdings.lift_embargo(&pieces);
-                    self.note_stock(id);
+                    self.copying(|copies, view| copies.handle_stock(view, id));
                 }
                 Effect::Attest(id, pending) => self.sign_for(id, pending),
                 Effect::Publish(id, tally) => self.destination().publish(id, tally),

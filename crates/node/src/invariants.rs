@@ -33,6 +33,7 @@ pub fn require_within((part_name, part): (&str, &Ranges), (name, whole): (&str, 
 
 pub fn check(core: &Core) -> Result<(), Broken> {
     require(core.dirty.is_empty(), "every flow that has changed has been planned")?;
+    core.relay.copies.check()?;
     let mut watchers: BTreeMap<NodeId, usize> = BTreeMap::new();
     for (&id, flow) in &core.flows {
         let of_flow = |broken: Broken| Broken { detail: format!("{} in {id:?}", broken.detail), ..broken };

@@ -1,5 +1,6 @@
 //! One meeting with one neighbour, and what is queued for it.
 
+mod spare_air;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use embermesh_routing::{Encounter, Profile};
 
 use crate::wire::{RecentAlerts, Record, SharedNotice};
 
+pub use spare_air::SpareAir;
 pub use turns::{Action, Tier, lane_of};
 use turns::{Pipe, Turns};
 
@@ -44,6 +46,7 @@ pub struct Neighbour {
     pub round_trip: Duration,
     /// Its link fails long frames.
     pub is_poor: bool,
+    pub spare_air: SpareAir,
     pub met_at: Instant,
     /// When it came into earshot.
     pub heard_since: Instant,
@@ -95,6 +98,7 @@ impl Neighbour {
             cost,
             round_trip,
             is_poor: false,
+            spare_air: SpareAir::ALL,
             met_at: now,
             heard_since: now,
             used_at: now,

@@ -12,17 +12,20 @@ use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
 use crate::invariants::{self, Broken};
+use crate::neighbour::SpareAir;
 use crate::recover::{self, OpenError};
 use crate::status::{Counters, Holding, RadioStatus, Status, StrangerStatus};
 use crate::ties::Ties;
 use crate::timers;
 use crate::wire::{RecordKind, Tap};
+use smallvec::SmallVec;
 
 /// After any `handle_` call, drain [`Node::poll_reply`], [`Node::poll_transmit`] and [`Node::poll_commit`] in that
 /// order, then call [`Node::handle_timeout`] at [`Node::poll_deadline`]. Time must never run backward.
 pub struct Node {
     link: Link,
     ties: Ties,
+    air_sampled_at: Instant,
     pub(crate) core: Core,
     tapped: Option<Vec<(RecordKind, usize)>>,
 }
@@ -37,7 +40,13 @@ impl Node {
     pub fn open(config: Config, store: Box<dyn Store>, now: Now, seed: [u8; 32]) -> Result<Self, OpenError> {
         let link_seed = blake3::derive_key("embermesh 1 link seed", &seed);
         let link = Link::new(config.credentials.clone(), &config.radios, now.mono, link_seed);
-        let mut node = Self { link, ties: Ties::default(), core: Core::open(config, store, now, &seed)?, tapped: None };
+        let mut node = Self {
+            link,
+            ties: Ties::default(),
+            air_sampled_at: Instant::ZERO,
+            core: Core::open(config, store, now, &seed)?,
+            tapped: None,
+        };
         node.settle();
         Ok(node)
     }
@@ -76,9 +85,7 @@ impl Node {
             self.link.handle_timeout(now.mono);
         }
         self.core.router.set_wall_clock(now.mono, now.wall_ms);
-        if self.core.relay.congestion.sample(&self.link, self.core.neighbours.keys().copied(), now.mono) {
-            self.core.resume_copies();
-        }
+        self.sample_spare_air(now.mono);
         timers::handle_timeout(&mut self.core);
         self.settle();
     }
@@ -124,6 +131,19 @@ impl Node {
         let mut status = self.core.status();
         self.add_link_status(&mut status);
         status
+    }
+
+    fn sample_spare_air(&mut self, now: Instant) {
+        if now < self.air_sampled_at + SpareAir::SAMPLED_EVERY {
+            return;
+        }
+        let since = now - std::mem::replace(&mut self.air_sampled_at, now);
+        let radios: SmallVec<[_; 2]> = self.link.radio_reports(now).collect();
+        for (&peer, neighbour) in &mut self.core.neighbours {
+            if let Some(link) = self.link.link_report(peer) {
+                neighbour.spare_air.sample(&radios[link.radio], since);
+            }
+        }
     }
 
     /// Fills in what only the link knows.

@@ -139,7 +139,7 @@ fn candidate(link: &Link, core: &Core, heard: Heard) -> Option<Candidate> {
 
 fn close_idle(link: &mut Link, core: &mut Core) {
     let now = core.now();
-    // Hubs in a gathering would go on trading summary vectors.
+    // Hubs in a gathering would go on trading summaries.
     let has_too_many = core.neighbours.len() > MOST_KEPT_IDLE || core.scheme.is_gathered();
     let idle =
         core.neighbours.values().filter(|one| now - one.used_at > IDLE_FOR && (has_too_many || !one.needs_meeting));

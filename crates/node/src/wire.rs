@@ -14,7 +14,7 @@ use embermesh_trust::{Certificate, Decree, Signature};
 
 use crate::clock::{RunName, TimeReport};
 use crate::outbox::Checkup;
-use crate::relay::{Card, Parcel, Query, SummaryVector};
+use crate::relay::{Card, Parcel, Query};
 use crate::tally::Tally;
 
 pub use abridge::RecentAlerts;
@@ -56,7 +56,6 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
-    SummaryVector(SummaryVector),
     Parcel(Parcel),
     /// Passed back: the destination found the seals of these false.
     Disowned {
@@ -82,7 +81,6 @@ wire_enum!(Record {
     8 => Decree(decree),
     9 => Query(query),
     10 => GoAhead { flow, pieces },
-    11 => SummaryVector(summary),
     12 => Parcel(parcel),
     14 => Disowned { flow, pieces },
     16 => Needed(is_needed),
@@ -117,7 +115,7 @@ impl Record {
 
     /// Losing one of these costs only a copy.
     pub fn is_expendable(&self) -> bool {
-        matches!(self, Self::SummaryVector(_) | Self::Parcel(_) | Self::Checkup(_))
+        matches!(self, Self::Parcel(_) | Self::Checkup(_))
     }
 }
 

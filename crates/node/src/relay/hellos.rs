@@ -65,7 +65,7 @@ impl Core {
         if self.clock.hear((from, role), hello.time, hello.monotonic_ms, lateness + neighbour.round_trip) {
             self.save_calendar();
         }
-        self.hear_card(vec![self.me, from], role, hello.card);
+        self.hear_card(from, &[self.me, from], role, hello.card);
         if is_first && hello.decrees != self.keyring.decrees_digest() {
             for decree in self.keyring.decrees().cloned().collect::<Vec<_>>() {
                 self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
 
-use super::summary_vectors::chase_limit;
+use super::copies::chase_limit;
 use crate::core::{Core, LinkCall, STALL};
 use crate::flow::Proof;
 use crate::keyring::Verified;
@@ -106,7 +106,7 @@ impl Core {
         let doubted = tally.in_doubt.without(&given_up);
         let mut settled = tally.arrived().without(&self.bound_for_a_fresher_answer(id, from, &doubted));
         if let Some(span) = chase_for.or_else(|| self.has_spread(id, &settled).then_some(chase_limit(id.class))) {
-            self.relay.summaries.chase(&notice, now + span);
+            self.relay.copies.handle_notice(&notice, now + span);
         }
         let handed_on = self
             .flows

@@ -100,7 +100,7 @@ impl Core {
         self.review_ages(id);
         let query_at = self.inquire(id);
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
-        let ripe_at = self.heed_summary_vectors(id);
+        let ripe_at = id.class.is_urgent().then(|| self.copying(|copies, view| copies.handle_flow(view, id))).flatten();
         let flow = self.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
         let outlook = Outlook::new(self, id, flow);
         let mut turns: SmallVec<[(NodeId, Tier, Action, Purpose); 4]> = SmallVec::new();

@@ -1,4 +1,4 @@
-//! The default scheme: copies run downhill, to whoever expects a shorter wait for their post.
+//! The default scheme: the fewer copies a reading has, the less a further one must promise.
 
 use std::time::Duration;
 
@@ -7,33 +7,31 @@ use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
 use super::news::{HORIZON_S, News};
 use super::roaming::Roaming;
 use super::timetable::Timetable;
+use super::worth::Chance;
 use super::{Appetite, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, Profile, Reach, Scheme, Selection, Visit};
 
 /// Sensors pass messages to the posts around them, and are told of no others.
 const POSTS_TOLD_TO_SENSORS: usize = 3;
 const POSTS_TOLD_TO_HUBS: usize = 16;
-/// A carrier leaves copies on an island whose wait is up to this share of its own.
-const LEFT_UP_TO: f32 = 0.8;
-/// Waits are rough, so with air to spare a hub gets copies if its wait is up to this many times the giver's.
-const SWAPPED_UP_TO: f32 = 1.3;
-/// Each sensor between two hubs sends a copy once more, so the taker's wait must be shorter by this much for each.
-const TOLL_S: f32 = 30.0;
-/// While a reading has few copies, any other place is a real further chance, however it ranks.
-const FREE_UP_TO_DEPTH: u8 = 4;
-/// Where the wait is shorter than this, a copy has too little to gain for a field radio to carry it.
+const READING_DEPTH: u8 = 12;
+/// A sensor whose wait is shorter than this has too little to gain from a carrier beyond its neighbours.
 const SHORT_WAIT_S: f32 = 100.0;
+/// Nor does it call on one over a dearer link than this, in µs for 1,000 bytes.
+const DEAREST_CALL: u32 = 40_000;
 /// With nothing to go by, a reading first gets this long to find a route.
 const BLIND_AFTER: Duration = Duration::from_secs(30);
+/// A hub whose wait is this share of the giver's, less the margin, is worth a copy at any price.
+const MUCH_BETTER: f32 = 0.5;
+const MUCH_BETTER_MARGIN_S: f32 = 30.0;
 /// A file has too few copies to cross the fleet by halving, so its last moves on to a wait this much shorter.
 const HANDED_OVER_UP_TO: f32 = 0.85;
-const WIDE_SLACK_S: f32 = 75.0;
 
 /// Tasks and alerts are few, and may have to cross the whole fleet, which no halving reaches. Their bound is one
 /// copy for each hub and each island.
 pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
     let (at_first, doubling_s, at_last) = match class {
         Class::Task | Class::Alert => return None,
-        Class::Reading => return Some(12),
+        Class::Reading => return Some(READING_DEPTH),
         Class::Control => (3, 300, 5),
         Class::Bulk => (0, 600, 2),
     };
@@ -41,12 +39,11 @@ pub(super) fn depth_limit(class: Class, age: Duration) -> Option<u8> {
 }
 
 /// How freely readings are copied, which trades waits against bytes on air.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Breadth {
     /// Only between hubs that hear each other.
     Lean,
     Usual,
-    /// Also to hubs that are a little worse placed.
     Wide,
 }
 
@@ -158,7 +155,7 @@ impl Scheme for Ember {
     }
 
     fn uses_depots(&self) -> bool {
-        !matches!(self.breadth, Breadth::Lean)
+        self.breadth != Breadth::Lean
     }
 
     fn expected_wait(&self, post: NodeId, now: Instant) -> Option<Duration> {
@@ -166,39 +163,30 @@ impl Scheme for Ember {
     }
 
     fn readings_for(&self, post: NodeId, other: Encounter, reach: Reach, now: Instant) -> Option<Selection> {
-        let (to_island, is_lean) = (other.role == Role::Sensor, matches!(self.breadth, Breadth::Lean));
-        let is_afar = reach.hops > 1;
-        let mine_s = self.wait_s(post, now);
-        let is_near_post = mine_s.is_some_and(|mine_s| mine_s < SHORT_WAIT_S);
-        if (to_island || is_afar) && is_lean {
+        let (mine_s, theirs_s) = (self.wait_s(post, now), other.profile.prospect(post).map(f32::from));
+        let (to_island, is_afar) = (other.role == Role::Sensor, reach.hops > 1);
+        let leaves_copies = self.role.is_carrier() && self.is_roaming(now) && self.breadth != Breadth::Lean;
+        if (to_island && !leaves_copies) || (is_afar && self.breadth == Breadth::Lean) {
             return None;
         }
-        if self.role == Role::Sensor {
-            // A sensor's copy goes nowhere by itself, so any carrier is worth one.
-            return (!is_afar || (reach.has_air_to_spare && !is_near_post)).then_some(Selection::ALL);
-        }
-        if to_island && !(self.role.is_carrier() && self.is_roaming(now)) {
-            return None;
-        }
-        let is_free =
-            reach.has_air_to_spare && !is_lean && !is_near_post && self.is_roaming(now) && !self.roaming.is_parked(now);
-        let toll_s = TOLL_S * (reach.hops - 1) as f32;
-        let (ratio, slack_s) = match self.breadth {
-            _ if self.roaming.is_gathered() => (GATHERED_UP_TO, -GATHERED_MARGIN_S),
-            _ if to_island => (LEFT_UP_TO, 0.0),
-            Breadth::Wide => (SWAPPED_UP_TO, WIDE_SLACK_S),
-            _ if is_free => (SWAPPED_UP_TO, -toll_s),
-            _ => (1.0, -toll_s),
+        let all_if = |is_worth_it: bool| is_worth_it.then_some(READING_DEPTH);
+        let is_under = |ratio: f32, margin_s: f32| {
+            theirs_s.is_some_and(|theirs_s| mine_s.is_none_or(|mine_s| theirs_s < mine_s * ratio - margin_s))
         };
-        match (mine_s, other.profile.prospect(post)) {
-            (Some(mine_s), Some(theirs_s)) if f32::from(theirs_s) < mine_s * ratio + slack_s => Some(Selection::ALL),
-            (None, Some(_)) => Some(Selection::ALL),
-            // Neither has heard of the post, so any hub that moves is a further chance.
-            (None, None) if !to_island && other.profile.roaming && !self.roaming.is_parked(now) => {
-                Some(Selection { min_age: BLIND_AFTER, ..Selection::ALL })
-            }
-            _ => is_free.then_some(Selection { most_depth: FREE_UP_TO_DEPTH, ..Selection::ALL }),
-        }
+        let most_depth = if self.role == Role::Sensor {
+            // A sensor's copy goes nowhere by itself, so any carrier is worth one.
+            all_if(!is_afar || (reach.cost <= DEAREST_CALL && mine_s.is_none_or(|mine_s| mine_s >= SHORT_WAIT_S)))
+        } else if self.roaming.is_gathered() {
+            all_if(is_under(GATHERED_UP_TO, GATHERED_MARGIN_S))
+        } else if !self.is_roaming(now) || (mine_s.is_none() && self.roaming.is_parked(now)) {
+            // Where nothing moves, another holder is no further chance.
+            all_if(is_under(1.0, 0.0))
+        } else {
+            let chance = Chance { mine_s, theirs_s, to_island, reach };
+            all_if(!to_island && is_under(MUCH_BETTER, MUCH_BETTER_MARGIN_S)).or(chance.most_depth(self.breadth))
+        }?;
+        let is_blind = mine_s.or(theirs_s).is_none() && self.role != Role::Sensor && !to_island;
+        Some(Selection { min_age: if is_blind { BLIND_AFTER } else { Duration::ZERO }, most_depth })
     }
 
     fn drains_islands(&self) -> bool {

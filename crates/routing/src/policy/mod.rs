@@ -10,6 +10,7 @@ mod prophet;
 mod roaming;
 mod spray;
 mod timetable;
+mod worth;
 
 use std::time::Duration;
 
@@ -112,20 +113,16 @@ pub struct Appetite {
 #[derive(Clone, Copy, Debug)]
 pub struct Reach {
     pub hops: usize,
-    /// Its first link is fast enough to carry copies that will probably not be needed.
-    pub has_air_to_spare: bool,
+    /// Microseconds that 1,000 bytes take on its first link, in the air that is to spare.
+    pub cost: u32,
 }
 
 /// Which readings a partner is offered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Selection {
     pub min_age: Duration,
     /// Those whose share has been halved more often than this are left out.
     pub most_depth: u8,
-}
-
-impl Selection {
-    pub const ALL: Self = Self { min_age: Duration::ZERO, most_depth: u8::MAX };
 }
 
 pub trait Scheme: Send {

@@ -4,7 +4,8 @@ use embermesh_bundle::{FlowId, Malformed, Reader, Seq, Wire, wire_struct};
 
 use crate::wire::Notice;
 
-const PROBES: u64 = 4;
+const BITS_EACH: usize = 14;
+const PROBES: u64 = 8;
 const MOST_WATERMARKS: usize = 1200;
 const NAME_BITS: u32 = 21;
 
@@ -22,7 +23,7 @@ impl Key {
     }
 }
 
-/// A Bloom filter of pieces: a byte each, and wrong for about one in forty.
+/// A Bloom filter of pieces, wrong for about one in 800. Each mistake costs a task a hand-off.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bloom {
     /// Differs from filter to filter, so that a false match does not last.
@@ -33,7 +34,7 @@ wire_struct!(Bloom { salt, bytes });
 
 impl Bloom {
     pub fn of(keys: impl ExactSizeIterator<Item = Key>, salt: u8) -> Self {
-        let mut filter = Self { salt, bytes: vec![0; keys.len() + 1] };
+        let mut filter = Self { salt, bytes: vec![0; keys.len() * BITS_EACH / 8 + 1] };
         keys.for_each(|key| filter.insert(key));
         filter
     }

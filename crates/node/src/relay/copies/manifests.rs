@@ -3,20 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, Malformed, NodeId, Ranges, Reader, Role, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, Malformed, NodeId, Ranges, Reader, Wire, wire_enum, wire_struct};
 
-use crate::core::Core;
-use crate::wire::Purpose;
+use super::Bulletins;
 
-pub(super) const MOST_FLOWS_LISTED: usize = 64;
-pub(super) const MOST_RANGES_LISTED: usize = 8;
+pub const MOST_FLOWS_LISTED: usize = 64;
+pub const MOST_RANGES_LISTED: usize = 8;
 /// How long pieces that were requested from one partner are not requested from another.
 const EXPECTED_FOR: Duration = Duration::from_secs(5);
 const MOST_GIVERS: usize = 64;
 
+pub type Lot = (FlowId, Ranges);
+
 /// The two kinds are swapped side by side, so that no task waits for a load of readings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Cargo {
+pub enum Cargo {
     Urgent,
     #[default]
     Readings,
@@ -33,7 +34,7 @@ impl Cargo {
 
 /// Pieces of several flows. It is shortest when sorted by flow.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Listing(pub Vec<(FlowId, Ranges)>);
+pub struct Listing(pub Vec<Lot>);
 
 impl Wire for Listing {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -69,7 +70,7 @@ impl Wire for Listing {
 
 /// One that lists nothing only asks whether the parcels before it have arrived.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Manifest {
+pub struct Manifest {
     /// Repeated in its want list, so that a late one is not taken for the answer to a later manifest.
     pub serial: u8,
     pub cargo: Cargo,
@@ -80,11 +81,12 @@ pub(super) struct Manifest {
 wire_struct!(Manifest { serial, cargo, pieces, bytes_each });
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Want {
+pub struct Want {
     pub serial: u8,
     pub cargo: Cargo,
     pub pieces: Listing,
     /// For a [depot](super::depots): the places in the manifest of flows whose listed pieces are all settled.
+    /// Nobody was promised those, so a hub's bare word is enough, which costs a byte and not a notice.
     pub settled: Vec<u8>,
     /// It would have requested more if it had the room.
     pub is_full: bool,
@@ -93,60 +95,49 @@ wire_struct!(Want { serial, cargo, pieces, settled, is_full });
 
 /// What this node has requested from each partner, and until when it waits for that.
 #[derive(Default)]
-pub(super) struct Wants(BTreeMap<(NodeId, Cargo), (BTreeMap<FlowId, Ranges>, Instant)>);
+pub struct Wants(BTreeMap<(NodeId, Cargo), (BTreeMap<FlowId, Ranges>, Instant)>);
 
 impl Wants {
-    pub fn forget_old(&mut self, now: Instant) {
-        self.0.retain(|_, (_, until)| *until > now);
-    }
-}
-
-impl Core {
-    pub(super) fn want_from(&mut self, giver: NodeId, manifest: Manifest) -> Want {
-        let (now, cargo) = (self.now(), manifest.cargo);
-        self.relay.wants.forget_old(now);
-        let still_coming = self.relay.wants.0.remove(&(giver, cargo)).filter(|_| manifest.pieces.0.is_empty());
-        let mut expected = still_coming.map(|(expected, _)| expected).unwrap_or_default();
-        let (mut want, mut bytes) = (Want { serial: manifest.serial, cargo, ..Want::default() }, 0);
-        if cargo == Cargo::Urgent && self.relay.partners.get(&giver).is_some_and(|one| one.role == Role::Sensor) {
-            want.settled = self.settled_lots(&manifest.pieces);
-        }
-        // A sensor cannot tell from a route whether a carrier moves. One that stands still is no further chance.
-        let is_from_afar = !self.neighbours.contains_key(&giver)
-            && self.relay.partners.get(&giver).is_none_or(|one| one.role == Role::Sensor);
-        if cargo == Cargo::Readings && is_from_afar && !self.scheme.is_roaming(now) {
-            return Want { is_full: true, ..want };
-        }
-        let most_flows = if cargo == Cargo::Urgent { self.room_in_depot() } else { usize::MAX };
-        for (id, listed) in manifest.pieces.0 {
-            let mut wanted = self.missing_of(id, &listed).split_lowest(MOST_RANGES_LISTED);
-            for coming in self.relay.wants.0.values().filter_map(|(all, _)| all.get(&id)) {
-                wanted.subtract(coming);
-            }
+    /// What to ask for of `missing`. `fits` says whether a lot can be taken, given the bytes asked for with it.
+    pub fn choose(
+        &self,
+        now: Instant,
+        giver: NodeId,
+        missing: &Manifest,
+        bulletins: &Bulletins,
+        most_flows: usize,
+        fits: impl Fn(&Lot, u64) -> bool,
+    ) -> Want {
+        let (mut want, mut bytes) = (Want { serial: missing.serial, cargo: missing.cargo, ..Want::default() }, 0);
+        let others = self.0.iter().filter(|&(&key, &(_, until))| key != (giver, missing.cargo) && until > now);
+        for (id, pieces) in &missing.pieces.0 {
+            let mut wanted = pieces.without(&(0..bulletins.mark(id)).into()).split_lowest(MOST_RANGES_LISTED);
+            others.clone().filter_map(|(_, (all, _))| all.get(id)).for_each(|coming| wanted.subtract(coming));
             // What is coming may have cut it up again.
-            let wanted = wanted.split_lowest(MOST_RANGES_LISTED);
-            let Some(first) = wanted.first().filter(|_| id.source != self.me) else { continue };
-            bytes += wanted.count().min(u32::MAX.into()) * u64::from(manifest.bytes_each);
-            if want.pieces.0.len() >= most_flows
-                || self.is_crowded()
-                || self.room().admit(id, Purpose::Copy, first, bytes).is_err()
-            {
-                want.is_full = true;
+            let lot = (*id, wanted.split_lowest(MOST_RANGES_LISTED));
+            if lot.1.is_empty() {
+                continue;
+            }
+            bytes += lot.1.count().min(u32::MAX.into()) * u64::from(missing.bytes_each);
+            want.is_full = want.pieces.0.len() >= most_flows || !fits(&lot, bytes);
+            if want.is_full {
                 break;
             }
-            expected.insert(id, wanted.clone());
-            want.pieces.0.push((id, wanted));
-        }
-        if !expected.is_empty() && self.relay.wants.0.len() < MOST_GIVERS {
-            self.relay.wants.0.insert((giver, cargo), (expected, now + EXPECTED_FOR));
+            want.pieces.0.push(lot);
         }
         want
     }
 
-    /// The part of `pieces` that is neither here nor known to have been delivered.
-    fn missing_of(&self, id: FlowId, pieces: &Ranges) -> Ranges {
-        let mut missing = pieces.without(&self.already_here(id)).without(&self.known_outcomes(id));
-        missing.remove(0..self.relay.bulletins.mark(&id));
-        missing
+    pub fn expect(&mut self, now: Instant, giver: NodeId, manifest: &Manifest, want: &Want) {
+        self.forget_old(now);
+        let still_coming = self.0.remove(&(giver, want.cargo)).filter(|_| manifest.pieces.0.is_empty());
+        let expected = still_coming.map_or_else(|| want.pieces.0.iter().cloned().collect(), |(expected, _)| expected);
+        if !expected.is_empty() && self.0.len() < MOST_GIVERS {
+            self.0.insert((giver, want.cargo), (expected, now + EXPECTED_FOR));
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.0.retain(|_, (_, until)| *until > now);
     }
 }

@@ -1,0 +1,123 @@
+//! What to list next for a partner: the readings that the scheme thinks it worth, and whatever is urgent and missing from
+//! its [summary](super::summaries).
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_routing::{Reach, Selection};
+
+use super::manifests::{Listing, MOST_FLOWS_LISTED, MOST_RANGES_LISTED};
+use super::partners::Partner;
+use super::swaps::Swaps;
+use super::{Bulletins, Cargo, Key, Manifest, View, depots};
+use crate::core::flows_to;
+use crate::flow::{Flow, Held};
+
+/// A search on a connected mesh takes about this long, and makes copies needless.
+const SEARCH_TAKES: Duration = Duration::from_secs(2);
+
+pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bulletins) -> Option<Manifest> {
+    let link = partner.first_link(view)?;
+    let reach = Reach { hops: partner.hops(), cost: link.spare_air.price(link.cost)? };
+    let is_out_of_reach = |&post: &NodeId| {
+        ![view.me, partner.node()].contains(&post) && view.keyring.is_post(post) && view.router.route(post).is_none()
+    };
+    let mut page = Vec::new();
+    for post in destinations(view).filter(is_out_of_reach) {
+        let Some(selection) = view.scheme.readings_for(post, partner.encounter(), reach, view.now) else { continue };
+        for (&id, flow) in view.flows.range(flows_to(post)).filter(|(id, _)| id.class == Class::Reading) {
+            let mut pieces = unoffered(partner, swaps, id, flow);
+            if pieces.is_empty() {
+                continue;
+            }
+            // What else a sensor holds goes flow by flow, to its nearest carrier and to those that it hears.
+            if view.role == Role::Sensor && (id.source != view.me || reach.hops == 1) {
+                pieces = pieces.intersection(&flow.idle());
+            }
+            pieces.remove(0..bulletins.mark(&id));
+            page.extend(Entry::of(view, id, flow, &pieces, selection));
+        }
+    }
+    manifest(Cargo::Readings, page)
+}
+
+pub fn of_urgent(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manifest> {
+    let selection = Selection { min_age: SEARCH_TAKES, most_depth: u8::MAX };
+    let stranded = view.flows.iter().filter(|(id, _)| is_stranded(view, id));
+    let page = stranded
+        .filter_map(|(&id, flow)| Entry::of(view, id, flow, &lacked_by(view, partner, swaps, id, flow), selection));
+    manifest(Cargo::Urgent, page.collect())
+}
+
+pub fn is_stranded(view: &View, id: &FlowId) -> bool {
+    let awaits_meeting = || view.called.get(&id.destination).is_some_and(|&until| until > view.now);
+    id.class.is_urgent()
+        && id.destination != view.me
+        && view.router.route(id.destination).is_none()
+        && !awaits_meeting()
+}
+
+/// When the next piece of an urgent flow will be old enough to list.
+pub fn ripe_at(view: &View, flow: &Flow) -> Option<Instant> {
+    let ripe_in =
+        |held: &Held| SEARCH_TAKES.checked_sub(view.clock.least_age(held.stamp)).filter(|left| !left.is_zero());
+    flow.all().rev().map_while(ripe_in).last().map(|left| view.now + left)
+}
+
+pub fn lacked_by(view: &View, partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow) -> Ranges {
+    let pieces = unoffered(partner, swaps, id, flow);
+    let is_fit = |held: &&Held| partner.role != Role::Sensor || depots::suits(view, held);
+    flow.among(&pieces).filter(is_fit).map(|held| held.seq).filter(|&seq| partner.lacks(Key::new(&id, seq))).collect()
+}
+
+/// The pieces that may be copied, and that the partner's place is not known to have.
+fn unoffered(partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow) -> Ranges {
+    let mut pieces = flow.held().without(&flow.spent.pieces);
+    if let Some(offered) = swaps.offered(partner.place(Cargo::of(id.class)), &id) {
+        pieces.subtract(offered);
+    }
+    if pieces.is_empty() { pieces } else { pieces.intersection(&flow.sendable()) }
+}
+
+/// One flow's part of a page.
+struct Entry {
+    id: FlowId,
+    pieces: Ranges,
+    /// How many more halvings its newest piece could have had, and still been chosen.
+    margin: u8,
+    bytes_each: u16,
+}
+
+impl Entry {
+    fn of(view: &View, id: FlowId, flow: &Flow, pieces: &Ranges, selection: Selection) -> Option<Self> {
+        let Selection { min_age, most_depth } = selection;
+        let is_chosen = |held: &&Held| {
+            held.depth <= most_depth && (min_age.is_zero() || view.clock.least_age(held.stamp) >= min_age)
+        };
+        let newest = flow.among(pieces).rfind(is_chosen)?;
+        let mut pieces: Ranges = flow.among(pieces).filter(is_chosen).map(|held| held.seq).collect();
+        Some(Self {
+            id,
+            pieces: pieces.split_lowest(MOST_RANGES_LISTED),
+            margin: most_depth - newest.depth,
+            bytes_each: newest.bytes,
+        })
+    }
+}
+
+fn manifest(cargo: Cargo, mut page: Vec<Entry>) -> Option<Manifest> {
+    // The meeting may be too short for all, so those that gain most from a copy go first.
+    page.sort_by_key(|entry| std::cmp::Reverse(entry.margin));
+    page.truncate(MOST_FLOWS_LISTED);
+    page.sort_by_key(|entry| entry.id);
+    let bytes: usize = page.iter().map(|entry| usize::from(entry.bytes_each)).sum();
+    let bytes_each = bytes.checked_div(page.len())? as u16;
+    let pieces = Listing(page.into_iter().map(|entry| (entry.id, entry.pieces)).collect());
+    Some(Manifest { cargo, pieces, bytes_each, serial: 0 })
+}
+
+/// Every node that a flow here is bound for.
+fn destinations<'a>(view: &'a View) -> impl Iterator<Item = NodeId> + 'a {
+    let first_from = |node: NodeId| view.flows.range(*flows_to(node).start()..).next().map(|(id, _)| id.destination);
+    std::iter::successors(first_from(NodeId(0)), move |last| first_from(NodeId(last.0.checked_add(1)?)))
+}

@@ -1,0 +1,156 @@
+//! A hub sends a *summary* of the urgent pieces and notices that it has seen to each hub and [depot](super::depots)
+//! nearby, which then [lists](super::pages) what seems to be missing. A hub also answers with the notices that the
+//! summary lacks, and a depot with a summary of its own.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, wire_struct};
+
+use super::partners::{Partner, Partners, way_to};
+use super::{Bloom, Card, Contents, Key, Order, View, depots};
+use crate::neighbour::Neighbour;
+use crate::wire::{Notice, SharedNotice};
+
+const RENEW_AFTER: Duration = Duration::from_secs(100);
+/// Long enough for the next summary to come first.
+pub const STANDS_FOR: Duration = Duration::from_secs(135);
+/// A summary is sent again sooner if the way has changed, since parcels follow the way that it took.
+const SOONEST_AGAIN: Duration = Duration::from_secs(25);
+/// One summary at a time among hubs, so that the next does not ask for the notices that the last is bringing.
+const APART: Duration = Duration::from_millis(1500);
+/// A hub that joins a gathering has better things to send at first, and a post for longer. Nor does one in a gathering
+/// send a summary to a neighbour that it has messages on the way to.
+const GATHERING_SETTLES: Duration = Duration::from_secs(30);
+/// The airtime of the notices that one summary may bring, which matters on slow radios.
+const ALLOWANCE: Duration = Duration::from_millis(1500);
+const LATEST_PIECES: u64 = 3;
+const NOTICE_BYTES: u64 = 200;
+const MOST_SEEN: usize = 4096;
+
+/// How long a notice chases the copies of a piece from hub to hub, and so also toward its source.
+pub fn chase_limit(class: Class) -> Duration {
+    // A file's keepers may be across the fleet from its post, and one that the notice misses keeps megabytes all day.
+    Duration::from_secs(if class == Class::Bulk { 7200 } else { 1500 })
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub role: Role,
+    /// Only from hub to hub.
+    pub card: Option<Card>,
+    pub seen: Bloom,
+}
+wire_struct!(Summary { role, card, seen });
+
+#[derive(Default)]
+pub struct Summaries {
+    /// The urgent pieces and notices that have been here lately, even if they are gone.
+    seen: BTreeMap<Key, Instant>,
+    /// The notices that are still chasing copies of urgent pieces, and until when.
+    chasing: BTreeMap<FlowId, (SharedNotice, Instant)>,
+    /// When each hub or depot was last sent a summary, and through which neighbour.
+    sent: BTreeMap<NodeId, (Instant, NodeId)>,
+    next_hub_at: Instant,
+    look_at: Option<Instant>,
+}
+
+impl Summaries {
+    /// Returns whether it is new.
+    pub fn note_seen(&mut self, key: Key, until: Instant) -> bool {
+        self.seen.len() < MOST_SEEN && self.seen.insert(key, until).is_none()
+    }
+
+    pub fn chase(&mut self, notice: &SharedNotice, until: Instant) {
+        if self.note_seen(Key::of_notice(&notice.0), until) {
+            self.chasing.insert(notice.0.flow, (notice.clone(), until));
+        }
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.seen.retain(|_, until| *until > now);
+        self.chasing.retain(|_, (_, until)| *until > now);
+        self.sent.retain(|_, (at, _)| now - *at < RENEW_AFTER);
+    }
+
+    /// Somebody new may be in reach.
+    pub fn look_within(&mut self, view: &View, span: Duration) {
+        if view.role != Role::Sensor {
+            (view.now + span).bring_forward(&mut self.look_at);
+        }
+    }
+
+    pub fn poll_deadline(&self) -> Option<Instant> {
+        self.look_at
+    }
+
+    /// Sends a summary to each depot in reach that has not had one lately, and toward the nearest such hub.
+    pub fn handle_timeout(&mut self, view: &View, partners: &Partners, orders: &mut VecDeque<Order>) {
+        let now = view.now;
+        if self.look_at.take_if(|at| *at <= now).is_none() || !view.scheme.sends_summaries(now) {
+            return;
+        }
+        for (depot, via) in depots::in_reach(view, partners) {
+            if self.sent.get(&depot).is_none_or(|&(at, _)| now - at >= RENEW_AFTER) {
+                self.sent.insert(depot, (now, via));
+                // A depot should list what this hub has had and let go, since the want list tells it to do the same.
+                orders.push_back(Order::Send(way_to(view, depot, via), Contents::Summary(summarise(view, []))));
+            }
+        }
+        let due = view.router.hubs().filter(|&(hub, hop)| self.is_due(view, hub, hop.via));
+        let Some((hub, hop)) = due.min_by_key(|(_, hop)| hop.cost) else { return };
+        if self.next_hub_at <= now {
+            self.next_hub_at = now + APART;
+            self.sent.insert(hub, (now, hop.via));
+            orders.push_back(Order::Introduce(way_to(view, hub, hop.via), summarise(view, self.seen.keys().copied())));
+        }
+        self.look_at = Some(self.next_hub_at);
+    }
+
+    pub fn answer(&self, view: &View, asker: &Partner, seen: &Bloom) -> Vec<Contents> {
+        if view.role == Role::Sensor {
+            return vec![Contents::Summary(summarise(view, self.seen.keys().copied()))];
+        }
+        let link = asker.first_link(view).filter(|_| asker.role != Role::Sensor);
+        // Those of a gathering would all carry a notice the same way, so it goes only to one that has had a piece.
+        let has_had = |notice: &Notice| {
+            let last = notice.tally.arrived().last().unwrap_or(0);
+            (last.saturating_sub(LATEST_PIECES)..=last).any(|seq| seen.has(Key::new(&notice.flow, seq)))
+        };
+        let is_wanted = |notice: &Notice| {
+            notice.flow.destination != asker.node()
+                && !seen.has(Key::of_notice(notice))
+                && (!view.scheme.is_gathered() || notice.flow.class == Class::Bulk || has_had(notice))
+        };
+        let wanted = self.chasing.values().filter(|(notice, _)| is_wanted(&notice.0));
+        wanted
+            .take(link.map_or(0, |link| link.bytes_in(ALLOWANCE) / NOTICE_BYTES) as usize)
+            .map(|(notice, until)| Contents::Notice {
+                notice: notice.clone(),
+                chase_s: (*until - view.now).as_secs() as u16,
+            })
+            .collect()
+    }
+
+    fn is_due(&self, view: &View, hub: NodeId, via: NodeId) -> bool {
+        let (now, Some(link)) = (view.now, view.neighbours.get(&via)) else { return false };
+        let pause = |old: NodeId| match (old == via, via == hub) {
+            (true, _) => RENEW_AFTER,
+            (false, true) => Duration::ZERO,
+            (false, false) => SOONEST_AGAIN,
+        };
+        let is_new_post =
+            || view.role == Role::Post && view.neighbours.values().all(|one| now - one.met_at < RENEW_AFTER);
+        let is_settled = |one: &Neighbour| now - one.met_at >= GATHERING_SETTLES && one.watchers == 0;
+        (via == hub || link.role == Role::Sensor)
+            && (!view.scheme.is_gathered() || (!is_new_post() && is_settled(link)))
+            && self.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
+    }
+}
+
+fn summarise(view: &View, gone: impl IntoIterator<Item = Key>) -> Summary {
+    let urgent = view.flows.iter().filter(|(id, _)| id.class.is_urgent());
+    let held = urgent.flat_map(|(id, flow)| flow.all().map(move |held| Key::new(id, held.seq))).take(MOST_SEEN);
+    let keys: BTreeSet<Key> = gone.into_iter().chain(held).collect();
+    Summary { role: view.role, card: None, seen: Bloom::of(keys.into_iter(), view.now.as_millis() as u8) }
+}
