@@ -45,6 +45,7 @@ cases! {
     a_settled_task_that_a_mirror_brings_back_is_not_listed: [70_028_211],
     a_crash_just_after_a_page_leaves_in_doubt_only_what_could_be_in_it: [70_056_207],
     a_cancelled_task_is_cleared_of_a_doubt_that_came_of_a_guessed_age: [70_080_540],
+    new_readings_that_were_refused_with_old_ones_in_doubt_are_offered_again: [70_000_591],
     a_reading_from_just_after_a_loss_is_cleared_of_doubt_by_its_source: [71_039_224],
     an_acknowledgement_is_synced_before_its_reply: [32_300_522, 32_300_634],
     an_old_disk_warns_of_nothing_whose_final_report_has_come_back: [33_418_124, 33_220_168],

@@ -28,10 +28,15 @@ impl Exchange {
 
     /// The pieces that others may overtake, since this neighbour is likely to refuse only these.
     pub fn set_aside(&self, id: FlowId, now: Instant) -> Ranges {
+        let blocked = self.blocked(now);
         match id.class {
             Class::Task => Ranges::default(),
-            _ if self.peer == id.destination => self.blocked(now).union(&self.refused),
-            _ => self.blocked(now),
+            _ if self.peer != id.destination => blocked,
+            _ => {
+                // New pieces may have been refused only for being in a run with old ones. Offering the newest shows that.
+                let newest = self.refused.last().filter(|_| !blocked.is_empty()).unwrap_or(Seq::MAX);
+                self.refused.intersection(&(0..newest).into()).union(&blocked)
+            }
         }
     }
 }
