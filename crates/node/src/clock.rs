@@ -33,6 +33,9 @@ const UPTIME_PER_SAVE: u128 = 16;
 const CREDIBLE_GAP_MS: u64 = 900_000;
 /// A wall clock that jumps after a start may have been spoilt or put right. If it stays for this long, it was put right.
 const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(900);
+/// After a start, a neighbour gets this long to correct the clock before a guess raises `overdue`.
+const GUESS_STANDS_AFTER: Duration = Duration::from_secs(25);
+const RUNNING_NOTED_APART_MS: u64 = 500;
 /// A node speaks for this many of its earlier runs, and for a day after each ended.
 const MOST_FORMER_RUNS: usize = 3;
 const FORMER_RUN_TOLD_MS: u64 = 86_400_000;
@@ -325,6 +328,17 @@ impl Clock {
     /// It is guessing, and has met nobody who could have put it right.
     pub fn is_guessing_alone(&self) -> bool {
         self.is_guessing() && self.neighbour_time.is_none()
+    }
+
+    /// Whether a neighbour has had time to correct the guess, or this node does not stay up for long enough to wait for one.
+    pub fn guess_stands(&self) -> bool {
+        let after_ms = GUESS_STANDS_AFTER.as_millis() as u64;
+        !self.is_guessing() || self.uptime() >= GUESS_STANDS_AFTER || self.calendar.starts.last_were_brief(after_ms)
+    }
+
+    /// Has the disk show that the node was still running now.
+    pub fn note_running(&mut self) {
+        self.needs_saving |= self.steady_ms() >= self.calendar.saved_at + RUNNING_NOTED_APART_MS;
     }
 
     /// Whether a gap that no neighbour has confirmed lies between `stamp` and now. It may be of any length.

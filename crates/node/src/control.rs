@@ -17,7 +17,7 @@ use crate::relay::mirrors_for;
 use crate::wire::{MOST_RANGES, SharedNotice};
 
 /// A question that has had no answer by now is asked again.
-const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
+pub const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
 const CHASED_FOR: Duration = Duration::from_secs(1500);
 const RESULT_MIRRORS: u8 = 2;
 

@@ -127,3 +127,34 @@ fn readings_that_wait_through_hundreds_of_starts_are_overdue_on_time_and_deliver
         sent[124..].iter().all(|id| delivered.contains(id)) && !sent[..121].iter().any(|id| delivered.contains(id))
     );
 }
+
+#[test]
+fn a_lone_sensor_that_is_never_up_for_long_still_raises_overdue() {
+    let mut mesh = pair();
+    let id = mesh.reading(2, 1, 600.0);
+    for start in 1..=21 {
+        mesh.act(2, [Action::Kill]);
+        mesh.run_for(27.0);
+        mesh.act(2, [Action::Start]);
+        mesh.run_for(2.0);
+        assert_eq!(mesh.outcomes(id).len(), usize::from(start * 29 > 600), "{start}");
+    }
+}
+
+#[test]
+fn what_expired_in_each_of_a_thousand_starts_is_asked_about_once_over_a_slow_link() {
+    let mut workload = Harness::workload(&[Role::Post, Role::Sensor]);
+    (workload.radios[0].rate_bps, workload.radios[0].delay_ms) = (20_000, 300.0);
+    let mut mesh = Harness::of(workload, Options::default());
+    let boot = |_| {
+        let id = mesh.reading(2, 1, 60.0);
+        mesh.act(2, POWER_CUT);
+        id
+    };
+    let sent: Vec<_> = (0..1000).map(boot).collect();
+    mesh.run_for(120.0);
+    mesh.meet(1, 2, 600.0);
+    assert!(sent.iter().all(|&id| mesh.outcomes(id) == [Outcome::Overdue, Outcome::Expired]));
+    let pieces = [1, 2].map(|node| mesh.status(node).counters.pieces_sent);
+    assert!(pieces.iter().all(|&sent| sent < 1200), "{pieces:?}");
+}

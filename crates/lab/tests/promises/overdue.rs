@@ -1,7 +1,7 @@
 //! `overdue` comes when a lifetime ends, once, and to every reader.
 
 use embermesh_node::api::Outcome::{Expired, InDoubt, Overdue};
-use embermesh_node::api::Watch;
+use embermesh_node::api::{Read, Watch};
 
 use crate::*;
 
@@ -45,4 +45,21 @@ fn a_late_watcher_sees_the_overdue_of_a_retry_on_an_old_disk() {
     let seen = look(&mut mesh, Some(from)).items.into_iter().filter(|(report, _)| report.id == id);
     let seen: Vec<_> = seen.map(|(report, _)| report.outcome).collect();
     assert_eq!((seen, mesh.outcomes(id)), (vec![Overdue, Expired], vec![Overdue, Expired]));
+}
+
+#[test]
+fn a_reading_that_ran_out_after_it_was_served_is_not_given_again_after_a_later_crash() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    mesh.act(2, [Action::StopApplication]);
+    let id = mesh.reading(1, 2, 15.0);
+    mesh.run_for(8.0);
+    let read = Read { from: None, max_entries: 1, wait: Duration::from_secs(5) };
+    assert!(matches!(mesh.call(2, Request::ReadInbox(read)), Reply::Inbox(page) if page.items.len() == 1));
+    mesh.run_for(9.0);
+    mesh.act(2, [Action::Kill, Action::LoseUnsynced]);
+    mesh.run_for(40.0);
+    mesh.act(2, [Action::Start, Action::StartApplication]);
+    mesh.run_for(120.0);
+    assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![], vec![Overdue, InDoubt]));
 }

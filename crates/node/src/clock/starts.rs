@@ -14,6 +14,8 @@ use super::merged::{MergedStarts, Total};
 pub(super) const MOST_STARTS: usize = 40;
 /// Their totals then share one note.
 const MERGED_AT_ONCE: usize = 8;
+/// So many brief starts in a row are a habit.
+const BRIEF_STARTS: usize = 4;
 /// The `latest_ms` of a start in which no clock gave a possible time. Later starts bound it.
 pub(super) const UNBOUNDED: u64 = u64::MAX;
 
@@ -78,6 +80,12 @@ impl Starts {
     /// The start in which steady time `at` fell.
     pub(super) fn holding(&self, at: u64) -> &Start {
         self.get(self.index_of(at))
+    }
+
+    /// Whether each of the last few starts ended within `ms`, with its guess unconfirmed.
+    pub(super) fn last_were_brief(&self, ms: u64) -> bool {
+        let is_brief = |pair: &&[Start]| pair[0].basis == Basis::Guessed && pair[1].at - pair[0].at < ms;
+        self.later.windows(2).rev().take(BRIEF_STARTS).filter(is_brief).count() == BRIEF_STARTS
     }
 
     /// The least that the present total can be, if the start before had it right.

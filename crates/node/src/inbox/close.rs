@@ -22,6 +22,7 @@ impl Destination<'_> {
         if !self.inbox.log.is_open() {
             return false;
         }
+        self.make_room_for_ledger(id);
         let (mut asked, mut alive): (Ranges, Ranges) = Default::default();
         for span in spans {
             if !self.may_record(id, span.first) {

@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use embermesh_bundle::{Epoch, FlowId, Malformed, Reader, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, Malformed, Reader, Wire};
 use embermesh_store::RECORD_OVERHEAD;
 
 use super::Ledger;
@@ -191,9 +191,12 @@ impl Ledgers {
     pub fn forget_beyond(&mut self, each_bytes: u64, most_bytes: u64, vault: &mut Vault) -> Option<()> {
         loop {
             let all_bytes: u64 = self.series.values().map(|series| series.packed_bytes).sum();
-            let largest = self.series.iter_mut().max_by_key(|(_, series)| series.packed_bytes);
-            let (&id, series) =
-                largest.filter(|(_, series)| series.packed_bytes > each_bytes || all_bytes > most_bytes)?;
+            let over = self.series.iter_mut().filter(|(_, series)| {
+                series.packs.last().is_some_and(|last| !last.pack.epochs.is_empty())
+                    && (series.packed_bytes > each_bytes || all_bytes > most_bytes)
+            });
+            // A control message does no harm if it is obeyed twice, so forgetting those leaves no doubt.
+            let (&id, series) = over.max_by_key(|(id, series)| (id.class == Class::Control, series.packed_bytes))?;
             let oldest = series.packs.iter().position(|shelved| !shelved.pack.epochs.is_empty())?;
             let forgotten = Pack::new(id, series.packs[oldest].pack.packed, Vec::new());
             let slot = vault.can_note(0).then(|| vault.write(&Note::Pack(forgotten.clone())))?;

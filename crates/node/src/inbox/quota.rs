@@ -57,7 +57,7 @@ impl Destination<'_> {
 
     /// Whether a forgotten ledger may have had what was accepted `earlier_s` before the message with this stamp.
     pub(super) fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
-        self.inbox.ledgers.forgotten_up_to(id).is_some_and(|forgotten| {
+        self.inbox.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control).is_some_and(|forgotten| {
             let (forgotten, message) = self.clock.ages_together(forgotten, stamp);
             !forgotten.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))
         })

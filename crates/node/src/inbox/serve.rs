@@ -147,6 +147,11 @@ impl Destination<'_> {
         self.entries_before(self.inbox.served.end()).filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
     }
 
+    pub fn has_served_any(&self, id: FlowId, pieces: &[Held]) -> bool {
+        let served = self.served_in(id);
+        pieces.iter().any(|held| served.contains(held.seq))
+    }
+
     /// The unacknowledged entries before `index`, a run at a time.
     pub(super) fn entries_before(&self, index: u64) -> impl Iterator<Item = (FlowId, Range<Seq>)> {
         self.inbox.log.unacknowledged().take_while(move |(stored, _)| stored.index < index).map(
@@ -235,7 +240,7 @@ impl Destination<'_> {
     fn may_have_been_cut_off(&self, first: &Held) -> bool {
         let lifetime_ms = u64::from(first.lifetime_ms);
         self.clock.uptime() < BACK_WITHIN
-            && self.clock.age_at_last_stop(first.stamp).is_some_and(|age| age.least < lifetime_ms)
+            && self.clock.age_at_last_stop(first.stamp).is_some_and(|age| age.most < lifetime_ms)
     }
 
     /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.

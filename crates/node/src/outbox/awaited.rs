@@ -1,24 +1,29 @@
 //! Messages whose lifetime is over and whose outcome is open, and the questions that ask for it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, MessageId, Seq, wire_enum, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Seq, wire_enum, wire_struct};
 
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Stamp;
 use crate::context::Source;
-use crate::control::Control;
+use crate::control::{Control, QUESTION_LIFETIME};
+use crate::core::flows_to;
 use crate::flow::Held;
 use crate::notes::Note;
 use crate::piece::{Retried, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
+const TURN_SOUGHT_EVERY: Duration = Duration::from_secs(1);
 /// A review reads all that is awaited in its flow.
 const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
 /// A question that arrived and brought no answer is repeated ever more slowly, since each leaves an answer queued.
 const MOST_DOUBLINGS: u32 = 6;
+/// Each start has its own question, and each answer is signed. Thousands at once would time out in the queue and repeat.
+const MOST_QUESTIONS_OPEN: usize = 32;
 /// Room for a report and the note that stands in for its message.
 pub const AWAITED_BYTES: usize = 128;
 const SPANS_PER_QUESTION: usize = 60;
@@ -141,6 +146,7 @@ impl Source<'_> {
     pub(super) fn ask_for_outcomes(&mut self) {
         let now = self.now();
         let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
+        let mut open: BTreeMap<NodeId, usize> = BTreeMap::new();
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             if self.outbox.awaited_in(id).next().is_none() {
                 self.outbox.inquiries.remove(&id);
@@ -149,16 +155,40 @@ impl Source<'_> {
             self.warn_of_cancelled(id);
             let mut inquiry = self.outbox.inquiries[&id];
             let is_time = inquiry.repeat_at <= now && !inquiry.question.is_some_and(|one| self.is_holding(one));
+            let open = open.entry(id.destination).or_insert_with(|| self.questions_open(id.destination));
+            if is_time && *open >= MOST_QUESTIONS_OPEN {
+                let is_near = self.router.route(id.destination).is_some();
+                let wait = self.next_review_in(id).min(if is_near { TURN_SOUGHT_EVERY } else { REVIEW_EVERY });
+                self.outbox.inquiries.insert(id, Inquiry { due: now + wait, ..inquiry });
+                continue;
+            }
             // A question with guessed ages would put in doubt what one with true ages settles.
             let close = (is_time && !self.clock.is_guessing_alone()).then(|| self.question_about(id));
             if let Some(Ok(question)) = close.flatten().map(|close| self.send_control(id.destination, &close)) {
                 inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
                 (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
                 (inquiry.is_answered, inquiry.is_outdated) = (false, false);
+                *open += 1;
             }
             self.outbox.inquiries.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
         }
         self.outbox.close_at = self.outbox.inquiries.values().map(|inquiry| inquiry.due).min();
+    }
+
+    /// The questions to `destination` that are on their way, from any start, and those whose answers may be.
+    fn questions_open(&self, destination: NodeId) -> usize {
+        let own = self
+            .flows
+            .range(flows_to(destination))
+            .filter(|(id, _)| (id.source, id.class) == (self.me, Class::Control));
+        let held = own.flat_map(|(_, flow)| flow.all());
+        let leaving = held.filter(|held| u128::from(held.lifetime_ms) == QUESTION_LIFETIME.as_millis()).count();
+        let awaits_its_answer = |one: &&Inquiry| {
+            let has_arrived = one.question.is_some_and(|question| !self.is_holding(question));
+            has_arrived && !one.is_answered && one.repeat_at > self.now()
+        };
+        leaving
+            + self.outbox.inquiries.range(flows_to(destination)).map(|(_, one)| one).filter(awaits_its_answer).count()
     }
 
     fn next_review_in(&self, id: FlowId) -> Duration {
@@ -170,7 +200,7 @@ impl Source<'_> {
 
     /// A message that was cancelled with no answer, or given up in doubt, is `overdue` when its lifetime would have ended.
     fn warn_of_cancelled(&mut self, id: FlowId) {
-        let is_sure = |one: &Awaited| self.guess_stands() || !self.clock.is_unsure_of(one.stamp);
+        let is_sure = |one: &Awaited| self.clock.guess_stands() || !self.clock.is_unsure_of(one.stamp);
         let is_due = |one: &&Awaited| {
             one.is_owed_a_warning() && is_sure(one) && self.clock.until_overdue_ms(one.stamp, one.lifetime_ms) == 0
         };

@@ -20,15 +20,13 @@ use crate::tally::Tally;
 
 /// A receipt that is only just late needs no question.
 const ASK_AFTER: Duration = Duration::from_secs(2);
-/// After a start, a neighbour gets this long to correct the clock before a guess raises `overdue`.
-const GUESS_STANDS_AFTER: Duration = Duration::from_secs(25);
 
 impl Source<'_> {
     /// The lifetimes of `pieces` are over by the best guess, though perhaps not by the lower bound.
     pub fn raise_overdue(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let Some(flow) = self.flows.get(&id) else { return true };
         let unreported = pieces.without(&flow.overdue);
-        if !unreported.is_empty() && !self.guess_stands() {
+        if !unreported.is_empty() && !self.clock.guess_stands() {
             return false;
         }
         let (warned, finished) = self.for_each_batch(id, &unreported, |core, batch| core.warn_of(id, batch));
@@ -80,10 +78,6 @@ impl Source<'_> {
         let latest = live.map(|held| (held.stamp.at, held.seq)).max();
         let mut in_the_way = stale.iter().filter(|(_, held)| Some((held.stamp.at, held.seq)) < latest);
         in_the_way.all(|(id, held)| self.give_up(*id, held).is_ok())
-    }
-
-    pub(super) fn guess_stands(&self) -> bool {
-        !self.clock.is_guessing() || self.clock.uptime() >= GUESS_STANDS_AFTER
     }
 
     /// The whole messages among `pieces` of which no copy has left. Only this start can vouch for that, since an
