@@ -193,8 +193,17 @@ impl<B: Batch> Log<B> {
         self.ownership.handle_read(B::KIND, reader, read, now, vault)
     }
 
-    pub fn watch(&mut self, request: RequestId, watch: &Watch, now: Instant, vault: &mut Vault) -> Result<(), Refusal> {
-        self.watchers.handle_watch(request, watch, self.marks.acknowledged..self.marks.end, now, vault)
+    /// A new watcher begins with what is unacknowledged, or at an `earlier` index.
+    pub fn watch(
+        &mut self,
+        request: RequestId,
+        watch: &Watch,
+        earlier: Option<u64>,
+        now: Instant,
+        vault: &mut Vault,
+    ) -> Result<(), Refusal> {
+        let first = self.marks.acknowledged.min(earlier.unwrap_or(u64::MAX));
+        self.watchers.handle_watch(request, watch, first..self.marks.end, now, vault)
     }
 
     /// Returns whether `request` was waiting here.

@@ -82,6 +82,11 @@ pub enum Note {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// The application has been told that these are overdue, and they are still kept.
+    Warned {
+        flow: FlowId,
+        pieces: Ranges,
+    },
     /// The starts for new tasks to name.
     Lineage(Vec<Epoch>),
     /// The starts since which this disk has lost nothing that it knows of.
@@ -119,6 +124,7 @@ wire_enum!(Note {
     51 => Grace(reads),
     60 => Calendar(calendar),
     61 => MergedStarts(totals),
+    62 => Warned { flow, pieces },
     71 => Unbroken(starts),
     72 => Unsent(unsent),
     73 => Outline(outline),

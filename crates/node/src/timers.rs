@@ -64,6 +64,7 @@ impl Timer {
                 core.save_calendar();
                 core.source().do_checkups();
                 core.source().forget_old_keys();
+                core.source().forget_warnings();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
                 core.shared().trim_retained();

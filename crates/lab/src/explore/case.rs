@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{Reply, Request};
+use embermesh_node::status::PIECE_BYTES;
 use embermesh_radio::Mischief;
 use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};
@@ -143,10 +144,12 @@ impl Case {
     }
 
     pub fn play(&self) -> Result<Trial, Stuck> {
+        let mut pieces_sent = Vec::new();
         let (mesh, mut findings) = if self.orders.is_empty() {
             let mut mesh = Mesh::new(Arc::new(Script::new(self.workload.clone())), self.options)?;
             self.storm(&mut mesh)?;
-            let findings = self.settle(&mut mesh)?;
+            let findings;
+            (findings, pieces_sent) = self.settle(&mut mesh)?;
             (mesh, findings)
         } else {
             drill::play(self, &self.orders)
@@ -158,6 +161,7 @@ impl Case {
         let (script, digest) = (Script::new(as_played), mesh.digest());
         let (record, mut inside) = mesh.finish()?;
         let script = script.as_played(&record).into_owned();
+        self.check_silence(&pieces_sent, &script, &record, &mut findings);
         self.check_outcomes(&script, &record, &inside, &mut findings);
         inside.findings.0.extend(findings.0);
 
@@ -214,7 +218,8 @@ impl Case {
         keeps_its_disk(&self.workload, node)
     }
 
-    fn settle(&self, mesh: &mut Mesh) -> Result<Findings, Stuck> {
+    /// Also returns the pieces that each node sent in the last minute.
+    fn settle(&self, mesh: &mut Mesh) -> Result<(Findings, Vec<u64>), Stuck> {
         let (quiet_s, mut findings) = (self.workload.duration_s - QUIET_S, Findings::default());
         if self.settled_s <= quiet_s {
             self.check_stores(mesh, &mut findings)?;
@@ -225,13 +230,26 @@ impl Case {
             self.check_stores(mesh, &mut findings)?;
         }
         mesh.run_until(self.workload.duration_s)?;
-        for ((node, before), after) in self.workload.nodes.iter().zip(before).zip(self.pieces_sent(mesh)?) {
-            if after > before {
-                let example = || format!("node {} sent {} pieces in the last minute", node.id, after - before);
-                findings.add(Promise::Settles, "messages still on air", example);
-            }
+        Ok((
+            findings,
+            before
+                .into_iter()
+                .zip(self.pieces_sent(mesh)?)
+                .map(|(before, after)| after.saturating_sub(before))
+                .collect(),
+        ))
+    }
+
+    /// A source that was full may still be accepting its application's backlog. Each node may pass that on once.
+    fn check_silence(&self, pieces_sent: &[u64], script: &Script, record: &Record, findings: &mut Findings) {
+        let since_s = self.workload.duration_s - QUIET_S - PROMPT_S;
+        let accepted = record.events.iter().filter(|event| event.kind == EventKind::Accepted && event.t_s >= since_s);
+        let bytes = accepted.filter_map(|event| Some(script.message(event.msg?).bytes));
+        let new_pieces: u64 = bytes.map(|bytes| bytes.div_ceil(PIECE_BYTES as u64)).sum();
+        for (node, &sent) in self.workload.nodes.iter().zip(pieces_sent).filter(|(_, sent)| **sent > new_pieces) {
+            let example = || format!("node {} sent {sent} pieces in the last minute", node.id);
+            findings.add(Promise::Settles, "messages still on air", example);
         }
-        Ok(findings)
     }
 
     fn check_stores(&self, mesh: &mut Mesh, findings: &mut Findings) -> Result<(), Stuck> {

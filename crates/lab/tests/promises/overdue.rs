@@ -63,3 +63,22 @@ fn a_reading_that_ran_out_after_it_was_served_is_not_given_again_after_a_later_c
     mesh.run_for(120.0);
     assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![], vec![Overdue, InDoubt]));
 }
+
+/// The simulator checks after each step that only pieces which are kept are marked as overdue.
+#[test]
+fn part_of_a_file_that_has_come_back_to_its_source_can_go_stale() {
+    let mut mesh = Harness::new(&[Role::Sensor, Role::Post, Role::Sensor]);
+    let envelope = Envelope { lifetime: Duration::from_secs(600), ..envelope(2, Class::Bulk, None) };
+    let id = answer(&mut mesh, &Submission { envelope, body: vec![7; 1_000_000] }).unwrap().id;
+    let pieces_on = |mesh: &Harness, node| mesh.holdings(node).iter().map(|one| one.held.count()).sum::<u64>();
+    mesh.connect(1, 3);
+    assert!(mesh.run_until(60.0, |mesh| pieces_on(mesh, 3) > 100));
+    mesh.act(1, WIPE);
+    mesh.run_for(120.0);
+    assert!(mesh.holds(1, id) && pieces_on(&mesh, 1) < 480);
+    [1, 3].into_iter().for_each(|node| mesh.act(node, [Action::Kill]));
+    mesh.run_for(HOUR_S);
+    [1, 3].into_iter().for_each(|node| mesh.act(node, [Action::Start]));
+    mesh.run_for(HOUR_S);
+    assert!(mesh.holdings(1).iter().all(|one| one.flow != id.flow));
+}

@@ -169,3 +169,28 @@ fn a_watcher_on_a_replacement_post_is_told_of_the_loss_and_sees_what_is_in_doubt
     mesh.run_for(30.0);
     assert_eq!((mesh.delivered(1), mesh.in_doubt(1)), (vec![new], old));
 }
+
+#[test]
+fn a_watcher_sees_a_task_once_though_the_one_before_it_goes_stale_in_the_inbox() {
+    for looks_early in [true, false] {
+        let mut mesh = Harness::new(&[Role::Sensor, Role::Post, Role::Sensor]);
+        mesh.meet(1, 3, 20.0);
+        let start = watch(&mut mesh, None).next;
+        // Its owner's first read has opened the inbox, and it reads no more.
+        mesh.act(1, [Action::StopApplication]);
+        let tasks = [600.0, DAY_S].map(|lifetime_s| mesh.send(2, 1, Class::Task, &READING, lifetime_s).unwrap());
+        mesh.meet(1, 2, 20.0);
+        let early = watch(&mut mesh, Some(start));
+        assert_eq!(seen(&early), tasks);
+        [1, 3].into_iter().for_each(|node| mesh.act(node, [Action::Kill]));
+        mesh.run_for(HOUR_S);
+        [1, 3].into_iter().for_each(|node| mesh.act(node, [Action::Start]));
+        mesh.act(1, [Action::StartApplication]);
+        mesh.meet(1, 3, 60.0);
+        assert_eq!(mesh.delivered(1), [tasks[1]]);
+        let late = watch(&mut mesh, Some(if looks_early { early.next } else { start }));
+        let shown = late.items.iter().filter(|(one, _)| matches!(&one.entry, Entry::Message(it) if it.id == tasks[1]));
+        assert_eq!(shown.count(), usize::from(!looks_early));
+        assert!(late.items.iter().any(|(one, _)| one.entry == Entry::Skipped(tasks[0])));
+    }
+}

@@ -49,7 +49,7 @@ use reserve::{Arriving, TurnedAway};
 use served::Served;
 use stranded::Stranded;
 pub use vouching::{Query, Voucher};
-use watch::{Doubts, Retained};
+use watch::{Doubts, Requeued, Retained};
 
 /// Consecutive inbox entries for consecutive messages of one size.
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +101,7 @@ pub struct Inbox {
     enrolment_slot: NoteSlot,
     served: Served,
     retained: Retained,
+    requeued: Requeued,
     doubts: Doubts,
     arriving: BTreeMap<MessageId, Arriving>,
     turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
@@ -120,6 +121,7 @@ impl Inbox {
             enrolment_slot,
             served: Served::default(),
             retained: Retained::default(),
+            requeued: Requeued::default(),
             doubts: Doubts::default(),
             arriving,
             turned_away,

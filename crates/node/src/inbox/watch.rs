@@ -55,6 +55,10 @@ impl Retained {
     }
 }
 
+/// The indexes of live tasks whose entries were taken back with an earlier one's. A watcher may have seen those entries,
+/// so every watcher is shown them, and not the ones that take their places.
+pub type Requeued = BTreeMap<MessageId, u64>;
+
 /// What has been put in doubt since this start, with its pieces counted in that order. It has no entries to follow.
 #[derive(Debug, Default)]
 pub struct Doubts {
@@ -107,7 +111,9 @@ impl Destination<'_> {
         if !self.inbox.log.watchers.are_expected() {
             self.dirty.extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id));
         }
-        self.inbox.log.watch(request, watch, self.clock.now(), self.vault)?;
+        let is_open = |id: &MessageId| self.is_holding(*id);
+        let oldest_open = self.inbox.requeued.iter().filter(|(id, _)| is_open(id)).map(|(_, &index)| index).min();
+        self.inbox.log.watch(request, watch, oldest_open, self.clock.now(), self.vault)?;
         self.show_inbox();
         Ok(())
     }
@@ -136,6 +142,9 @@ impl Destination<'_> {
         let end = self.inbox.log.end();
         self.inbox.log.watchers.forget_if_gone(end, self.clock.now(), self.vault);
         self.inbox.doubts.forget_settled(self.flows);
+        let Inbox { requeued, retained, .. } = &mut *self.inbox;
+        let is_held = |id: &MessageId| self.flows.get(&id.flow).is_some_and(|flow| flow.held().contains(id.seq));
+        requeued.retain(|id, _| is_held(id) || retained.get(id.flow, id.seq).is_some());
     }
 
     fn view_of_inbox(&mut self, watcher: &Watcher) -> View<Sighting> {
@@ -151,7 +160,14 @@ impl Destination<'_> {
         let entries = self.inbox.log.synced_from(view.next.index, self.vault).flat_map(|(stored, items)| {
             items.map(|item| (stored.index + item + 1, stored.batch.flow, stored.batch.pieces(item..item + 1).start))
         });
-        let entries = entries.map(|(next, flow, seq)| (false, (next, MessageId { flow, seq })));
+        let entries = entries.map(|(next, flow, seq)| (next, MessageId { flow, seq })).take(watcher.most);
+        let requeued = self.inbox.requeued.iter().map(|(&id, &index)| (index + 1, id));
+        let mut entries: Vec<_> = entries.collect();
+        // One is shown only with a later entry, since all before that is synced.
+        let shown = view.next.index + 1..entries.last().map_or(0, |&(next, _)| next);
+        entries.extend(requeued.filter(|(next, _)| shown.contains(next)));
+        entries.sort_unstable();
+        let entries = entries.into_iter().map(|entry| (false, entry));
         let all: Vec<_> = doubts.into_iter().map(|doubt| (true, doubt)).chain(entries).take(watcher.most).collect();
         for (in_doubt, (next, id)) in all {
             *if in_doubt { &mut view.next.doubts } else { &mut view.next.index } = next;
@@ -161,7 +177,10 @@ impl Destination<'_> {
             }
             let tally = self.inbox.ledgers.get(&id.flow).map(|ledger| &ledger.tally);
             let is_skipped = tally.is_some_and(|one| one.expired.contains(id.seq) || one.in_doubt.contains(id.seq));
+            let is_first_entry = self.inbox.requeued.get(&id).filter(|_| !in_doubt).map(|index| index + 1 == next);
             let entry = match self.delivery_of(id) {
+                Some(_) if is_first_entry == Some(false) => continue,
+                None if is_first_entry == Some(true) => continue,
                 Some(delivery) => {
                     bytes += delivery.len.min(MAX_INLINE_BYTES);
                     Entry::Message(delivery)

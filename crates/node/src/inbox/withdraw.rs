@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::EntryRange;
 use crate::context::Destination;
@@ -54,6 +54,16 @@ impl Destination<'_> {
             return None;
         }
         self.note_may_have_run(id, &self.served_in(id).intersection(&pieces.clone().into()));
+        if id.class == Class::Task && self.inbox.log.watchers.are_expected() {
+            let each = (pieces.end - pieces.start) / (indexes.end - indexes.start).max(1);
+            for (index, seq) in indexes.clone().zip(pieces.clone().step_by(each as usize)) {
+                let (task, first) = (MessageId { flow: id, seq }, self.flows.get(&id).and_then(|flow| flow.get(seq)));
+                match first.is_some_and(|first| first.is_in_time(id.class, self.clock)) {
+                    true => _ = self.inbox.requeued.entry(task).or_insert(index),
+                    false => _ = self.inbox.requeued.remove(&task),
+                }
+            }
+        }
         self.inbox.log.void(indexes, self.vault, EntryRange::slice);
         let (now, ledger) = (self.now(), self.ledger_mut(id));
         ledger.queued.remove(pieces.clone());

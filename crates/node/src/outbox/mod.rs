@@ -87,6 +87,8 @@ pub struct Outbox {
     safekeeping: Safekeeping,
     /// The starts whose messages a lost disk may already have reported, or issued tasks past.
     outdated: (Vec<Epoch>, NoteSlot),
+    /// Where the flows' `overdue` pieces are noted.
+    warned: BTreeMap<FlowId, NoteSlot>,
     /// The pieces still held whose messages have been reported `in_doubt`.
     doubted: BTreeMap<FlowId, (Ranges, NoteSlot)>,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
@@ -118,6 +120,7 @@ impl Outbox {
             withheld: Ranges::default(),
             safekeeping: Safekeeping::default(),
             outdated: Default::default(),
+            warned: BTreeMap::new(),
             doubted: BTreeMap::new(),
             refused_until: BTreeMap::new(),
             refused_task: None,

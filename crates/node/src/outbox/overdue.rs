@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
 use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Told};
@@ -15,8 +15,9 @@ use crate::context::Source;
 use crate::core::every_epoch_of;
 use crate::flow::{Held, Proof};
 use crate::log::MARKS_BYTES;
-use crate::notes::Origin;
+use crate::notes::{Note, Origin};
 use crate::tally::Tally;
+use crate::vault::NoteSlot;
 
 /// A receipt that is only just late needs no question.
 const ASK_AFTER: Duration = Duration::from_secs(2);
@@ -31,9 +32,34 @@ impl Source<'_> {
         }
         let (warned, finished) = self.for_each_batch(id, &unreported, |core, batch| core.warn_of(id, batch));
         if !warned.is_empty() {
-            self.flow_mut(id).overdue.add(&warned);
+            // Part of a message may have come back after a lost disk.
+            let flow = self.flow_mut(id);
+            flow.overdue.add(&warned.intersection(flow.kept()));
+            self.save_warned(id);
         }
         finished
+    }
+
+    /// What only wall clocks call stale can stay through thousands of starts. If there is no room, the next repeats it.
+    fn save_warned(&mut self, id: FlowId) {
+        let flow = &self.flows[&id];
+        let told = flow.among(&flow.overdue).filter(|held| held.is_first && held.origin != Origin::Received);
+        let pieces: Ranges = told.map(Held::onward).collect();
+        if !pieces.is_empty() && self.vault.can_note(pieces.to_bytes().len()) {
+            self.vault.rewrite(self.outbox.warned.entry(id).or_default(), &Note::Warned { flow: id, pieces });
+        }
+    }
+
+    pub(super) fn recover_warned(&mut self, id: FlowId, pieces: &Ranges, slot: NoteSlot) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.overdue.add(&pieces.intersection(flow.kept()));
+        }
+        self.outbox.warned.insert(id, slot).into_iter().for_each(|replaced| self.vault.erase(replaced));
+    }
+
+    pub fn forget_warnings(&mut self) {
+        let is_over = |id: &FlowId, _: &mut NoteSlot| self.flows.get(id).is_none_or(|flow| flow.overdue.is_empty());
+        self.outbox.warned.extract_if(.., is_over).for_each(|(_, slot)| self.vault.erase(slot));
     }
 
     /// The lifetimes of `pieces` are surely over.

@@ -29,6 +29,7 @@ impl Source<'_> {
                 epochs.append(&mut self.outbox.outdated.0);
                 self.vault.erase(std::mem::replace(&mut self.outbox.outdated, (epochs, slot)).1);
             }
+            Note::Warned { flow, pieces } => self.recover_warned(flow, &pieces, slot),
             Note::Doubted { flow, pieces } => {
                 let (known, kept) = self.outbox.doubted.entry(flow).or_default();
                 known.add(&pieces);
@@ -51,5 +52,6 @@ impl Source<'_> {
         }
         self.outbox.remember_unread_outcomes();
         self.withhold_outdated();
+        self.forget_warnings();
     }
 }

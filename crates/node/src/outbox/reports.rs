@@ -87,7 +87,7 @@ impl Source<'_> {
     }
 
     pub fn watch_reports(&mut self, request: RequestId, watch: &Watch) -> Result<(), Refusal> {
-        self.outbox.reports.watch(request, watch, self.clock.now(), self.vault)?;
+        self.outbox.reports.watch(request, watch, None, self.clock.now(), self.vault)?;
         self.show_reports();
         Ok(())
     }
