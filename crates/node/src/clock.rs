@@ -527,7 +527,9 @@ impl Clock {
     fn confirm(&mut self, dated_ms: i64, total_ms: Option<u64>) {
         let basis = if total_ms.is_some() { Basis::Confirmed } else { Basis::Unknown };
         let total_ms = total_ms.unwrap_or(self.total_ms());
-        self.calendar.starts.settle(total_ms, self.beyond_own(total_ms), basis);
+        let beyond_date_ms =
+            self.settled(dated_ms).map(|ms| total_ms.saturating_sub(ms)).filter(|&ms| ms > TOLERANCE_MS);
+        self.calendar.starts.settle(total_ms, self.beyond_own(total_ms).max(beyond_date_ms.unwrap_or(0)), basis);
         self.date_at(dated_ms);
         self.tell_and_save();
         self.news.ages = true;

@@ -44,7 +44,7 @@ wire_struct!(Awaited { id, pieces, stamp, lifetime_ms, retried, told });
 
 impl Awaited {
     fn is_owed_a_warning(&self) -> bool {
-        matches!(self.told, Told::Nothing | Told::GivenUp)
+        matches!(self.told, Told::Nothing | Told::InDoubtEarly | Told::GivenUp)
     }
 
     pub fn pieces(&self) -> Range<Seq> {
@@ -66,13 +66,15 @@ pub enum Told {
     Unknown,
     /// It is in doubt, perhaps only because its age was a guess. It is asked about once more when that is confirmed.
     InDoubt,
+    /// The same, for one that was cancelled and is not yet `overdue`.
+    InDoubtEarly,
     /// Its device has skipped it in doubt. Only `overdue` is still to come.
     GivenUp,
     /// It was cancelled by its id alone, after a lost disk. It may be so old that its device has forgotten running it, so
     /// `expired` is never reported.
     Forgotten,
 }
-wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown, 5 => InDoubt, 6 => GivenUp, 7 => Forgotten });
+wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown, 5 => InDoubt, 6 => GivenUp, 7 => Forgotten, 8 => InDoubtEarly });
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Inquiry {
@@ -223,7 +225,7 @@ impl Source<'_> {
         let mut spans: Vec<Span> = Vec::new();
         let is_due = |one: &&Awaited| match one.told {
             Told::Hearsay => self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
-            Told::InDoubt => !self.clock.is_unsure_of(one.stamp),
+            Told::InDoubt | Told::InDoubtEarly => !self.clock.is_unsure_of(one.stamp),
             Told::GivenUp => false,
             _ => true,
         };

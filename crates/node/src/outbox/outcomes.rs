@@ -108,8 +108,6 @@ impl Source<'_> {
         }
         let is_answered = |one: &&Awaited| match one.told {
             Told::GivenUp => tally.delivered.contains(one.id.seq),
-            // A confirmed age may yet clear the doubt.
-            Told::Nothing if self.clock.is_unsure_of(one.stamp) => closed.contains(one.id.seq),
             _ => arrived.contains(one.id.seq),
         };
         let answered: Vec<_> = self.outbox.awaited_in(id).filter(is_answered).cloned().collect();
@@ -137,7 +135,7 @@ impl Source<'_> {
         // These had nothing to report.
         for awaited in answered {
             if self.outbox.awaited.get(&awaited.id).is_some_and(|(one, _)| one.told == awaited.told) {
-                self.retire(awaited.id, false);
+                self.retire(awaited.id, awaited.told == Told::InDoubtEarly && !closed.contains(awaited.id.seq));
             }
         }
         self.remember(id, tally);
@@ -163,16 +161,17 @@ impl Source<'_> {
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
     pub(super) fn retire(&mut self, id: MessageId, in_doubt: bool) {
         if let Some((mut awaited, mut slot)) = self.outbox.awaited.remove(&id) {
-            if in_doubt && awaited.told == Told::Nothing {
+            let may_be_cleared = in_doubt && id.flow.epoch != self.epoch && awaited.told != Told::InDoubtEarly;
+            if may_be_cleared {
+                // This is not written down, so a restart repeats the report.
+                awaited.told = if awaited.told == Told::Nothing { Told::InDoubtEarly } else { Told::InDoubt };
+                self.outbox.awaited.insert(id, (awaited, slot));
+            } else if in_doubt && matches!(awaited.told, Told::Nothing | Told::InDoubtEarly) {
                 // It was given up early, and is `overdue` only when its lifetime ends.
                 awaited.told = Told::GivenUp;
                 if self.vault.can_note(AWAITED_BYTES) {
                     self.vault.rewrite(&mut slot, &Note::Awaited(awaited.clone()));
                 }
-                self.outbox.awaited.insert(id, (awaited, slot));
-            } else if in_doubt && id.flow.epoch != self.epoch {
-                // This is not written down, so a restart repeats the report.
-                awaited.told = Told::InDoubt;
                 self.outbox.awaited.insert(id, (awaited, slot));
             } else {
                 self.vault.erase(slot);
