@@ -273,8 +273,8 @@ Of 100,002 at d3a2750, 104 failed. So CI does not run fresh seeds yet. The refer
 | --- | --- |
 | 50012514 | **Delivered twice.** A device rolls back 0.2 s after it ran a task, is sent it again, loses power, and then runs it. A hello that was 1.4 s old had moved its time back, so the next time off, and its loss, looked longer than they were. Mended: a neighbour no longer refines a wall clock that it agrees with. |
 | 50023401 | A task ran 1.3 s before its predecessor, long over, was served as `skipped`. The device had been off for 100 s. Not traced. |
-| 50033902 | A file's `overdue` pieces are not all `kept`, which breaks an invariant. |
-| 50088191 | `overdue` 131 s late, in a storm of 2,000 starts. |
+| 50033902 | A file's `overdue` pieces are not all `kept`, which breaks an invariant. Mended: part of it had come back. |
+| 50088191 | `overdue` 131 s late, in a storm of 2,000 starts. [Mended](finished-starts.md). |
 | 74, such as 50007395 | A radio over 90% busy. The one that was shrunk was told 20 times its rate. |
 | 20, such as 50078996 and 50098532 | No outcome by the end. Some are sources with more starts than their destination can remember, and some end in a doubt that time off made needless. |
 | 15, such as 50039155 | Still on air at the end, many of them among those 20. |

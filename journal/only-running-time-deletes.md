@@ -56,3 +56,14 @@ no battery and went on from where it stopped. A task with four minutes to live m
 clock decides, and `overdue` goes by the shorter time.
 
 A node that is alone has the same choice for `overdue`, and must warn within a minute if its clock is right. So it warns.
+
+## A stale task must not hold up a live one
+
+After every node lost power for two hours, a new task waited as long again behind one that two right clocks called stale. The same two clocks could both have
+jumped while off, and nothing tells the two histories apart. But the harms differ. Skipping gives a true `expired`, early. Waiting breaks the 30 s for all that follows.
+
+So time off on which two clocks agree may end a task, only if a later one waits for it. The device counts it when it passes a missing task. That is not enough, since a task
+that is accepted while its issuer is still guessing lists the stale one with its whole lifetime. So the issuer also cancels it. A stale task with nothing behind it is kept, as before.
+
+The first search found a task that this ended 13 s early (71302269). A node that had never met another took a clock that was 30 s ahead in one start for time off, and its first neighbour
+"confirmed" that by moving the date. What exceeds the neighbour's date now counts as disputed.

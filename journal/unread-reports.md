@@ -25,3 +25,16 @@ history, the same that serves watchers.
 A final report or a result is true for ever. `overdue` is not: put back after the application has had `expired`, it would take that back. So
 warnings travel apart. They are put back only into a log that this start found empty, once the application's position shows that it had
 not read them, and not if the final report has come first.
+
+A warning that an old disk must not repeat was filtered as it was read, by whether its message was still open. A watcher that looked a second after the owner
+could so miss one. It is now decided once.
+
+## Room
+
+A lodging cost about 150 bytes and 14 more for each report, within a tenth of either store. The smallest filled that in a minute, and the rest stayed on one disk.
+Reports are now lodged as ranges, and twelve small lodgings are joined into one, which keeps a report under 7 bytes. In its own log it takes 28 to 65. So the node's own
+store fills first, and it refuses messages, while a neighbour of the same size has given under a quarter.
+
+Refusing as soon as a report could not be lodged was the other way. It would stop every program that never reads reports, and messages that were already accepted would still make more.
+
+The first test lost 26 of 1,318: a trickle of new messages could take the store to 94%, and lodging stops at 92%. It also restored 312 twice, from a joined lodging and its parts.

@@ -54,6 +54,8 @@ cases! {
     a_booking_is_not_dated_by_a_clock_that_has_jumped: [36_409_237],
     a_new_disk_is_not_taken_for_an_old_one_after_a_crash_before_the_first_read: [37_200_879, 38_323_252, 38_425_558],
     a_late_hello_does_not_make_a_lost_disk_look_older: [50_012_514],
+    time_off_that_one_clock_counts_ends_no_task: [71_302_269],
+    a_reading_is_not_served_again_long_after_its_end: [71_223_288],
     time_off_is_not_counted_twice: [33_220_372],
     a_small_task_may_use_the_room_that_large_ones_leave: [3_624_017],
     arrivals_in_doubt_do_not_take_the_room_that_a_refused_task_waits_for: [2_428_092],
@@ -63,6 +65,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    a_full_source_may_still_be_accepting_in_the_last_minute: [60_001_624],
     the_first_finds_of_the_search_stay_mended: [244, 303, 7771, 83_079],
     a_task_from_after_a_loss_is_not_given_up_with_the_older_ones_that_it_is_listed_with: [410_137, 530_326, 500_111_782],
     a_task_is_cleared_of_a_doubt_that_came_of_a_guessed_age: [107_106, 500_000_108, 500_000_723],
