@@ -58,6 +58,8 @@ The checker had excused a doubt after any fault at all. It now knows what each i
 | 50023401, 1039402180 | A served task lost its entry, and was skipped. It became a doubt and kept its pieces, so its `skipped` entry was taken for one already passed. |
 | 1070088106 | A served task was shown as skipped up to 2 s before its end. |
 | 70056207 | The mark of what was served ran ahead on disk until some later commit. It is now synced when it is lowered. A death in that very commit still leaves a doubt, and is excused. |
+| 70178091 | The same, where the commit that failed was to record the expiry. The checker had looked only at what the node held in memory. |
+| 70000591 | A destination full of doubt refused new readings in one run with old ones, and each retry began with the oldest. The newest is now offered first. |
 | 70028211 | A mirror brought a settled task back to an issuer that had lost nothing. Its 15 s cut short the device's minute. Leaving it unlisted failed a test in which the rollback does not show. |
 | 70080540 | The source's exact age cleared a doubt only once the lifetime was over, and so never for a cancelled task. |
 | 71039224 | Nothing cleared a reading that a loose age had put in doubt. The destination now asks its source, as for a task, for a minute and only if the reading may be newer than the loss. |
