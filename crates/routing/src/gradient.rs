@@ -7,7 +7,9 @@ use smallvec::SmallVec;
 
 use crate::gossip::{Distance, Serial};
 
-const REFRESH_RETRY: Duration = Duration::from_secs(2);
+/// A request that is repeated waits twice as long each time, since lateness must not add to what a node sends.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
+const LONGEST_RETRY: Duration = Duration::from_secs(16);
 /// A lost route that a refresh may restore is not retracted for this long, which spares all that lie behind it.
 const MENDED_WITHIN: Duration = Duration::from_millis(300);
 
@@ -31,6 +33,7 @@ struct Request {
     serial: Serial,
     via: NodeId,
     at: Instant,
+    patience: Duration,
 }
 
 #[derive(Debug)]
@@ -132,10 +135,12 @@ impl Gradient {
     /// Whether to send a refresh request now, or trust one that is still on its way.
     pub fn should_request(&mut self, via: NodeId, serial: Serial, now: Instant) -> bool {
         let is_alive =
-            |last: &Request| now - last.at < REFRESH_RETRY && self.candidates.iter().any(|one| one.via == last.via);
+            |last: &Request| now - last.at < last.patience && self.candidates.iter().any(|one| one.via == last.via);
         let covered = self.last_refresh.is_some_and(|last| !serial.is_after(last.serial) && is_alive(&last));
         if !covered {
-            self.last_refresh = Some(Request { serial, via, at: now });
+            let repeated = self.last_refresh.filter(|last| (last.serial, last.via) == (serial, via));
+            let patience = repeated.map_or(FIRST_RETRY, |last| LONGEST_RETRY.min(2 * last.patience));
+            self.last_refresh = Some(Request { serial, via, at: now, patience });
         }
         !covered
     }
@@ -148,8 +153,8 @@ impl Gradient {
     }
 
     /// When to select again even if nothing is heard.
-    pub fn review_at(&self) -> Option<Instant> {
-        let retry_at = self.starved().and(self.last_refresh).map(|last| last.at + REFRESH_RETRY);
+    pub fn review_at(&self, now: Instant) -> Option<Instant> {
+        let retry_at = self.starved().and(self.last_refresh).map(|last| last.at + last.patience).filter(|at| *at > now);
         self.mending.map(|(_, until)| until).into_iter().chain(retry_at).min()
     }
 }

@@ -9,6 +9,7 @@ mod gossip;
 mod gradient;
 mod lookups;
 mod names;
+mod pause;
 pub mod policy;
 mod quests;
 mod router;

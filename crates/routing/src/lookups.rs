@@ -38,6 +38,8 @@ pub(crate) type Peers = SmallVec<[NodeId; 4]>;
 pub(crate) struct Pending {
     name: Name,
     pub heard_at: Instant,
+    /// When another last merged with it.
+    joined_at: Instant,
     ends_at: Instant,
     /// Until then it keeps to the hubs.
     pub widens_at: Instant,
@@ -50,7 +52,7 @@ pub(crate) struct Pending {
 
 impl Pending {
     fn stands(&self, now: Instant) -> bool {
-        !self.is_answered && now < self.ends_at && now - self.heard_at < STANDS_FOR
+        !self.is_answered && now < self.ends_at && now - self.joined_at < STANDS_FOR
     }
 
     /// Only this long may it go to new neighbours, or a moving hub would carry it from island to island.
@@ -90,18 +92,19 @@ impl Lookups {
     ) -> Heard {
         let key = Key { destination, root: lookup.root };
         let is_new = self.names.admit(name, destination, now);
-        // One that has stood for long may have ended further on, so a new one takes its place.
-        let is_spent = |known: &Pending| now - known.heard_at >= STANDS_FOR / 2 || (known.is_answered && !has_route);
+        let [ends_at, widens_at] =
+            [lookup.life_ms, lookup.hubs_ms].map(|ms| now + Duration::from_millis(ms.into()).min(LIFE));
+        // One that was made well after the known one may find more, and takes its place. One that is only slower may not.
+        let is_spent = |known: &Pending| ends_at >= known.ends_at + STANDS_FOR / 2 || (known.is_answered && !has_route);
         if is_new && self.pending.get(&key).map_or(self.pending.len() < MOST_PENDING, is_spent) {
             // Off a tree no asker is asked back, so the old ones must be forgotten. They are answered once asked.
             let is_waiting = |old: &Pending| !old.is_answered && key.root.is_some();
             let askers = self.pending.remove(&key).filter(is_waiting).map(|old| old.askers);
-            let [ends_at, widens_at] =
-                [lookup.life_ms, lookup.hubs_ms].map(|ms| now + Duration::from_millis(ms.into()).min(LIFE));
             let (askers, asked) = (askers.unwrap_or_default(), Peers::new());
-            self.pending
-                .insert(key, Pending { name, heard_at: now, ends_at, widens_at, askers, asked, is_answered: false });
-            self.last_heard = Some(now);
+            self.pending.insert(
+                key,
+                Pending { name, heard_at: now, joined_at: now, ends_at, widens_at, askers, asked, is_answered: false },
+            );
             (now + ANSWER_AWAITED_FOR).bring_forward(&mut self.tidy_at);
         }
         let Some(pending) = self.pending.get_mut(&key) else { return Heard::Nothing };
@@ -110,7 +113,8 @@ impl Lookups {
             pending.askers.push(from);
         }
         if is_new {
-            pending.widens_at = pending.widens_at.min(now + Duration::from_millis(lookup.hubs_ms.into()));
+            (pending.ends_at, pending.widens_at) = (pending.ends_at.max(ends_at), pending.widens_at.min(widens_at));
+            (pending.joined_at, self.last_heard) = (now, Some(now));
         }
         match (is_known && !is_new, pending.is_answered) {
             (true, _) => Heard::Nothing,
@@ -121,6 +125,12 @@ impl Lookups {
 
     pub fn is_wanted(&self, destination: NodeId) -> bool {
         self.pending.range(every_root(destination)).any(|(_, pending)| !pending.is_answered)
+    }
+
+    /// Whether somebody has just looked for `destination`, and no answer has come this way.
+    pub fn went_unanswered(&self, destination: NodeId, now: Instant) -> bool {
+        let recent = || self.pending.range(every_root(destination)).filter(|(_, one)| now - one.heard_at < STANDS_FOR);
+        recent().next().is_some() && recent().all(|(_, one)| !one.is_answered)
     }
 
     /// The lookups for `destination` that were waiting for an answer, and now have one.

@@ -72,6 +72,11 @@ impl Table {
         self.of(kind).filter_map(|(destination, gradient)| Some((destination, gradient.selected.as_ref()?)))
     }
 
+    /// Whether all the places of a kind are taken.
+    pub fn is_full(&self, kind: Kind) -> bool {
+        self.of(kind).filter(|(_, gradient)| gradient.exported).count() == kind.places()
+    }
+
     pub fn all(&self) -> impl Iterator<Item = (NodeId, &Gradient)> {
         Kind::ALL.into_iter().flat_map(|kind| self.of(kind))
     }

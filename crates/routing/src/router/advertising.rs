@@ -14,11 +14,6 @@ use crate::table::Kind;
 const REFRESH_HOPS: u8 = 200;
 /// Long enough for every advert that relied on a lost route to have been retracted.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
-/// Where a post is in reach, and so in a mesh of any size, lesser news is gathered for this long. In a crowd it is
-/// gathered for so many rounds, so that one frame to each neighbour takes a small part of the channel.
-const GATHER_FOR: Duration = Duration::from_secs(3);
-const ROUNDS_APART: u32 = 4;
-const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 
 impl Router {
     /// How long the radio would be busy if each node of its crowd began one meeting. It is zero where there is no crowd.
@@ -81,7 +76,7 @@ impl Router {
             self.reviews.pop_first();
             self.unsettled.insert(destination);
         }
-        if self.gathered_at.take_if(|at| *at <= now).is_some() {
+        if self.pause.end(now) {
             for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, one)| !one.gathering.is_empty()) {
                 neighbour.stale.append(&mut neighbour.gathering);
                 self.talkative.insert(peer);
@@ -119,15 +114,19 @@ impl Router {
     }
 
     fn select(&mut self, destination: NodeId, now: Instant) -> Option<Kind> {
+        // Where another sensor can take its place, a route to one is not worth a new serial.
+        let is_replaceable = self.gradients.get(destination)?.role == Role::Sensor
+            && self.gradients.reachable(Kind::Sensor).nth(Kind::Sensor.places()).is_some();
         let gradient = self.gradients.get_mut(destination)?;
         let had_route = gradient.selected.is_some();
         gradient.select(now);
         let (has_route, kind) = (gradient.selected.is_some(), Kind::of(gradient.role));
         let request = gradient
             .starved()
+            .filter(|_| !is_replaceable)
             .or(gradient.stranded_request())
             .filter(|&(via, serial)| gradient.should_request(via, serial, now));
-        self.reviews.extend(gradient.review_at().map(|at| (at, destination)));
+        self.reviews.extend(gradient.review_at(now).map(|at| (at, destination)));
         if let Some((via, serial)) = request {
             self.request_serial(via, destination, serial, REFRESH_HOPS);
         }
@@ -149,8 +148,7 @@ impl Router {
         if kind == Kind::Carrier {
             self.nearest_carrier = nearest.first().copied();
         }
-        let is_joined = self.reachable_posts().next().is_some();
-        let pause = (self.crowd_round * ROUNDS_APART).max(if is_joined { GATHER_FOR } else { Duration::ZERO });
+        let (is_full, in_crowd) = (self.gradients.is_full(kind), !self.crowd_round.is_zero());
         for (destination, gradient) in self.gradients.of_mut(kind) {
             let exported = nearest.contains(&destination);
             if exported != gradient.exported || (exported && unsettled.contains(&destination)) {
@@ -160,9 +158,9 @@ impl Router {
                     if !is_news(told, peer, destination, gradient) {
                         continue;
                     }
-                    if !pause.is_zero() && can_wait(told, peer, destination, gradient, !self.crowd_round.is_zero()) {
+                    if can_wait(told, peer, destination, gradient, is_full || in_crowd) {
                         neighbour.gathering.insert(destination);
-                        self.gathered_at.get_or_insert(self.now + pause.min(LONGEST_PAUSE));
+                        self.pause.begin(self.now, self.crowd_round);
                     } else {
                         neighbour.stale.insert(destination);
                         self.talkative.insert(peer);
@@ -178,6 +176,9 @@ impl Router {
     /// The gossip that keeps the gradients, which should go ahead of all else.
     pub fn next_advice(&mut self, peer: NodeId) -> Option<Gossip> {
         let neighbour = self.neighbours.get_mut(&peer)?;
+        if !neighbour.stale.is_empty() {
+            neighbour.stale.append(&mut neighbour.gathering);
+        }
         let (mut adverts, retractions) = (Vec::new(), &mut neighbour.retractions);
         // Retractions that are waiting go first, or one could cancel a later advert.
         let most = if retractions.is_empty() { MAX_ENTRIES } else { 0 };
@@ -219,14 +220,14 @@ impl Router {
 }
 
 /// Whether news may wait for more to share its frame. What a message may be waiting for, or be misled by, may not.
-fn can_wait(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient: &Gradient, in_crowd: bool) -> bool {
+fn can_wait(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient: &Gradient, knows_many: bool) -> bool {
     match (told, distance_for(peer, destination, gradient)) {
         _ if !gradient.refresh_owed.is_empty() => false,
         // It has only lost its place among the nearest.
         (_, None) => gradient.role != Role::Post && gradient.selected.is_some_and(|next| next.via != peer),
-        // Lookups go by who is known beyond a neighbour, and along a chain the pauses would add up.
-        (told, _) if gradient.role != Role::Post => told.is_some() || in_crowd,
-        (Some(told), Some(now)) => in_crowd && now.cost / 2 < told.cost && told.cost / 2 < now.cost,
+        // Lookups go by whether anybody, or too many, lie beyond a neighbour. One more among many changes neither.
+        (told, _) if gradient.role != Role::Post => told.is_some() || knows_many,
+        (Some(told), Some(now)) => now.cost / 2 < told.cost && told.cost / 2 < now.cost,
         (None, Some(_)) => false,
     }
 }

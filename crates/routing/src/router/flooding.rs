@@ -17,6 +17,8 @@ use crate::table::Kind;
 const BATCH: Duration = Duration::from_millis(80);
 /// How long the hubs have to answer before the sensors are asked too: for an urgent message, and for any other.
 const HUBS_FIRST_MS: [u16; 2] = [250, 2000];
+/// If each node of a crowd passes on one batch, that takes about an eighth as long as if each began a meeting.
+const BATCHES_A_ROUND: u32 = 8;
 /// How often at most a node looks for better routes than those that it has.
 const DOUBTS_APART: Duration = Duration::from_secs(30);
 
@@ -59,6 +61,8 @@ impl Router {
         for (occasion, destination) in self.quests.take_due(now, still_wanted) {
             let way = match (occasion, self.route(destination)) {
                 (Occasion::Beat, None) if is_marooned => continue,
+                // A task that cannot be delivered changes hands often, and its new custodian can wait for the beat.
+                (Occasion::Repair, None) if self.lookups.went_unanswered(destination, now) => continue,
                 (_, None) => (self.root_for(occasion), HUBS_FIRST_MS[usize::from(occasion == Occasion::Beat)]),
                 (Occasion::Beat, Some(_)) if !may_doubt => continue,
                 // The quest is for a better route, and a tree has only one.
@@ -127,6 +131,10 @@ impl Router {
             if hubs_only {
                 pending.widens_at.bring_forward(&mut self.spread_at);
             }
+        }
+        if asks.iter().any(|&(.., hubs_only)| !hubs_only) {
+            // The whole crowd is passing them on, over one channel.
+            self.budget.charge(self.crowd_round / BATCHES_A_ROUND, now);
         }
         for (peer, key, hubs_only) in asks {
             self.lookups.ask(peer, key, hubs_only);

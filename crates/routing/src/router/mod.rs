@@ -16,6 +16,7 @@ use crate::company::link_cost;
 use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
 use crate::lookups::Lookups;
+use crate::pause::Pause;
 use crate::quests::Quests;
 use crate::table::{Kind, Table};
 use crate::trails::Trails;
@@ -47,7 +48,7 @@ struct Neighbour {
     told: BTreeMap<NodeId, Distance>,
     /// Destinations whose advert may be out of date. What to say is decided only when there is air to say it.
     stale: BTreeSet<NodeId>,
-    /// Those that become stale at `gathered_at`.
+    /// Those that become stale when the pause ends, or sooner if something else must be said.
     gathering: BTreeSet<NodeId>,
     /// Routes that it has been told of, and that have gone.
     retractions: Vec<NodeId>,
@@ -89,7 +90,7 @@ pub struct Router {
     /// When to select again for a destination whose route is being mended.
     reviews: BTreeSet<(Instant, NodeId)>,
     tidied_at: Instant,
-    gathered_at: Option<Instant>,
+    pause: Pause,
     crowd_round: Duration,
 }
 
@@ -117,7 +118,7 @@ impl Router {
             talkative: BTreeSet::new(),
             reviews: BTreeSet::new(),
             tidied_at: Instant::ZERO,
-            gathered_at: None,
+            pause: Pause::default(),
             crowd_round: Duration::ZERO,
         }
     }
@@ -251,7 +252,7 @@ impl Router {
             self.reviews.first().map(|&(at, _)| at),
             self.quests.due(),
             self.spread_at,
-            self.gathered_at,
+            self.pause.deadline(),
             self.lookups.deadline(),
         ]
         .into_iter()
