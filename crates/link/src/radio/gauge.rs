@@ -13,7 +13,7 @@ use super::channel::{Channel, MILLISECOND, Nanos, SECOND};
 use crate::RadioSpec;
 use crate::wire::Pair;
 
-const MEMORY: usize = 9;
+const MEMORY: usize = 16;
 /// A datagram of this length is long enough to show the rate.
 const LONG_BYTES: usize = 64;
 /// With pairs of one length only, up to this much of their excess is taken for the price of a frame.
@@ -28,7 +28,7 @@ const BLIND_BURST: Duration = Duration::from_millis(300);
 #[derive(Default)]
 struct Samples {
     /// The length of each datagram, and by how much its gap exceeded its airtime at the configured rate.
-    ring: [(u16, u32); MEMORY],
+    ring: [(u16, f32); MEMORY],
     count: usize,
     /// The airtime sent since the last mark.
     unmarked: Nanos,
@@ -37,8 +37,8 @@ struct Samples {
 }
 
 impl Samples {
-    fn add(&mut self, bytes: u16, excess: Nanos) {
-        self.ring[self.count % MEMORY] = (bytes, excess as u32);
+    fn add(&mut self, bytes: u16, excess: f32) {
+        self.ring[self.count % MEMORY] = (bytes, excess);
         (self.count, self.unreported) = (self.count + 1, 0);
     }
 
@@ -48,7 +48,7 @@ impl Samples {
         samples.map(|(bytes, excess)| (bytes.into(), excess.into()))
     }
 
-    /// The middle of the three samples whose `key` agrees best, or the lower of two.
+    /// The middle of the three samples whose `key` agrees best. Failing agreement it is the median, erring on the slow side.
     fn mode(&self, key: impl Fn((f64, f64)) -> f64) -> Option<(f64, f64)> {
         let mut lengths = self.ring.map(|(bytes, _)| bytes);
         lengths.sort_unstable();
@@ -56,7 +56,8 @@ impl Samples {
         sorted.sort_by(|one, other| key(*one).total_cmp(&key(*other)));
         let spread = |three: &[(f64, f64)]| key(three[2]) - key(three[0]);
         let closest = sorted.windows(3).min_by(|one, other| spread(one).total_cmp(&spread(other)));
-        closest.map(|three| three[1]).or(sorted.first().copied())
+        let agrees = |three: &&[(f64, f64)]| spread(three) <= key(three[1]).abs() / 32.0;
+        closest.filter(agrees).map(|three| three[1]).or(sorted.get(sorted.len() / 2).copied())
     }
 
     /// Marks come often until there are enough samples, and then just often enough to follow a radio that changes its
@@ -114,22 +115,23 @@ impl Gauge {
 
     /// Takes a pair that was timed at either end of a link, and returns the radio as it now seems.
     pub fn measure(&mut self, Pair { bytes, gap_us }: Pair) -> Channel {
-        let excess = (Nanos::from(gap_us) * 1000).saturating_sub(self.told.airtime(bytes.into()));
-        if excess < HIGHEST_PRICE + (Nanos::from(bytes) + Channel::FRAMING_BYTES) * SLOWEST_BYTE {
+        let excess = gap_us as f32 * 1000.0 - self.told.airtime(bytes.into()) as f32;
+        if excess < (HIGHEST_PRICE + (Nanos::from(bytes) + Channel::FRAMING_BYTES) * SLOWEST_BYTE) as f32 {
             self.samples(bytes.into()).add(bytes, excess);
         }
         let on_air = |bytes| bytes + Channel::FRAMING_BYTES as f64;
-        let short = self.short.mode(|(_, excess)| excess);
+        let at_least_told = |(bytes, excess): (f64, f64)| (bytes, excess.max(0.0));
+        let short = self.short.mode(|(_, excess)| excess).map(at_least_told);
         let (short_bytes, floor) = short.unwrap_or_default();
-        let per_byte = |(bytes, excess): (f64, f64)| ((excess - floor) / (bytes - short_bytes)).max(0.0);
-        let (price, per_byte) = match (short, self.long.mode(per_byte)) {
+        let per_byte = |(bytes, excess): (f64, f64)| (excess - floor) / (bytes - short_bytes);
+        let (price, per_byte) = match (short, self.long.mode(per_byte).map(at_least_told)) {
             (None, None) => (0.0, 0.0),
             (Some((bytes, excess)), None) | (None, Some((bytes, excess))) => {
                 let price = excess.min(USUAL_PRICE as f64);
                 (price, (excess - price) / on_air(bytes))
             }
             (Some(_), Some((bytes, excess))) => {
-                let per_byte = per_byte((bytes, excess)).min(excess / on_air(bytes));
+                let per_byte = per_byte((bytes, excess)).clamp(0.0, excess / on_air(bytes));
                 (excess - per_byte * on_air(bytes), per_byte)
             }
         };

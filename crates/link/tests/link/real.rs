@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use embermesh_bundle::Role;
 use embermesh_link::{Lane, Link, RadioSpec};
-use embermesh_radio::Profile;
+use embermesh_radio::{Mischief, Profile};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 
 use crate::airtime::busiest;
 use crate::mesh::*;
@@ -129,4 +132,46 @@ fn a_neighbour_that_answers_late_is_not_given_up_or_probed_harder() {
     assert!(mesh.nodes[1].bytes_from(0, 35.0..45.0) > 0);
     // Before, the two sent over 100 a second.
     within("datagrams a second", (sent[2499] - sent[1499]) as f64 / 10.0, ..20.0);
+}
+
+/// Up to five nodes in earshot, each with a backlog for some of the others from the moment that they meet.
+fn overrated_mesh(seed: u64) -> (String, Mesh) {
+    let mut dice = ChaCha8Rng::seed_from_u64(seed);
+    let mut pick = |choices: &[u64]| *choices.choose(&mut dice).unwrap();
+    let profile = Profile {
+        shared: pick(&[0, 1]) == 1,
+        overhead: Duration::from_micros(pick(&[0, 1000, 5000])),
+        queue: Duration::from_millis(pick(&[20, 200, 10_000])),
+        ..profile(pick(&[20_000, 20_000, 50_000, 250_000]), pick(&[2, 50, 1000]), pick(&[240, 1400]) as usize)
+    };
+    let specs = [RadioSpec { rate_bps: profile.rate_bps * pick(&[1, 2, 20]), mtu: profile.mtu }];
+    let (loss, reorder) = (pick(&[0, 2, 30, 60]) as f64 / 100.0, pick(&[0, 30]) as f64 / 100.0);
+    let mischief = Mischief { duplicate: 0.0, reorder, most_lateness: Duration::from_millis(pick(&[20, 1000])) };
+    let mut mesh = Mesh::new(seed);
+    mesh.air.set_mischief(mischief);
+    let from = pick(&[0, 7, 9]) as f64;
+    for node in 0..pick(&[2, 3, 5]) as usize {
+        mesh.add(Role::Truck, &[profile]);
+        mesh.nodes[node].link = Link::new(enrol(0, node, Role::Truck, 0), &specs, mesh.now, [node as u8; 32]);
+        (0..node).for_each(|other| mesh.connect(node, other, from..FOREVER, loss));
+        for (from, to) in (0..node).flat_map(|other| [(node, other), (other, node)]) {
+            if pick(&[0, 1]) == 1 {
+                mesh.flood(from, to, Lane::ALL[pick(&[0, 1]) as usize]);
+            }
+        }
+    }
+    mesh.run_until(60.0);
+    (format!("seed {seed}: {} nodes, {profile:?}, {specs:?}, loss {loss}, {mischief:?}", mesh.nodes.len()), mesh)
+}
+
+#[test]
+fn a_radio_that_is_slower_than_its_setting_is_never_saturated() {
+    let seeds = std::env::var("LINK_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
+    let play = |seed| {
+        let (case, mut mesh) = overrated_mesh(seed);
+        let worst = mesh.usage().into_iter().max_by_key(|window| window.busy)?;
+        (worst.busy > Duration::from_secs(9)).then(|| format!("{case}, {worst:?}"))
+    };
+    let saturated: Vec<_> = (0..seeds).filter_map(play).collect();
+    assert!(saturated.is_empty(), "{}", saturated.join("\n"));
 }
