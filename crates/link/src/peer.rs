@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::earshot::{Earshot, THRONG};
 use crate::greeting::Greeting;
-use crate::meeting::{HEAVY_LOSS, Meeting, PATIENCE};
+use crate::meeting::{Meeting, PATIENCE};
 use crate::radio::{Radio, Turn};
 use crate::session::Session;
 use crate::strangers::Starts;
@@ -20,8 +20,6 @@ const CUT: Duration = Duration::from_millis(2100);
 const WATCHED_SILENCE: Duration = Duration::from_millis(5400);
 /// A node counts toward the crowd for this long after its second missed beacon, so that a jam makes no crowd look small.
 const LINGERS_FOR: Duration = Duration::from_secs(20);
-/// About how many beacons an estimate of their loss spans.
-const BEACON_MEMORY: f32 = 24.0;
 /// How long a call's counter shuts out lower ones. Any holder of the fleet key can forge one, so not for ever.
 const COUNTER_LIFE: Duration = Duration::from_secs(60);
 
@@ -39,9 +37,8 @@ pub struct Path {
     beacon_interval: Duration,
     /// How many neighbours the peer has on this radio.
     pub crowd: u32,
-    /// When the last beacon came, and the recent share of them that were lost.
+    /// When the last beacon came.
     pub beaconed: Instant,
-    beacon_loss: f32,
     last_call: Option<(Incarnation, u32)>,
     /// Whether it is in the radio's [`Earshot`].
     pub present: bool,
@@ -63,7 +60,6 @@ impl Path {
             beacon_interval,
             crowd: 0,
             beaconed: now,
-            beacon_loss: 0.0,
             last_call: None,
             present: false,
             banner: Vec::new(),
@@ -82,12 +78,6 @@ impl Path {
         let mut lost = 0;
         if call.is_beacon() {
             let intervals = (now - self.beaconed).div_duration_f32(self.beacon_interval).round() as u32;
-            // More than a few in a row were no chance loss.
-            if intervals <= 4 {
-                for missed in (0..intervals).rev() {
-                    self.beacon_loss += (f32::from(missed > 0) - self.beacon_loss) / BEACON_MEMORY;
-                }
-            }
             lost = intervals.saturating_sub(1).min(4);
             self.beaconed = now;
         }
@@ -100,10 +90,6 @@ impl Path {
 
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.last_call.map(|(incarnation, _)| incarnation)
-    }
-
-    pub fn is_lossy(&self) -> bool {
-        self.beacon_loss > HEAVY_LOSS
     }
 
     /// Marks the peer as queued, and returns whether it was not.
@@ -191,15 +177,15 @@ impl Peer {
             // Chance loss must not make a throng probe its hub, or the hub probe them. Traffic finds a break by itself.
             _ if path.crowd > THRONG && path.beacon_interval < PATIENCE => 5,
             _ if earshot.crowd().max(path.crowd) > THRONG => 2,
-            // Two sensors don't drift apart, so one lost beacon between them is not worth a probe.
-            Role::Sensor if self.is_sensor() => 2,
+            // Two sensors don't drift apart, so as many lost beacons as chance explains are not worth a probe.
+            Role::Sensor if self.is_sensor() => 2 << u8::from(meeting.is_lossy),
             _ => 1,
         };
         let silent_since = path.silent_since(now, earshot);
         let (overdue, watched) = (silent_since + path.overdue_after(missed), silent_since + WATCHED_SILENCE);
         Some(if self.watched && watched < overdue {
             (watched, CUT + Duration::from_millis(200))
-        } else if meeting.is_lossy() || self.paths.len() > 1 {
+        } else if meeting.is_lossy || self.paths.len() > 1 {
             (overdue, PATIENCE)
         } else {
             // The silence has outlasted a cut already.
@@ -209,10 +195,10 @@ impl Peer {
 
     /// Probes a radio on which a beacon was heard, if it is better than the meeting's or the meeting's is failing.
     pub fn consider(&mut self, now: Instant, radio: usize, radios: &[Radio]) {
-        let Some(meeting) = &mut self.meeting else { return };
+        let (Some(meeting), Some(session)) = (&mut self.meeting, &self.session) else { return };
         let Some(path) = self.paths.iter_mut().find(|path| path.route.radio == radio) else { return };
         if radio == meeting.send_radio {
-            meeting.loses_beacons = path.is_lossy();
+            meeting.review_loss(session.certificate.node, &radios[radio]);
         }
         let is_better = radio != meeting.send_radio && radios[radio].is_better_than(&radios[meeting.send_radio]);
         if meeting.liveness.probes > 0 && (radio == meeting.send_radio || meeting.liveness.suspects_cut()) {

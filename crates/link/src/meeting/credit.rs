@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use embermesh_bundle::Instant;
 
-use super::recovery::{HEAVY_LOSS, LOSS_MEMORY};
-use crate::radio::{Channel, LONG_ROUND_TRIP, Radio};
+use crate::radio::{Channel, HEAVY_LOSS, LONG_ROUND_TRIP, Radio};
 use crate::wire::{Ack, Detail, FRAME_OVERHEAD, Level};
 use crate::{Lane, MAX_PEERS};
 
@@ -20,6 +19,8 @@ const LARGEST_LUMP: Duration = Duration::from_millis(16);
 const SMALLEST_ROOM: usize = FRAME_OVERHEAD + 45;
 /// A record or two may span this many frames without being a backlog.
 const SHORT_RUN: u64 = 2;
+/// About how many frames an estimate of loss spans.
+const LOSS_MEMORY: f32 = 48.0;
 
 /// The sender's side.
 #[derive(Default)]

@@ -30,6 +30,11 @@ impl SendLane {
         self.has_lost() || has_more && self.unsent - self.base < window
     }
 
+    /// Whether it has more to send than echoes.
+    pub fn has_news(&self) -> bool {
+        self.has_lost() || self.awake || self.unsent < self.end()
+    }
+
     pub fn has_lost(&self) -> bool {
         !self.lost.is_empty()
     }

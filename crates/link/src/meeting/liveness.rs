@@ -26,6 +26,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(1500);
 pub struct Pace {
     /// How long a prompt answer can take.
     pub timeout: Duration,
+    /// How long any answer must take.
+    pub round_trip: Duration,
     /// The least time between probes that the radio can bear.
     pub spacing: Duration,
     pub backlog: bool,
@@ -154,7 +156,9 @@ impl Liveness {
             (BRISK_INTERVAL * (2 * self.probes.min(8) + 1)).min(LAZIEST_INTERVAL).max(silence / 8)
         };
         let usual = usual.max(pace.spacing * (8 + self.probes.min(64)) / 8).min(LONGEST_PAUSE);
-        let spacing = pace.spacing.max(pace.timeout / 4);
+        // A probe that goes before the last can be answered is mostly wasted, so only two go in a round trip.
+        let overlap = if pace.backlog { Duration::ZERO } else { pace.round_trip * 9 / 16 };
+        let spacing = pace.spacing.max(pace.timeout / 4).max(overlap);
         // The first probe usually follows plain loss, so it gets the time for an answer and no more.
         let interval = if self.probes == 0 && !pace.lossy { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
         if self.give_up_at.is_none() {

@@ -25,7 +25,6 @@ use self::lane::{ReceiveLane, SendLane};
 use self::liveness::Liveness;
 pub use self::liveness::{EAGER_INTERVAL, LONGEST_ROUND_TRIP, PATIENCE};
 use self::receipts::{LEISURE, Receipts};
-pub use self::recovery::HEAVY_LOSS;
 use self::recovery::Recovery;
 use crate::radio::{Channel, Radio, Turn};
 use crate::{Event, Lane, LinkReport};
@@ -67,8 +66,8 @@ pub struct Meeting {
     credit: Credit,
     grant: Grant,
     pub liveness: Liveness,
-    /// An idle meeting has only beacons to judge loss by.
-    pub loses_beacons: bool,
+    /// Whether so much is lost that it pays to spend airtime on not stalling.
+    pub is_lossy: bool,
     pub follows_handshake: bool,
 }
 
@@ -99,7 +98,7 @@ impl Meeting {
             credit: Credit::new(peer_crowd),
             grant: Grant::default(),
             liveness,
-            loses_beacons: false,
+            is_lossy: false,
             follows_handshake: false,
         }
     }
@@ -108,8 +107,8 @@ impl Meeting {
         self.cost.is_some()
     }
 
-    pub fn is_lossy(&self) -> bool {
-        self.recovery.loss > HEAVY_LOSS || self.loses_beacons && !self.credit.was_granted
+    pub fn review_loss(&mut self, peer: NodeId, radio: &Radio) {
+        self.is_lossy = radio.links.is_lossy(peer, self.credit.was_granted);
     }
 
     pub fn report(&self, peer: NodeId, radios: &[Radio]) -> LinkReport {
@@ -211,7 +210,7 @@ impl Meeting {
     /// Whether waiting to hear of a loss costs far more than a second copy of the frame.
     fn echoes(&self, channel: &Channel) -> [bool; 2] {
         let round_trip = self.recovery.min_round_trip();
-        let is_likely = self.is_lossy() && round_trip >= channel.long_round_trip();
+        let is_likely = self.is_lossy && round_trip >= channel.long_round_trip();
         let is_dear = round_trip >= URGENT_ECHO_FROM.max(channel.long_round_trip() / 4);
         [is_likely || is_dear, is_likely]
     }

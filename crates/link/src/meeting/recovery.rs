@@ -8,7 +8,7 @@ use embermesh_bundle::{Instant, NodeId};
 
 use super::lane::SendLane;
 use super::receipts::LEISURE;
-use crate::radio::{Channel, Radio};
+use crate::radio::{Channel, LONG_ROUND_TRIP, Radio};
 use crate::wire::{Ack, Reply};
 
 /// More than the longest delay both ways and a full queue on the slowest radio.
@@ -19,11 +19,6 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(30);
 /// On a path that reorders, a missing frame is first echoed, and is taken for lost after this many times as long.
 const LATENESS: u32 = 4;
 
-/// Above this share of frames lost, it pays to spend airtime on not stalling.
-pub const HEAVY_LOSS: f32 = 0.1;
-/// About how many frames an estimate of loss spans.
-pub const LOSS_MEMORY: f32 = 48.0;
-
 pub struct Sent {
     pub number: u64,
     pub at: Instant,
@@ -33,6 +28,12 @@ pub struct Sent {
     pub is_echoed: bool,
     /// By lane. Both are empty in a probe.
     pub carried: [Range<u64>; 2],
+}
+
+impl Sent {
+    fn echo(&self, lanes: &mut [SendLane; 2]) {
+        lanes.iter_mut().zip(self.carried.clone()).for_each(|(lane, range)| lane.echo(range));
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -53,8 +54,6 @@ pub struct Recovery {
     pub largest_acked: u64,
     /// `None` until something is acknowledged on the present radio.
     pub round_trip: Option<RoundTrip>,
-    /// The recent share of frames lost, cuts aside.
-    pub loss: f32,
     /// The radio that these estimates are for.
     radio: usize,
 }
@@ -66,7 +65,7 @@ impl Recovery {
     }
 
     pub fn move_to(&mut self, radio: usize) {
-        (self.radio, self.round_trip, self.loss) = (radio, None, 0.0);
+        (self.radio, self.round_trip) = (radio, None);
     }
 
     pub fn longest_wait(&self, now: Instant) -> Duration {
@@ -100,6 +99,14 @@ impl Recovery {
         }
     }
 
+    /// Has the frames in flight follow a probe, if they take far less time than asking which of them were lost.
+    pub fn echo_tail(&self, channel: &Channel, lanes: &mut [SendLane; 2]) {
+        let airtime = Duration::from_nanos(channel.airtime_of_frames(self.bytes_in_flight));
+        if self.min_round_trip() > LONG_ROUND_TRIP.max(16 * airtime) {
+            self.in_flight.iter().for_each(|frame| frame.echo(lanes));
+        }
+    }
+
     /// Settles the frames up to `largest`, as arrived or lost, by an acknowledgement on radio `index`.
     /// Returns how many bytes of them had arrived.
     pub fn settle(
@@ -125,9 +132,9 @@ impl Recovery {
             }
             _ => Duration::ZERO,
         };
-        // What went down with several probes in a row was lost to a cut, which says nothing of the link.
+        // Data that went down with a probe may have been lost to a cut, which says nothing of the link. So may several probes.
         let lost_probes = self.in_flight.range(..covered).filter(|frame| frame.reply == Reply::Now && !arrived(frame));
-        let after_cut = lost_probes.count() >= 3;
+        let lost_probes = lost_probes.count();
         let (mut kept, mut arrived_bytes) = (0, 0);
         for place in 0..covered {
             let frame = &self.in_flight[place];
@@ -135,7 +142,7 @@ impl Recovery {
             if lost && now < frame.at + grace * LATENESS {
                 // It may yet come, so it goes again only if nothing else waits.
                 if now >= frame.at + grace && !frame.is_echoed {
-                    lanes.iter_mut().zip(frame.carried.clone()).for_each(|(lane, range)| lane.echo(range));
+                    frame.echo(lanes);
                     self.in_flight[place].is_echoed = true;
                 }
                 self.in_flight.swap(kept, place);
@@ -147,10 +154,7 @@ impl Recovery {
             }
             self.bytes_in_flight -= frame.bytes;
             arrived_bytes += if lost { 0 } else { frame.bytes };
-            if !after_cut && frame.radio == self.radio {
-                self.loss += (f32::from(u8::from(lost)) - self.loss) / LOSS_MEMORY;
-            }
-            if !after_cut && frame.radio == index {
+            if frame.radio == index && lost_probes < if frame.reply == Reply::Now { 3 } else { 1 } {
                 radio.note_frame(now, peer, frame.bytes, lost);
             }
         }

@@ -24,6 +24,7 @@ pub use self::channel::Channel;
 use self::gauge::Gauge;
 use self::governor::Conditions;
 use self::hearing::Hearing;
+pub use self::quality::HEAVY_LOSS;
 use self::quality::Links;
 use self::strain::Strain;
 use crate::handshake::HANDSHAKE_BYTES;
@@ -33,6 +34,9 @@ use crate::{Lane, MIN_MTU, RadioReport, RadioSpec};
 
 /// How many turns in a row go to the urgent lane while the normal one waits.
 const URGENT_STREAK: u8 = 7;
+
+/// What a radio usually queues before it drops anything.
+const FULL_QUEUE: Duration = Duration::from_millis(200);
 
 /// A fast radio is fed several frames at each wake-up.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
@@ -243,7 +247,7 @@ impl Radio {
     /// A frame has crossed the link to a neighbour, or failed to.
     pub fn note_frame(&mut self, now: Instant, peer: NodeId, bytes: usize, lost: bool) {
         // A full queue drops long frames first. That is no fault of the link's, and repricing it would only add adverts.
-        if self.is_congested(now) && lost {
+        if self.strain.is_high(now) || self.airtime.governor.queueing(now) > FULL_QUEUE.max(self.channel.tolerance()) {
             return;
         }
         let to_survey = self.links.note(now, peer, bytes, lost, &self.channel);

@@ -23,6 +23,8 @@ const PASSES: u8 = 3;
 const POOR: f32 = 8.0;
 /// Where links have failed, one that is untried is expected to cost this many times a clean one.
 const HOPE: u32 = 3;
+/// Above this share of frames lost, it pays to spend airtime on not stalling.
+pub const HEAVY_LOSS: f32 = 0.1;
 const HEAVY_SHORT_LOSS: f32 = 0.15;
 /// Neighbours move and weather changes, so a link that has carried nothing for this long is untried again.
 const MEMORY: Duration = Duration::from_secs(1800);
@@ -171,6 +173,7 @@ impl Quality {
     }
 
     fn resize(&mut self, limit: Option<u16>) {
+        tracing::debug!(?limit, self.data.share, self.short.share, "a link's frames are resized");
         (self.limit, self.evidence, self.passes) = (limit, 0.0, if limit.is_none() { PASSES } else { 0 });
     }
 
@@ -202,6 +205,12 @@ impl Links {
 
     pub fn get(&self, peer: NodeId) -> Option<&Quality> {
         self.known.get(&peer)
+    }
+
+    /// Without a backlog there is too little data to judge by, so beacons and other short datagrams count too.
+    pub fn is_lossy(&self, peer: NodeId, has_backlog: bool) -> bool {
+        let (data, short) = self.get(peer).map_or((0.0, self.short.share), |one| (one.data.share, one.short.share));
+        data > HEAVY_LOSS || short > HEAVY_LOSS && !has_backlog
     }
 
     /// Microseconds of airtime to get 1,000 bytes across, repeats included, or more if the link is best avoided.

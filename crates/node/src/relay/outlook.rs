@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::ROUTES_SETTLE;
 use super::plan::SHARES_REVIEWED_EVERY;
 use crate::core::Core;
-use crate::flow::{DatedRanges, Exchange, Flow};
+use crate::flow::{DatedRanges, Flow};
 use crate::neighbour::{Action, Neighbour, Tier};
 use crate::wire::Purpose;
 
@@ -153,7 +153,7 @@ impl<'a> Outlook<'a> {
             if !self.is_old_enough(pieces.first()?, min_age) || !self.may_ask(neighbour.node, purpose) {
                 return None;
             }
-            let unasked = self.needing_no_offer(exchange, purpose, &pieces);
+            let unasked = self.needing_no_offer(neighbour, purpose, &pieces);
             // A later task that went first could take the room that the earlier one needs.
             let must_offer = unasked.is_empty() || (self.id.class.is_urgent() && unasked.first() > pieces.first());
             let (action, pieces) = if must_offer { (Action::Offer, pieces) } else { (Action::Send, unasked) };
@@ -194,16 +194,20 @@ impl<'a> Outlook<'a> {
     }
 
     /// The part of `pieces` that is sent without asking whether the neighbour wants it.
-    fn needing_no_offer(&self, exchange: Option<&Exchange>, purpose: Purpose, pieces: &Ranges) -> Ranges {
-        let flow = self.flow;
+    fn needing_no_offer(&self, neighbour: &Neighbour, purpose: Purpose, pieces: &Ranges) -> Ranges {
+        let (flow, exchange) = (self.flow, self.flow.exchange(neighbour.node));
         match purpose {
             _ if exchange.is_some_and(|exchange| exchange.has_refused(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
             Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.sole_copy),
             Purpose::Forward => {
-                // A custodian's few urgent bytes are not worth a round trip at every hop, even if some are duplicates.
-                let hurries = self.id.class.is_urgent()
-                    && flow.bytes_of(pieces) < HURRIED_BYTES
+                // A custodian's few bytes are not worth a round trip at every hop, even if some are duplicates.
+                let few = if self.id.class.is_urgent() {
+                    HURRIED_BYTES
+                } else {
+                    neighbour.bytes_in(neighbour.round_trip / 64)
+                };
+                let hurries = flow.bytes_of(pieces) < few
                     && exchange.is_none_or(|exchange| exchange.refusals == 0)
                     && pieces.intersection(&flow.attested.pieces).is_empty();
                 let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.sole_copy });
