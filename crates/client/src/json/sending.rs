@@ -171,11 +171,30 @@ pub struct BatchResults {
     pub results: Vec<BatchResult>,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, ToSchema)]
 #[serde(untagged)]
 pub enum BatchResult {
     Accepted(Accepted),
     Refused { refused: Problem },
+}
+
+/// The derived reader of an untagged enum copies each result before it tries a variant.
+impl<'de> Deserialize<'de> for BatchResult {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Either {
+            id: Option<MessageId>,
+            #[serde(default)]
+            repeat: bool,
+            outcome: Option<News>,
+            refused: Option<Box<Problem>>,
+        }
+        match Either::deserialize(deserializer)? {
+            Either { refused: Some(refused), .. } => Ok(Self::Refused { refused: *refused }),
+            Either { id: Some(id), repeat, outcome, .. } => Ok(Self::Accepted(Accepted { id, repeat, outcome })),
+            _ => Err(serde::de::Error::missing_field("id")),
+        }
+    }
 }
 
 impl From<Result<api::Accepted, Refusal>> for BatchResult {

@@ -212,6 +212,10 @@ impl Starts {
 
 /// The most time off that the proofs of `starts` add up to. Two that cover the same start never both count.
 fn proven_ms(starts: &[Start]) -> u64 {
+    // The usual case, which runs for every piece after a restart.
+    if let [only] = starts {
+        return only.proven_ms;
+    }
     let mut from_ms: SmallVec<[u64; 64]> = smallvec![0; starts.len() + 1];
     for (index, start) in starts.iter().enumerate().rev() {
         let covered = starts[index + 1..].iter().take_while(|later| later.at <= start.proven_to).count();
