@@ -35,3 +35,6 @@ also mirrored at once if it will take long to send. All of 40 timings are in tim
 
 In seed 4055640 the link can carry 266 kB of bodies, and the two ends have 292 kB. All the readings are saved. The source's first task would fit in its half of a perfect link, but arrives after
 121 to 161 s of the 148, since the link reaches about three quarters of that bound. Both are scripts in `promises/slow_links.rs`.
+
+With the present governor, and no late frames, that task arrives after 128 to 140 s in 20 timings. When 5% of frames come up to 20 s late, it still misses the 148 s in 7 of 20. The radio is busy
+for 78% of the time, with both lanes waiting throughout. Giving the task the readings' turns would only lose readings in its place.

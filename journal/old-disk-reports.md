@@ -34,3 +34,9 @@ already raised no `overdue`, and now raises no `in_doubt`.
 
 The reverse was wrong too. That a message had been reported `in_doubt` was kept only in memory, so after a restart a source that
 had asked for no receipt never heard the end. It is now one note for each flow.
+
+## A start between the copy and the first read
+
+An old disk accepted an alert and crashed before any report was read. The next start then found the disk to be old, and withheld that alert's `overdue` too (seed 70069603).
+A disk now notes the first start since it last served reports. If the application's position is from the start that served them, all from then on is newer than the loss.
+Noting each start's first read was tried first. It cost every node 50 bytes for good, and a restored disk's steady time could begin below it.

@@ -87,6 +87,8 @@ pub enum Note {
         flow: FlowId,
         pieces: Ranges,
     },
+    /// The steady time of the first start since reports were last served.
+    UnreadSince(u64),
     /// The starts for new tasks to name.
     Lineage(Vec<Epoch>),
     /// The starts since which this disk has lost nothing that it knows of.
@@ -125,6 +127,7 @@ wire_enum!(Note {
     60 => Calendar(calendar),
     61 => MergedStarts(totals),
     62 => Warned { flow, pieces },
+    63 => UnreadSince(at),
     71 => Unbroken(starts),
     72 => Unsent(unsent),
     73 => Outline(outline),
@@ -160,6 +163,7 @@ impl Note {
             Self::Unsent(unsent) => Some(unsent.noted.at),
             Self::Pack(pack) => Some(pack.packed.at),
             Self::Ledger { touched, .. } => Some(touched.at),
+            Self::UnreadSince(at) => Some(*at),
             Self::Grace(reads) => reads.last().copied(),
             Self::FlightPlan(plan) => Some(plan.published.at),
             _ => None,

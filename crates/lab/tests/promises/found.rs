@@ -54,6 +54,7 @@ cases! {
     a_booking_is_not_dated_by_a_clock_that_has_jumped: [36_409_237],
     a_new_disk_is_not_taken_for_an_old_one_after_a_crash_before_the_first_read: [37_200_879, 38_323_252, 38_425_558],
     a_late_hello_does_not_make_a_lost_disk_look_older: [50_012_514],
+    what_an_old_disk_accepts_before_a_crash_is_overdue_in_its_turn: [70_069_603],
     time_off_that_one_clock_counts_ends_no_task: [71_302_269],
     a_reading_is_not_served_again_long_after_its_end: [71_223_288],
     time_off_is_not_counted_twice: [33_220_372],

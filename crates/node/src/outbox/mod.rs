@@ -87,6 +87,8 @@ pub struct Outbox {
     safekeeping: Safekeeping,
     /// The starts whose messages a lost disk may already have reported, or issued tasks past.
     outdated: (Vec<Epoch>, NoteSlot),
+    /// The steady time of the first start since reports were last served, until they are again.
+    unread_since: Option<(u64, NoteSlot)>,
     /// Where the flows' `overdue` pieces are noted.
     warned: BTreeMap<FlowId, NoteSlot>,
     /// The pieces still held whose messages have been reported `in_doubt`.
@@ -120,6 +122,7 @@ impl Outbox {
             withheld: Ranges::default(),
             safekeeping: Safekeeping::default(),
             outdated: Default::default(),
+            unread_since: None,
             warned: BTreeMap::new(),
             doubted: BTreeMap::new(),
             refused_until: BTreeMap::new(),

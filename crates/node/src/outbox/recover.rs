@@ -29,6 +29,9 @@ impl Source<'_> {
                 epochs.append(&mut self.outbox.outdated.0);
                 self.vault.erase(std::mem::replace(&mut self.outbox.outdated, (epochs, slot)).1);
             }
+            // Only damage leaves two, and then either may be out of date.
+            Note::UnreadSince(_) if self.vault.store().damaged_records() > 0 => self.vault.erase(slot),
+            Note::UnreadSince(at) => self.outbox.unread_since = Some((at, slot)),
             Note::Warned { flow, pieces } => self.recover_warned(flow, &pieces, slot),
             Note::Doubted { flow, pieces } => {
                 let (known, kept) = self.outbox.doubted.entry(flow).or_default();
@@ -43,6 +46,10 @@ impl Source<'_> {
     pub fn finish_recovery(&mut self) {
         self.outbox.reports.finish_recovery(self.vault);
         self.outbox.reports.last_served_in().into_iter().for_each(|start| self.outbox.lineage.follow(start));
+        if self.outbox.reports.awaits_its_reader() && self.outbox.unread_since.is_none() && self.vault.can_note(1024) {
+            let at = self.clock.start_stamp().at;
+            self.outbox.unread_since = Some((at, self.vault.write(&Note::UnreadSince(at))));
+        }
         if self.outbox.reports.unread() > 0 {
             self.outbox.safekeeping.handle_unread(self.clock.now());
         }

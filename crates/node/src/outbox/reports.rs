@@ -59,6 +59,7 @@ impl Source<'_> {
             self.withhold_outdated();
             self.outbox.lineage.learn(position.place.epoch);
         }
+        self.outbox.unread_since.take().into_iter().for_each(|(_, slot)| self.vault.erase(slot));
         let log = &mut self.outbox.reports;
         // Until the application has a position from this start, it cannot show a disk from before it to be old.
         let wait = if self.outbox.has_a_past && !log.is_open() { Duration::ZERO } else { read.wait };
@@ -126,9 +127,13 @@ impl Source<'_> {
 
     /// Whether this start stored an open message, as it does a retry. Then no old disk has brought it back.
     fn is_new_here(&self, id: MessageId) -> bool {
+        self.stored_at(id) >= Some(self.clock.start_stamp().at)
+    }
+
+    /// The steady time at which an open message was stored.
+    fn stored_at(&self, id: MessageId) -> Option<u64> {
         let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(|held| held.stamp);
-        let stamp = self.outbox.awaited.get(&id).map(|(one, _)| one.stamp).or(held);
-        stamp.is_some_and(|stamp| stamp.at >= self.clock.start_stamp().at)
+        self.outbox.awaited.get(&id).map(|(one, _)| one.stamp).or(held).map(|stamp| stamp.at)
     }
 
     /// The application will never acknowledge what it is not shown, unless something follows it.
@@ -153,10 +158,11 @@ impl Source<'_> {
         let since = if is_a_copy { self.outbox.lineage.since(last_read).to_vec() } else { Vec::new() };
         let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
         let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));
-        let open =
-            held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id)).map(|id| id.flow);
-        let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id.flow);
-        let epochs: BTreeSet<Epoch> = open.chain(unread).map(|flow| flow.epoch).collect();
+        let later = self.outbox.unread_since.as_ref().filter(|_| is_a_copy);
+        let is_later = |id: &MessageId| later.is_some_and(|&(at, _)| self.stored_at(*id) >= Some(at));
+        let open = held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id));
+        let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id);
+        let epochs: BTreeSet<Epoch> = open.chain(unread).filter(|id| !is_later(id)).map(|id| id.flow.epoch).collect();
         let began_empty = self.outbox.outdated.1.is_written() && self.outbox.reports.last_served_in().is_none();
         if began_empty && !epochs.contains(&last_read) {
             return;
