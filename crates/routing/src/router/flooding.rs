@@ -132,8 +132,8 @@ impl Router {
                 pending.widens_at.bring_forward(&mut self.spread_at);
             }
         }
-        if asks.iter().any(|&(.., hubs_only)| !hubs_only) {
-            // The whole crowd is passing them on, over one channel.
+        if self.role == Role::Sensor && !asks.is_empty() {
+            // The whole crowd is passing them on, over one channel. Hubs are few, and most lookups end among them.
             self.budget.charge(self.crowd_round / BATCHES_A_ROUND, now);
         }
         for (peer, key, hubs_only) in asks {
