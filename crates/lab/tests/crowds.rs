@@ -200,3 +200,25 @@ fn copies_that_yield_to_a_full_channel_go_once_it_has_room() {
     };
     assert!(mesh.run_until(120.0, is_on_both));
 }
+
+/// Each sensor hears the eight around it, so its frames silence much of the grid. The sensors offer 96 readings a
+/// second, which is over twice what can reach the post.
+#[test]
+fn an_overloaded_grid_goes_on_delivering_and_lets_tasks_through() {
+    let mut mesh = fleet(250_000, &[(Role::Post, 1), (Role::Sensor, 48)]);
+    let place = |node: u32| [(node + 23) % 49 / 7, (node + 23) % 7];
+    let are_adjacent = |&(a, b): &(u32, u32)| place(a).into_iter().zip(place(b)).all(|(a, b)| a.abs_diff(b) <= 1);
+    pairs(1..=49).filter(are_adjacent).for_each(|(a, b)| mesh.connect_with_loss(a, b, LOSS));
+    mesh.run_for(30.0);
+    let mut delivered = Vec::new();
+    for minute in 0..3 {
+        let task = mesh.send(1, 25 + minute, Class::Task, &[7; 120], DAY_S).unwrap();
+        for turn in 0..60 * 96 {
+            reading(&mut mesh, 2 + turn % 48, 1);
+            mesh.run_for(1.0 / 96.0);
+            assert!(turn != 10 * 96 || mesh.delivered(25 + minute) == [task], "a task is late in minute {minute}");
+        }
+        delivered.push(mesh.delivered(1).len());
+    }
+    assert!(delivered[2] - delivered[1] > 60 * 24, "{delivered:?}");
+}

@@ -6,11 +6,11 @@ mod turns;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role};
+use embermesh_bundle::{FlowId, Instant, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Profile};
 
-use crate::wire::{RecentAlerts, Record, SharedNotice};
+use crate::wire::{Queue, RecentAlerts, Record, SharedNotice};
 
 pub use spare_air::SpareAir;
 pub use turns::{Action, Tier, lane_of};
@@ -77,8 +77,8 @@ pub struct Neighbour {
     pub suspect: bool,
     /// Until then, no notice clears it.
     pub on_probation_until: Instant,
-    /// Destinations for which it wants no more backlog just now.
-    pub holds: BTreeSet<(NodeId, Class)>,
+    /// Its queues that are full just now.
+    pub holds: BTreeSet<Queue>,
     pub turns: Turns,
     pub alerts_sent: RecentAlerts,
     pub alerts_heard: RecentAlerts,

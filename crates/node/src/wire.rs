@@ -42,10 +42,9 @@ pub enum Record {
         flow: FlowId,
         pieces: Ranges,
     },
-    /// The sender has enough backlog queued for this destination, or no longer has.
+    /// The sender has enough in this queue, or no longer has.
     Hold {
-        destination: NodeId,
-        class: Class,
+        queue: Queue,
         held: bool,
     },
     Decree(Box<Decree>),
@@ -77,7 +76,7 @@ wire_enum!(Record {
     4 => Answer(answer),
     5 => Notice(notice),
     6 => Returned { flow, pieces },
-    7 => Hold { destination, class, held },
+    7 => Hold { queue, held },
     8 => Decree(decree),
     9 => Query(query),
     10 => GoAhead { flow, pieces },
@@ -131,6 +130,21 @@ pub struct Hello {
     pub decrees: u64,
 }
 wire_struct!(Hello { time, monotonic_ms, former_runs, card, decrees });
+
+/// The pieces that wait together at a relay. Fresh readings pass the backlog, so they have a queue of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Queue {
+    pub destination: NodeId,
+    pub class: Class,
+    pub is_fresh: bool,
+}
+wire_struct!(Queue { destination, class, is_fresh });
+
+impl Queue {
+    pub fn of(flow: FlowId, is_fresh: bool) -> Self {
+        Self { destination: flow.destination, class: flow.class, is_fresh }
+    }
+}
 
 /// Why pieces are being sent, and so what the taker promises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,4 +1,4 @@
-//! A relay whose way out is slower than its ways in asks its neighbours to hold their backlog.
+//! A relay whose way out is slower than its ways in asks its neighbours to hold what they have for it.
 //!
 //! The backlog then stays near its sources, where it can still take another path, and the relay's radio spends
 //! its time sending. A radio shares its time evenly among senders, so a node that is taking in a backlog of readings
@@ -6,17 +6,18 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId};
+use embermesh_bundle::{Class, Instant, NodeId};
 use embermesh_link::Lane;
 
 use crate::core::{Core, flows_to};
 use crate::flow::Flow;
 use crate::neighbour::Neighbour;
-use crate::wire::Record;
+use crate::wire::{Queue, Record};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const REVIEW_AFTER_BYTES: u64 = 8 << 10;
 const LEAST_QUEUE_BYTES: u64 = 16 << 10;
+const LEAST_FRESH_BYTES: u64 = 4 << 10;
 /// Bytes of backlog for each byte of a file, and also how thinly a backlog may arrive and still count as a drain.
 const BACKLOG_TO_FILES: u64 = 8;
 /// A drain outlasts the pauses that holding it causes.
@@ -55,7 +56,6 @@ impl Drain {
 
 impl Intake {
     fn note(&mut self, class: Class, bytes: u64, link_cost: u32, now: Instant) {
-        self.bytes_since_review += bytes;
         self.drains.retain(|drain| drain.until > now);
         if class == Class::Reading && !self.drains.iter().any(|drain| drain.shares_radio(link_cost)) {
             self.drains.push(Drain { link_cost, until: now, owed_bytes: 0 });
@@ -70,34 +70,41 @@ impl Intake {
         }
     }
 
+    /// A review looks at every flow, so it waits for a little of the link's time to have been used.
+    fn is_review_due(&mut self, bytes: u64, from: &Neighbour) -> bool {
+        self.bytes_since_review += bytes;
+        let is_due = self.bytes_since_review >= REVIEW_AFTER_BYTES.min(from.bytes_in(2 * REVIEW_EVERY));
+        self.bytes_since_review *= u64::from(!is_due);
+        is_due
+    }
+
     fn files_must_yield(&self, link_cost: u32, now: Instant) -> bool {
         self.drains.iter().any(|drain| drain.shares_radio(link_cost) && drain.until > now && drain.owed_bytes > 0)
     }
 }
 
 impl Core {
-    pub(super) fn consider_holding(&mut self, from: NodeId, id: FlowId, bytes: u64) {
-        let (key, now) = ((id.destination, id.class), self.now());
-        let Some(neighbour) = self.neighbours.get(&from).filter(|_| !id.class.is_urgent()) else { return };
-        self.relay.intake.note(id.class, bytes, neighbour.cost, now);
-        let review = self.relay.intake.bytes_since_review >= REVIEW_AFTER_BYTES;
-        if review {
-            self.relay.intake.bytes_since_review = 0;
+    pub(super) fn consider_holding(&mut self, from: NodeId, queue: Queue, bytes: u64) {
+        let now = self.now();
+        let Some(neighbour) = self.neighbours.get(&from).filter(|_| !queue.class.is_urgent()) else { return };
+        if !queue.is_fresh {
+            self.relay.intake.note(queue.class, bytes, neighbour.cost, now);
         }
-        let is_full = || self.relay.holding.contains_key(&key) || (review && self.queue_percent(key) > 100);
-        let must_hold = self.must_yield(from, id.class) || (!self.trickles_in(from, key) && is_full());
-        if must_hold && self.relay.holding.entry(key).or_default().insert(from) {
-            self.tell(from, Lane::Urgent, Record::Hold { destination: id.destination, class: id.class, held: true });
+        let review = self.relay.intake.is_review_due(bytes, neighbour);
+        let is_full = || self.relay.holding.contains_key(&queue) || (review && self.queue_percent(queue) > 100);
+        let must_hold = self.must_yield(from, queue.class) || (!self.trickles_in(from, queue) && is_full());
+        if must_hold && self.relay.holding.entry(queue).or_default().insert(from) {
+            self.tell(from, Lane::Urgent, Record::Hold { queue, held: true });
             self.relay.review_holds_at.get_or_insert(now + REVIEW_EVERY);
         }
     }
 
     pub(super) fn review_holds(&mut self) {
         let mut holding = std::mem::take(&mut self.relay.holding);
-        holding.retain(|&(destination, class), peers| {
-            if self.queue_percent((destination, class)) < RELEASE_BELOW_PERCENT {
-                for peer in peers.extract_if(.., |&peer| !self.must_yield(peer, class)).collect::<Vec<_>>() {
-                    self.tell(peer, Lane::Urgent, Record::Hold { destination, class, held: false });
+        holding.retain(|&queue, peers| {
+            if self.queue_percent(queue) < RELEASE_BELOW_PERCENT {
+                for peer in peers.extract_if(.., |&peer| !self.must_yield(peer, queue.class)).collect::<Vec<_>>() {
+                    self.tell(peer, Lane::Urgent, Record::Hold { queue, held: false });
                 }
             }
             !peers.is_empty()
@@ -106,16 +113,16 @@ impl Core {
         self.relay.holding = holding;
     }
 
-    pub(super) fn hear_hold(&mut self, from: NodeId, destination: NodeId, class: Class, held: bool) {
+    pub(super) fn hear_hold(&mut self, from: NodeId, queue: Queue, held: bool) {
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
         if held && neighbour.holds.len() < MOST_HOLDS {
-            neighbour.holds.insert((destination, class));
+            neighbour.holds.insert(queue);
         } else {
-            neighbour.holds.remove(&(destination, class));
+            neighbour.holds.remove(&queue);
         }
-        let lifting = self.router.route(destination).is_none();
-        let affected = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class || lifting);
-        self.dirty.extend(affected.map(|(&id, _)| id));
+        let lifting = self.router.route(queue.destination).is_none();
+        let flows = self.flows.range(flows_to(queue.destination));
+        self.dirty.extend(flows.filter(|(id, _)| id.class == queue.class || lifting).map(|(&id, _)| id));
     }
 
     fn must_yield(&self, peer: NodeId, class: Class) -> bool {
@@ -125,7 +132,7 @@ impl Core {
 
     /// Whether readings come by a much slower radio than they leave by. Held in turn with faster neighbours, they would
     /// be the last to drain, and then at the slow radio's pace.
-    fn trickles_in(&self, from: NodeId, (destination, class): (NodeId, Class)) -> bool {
+    fn trickles_in(&self, from: NodeId, Queue { destination, class, .. }: Queue) -> bool {
         let links = self.neighbours.get(&from).zip(self.onward(destination));
         class == Class::Reading && links.is_some_and(|(inward, onward)| inward.cost / SAME_RADIO_WITHIN > onward.cost)
     }
@@ -136,14 +143,20 @@ impl Core {
     }
 
     /// How full the queue toward a destination is. With no way onward there is no queue, only storage.
-    fn queue_percent(&self, (destination, class): (NodeId, Class)) -> u64 {
+    fn queue_percent(&self, Queue { destination, class, is_fresh }: Queue) -> u64 {
         let route = self.router.route(destination);
         let Some(next) = self.onward(destination) else { return 0 };
         let flows = self.flows.range(flows_to(destination)).filter(|(id, _)| id.class == class);
         let movable = |flow: &Flow| {
             flow.active().without(&if route.is_some() { flow.blocked(self.now()) } else { flow.spent.pieces.clone() })
         };
-        let queued: u64 = flows.map(|(_, flow)| flow.bytes_of(&movable(flow))).sum();
-        queued * 100 / next.bytes_in(queue_airtime(class) + 2 * next.round_trip).max(LEAST_QUEUE_BYTES)
+        let most = next.bytes_in(queue_airtime(class) + 2 * next.round_trip);
+        if is_fresh {
+            // Its own readings take turns with those of others, and must not shut them out.
+            let others = flows.filter(|(id, _)| id.source != self.me);
+            let queued: u64 = others.map(|(_, flow)| flow.bytes_of(&movable(flow).intersection(&flow.fresh))).sum();
+            return queued * 100 / most.max(LEAST_FRESH_BYTES);
+        }
+        flows.map(|(_, flow)| flow.bytes_of(&movable(flow))).sum::<u64>() * 100 / most.max(LEAST_QUEUE_BYTES)
     }
 }

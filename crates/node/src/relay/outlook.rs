@@ -12,7 +12,7 @@ use super::plan::SHARES_REVIEWED_EVERY;
 use crate::core::Core;
 use crate::flow::{DatedRanges, Flow};
 use crate::neighbour::{Action, Neighbour, Tier};
-use crate::wire::Purpose;
+use crate::wire::{Purpose, Queue};
 
 const HURRIED_BYTES: u64 = 1 << 10;
 /// A backlog smaller than this is not worth a detour.
@@ -221,7 +221,8 @@ impl<'a> Outlook<'a> {
 
     fn custody_for(&self, neighbour: &Neighbour, tier: Tier) -> Option<(Purpose, Ranges)> {
         let yields = matches!(tier, Tier::Backlog | Tier::Bulk);
-        let is_held_by = |one: &Neighbour| yields && one.holds.contains(&(self.id.destination, self.id.class));
+        let is_held_by =
+            |one: &Neighbour| tier != Tier::Urgent && one.holds.contains(&Queue::of(self.id, tier == Tier::Fresh));
         if self.active.is_empty() || is_held_by(neighbour) {
             return None;
         }

@@ -7,6 +7,7 @@ use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
 use crate::core::Core;
 use crate::flow::{Exchange, Flow};
+use crate::wire::Queue;
 
 /// A neighbour on a live route that brings no word at all for this long may be discarding what it takes.
 pub(super) const SILENCE: Duration = Duration::from_secs(120);
@@ -46,7 +47,7 @@ impl Core {
         let since = earlier.filter(|old| (old.seq, old.with) == (seq, with)).map_or(now, |old| old.since);
         flow.stall = Some(Stall { seq, with, since });
         let mut due = since + NEGLECT;
-        if !given.is_empty() || !neighbour.holds.contains(&(id.destination, id.class)) {
+        if !given.is_empty() || !neighbour.holds.contains(&Queue::of(id, false)) {
             // If that time passed with nothing waiting on it, the count starts again.
             neighbour.unanswered_since.take_if(|silent| now - *silent > SILENCE + LEAST_WAIT);
             due = due.min((*neighbour.unanswered_since.get_or_insert(now) + SILENCE).max(since + LEAST_WAIT));

@@ -76,7 +76,13 @@ fn one_that_claims_a_route_and_asks_for_everything_to_be_held() {
     let mut mesh = line(&[4], |voice: &mut Voice, from, record: &Record, pieces: &[Piece]| {
         only_claims(voice, from, record, pieces);
         if let Record::Hello(_) = record {
-            voice.say(from, &Record::Hold { destination: NodeId(1), class: Bulk, held: true });
+            voice.say(
+                from,
+                &Record::Hold {
+                    queue: crate::wire::Queue { destination: NodeId(1), class: Bulk, is_fresh: false },
+                    held: true,
+                },
+            );
         }
     });
     mesh.send(4, 1, Bulk, b"photograph");
