@@ -63,7 +63,7 @@ The price is that an overloaded crowd's backlog stays longer on one disk. Before
 
 Seeds 2 and 3 went from 2 and 4.5 to 65, with tasks at 0.9 and 4.5 s. Five times the channel's rate gives 64, where it gave 1.
 
-Over three hops the cliff remains. A third of the channel's rate delivers 31 to 34 a second, and its full rate 9 to 22 (before, 10 to 12). Most nodes there hear eight or fewer, and are not paced.
+Over three hops the cliff remained, until [every question paid](every-question-pays.md). A third of the channel's rate delivers 31 to 34 a second, and its full rate 9 to 22 (before, 10 to 12). Most nodes there hear eight or fewer, and are not paced.
 Nor does this help a mesh held to 15,000 datagrams a second, or the large meshes that do not recover: in the one counted, mirrors take a thousandth of the air, and frames average 41 bytes.
 Of 72 large seeds 8 failed before, and 9 do now. The ninth, 2000000013, has the same storm either way, but it now ends 20 s later and two readings miss the limit.
 Charging acknowledgements to the governor, spacing probes by the number of meetings, slower growth and clearing first round trips mended none of four such seeds

@@ -124,6 +124,11 @@ impl Greeting {
         (self.sent_at, self.tries, self.send_due) = (now, self.tries.saturating_add(1), false);
     }
 
+    /// How long ago the last try went, if that was so lately that its answer may only be queueing.
+    pub fn unanswered_for(&self, now: Instant) -> Option<Duration> {
+        (self.tries > 0).then(|| now - self.sent_at).filter(|waited| *waited < LONGEST_PAUSE / 4)
+    }
+
     pub fn age(&self, now: Instant) -> Duration {
         now - self.began
     }

@@ -26,6 +26,9 @@ impl Link {
         let is_called = peer.is_called(&self.earshots);
         let greeting = peer.greeting.as_mut().filter(|greeting| greeting.send_due && greeting.route.radio == index)?;
         let radio = &mut self.radios[index];
+        if let Some(waited) = greeting.unanswered_for(self.now) {
+            radio.repeated_opening(self.now, waited);
+        }
         greeting.sent(self.now, &self.earshots[index]);
         let (address, incarnation) = (greeting.route.address, greeting.incarnation);
         // The reply is booked too, or a crowd's replies would all be on their way before the first was counted.

@@ -215,14 +215,28 @@ impl Radio {
     /// The least time until a meeting's next probe, given the `usual` for its crowd.
     pub fn probed(&mut self, now: Instant, usual: Duration, timeout: Duration, is_repeat: bool) -> Duration {
         if is_repeat {
-            self.strain.repeated_probe(now, self.airtime.heard_at, usual);
-            if self.strain.is_high(now) && now < self.airtime.heard_at + timeout {
-                let sent_at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(timeout);
-                self.airtime.governor.cut(now, sent_at, &self.conditions());
-            }
+            self.repeated(now, usual, timeout);
         }
         // A probe that joins a queue only makes it longer.
         self.strain.stretch(now, usual).max(self.airtime.governor.queueing(now))
+    }
+
+    /// A greeting or first probe goes again, after `waited`. Its answer may only be far away, but where many start
+    /// together these repeats would fill the channel before any answer could show a queue. Those of a
+    /// slow crowd are far enough apart already.
+    pub fn repeated_opening(&mut self, now: Instant, waited: Duration) {
+        let usual = self.channel.probe_spacing(self.crowd);
+        if self.crowd > 1 && usual < LONGEST_ROUND_TRIP / 4 {
+            self.repeated(now, usual, waited);
+        }
+    }
+
+    fn repeated(&mut self, now: Instant, usual: Duration, timeout: Duration) {
+        self.strain.repeated_probe(now, self.airtime.heard_at, usual);
+        if self.strain.is_high(now) && now < self.airtime.heard_at + timeout {
+            let sent_at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(timeout);
+            self.airtime.governor.cut(now, sent_at, &self.conditions());
+        }
     }
 
     /// Whether frames must wait for this radio's other traffic. One flow alone never waits for itself, however fast.
