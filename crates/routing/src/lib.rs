@@ -5,18 +5,18 @@
 
 mod budget;
 pub mod company;
+mod discoveries;
 mod gossip;
 mod gradient;
 mod lookups;
 mod names;
 mod pause;
 pub mod policy;
-mod quests;
 mod router;
 mod table;
 mod trails;
 
+pub use discoveries::Demand;
 pub use gossip::{Gossip, Lookup, Way};
 pub use policy::{Appetite, Encounter, Policy, Profile, Reach, Scheme, Selection, Visit};
-pub use quests::Zeal;
 pub use router::{Hop, Router};

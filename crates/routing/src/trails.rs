@@ -1,4 +1,4 @@
-//! Routes to single nodes, learnt from their own traffic or from a search, and withdrawn the way they came.
+//! Routes to single nodes, learnt from their own traffic or from a lookup, and withdrawn the way they came.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 use smallvec::SmallVec;
 
-/// Time for a moving hub to meet its next neighbour, and for a search to go there and back on full radios.
+/// Time for a moving hub to meet its next neighbour, and for a lookup to go there and back on full radios.
 const MENDED_WITHIN: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Role};
-use embermesh_routing::{Gossip, Lookup, Router, Zeal};
+use embermesh_routing::{Demand, Gossip, Lookup, Router};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -54,12 +54,12 @@ impl Mesh {
     }
 
     /// Seeks for a new urgent message, or else to repair a route.
-    fn search(&mut self, seeker: u32, destination: u32, is_urgent: bool) {
+    fn look_up(&mut self, seeker: u32, destination: u32, is_urgent: bool) {
         let router = &mut self.routers[seeker as usize];
         if is_urgent {
-            router.renew_search(NodeId(destination));
+            router.expedite_lookup(NodeId(destination));
         }
-        router.seek(NodeId(destination), false, Zeal::Eager, self.now);
+        router.seek(NodeId(destination), false, Demand::Owed, self.now);
     }
 
     fn run_for(&mut self, seconds: u32) {
@@ -114,11 +114,11 @@ fn routes_to_a_post_never_loop_and_end_up_wherever_there_is_a_path() {
 }
 
 #[test]
-fn a_search_finds_every_connected_node() {
+fn a_lookup_finds_every_connected_node() {
     for (seed, is_urgent) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut mesh = churned(seed);
         mesh.run_for(10);
-        (1..20).for_each(|node| mesh.search(0, node, is_urgent));
+        (1..20).for_each(|node| mesh.look_up(0, node, is_urgent));
         mesh.run_for(3);
         let found: BTreeSet<u32> = (0..20).filter(|&node| mesh.leads(POST, node)).collect();
         assert_eq!(found, mesh.connected_to(POST), "seed {seed}");
@@ -126,13 +126,13 @@ fn a_search_finds_every_connected_node() {
 }
 
 #[test]
-fn a_search_reaches_the_far_end_of_an_island_too_large_to_know() {
+fn a_lookup_reaches_the_far_end_of_an_island_too_large_to_know() {
     for is_urgent in [false, true] {
         let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Sensor; 80]].concat());
         (0..80).for_each(|node| mesh.toggle(node, node + 1, 8000));
         mesh.run_for(5);
         assert!(!mesh.leads(POST, 80));
-        mesh.search(0, 80, is_urgent);
+        mesh.look_up(0, 80, is_urgent);
         mesh.run_for(5);
         assert!(mesh.leads(POST, 80));
 
@@ -152,13 +152,13 @@ fn convoy(trucks: u32) -> Mesh {
 }
 
 #[test]
-fn a_roll_call_finds_every_connected_node_for_every_caller() {
+fn a_lookup_on_a_beat_finds_every_connected_node_for_every_caller() {
     for seed in 0..40 {
         let mut mesh = churned(seed);
         mesh.run_for(10);
         for (caller, node) in (0..20).step_by(3).flat_map(|caller| (1..20).map(move |node| (caller, node))) {
             if !mesh.leads(caller, node) {
-                mesh.routers[caller as usize].seek(NodeId(node), false, Zeal::Patient, mesh.now);
+                mesh.routers[caller as usize].seek(NodeId(node), false, Demand::Spare, mesh.now);
             }
         }
         mesh.run_for(50);
@@ -170,51 +170,51 @@ fn a_roll_call_finds_every_connected_node_for_every_caller() {
 }
 
 #[test]
-fn a_copy_is_called_for_with_half_of_its_thirty_seconds_left() {
+fn a_copy_is_looked_up_with_half_of_its_thirty_seconds_left() {
     for offset_s in 0..60 {
         let mut mesh = convoy(6);
         mesh.run_for(offset_s);
-        mesh.routers[0].seek(NodeId(11), false, Zeal::Patient, mesh.now);
+        mesh.routers[0].seek(NodeId(11), false, Demand::Spare, mesh.now);
         mesh.run_for(16);
         assert!(mesh.leads(0, 11), "from {offset_s} s");
     }
 }
 
 #[test]
-fn a_roll_call_costs_no_more_for_being_made_by_many() {
+fn a_lookup_on_a_beat_costs_no_more_for_being_made_by_many() {
     let mut mesh = convoy(100);
     let (absent, before) = (NodeId(200), mesh.heard);
-    mesh.routers[..100].iter_mut().for_each(|router| router.seek(absent, false, Zeal::Patient, mesh.now));
+    mesh.routers[..100].iter_mut().for_each(|router| router.seek(absent, false, Demand::Spare, mesh.now));
     mesh.run_for(100);
-    assert_eq!(mesh.heard - before, 2 * 2 * 99, "for each of two calls, a record each way on each link between trucks");
+    assert_eq!(mesh.heard - before, 2 * 2 * 99, "for each of two beats, a record each way on each link between trucks");
 }
 
 #[test]
-fn the_answer_to_a_roll_call_stops_it_near_its_caller() {
+fn the_answer_to_a_lookup_on_a_beat_stops_it_near_its_caller() {
     let mut mesh = convoy(100);
     let before = mesh.heard;
-    mesh.routers[50].seek(NodeId(153), false, Zeal::Patient, mesh.now);
+    mesh.routers[50].seek(NodeId(153), false, Demand::Spare, mesh.now);
     mesh.run_for(100);
     assert!(mesh.leads(50, 153));
     assert!(mesh.heard - before < 20, "{} records", mesh.heard - before);
 }
 
 #[test]
-fn the_answer_to_a_roll_call_comes_back_from_as_far_as_the_call_goes() {
+fn the_answer_to_a_lookup_on_a_beat_comes_back_from_as_far_as_it_goes() {
     for trucks in [150, 200, 250, 300] {
         let mut mesh = convoy(trucks);
         let furthest = 2 * trucks - 1;
-        mesh.routers[0].seek(NodeId(furthest), false, Zeal::Patient, mesh.now);
+        mesh.routers[0].seek(NodeId(furthest), false, Demand::Spare, mesh.now);
         mesh.run_for(50);
         assert!(mesh.leads(0, furthest), "{trucks} hops");
     }
 }
 
 #[test]
-fn a_search_crosses_a_link_that_comes_just_after_it() {
+fn a_lookup_crosses_a_link_that_comes_just_after_it() {
     let mut mesh = convoy(6);
     mesh.toggle(2, 3, 400);
-    mesh.search(0, 11, true);
+    mesh.look_up(0, 11, true);
     mesh.run_for(5);
     mesh.toggle(8, 9, 8000);
     mesh.run_for(1);
@@ -222,11 +222,11 @@ fn a_search_crosses_a_link_that_comes_just_after_it() {
 }
 
 #[test]
-fn a_roll_call_enters_an_island_by_another_sensor_if_the_first_has_silently_gone() {
+fn a_lookup_on_a_beat_enters_an_island_by_another_sensor_if_the_first_has_silently_gone() {
     let mut mesh = Mesh::new([vec![Role::Truck; 2], vec![Role::Sensor; 3]].concat());
     [(0, 2), (0, 3), (2, 3), (3, 1), (2, 1), (1, 4)].into_iter().for_each(|(a, b)| mesh.toggle(a, b, 8000));
     mesh.run_for(59);
-    mesh.routers[0].seek(NodeId(4), false, Zeal::Patient, mesh.now);
+    mesh.routers[0].seek(NodeId(4), false, Demand::Spare, mesh.now);
     for _ in 0..400 {
         mesh.tick(|| false);
     }
@@ -268,31 +268,31 @@ fn field(side: u32) -> Mesh {
 }
 
 #[test]
-fn many_searches_at_once_do_not_each_cross_the_mesh() {
+fn many_lookups_at_once_do_not_each_cross_the_mesh() {
     let mut mesh = field(18);
     let (before, links) = (mesh.heard, mesh.in_flight.len() / 2);
     let pairs = || (6..106).map(|seeker| (seeker, seeker + 220));
-    pairs().for_each(|(seeker, destination)| mesh.search(seeker, destination, false));
+    pairs().for_each(|(seeker, destination)| mesh.look_up(seeker, destination, false));
     mesh.run_for(5);
     assert!(pairs().all(|(seeker, destination)| mesh.leads(seeker, destination)));
     assert!(mesh.heard - before < 40 * links, "{} records on {links} links", mesh.heard - before);
 }
 
 #[test]
-fn a_roll_call_that_the_hubs_can_answer_stays_among_them() {
+fn a_lookup_on_a_beat_that_the_hubs_can_answer_stays_among_them() {
     let mut mesh = field(18);
     let before = mesh.heard;
-    mesh.routers[6].seek(NodeId(320), false, Zeal::Patient, mesh.now);
+    mesh.routers[6].seek(NodeId(320), false, Demand::Spare, mesh.now);
     mesh.run_for(60);
     assert!(mesh.leads(6, 320));
     assert!(mesh.heard - before < 30, "{} records", mesh.heard - before);
 }
 
 #[test]
-fn the_answers_to_many_calls_travel_together() {
+fn the_answers_to_many_lookups_travel_together() {
     let mut mesh = Mesh::new([vec![Role::Truck; 20], vec![Role::Sensor; 200]].concat());
     (1..20).for_each(|truck| mesh.toggle(truck - 1, truck, 400));
-    (20..220).for_each(|sensor| mesh.routers[0].seek(NodeId(sensor), false, Zeal::Patient, Instant::ZERO));
+    (20..220).for_each(|sensor| mesh.routers[0].seek(NodeId(sensor), false, Demand::Spare, Instant::ZERO));
     mesh.run_for(15);
     (20..220).for_each(|sensor| mesh.toggle(19, sensor, 8000));
     mesh.run_for(1);
@@ -303,12 +303,12 @@ fn the_answers_to_many_calls_travel_together() {
 }
 
 #[test]
-fn a_flood_grows_old_while_it_waits_for_a_link() {
+fn a_lookup_grows_old_while_it_waits_for_a_link() {
     let sent_after = |seconds| {
         let (peer, mut router) = (NodeId(2), Router::new(NodeId(1), Role::Truck, 0));
         router.meet(peer, Role::Truck, 400);
         router.next_advice(peer);
-        router.seek(NodeId(3), false, Zeal::Patient, Instant::ZERO);
+        router.seek(NodeId(3), false, Demand::Spare, Instant::ZERO);
         let mut now = Instant::ZERO;
         for _ in 0..2 {
             now = router.deadline().unwrap();
@@ -324,11 +324,11 @@ fn a_flood_grows_old_while_it_waits_for_a_link() {
 fn a_neighbour_that_once_asked_for_a_destination_is_asked_for_it_later() {
     let mut mesh = Mesh::new(vec![Role::Truck, Role::Truck, Role::Sensor]);
     mesh.toggle(0, 1, 8000);
-    mesh.search(1, 2, false);
+    mesh.look_up(1, 2, false);
     mesh.run_for(10);
     mesh.toggle(1, 2, 8000);
     mesh.run_for(1);
-    mesh.search(0, 2, false);
+    mesh.look_up(0, 2, false);
     mesh.run_for(3);
     assert!(mesh.leads(0, 2));
 }

@@ -101,7 +101,7 @@ impl Source<'_> {
         self.counters.accepted += 1;
         self.give_up_stale_tasks(flow);
         if flow.class.is_urgent() {
-            self.router.renew_search(flow.destination);
+            self.router.expedite_lookup(flow.destination);
         }
         if let Some(key) = key {
             self.outbox.keys.insert(key, Keyed { id, body }, self.clock, self.vault);

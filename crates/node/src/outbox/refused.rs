@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
-use embermesh_routing::Zeal;
+use embermesh_routing::Demand;
 
 use super::Outbox;
 use crate::context::Source;
@@ -29,14 +29,14 @@ impl Outbox {
 }
 
 impl Source<'_> {
-    /// Only a search shows whether a device can be reached, and otherwise only what is in the store starts one.
+    /// Only a lookup shows whether a device can be reached, and otherwise only what is in the store starts one.
     pub fn seek_for_refused(&mut self, destination: NodeId) {
         let (now, sought) = (self.now(), &mut self.outbox.refused_until);
         sought.retain(|_, until| *until > now);
         if self.router.route(destination).is_none() && (sought.len() < MOST_SOUGHT || sought.contains_key(&destination))
         {
             sought.insert(destination, now + RETRIED_WITHIN);
-            self.router.seek(destination, self.keyring.is_post(destination), Zeal::Eager, now);
+            self.router.seek(destination, self.keyring.is_post(destination), Demand::Owed, now);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
-use embermesh_routing::Zeal;
+use embermesh_routing::Demand;
 
 use super::queries::{Outgoing, Query};
 use crate::core::{Core, Effect};
@@ -18,7 +18,7 @@ impl Core {
         let lapse_at = flow.review_at_destination(now);
         let unasked = flow.poll_queries(id, self.me, via, now, &mut out);
         if via.is_none() && !flow.in_doubt.is_empty() {
-            self.router.seek(id.destination, self.keyring.is_post(id.destination), Zeal::Patient, now);
+            self.router.seek(id.destination, self.keyring.is_post(id.destination), Demand::Spare, now);
         }
         let due = flow.inquiry.poll_deadline().into_iter().chain(lapse_at).min();
         self.resume_doubted(id, &unasked);
@@ -45,7 +45,7 @@ impl Core {
         if via.is_none() && query.is_entrusted {
             // The first to ask has a route. Either it wrongly leads here, or a lookup will now find it.
             self.router.check_turn(from, id.destination);
-            self.router.renew_call(id.destination);
+            self.router.retry_lookup(id.destination);
         }
         let relayed = self.flow_mut(id).relay_query(from, query, me, via.filter(|&via| via != from), now);
         if !relayed.looped.is_empty() {

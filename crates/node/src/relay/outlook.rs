@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_routing::Zeal;
+use embermesh_routing::Demand;
 use smallvec::SmallVec;
 
 use super::ROUTES_SETTLE;
@@ -107,15 +107,15 @@ impl<'a> Outlook<'a> {
     }
 
     /// How hard to look for the destination, if that is up to this node.
-    pub fn search(&self) -> Option<Zeal> {
+    pub fn demand(&self) -> Option<Demand> {
         let is_lost = self.hops.is_empty() && !self.awaits_meeting && !self.active.is_empty();
         let is_owed = is_lost && !self.active.intersection(&self.flow.owed()).is_empty();
         if is_owed || self.core.doubts_route(self.id, self.flow) {
-            Some(Zeal::Eager)
+            Some(Demand::Owed)
         } else {
-            // A device does not advertise itself, so only a search can bring the notice of what has arrived there.
+            // A device does not advertise itself, so only a lookup can bring the notice of what has arrived there.
             let awaits_notice = self.hops.is_empty() && !self.to_post && !self.flow.at_destination.is_empty();
-            (is_lost || awaits_notice).then_some(Zeal::Patient)
+            (is_lost || awaits_notice).then_some(Demand::Spare)
         }
     }
 

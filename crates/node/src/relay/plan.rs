@@ -114,7 +114,7 @@ impl Core {
                 turns.extend(outlook.ranks(tier, &step).map(|tier| (neighbour.node, tier, step.action, step.purpose)));
             }
         }
-        let (wake_at, search) = (outlook.wake_at(), outlook.search());
+        let (wake_at, demand) = (outlook.wake_at(), outlook.demand());
         drop(outlook);
         for (peer, tier, action, purpose) in turns {
             if purpose == Purpose::Forward {
@@ -125,8 +125,8 @@ impl Core {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }
-        if let Some(zeal) = search {
-            self.router.seek(id.destination, self.keyring.is_post(id.destination), zeal, now);
+        if let Some(demand) = demand {
+            self.router.seek(id.destination, self.keyring.is_post(id.destination), demand, now);
         }
         [wake_at, suspicion_at, answer_by, ripe_at, query_at].into_iter().flatten().min()
     }

@@ -131,10 +131,10 @@ impl Router {
             self.request_serial(via, destination, serial, REFRESH_HOPS);
         }
         if has_route {
-            self.quests.end(destination);
+            self.discoveries.end(destination);
             if !had_route && self.role == Role::Post && kind == Kind::Post {
                 // Posts seldom meet, so a partition has probably healed.
-                self.quests.restart(now);
+                self.discoveries.restart(now);
             }
         } else if had_route {
             // A lookup may have been answered from this gradient.

@@ -7,9 +7,9 @@ use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::Router;
 use super::outlets::Outlets;
+use crate::discoveries::{Demand, Occasion};
 use crate::gossip::{Lookup, Name, Nodes};
 use crate::lookups::{Heard, Key, LIFE, Peers, Pending};
-use crate::quests::{Occasion, Zeal};
 use crate::table::Kind;
 
 /// Lookups and answers go on in batches this far apart. One that follows no tree waits a whole batch at each hop, so
@@ -24,31 +24,31 @@ const DOUBTS_APART: Duration = Duration::from_secs(30);
 
 impl Router {
     /// Asks for a route to `destination`, until one is found or it is no longer wanted.
-    pub fn seek(&mut self, destination: NodeId, is_post: bool, zeal: Zeal, now: Instant) {
+    pub fn seek(&mut self, destination: NodeId, is_post: bool, demand: Demand, now: Instant) {
         // Every reachable post advertises itself, unless nearer ones crowd it out.
         if !is_post || self.is_vast() {
-            self.quests.begin(destination, zeal, now);
+            self.discoveries.begin(destination, demand, now);
         }
     }
 
     /// An urgent message for `destination` has been accepted, and should not wait for a beat.
-    pub fn renew_search(&mut self, destination: NodeId) {
-        self.quests.hurry(destination, self.now);
+    pub fn expedite_lookup(&mut self, destination: NodeId) {
+        self.discoveries.expedite(destination, self.now);
     }
 
     /// There is reason to think that `destination` can now be found.
-    pub fn renew_call(&mut self, destination: NodeId) {
-        self.quests.renew(destination, self.now);
+    pub fn retry_lookup(&mut self, destination: NodeId) {
+        self.discoveries.retry(destination, self.now);
     }
 
     /// Keeps the beat in step with the other nodes'. A wrong clock costs only bytes.
     pub fn set_wall_clock(&mut self, now: Instant, unix_ms: i64) {
-        self.quests.set_wall_clock(now, unix_ms);
+        self.discoveries.set_wall_clock(now, unix_ms);
     }
 
     /// The destinations that [`Router::handle_timeout`] will now ask about.
     pub fn sought(&self, now: Instant) -> impl Iterator<Item = NodeId> + '_ {
-        self.quests.sought(now)
+        self.discoveries.sought(now)
     }
 
     pub(super) fn look_up(&mut self, now: Instant, still_wanted: impl FnMut(NodeId) -> bool) {
@@ -58,14 +58,14 @@ impl Router {
         let is_marooned = self.role == Role::Sensor
             && self.hubs().next().is_none()
             && (1..Kind::Sensor.places()).contains(&self.island().count());
-        for (occasion, destination) in self.quests.take_due(now, still_wanted) {
+        for (occasion, destination) in self.discoveries.take_due(now, still_wanted) {
             let way = match (occasion, self.route(destination)) {
                 (Occasion::Beat, None) if is_marooned => continue,
                 // A task that cannot be delivered changes hands often, and its new custodian can wait for the beat.
                 (Occasion::Repair, None) if self.lookups.went_unanswered(destination, now) => continue,
                 (_, None) => (self.root_for(occasion), HUBS_FIRST_MS[usize::from(occasion == Occasion::Beat)]),
                 (Occasion::Beat, Some(_)) if !may_doubt => continue,
-                // The quest is for a better route, and a tree has only one.
+                // The discovery is for a better route, and a tree has only one.
                 (_, Some(_)) => {
                     self.next_doubt_at = now + DOUBTS_APART;
                     (None, 0)

@@ -13,11 +13,11 @@ use smallvec::SmallVec;
 
 use crate::budget::Budget;
 use crate::company::link_cost;
+use crate::discoveries::Discoveries;
 use crate::gossip::{Distance, Gossip, Name, Serial, Way};
 use crate::gradient::Candidate;
 use crate::lookups::Lookups;
 use crate::pause::Pause;
-use crate::quests::Quests;
 use crate::table::{Kind, Table};
 use crate::trails::Trails;
 
@@ -73,7 +73,7 @@ pub struct Router {
     trails: Trails,
     /// The neighbours that have been told that this node is next to them.
     told_of_me: BTreeSet<NodeId>,
-    quests: Quests,
+    discoveries: Discoveries,
     /// It starts at random, so that a restarted node's lookups are not taken for echoes.
     last_name: Name,
     next_doubt_at: Instant,
@@ -105,7 +105,7 @@ impl Router {
             nearest_carrier: None,
             trails: Trails::new(if role == Role::Sensor { 1024 } else { 16_384 }),
             told_of_me: BTreeSet::new(),
-            quests: Quests::default(),
+            discoveries: Discoveries::default(),
             last_name: Name(u32::from(seed) << 16 ^ me.0.wrapping_mul(0x9e37_79b9)),
             next_doubt_at: Instant::ZERO,
             lookups: Lookups::default(),
@@ -250,7 +250,7 @@ impl Router {
     pub fn deadline(&self) -> Option<Instant> {
         [
             self.reviews.first().map(|&(at, _)| at),
-            self.quests.due(),
+            self.discoveries.due(),
             self.spread_at,
             self.pause.deadline(),
             self.lookups.deadline(),

@@ -93,7 +93,7 @@ impl Router {
             self.drop_trail(oldest);
         }
         if self.trails.learn(destination, hop.via, hop.cost, now) {
-            self.quests.end(destination);
+            self.discoveries.end(destination);
             self.changed.insert(destination);
         }
     }

@@ -1,4 +1,4 @@
-//! The destinations that this node has no route to and wants one, and when it looks them up.
+//! Route discovery: the destinations that this node wants a route to, and when it looks them up.
 //!
 //! A custodian's new need is looked up at once. Everything else waits for a *beat* of the wall clock, so that the
 //! lookups of many holders merge.
@@ -17,14 +17,15 @@ const BATCH: Duration = Duration::from_millis(100);
 /// Routes are lost in bursts, and all but the first of a burst are looked up together.
 const REPAIRS_APART: Duration = Duration::from_secs(2);
 /// A destination is not looked up again sooner than this.
-const RENEW_AFTER: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_secs(3);
 
-/// How hard to look for a destination.
+/// Why a node wants a route, which decides how soon it asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Zeal {
+pub enum Demand {
     /// For a spare copy, whose custodian is looking too.
-    Patient,
-    Eager,
+    Spare,
+    /// For something that this node answers for.
+    Owed,
 }
 
 /// Why a destination is next looked up.
@@ -38,16 +39,16 @@ pub(crate) enum Occasion {
 }
 
 #[derive(Debug)]
-struct Quest {
-    /// When it began, unless it is patient.
-    eager_since: Option<Instant>,
+struct Discovery {
+    /// When it began, unless it is only for a spare copy.
+    owed_since: Option<Instant>,
     occasion: Occasion,
     due: Instant,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Quests {
-    by_destination: BTreeMap<NodeId, Quest>,
+pub(crate) struct Discoveries {
+    by_destination: BTreeMap<NodeId, Discovery>,
     /// When an urgent message for each was last accepted, if that was just now.
     urgent: BTreeMap<NodeId, Instant>,
     due: Option<Instant>,
@@ -58,55 +59,55 @@ pub(crate) struct Quests {
     phase_ms: u64,
 }
 
-impl Quests {
+impl Discoveries {
     pub fn set_wall_clock(&mut self, now: Instant, unix_ms: i64) {
         let lead_ms = unix_ms.wrapping_sub_unsigned(now.as_millis());
         self.phase_ms = lead_ms.rem_euclid(BEAT_MS.cast_signed()).cast_unsigned();
     }
 
-    pub fn begin(&mut self, destination: NodeId, zeal: Zeal, now: Instant) {
-        let is_enough = |quest: &Quest| zeal == Zeal::Patient || quest.eager_since.is_some();
+    pub fn begin(&mut self, destination: NodeId, demand: Demand, now: Instant) {
+        let is_enough = |discovery: &Discovery| demand == Demand::Spare || discovery.owed_since.is_some();
         if self.by_destination.get(&destination).is_some_and(is_enough) {
             return;
         }
-        let is_urgent = self.urgent.remove(&destination).is_some_and(|at| now - at < RENEW_AFTER);
-        let quest = match zeal {
-            Zeal::Eager if is_urgent => Quest { eager_since: Some(now), occasion: Occasion::Urgent, due: now },
-            Zeal::Eager => {
+        let is_urgent = self.urgent.remove(&destination).is_some_and(|at| now - at < RETRY_AFTER);
+        let discovery = match demand {
+            Demand::Owed if is_urgent => Discovery { owed_since: Some(now), occasion: Occasion::Urgent, due: now },
+            Demand::Owed => {
                 if self.repair_at < now {
                     self.repair_at = now.max(self.repair_at + REPAIRS_APART);
                 }
-                Quest { eager_since: Some(now), occasion: Occasion::Repair, due: self.repair_at }
+                Discovery { owed_since: Some(now), occasion: Occasion::Repair, due: self.repair_at }
             }
-            Zeal::Patient => {
-                Quest { eager_since: None, occasion: Occasion::Beat, due: self.beat_after(now, FIRST_BEAT_MS) }
+            Demand::Spare => {
+                Discovery { owed_since: None, occasion: Occasion::Beat, due: self.beat_after(now, FIRST_BEAT_MS) }
             }
         };
-        let soonest = quest.due.max(self.last_sent + BATCH);
-        self.by_destination.insert(destination, quest);
+        let soonest = discovery.due.max(self.last_sent + BATCH);
+        self.by_destination.insert(destination, discovery);
         soonest.bring_forward(&mut self.due);
     }
 
-    /// Makes the next eager [`Quests::begin`] urgent.
-    pub fn hurry(&mut self, destination: NodeId, now: Instant) {
-        self.urgent.retain(|_, at| now - *at < RENEW_AFTER);
+    /// Makes the next [`Discoveries::begin`] for something owed urgent.
+    pub fn expedite(&mut self, destination: NodeId, now: Instant) {
+        self.urgent.retain(|_, at| now - *at < RETRY_AFTER);
         self.urgent.insert(destination, now);
-        self.renew(destination, now);
+        self.retry(destination, now);
     }
 
-    /// Lets the next eager [`Quests::begin`] ask at once, unless the last has only just done so.
-    pub fn renew(&mut self, destination: NodeId, now: Instant) {
-        if let Some(quest) = self.by_destination.get_mut(&destination) {
-            quest.eager_since.take_if(|since| now - *since >= RENEW_AFTER);
+    /// Lets the next [`Discoveries::begin`] for something owed ask at once, unless the last has only just done so.
+    pub fn retry(&mut self, destination: NodeId, now: Instant) {
+        if let Some(discovery) = self.by_destination.get_mut(&destination) {
+            discovery.owed_since.take_if(|since| now - *since >= RETRY_AFTER);
         }
     }
 
-    /// Asks again for all that was sought eagerly.
+    /// Asks again for all that something is owed to.
     pub fn restart(&mut self, now: Instant) {
-        let eager = self.by_destination.iter().filter(|(_, quest)| quest.eager_since.is_some());
-        for destination in eager.map(|(&destination, _)| destination).collect::<Vec<_>>() {
-            self.renew(destination, now);
-            self.begin(destination, Zeal::Eager, now);
+        let owed = self.by_destination.iter().filter(|(_, discovery)| discovery.owed_since.is_some());
+        for destination in owed.map(|(&destination, _)| destination).collect::<Vec<_>>() {
+            self.retry(destination, now);
+            self.begin(destination, Demand::Owed, now);
         }
     }
 
@@ -119,8 +120,8 @@ impl Quests {
     }
 
     pub fn sought(&self, now: Instant) -> impl Iterator<Item = NodeId> + '_ {
-        let quests = self.due.is_some_and(|due| due <= now).then_some(&self.by_destination).into_iter().flatten();
-        quests.filter(move |(_, quest)| quest.due <= now).map(|(&destination, _)| destination)
+        let discoveries = self.due.is_some_and(|due| due <= now).then_some(&self.by_destination).into_iter().flatten();
+        discoveries.filter(move |(_, discovery)| discovery.due <= now).map(|(&destination, _)| destination)
     }
 
     /// What to ask for now and how, of the destinations that are `still_wanted`.
@@ -130,20 +131,20 @@ impl Quests {
             return asked;
         }
         let [first_beat, next_beat] = [FIRST_BEAT_MS, BEAT_MS].map(|period| self.beat_after(now, period));
-        self.by_destination.retain(|&destination, quest| {
-            if quest.due > now {
+        self.by_destination.retain(|&destination, discovery| {
+            if discovery.due > now {
                 return true;
             }
             if !still_wanted(destination) {
                 return false;
             }
-            asked.push((quest.occasion, destination));
-            quest.due = if quest.occasion == Occasion::Beat { next_beat } else { first_beat };
-            quest.occasion = Occasion::Beat;
+            asked.push((discovery.occasion, destination));
+            discovery.due = if discovery.occasion == Occasion::Beat { next_beat } else { first_beat };
+            discovery.occasion = Occasion::Beat;
             true
         });
         self.last_sent = now;
-        self.due = self.by_destination.values().map(|quest| quest.due).min().map(|due| due.max(now + BATCH));
+        self.due = self.by_destination.values().map(|discovery| discovery.due).min().map(|due| due.max(now + BATCH));
         asked
     }
 
