@@ -63,3 +63,15 @@ The checker had excused a doubt after any fault at all. It now knows what each i
 | 70028211 | A mirror brought a settled task back to an issuer that had lost nothing. Its 15 s cut short the device's minute. Leaving it unlisted failed a test in which the rollback does not show. |
 | 70080540 | The source's exact age cleared a doubt only once the lifetime was over, and so never for a cancelled task. |
 | 71039224 | Nothing cleared a reading that a loose age had put in doubt. The destination now asks its source, as for a task, for a minute and only if the reading may be newer than the loss. |
+
+## What is left
+
+Three searches of 100,000 seeds, from 70,000,000, failed on 102, 11 and 14 as these and other fixes came in. None of the last two ran a task out of turn or twice.
+Most of the rest have 2,000 starts. These are in `experiments/open-cases/`:
+
+| case | cause |
+| --- | --- |
+| `doubt-with-no-page` | Probably this: the mark of what was served is raised for a waiting read, though the first entry is too stale to be in a page. |
+| `source-full-of-doubt`, `overdue-after-expired` | Not traced. |
+| `retry-after-receipt` | The simulated application retries after it has read the receipt, and the restarted node then says `overdue`. Only a note for every start and flow would prevent that. |
+| `doubt-from-a-wrong-clock` | A device restarts as its clock goes back a week, so it cannot show that its loss came before a task, which is skipped. Seeds 70176625, 70247805, 70281451 and 71419912 seem to be the same at the source. |
