@@ -52,6 +52,8 @@ impl Flow {
                 // It will need their outcome too, without asking again.
                 exchange.has.add(&asked.intersection(&pending.stored));
                 exchange.awaits_notice.subtract(&named);
+                // The next to ask must not be kept waiting for a go-ahead that will never come.
+                exchange.awaits_go_ahead.subtract(&named);
                 out.push((exchange.peer, Record::Notice(notice.clone())));
             }
         }

@@ -41,13 +41,13 @@ impl Core {
         if id.destination == self.me {
             return self.answer_as_destination(from, query);
         }
-        let (me, via) = (self.me, self.router.route(id.destination).map(|hop| hop.via));
+        let via = self.router.route(id.destination).map(|hop| hop.via);
         if via.is_none() && query.is_entrusted {
             // The first to ask has a route. Either it wrongly leads here, or a lookup will now find it.
             self.router.check_turn(from, id.destination);
             self.router.retry_lookup(id.destination);
         }
-        let relayed = self.flow_mut(id).relay_query(from, query, me, via.filter(|&via| via != from), now);
+        let relayed = self.flow_mut(id).relay_query(from, query, via.filter(|&via| via != from), now);
         if !relayed.looped.is_empty() {
             tracing::warn!(?id, "holders were waiting for one another");
             self.take_up_again(id, &relayed.looped);

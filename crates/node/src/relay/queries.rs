@@ -167,7 +167,6 @@ impl Flow {
         &mut self,
         from: NodeId,
         mut query: Query,
-        me: NodeId,
         onward: Option<NodeId>,
         now: Instant,
     ) -> Relayed {
@@ -175,10 +174,6 @@ impl Flow {
         if query.is_entrusted {
             let left_to_asker = self.exchange(from).map(Exchange::left_to_it).unwrap_or_default();
             relayed.looped = query.pieces.extract(if query.hops == u8::MAX { self.held() } else { &left_to_asker });
-            if id.source == me && query.hops == 0 {
-                // The source asks for itself, and its mirrors hear what it does.
-                query.pieces.subtract(self.held());
-            }
         }
         let Some(hops) = query.hops.checked_add(1) else { return relayed };
         query.hops = hops;

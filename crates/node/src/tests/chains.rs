@@ -53,3 +53,22 @@ fn a_mirror_hears_each_of_two_answers_that_its_source_takes_in_at_once() {
     mesh.run_for(30);
     assert_eq!((mesh.core(2).holdings(), mesh.core(3).holdings()), (vec![], vec![]));
 }
+
+/// Sensor 3's only way to the post is through sensor 2, the source, which also asks for itself.
+#[test]
+fn a_holder_behind_the_source_hears_that_a_reading_is_unread() {
+    for delay_s in [3, 25] {
+        let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+        mesh.set_application_stuck(1, true);
+        let id = mesh.send(2, 1, Reading, b"fire");
+        mesh.run_for(30);
+        mesh.cut(2, 3);
+        mesh.connect(1, 2);
+        mesh.run_for(60 + delay_s);
+        mesh.connect(2, 3);
+        for _ in 0..20 {
+            mesh.run_for(30);
+            assert!(mesh.owes(3, id) && mesh.suspects(3).is_empty(), "after a delay of {delay_s} s");
+        }
+    }
+}

@@ -10,7 +10,7 @@ use super::mesh::Mesh;
 use crate::flow::Proof;
 use crate::keyring::Verified;
 use crate::tally::Tally;
-use crate::wire::SharedNotice;
+use crate::wire::{Notice, Pending, SharedNotice};
 
 /// Sensor 2 keeps one reading, and has never met post 1.
 fn stranded_reading() -> (Mesh, MessageId, Ranges) {
@@ -46,6 +46,21 @@ fn a_keeper_is_released_only_by_an_end_of_that_very_piece() {
     assert!(!releases(Proof::NeverAccepted));
     assert!(!releases(Proof::Unusable));
     assert!(!releases(Proof::Spare));
+}
+
+#[test]
+fn word_that_a_piece_is_stored_releases_no_keeper_and_cannot_be_altered() {
+    let (mut mesh, id, piece) = stranded_reading();
+    let pending = Pending { stored: piece.clone(), no_room: Ranges::default(), blocked_below: None };
+    let signed = mesh.core(1).keyring.sign_pending(id.flow, pending);
+    let core = mesh.core(2);
+    let verify = |notice: Notice| core.keyring.verify_notice(&SharedNotice(Arc::new(notice)));
+
+    let verified = verify(signed.clone()).unwrap();
+    assert_eq!(core.flows[&id.flow].still_owed(&piece, Proof::Notice(&verified)), piece);
+    let tally = Tally { delivered: piece, ..Tally::default() };
+    assert!(verify(Notice { pending: None, ..signed.clone() }).is_none());
+    assert!(verify(Notice { tally, ..signed }).is_none());
 }
 
 #[test]
