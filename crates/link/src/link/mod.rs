@@ -98,6 +98,10 @@ impl Link {
 
     pub fn handle_timeout(&mut self, now: Instant) {
         self.now = self.now.max(now);
+        // A node runs for months, and would keep the room of its worst burst.
+        self.events.shrink_to(16);
+        self.scratch.clear();
+        self.scratch.shrink_to(1024);
         while let Some(&(at, id)) = self.timers.first()
             && at <= self.now
         {

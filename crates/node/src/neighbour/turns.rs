@@ -115,6 +115,10 @@ struct Circle {
 
 impl Circle {
     fn take_next(&mut self) -> Option<FlowId> {
+        if self.flows.is_empty() {
+            // An empty set keeps its root, and a fixed neighbour would come to have one for every tier.
+            self.flows = BTreeSet::new();
+        }
         let after = self.last.map_or(Bound::Unbounded, Bound::Excluded);
         self.last = self.flows.range((after, Bound::Unbounded)).next().or(self.flows.first()).copied();
         self.flows.take(&self.last?)

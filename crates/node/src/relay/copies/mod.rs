@@ -110,6 +110,7 @@ impl Copies {
         self.partners.forget_gone(view);
         self.summaries.forget_old(view.now);
         self.wants.forget_old(view.now);
+        self.orders.shrink_to_fit();
         self.swaps.iter_mut().for_each(|swaps| swaps.forget_old(view));
         self.orders.push_back(Order::Discard(depots::old_stock(view)));
         // Prospects change even when nothing else does.
