@@ -145,6 +145,35 @@ fn only_the_first_copies_of_a_reading_go_to_any_place_and_only_over_a_fast_radio
     assert_eq!([1_000_000, 50_000].map(copies_left_blindly), [5, 0]);
 }
 
+/// The source's nearest carrier takes custody. The other is two sensors away.
+#[test]
+fn a_carrier_across_the_island_is_given_a_copy_only_if_it_roams() {
+    let (nearest, other, source) = (2, 3, 4);
+    for (comes_after_s, is_given) in [(0.0, false), (40.0, true)] {
+        let mut mesh = Harness::new(&[[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; 3]].concat());
+        [(nearest, source), (source, 5), (5, 6)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
+        let id = reading(&mut mesh, source);
+        mesh.run_for(comes_after_s);
+        mesh.connect(6, other);
+        mesh.run_for(100.0);
+        assert_eq!((holds(&mesh, nearest, id), holds(&mesh, other, id)), (true, is_given));
+    }
+}
+
+#[test]
+fn a_task_crosses_twenty_sensors_to_another_carrier() {
+    let (device, chain) = (4, 5..25);
+    let mut mesh = Harness::new(&[[Role::Post, Role::Drone, Role::Drone].as_slice(), &[Role::Sensor; 21]].concat());
+    chain.clone().skip(1).for_each(|sensor| mesh.connect(sensor - 1, sensor));
+    mesh.run_for(20.0);
+    let id = mesh.send(POST, device, Class::Task, b"go", DAY_S).unwrap();
+    meet(&mut mesh, POST, COURIER, 5.0);
+    mesh.connect(COURIER, chain.start);
+    mesh.connect(STRAY, chain.end - 1);
+    mesh.run_for(15.0);
+    assert!(holds(&mesh, STRAY, id));
+}
+
 #[test]
 fn an_island_is_left_one_copy() {
     let mut mesh = after_some_rounds(Policy::Ember);

@@ -8,7 +8,6 @@ use embermesh_link::RadioReport;
 
 /// A radio that may send for less than this share of the time is congested.
 const LEAST_PACE: f32 = 0.1;
-const LOAD_COUNTS: f32 = 0.0;
 /// The pace recovers in seconds, and copies that came back as soon would only fill the channel again.
 const RECOVERS_IN: Duration = Duration::from_secs(10);
 
@@ -21,7 +20,7 @@ impl SpareAir {
     pub const SAMPLED_EVERY: Duration = Duration::from_secs(1);
 
     pub fn sample(&mut self, radio: &RadioReport, since_last: Duration) {
-        let free = if radio.pace < LEAST_PACE { -1.0 } else { 1.0 - radio.load * LOAD_COUNTS };
+        let free = if radio.pace < LEAST_PACE { -1.0 } else { 1.0 - radio.load };
         self.0 = free.min(self.0 + since_last.div_duration_f32(RECOVERS_IN));
     }
 

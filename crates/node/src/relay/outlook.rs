@@ -277,7 +277,7 @@ impl<'a> Outlook<'a> {
             return None;
         }
         let (core, id) = (self.core, &self.id);
-        let appetite = core.scheme.appetite(id, self.to_post, neighbour.encounter()?, core.now())?;
+        let rule = core.scheme.copy_rule(id, self.to_post, neighbour.encounter()?, core.now())?;
         let mut lacking = self.worth_carrying(neighbour.node, self.flow.sendable().without(&self.flow.no_share));
         if let Some(exchange) = self.flow.exchange(neighbour.node) {
             lacking.subtract(&exchange.has);
@@ -287,8 +287,8 @@ impl<'a> Outlook<'a> {
         }
         let splittable = lacking.without(self.spent());
         match splittable.is_empty() {
-            true => appetite.hand_over.then_some((Purpose::Move, lacking, appetite.min_age)),
-            false => Some((Purpose::Copy, splittable, appetite.min_age)),
+            true => rule.hand_over.then_some((Purpose::Move, lacking, rule.min_age)),
+            false => Some((Purpose::Copy, splittable, rule.min_age)),
         }
     }
 

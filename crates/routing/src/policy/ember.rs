@@ -8,7 +8,7 @@ use super::news::{HORIZON_S, News};
 use super::roaming::Roaming;
 use super::timetable::Timetable;
 use super::worth::Chance;
-use super::{Appetite, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, Profile, Reach, Scheme, Selection, Visit};
+use super::{CopyRule, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, Profile, Reach, Scheme, Selection, Visit};
 
 /// Sensors pass messages to the posts around them, and are told of no others.
 const POSTS_TOLD_TO_SENSORS: usize = 3;
@@ -67,16 +67,16 @@ impl Ember {
         planned_s.into_iter().chain(learnt_s).reduce(f32::min).filter(|&wait_s| wait_s < HORIZON_S)
     }
 
-    fn appetite_toward_post(&self, flow: &FlowId, other: Encounter, now: Instant) -> Option<Appetite> {
-        let after = |seconds: u64| Some(Appetite { min_age: Duration::from_secs(seconds), hand_over: false });
+    fn rule_toward_post(&self, flow: &FlowId, other: Encounter, now: Instant) -> Option<CopyRule> {
+        let after = |seconds: u64| Some(CopyRule { min_age: Duration::from_secs(seconds), hand_over: false });
         let mine = self.wait_s(flow.destination, now);
         let theirs = other.profile.prospect(flow.destination).map(f32::from);
         let much_better = theirs.is_some_and(|theirs| mine.is_none_or(|mine| 2.0 * theirs + 120.0 < mine));
         match (mine, theirs) {
-            _ if much_better => Some(Appetite { min_age: Duration::ZERO, hand_over: other.role.is_carrier() }),
+            _ if much_better => Some(CopyRule { min_age: Duration::ZERO, hand_over: other.role.is_carrier() }),
             _ if !other.profile.roaming => None,
             _ if self.role == Role::Sensor => after(0).filter(|_| !self.roaming.is_gathered()),
-            (Some(mine), Some(theirs)) if theirs < mine => Some(Appetite {
+            (Some(mine), Some(theirs)) if theirs < mine => Some(CopyRule {
                 min_age: Duration::ZERO,
                 hand_over: other.role.is_carrier() && theirs < mine * HANDED_OVER_UP_TO,
             }),
@@ -198,9 +198,9 @@ impl Scheme for Ember {
         other.role != Role::Sensor || (other.profile.roaming && !self.role.is_carrier())
     }
 
-    fn appetite(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<Appetite> {
+    fn copy_rule(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<CopyRule> {
         if other.role == Role::Sensor {
-            return self.is_candidate(other).then_some(Appetite { min_age: Duration::ZERO, hand_over: true });
+            return self.is_candidate(other).then_some(CopyRule { min_age: Duration::ZERO, hand_over: true });
         }
         let is_swapped = flow.class.is_urgent() || (to_post && flow.class == Class::Reading);
         if is_swapped && self.role != Role::Sensor {
@@ -208,10 +208,10 @@ impl Scheme for Ember {
             return None;
         }
         if to_post {
-            return self.appetite_toward_post(flow, other, now);
+            return self.rule_toward_post(flow, other, now);
         }
         // A search on a connected mesh takes about this long, and makes copies needless.
         let min_age = Duration::from_secs(2);
-        (other.profile.roaming || self.is_roaming(now)).then_some(Appetite { min_age, hand_over: false })
+        (other.profile.roaming || self.is_roaming(now)).then_some(CopyRule { min_age, hand_over: false })
     }
 }

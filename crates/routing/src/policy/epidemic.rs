@@ -2,12 +2,12 @@
 
 use embermesh_bundle::{FlowId, Instant};
 
-use super::{Appetite, Encounter, Scheme};
+use super::{CopyRule, Encounter, Scheme};
 
 pub(super) struct Epidemic;
 
 impl Scheme for Epidemic {
-    fn appetite(&self, _: &FlowId, _: bool, _: Encounter, _: Instant) -> Option<Appetite> {
-        Some(Appetite::default())
+    fn copy_rule(&self, _: &FlowId, _: bool, _: Encounter, _: Instant) -> Option<CopyRule> {
+        Some(CopyRule::default())
     }
 }

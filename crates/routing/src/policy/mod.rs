@@ -102,7 +102,7 @@ pub struct Encounter<'a> {
 
 /// On what terms a neighbour gets copies of a flow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Appetite {
+pub struct CopyRule {
     /// Younger pieces are not yet late enough to be worth it.
     pub min_age: Duration,
     /// It is so much better placed that it gets a piece even at the depth limit, and this node gives up its share.
@@ -196,10 +196,10 @@ pub trait Scheme: Send {
         None
     }
 
-    /// Whether a neighbour could have an appetite for any flow at all.
+    /// Whether a neighbour could have a use for copies of any flow at all.
     fn is_candidate(&self, _other: Encounter) -> bool {
         true
     }
 
-    fn appetite(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<Appetite>;
+    fn copy_rule(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<CopyRule>;
 }

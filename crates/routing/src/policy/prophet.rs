@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Role};
 
-use super::{Appetite, Encounter, Profile, Scheme};
+use super::{CopyRule, Encounter, Profile, Scheme};
 
 const ENCOUNTER_FIRST: f32 = 0.5;
 const ENCOUNTER_MAX: f32 = 0.7;
@@ -94,9 +94,9 @@ impl Scheme for Prophet {
         true
     }
 
-    fn appetite(&self, flow: &FlowId, _: bool, other: Encounter, now: Instant) -> Option<Appetite> {
+    fn copy_rule(&self, flow: &FlowId, _: bool, other: Encounter, now: Instant) -> Option<CopyRule> {
         let mine = self.table.get(&flow.destination).map_or(0.0, |entry| entry.predictability * self.decay(now));
-        (unscaled(other.profile.prospect(flow.destination)?) > mine).then(Appetite::default)
+        (unscaled(other.profile.prospect(flow.destination)?) > mine).then(CopyRule::default)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::{FlowId, Instant};
 
-use super::{Appetite, Encounter, Scheme};
+use super::{CopyRule, Encounter, Scheme};
 
 /// 32 copies.
 pub(super) const DEPTH: u8 = 5;
@@ -22,7 +22,7 @@ impl Scheme for SprayAndWait {
     }
 
     /// Only carriers are sprayed. The scheme assumes that every node moves, and fixed ones would strand its copies.
-    fn appetite(&self, _: &FlowId, _: bool, other: Encounter, _: Instant) -> Option<Appetite> {
-        other.role.is_carrier().then(Appetite::default)
+    fn copy_rule(&self, _: &FlowId, _: bool, other: Encounter, _: Instant) -> Option<CopyRule> {
+        other.role.is_carrier().then(CopyRule::default)
     }
 }

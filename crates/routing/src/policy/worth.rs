@@ -8,10 +8,10 @@ use super::Reach;
 use super::ember::Breadth;
 
 /// Between two nodes that expect the usual wait, over one hop of a fast link.
-const ON_A_HUB: f32 = 12.0;
-const ON_AN_ISLAND: f32 = 8.0;
+const ON_A_HUB: f32 = 12.5;
+const ON_AN_ISLAND: f32 = 7.0;
 /// What each doubling adds or takes away.
-const PER_GIVERS_WAIT: f32 = 2.2;
+const PER_GIVERS_WAIT: f32 = 2.5;
 const PER_TAKERS_WAIT: f32 = -3.5;
 const PER_HOPS: f32 = -1.2;
 const PER_COST: f32 = -3.0;
@@ -23,7 +23,7 @@ const USUAL_WAIT_S: f32 = 350.0;
 const SLACK_S: f32 = 50.0;
 /// The wait of a node that has not heard of the post.
 const UNKNOWN_WAIT_S: f32 = 1300.0;
-/// A link is fast if 1,000 bytes take no more µs than this: about 1 Mbit/s.
+/// A link is fast if 1,000 bytes take no more µs than this, as on 1 Mbit/s that is two thirds idle.
 const FAST_COST: f32 = 12_000.0;
 
 /// A partner that could be given copies, and the two nodes' waits for the post.

@@ -131,6 +131,15 @@ mod tests {
     }
 
     #[test]
+    fn a_filter_has_all_its_keys_and_seldom_seems_to_have_another() {
+        let key = |source| Key::new(&flow(source), 0);
+        let filter = Bloom::of((0..200).map(key), 7);
+        assert!((0..200).all(|source| filter.has(key(source))));
+        let mistakes = (200..100_200).filter(|&source| filter.has(key(source))).count();
+        assert!(mistakes < 300, "{mistakes}");
+    }
+
+    #[test]
     fn marks_survive_the_air_in_a_few_bytes_each() {
         let bytes = marks(0).to_bytes();
         let marks = Watermarks::from_bytes(&bytes).unwrap();
