@@ -65,3 +65,14 @@ At 4af3163, where a copy goes only to a shorter wait, plans matter more in both 
 | shift change | 25.2, 28.1, 37.9 | 18.6, 20.6, 15.2 | 21.9, 27.8, 32.4 | 28.5, 32.1, 39.4 |
 
 True plans take 19% and 40% off. Wrong ones cost up to 23%, since a carrier that claims a short wait also stops giving copies.
+
+## As released in 0.2.0, on ideal radios
+
+Readings' mean time over the floor, on three seeds. Bytes on air change by 2% at most.
+
+| plans | `patrols` | `misleading-shift-change` |
+| --- | --- | --- |
+| none | 12.1 s | 20.1 s |
+| true | 10.5 s | 14.4 s |
+| each visit 5 to 15 minutes out | 17.8 s | 21.8 s |
+| another carrier's | 14.0 s | 25.7 s |

@@ -1,7 +1,7 @@
 # Comparing the policies
 
 The aim was half or less of the best bounded scheme's time over the floor, for no more bytes. **Tasks meet the half
-but not the bytes; readings miss it.** The table is in docs/routing-compared.md. All times here are means over the floor.
+but not the bytes; readings miss it.** The table is at the end. All times here are means over the floor.
 
 ## Making the yardsticks fair
 
@@ -86,3 +86,43 @@ The table was made again at 5e9c99b, all rows at one commit. The guess above was
 them, took ember from 32.5 s to 15.0 s, against 35.7 s for `spray-plus`. That meets the half, but at 107 MB against 89. `ember-lean`
 has the bytes (91 MB) and not the half (33.7 s). The worst p99 is still 442 s, on one seed, for everything but epidemic routing.
 Busybodies went from 183 s to 31 s.
+
+## The result, for 0.2.0 on ideal radios
+
+`scenarios/patrols.toml` has 300 sensors, 24 carriers and 2 posts, and sends 12,000 readings and 133 tasks in 90
+minutes. The *floor* is the earliest arrival that the contacts allow; its mean is 224 to 363 s, by seed.
+
+Times are over the floor. Means are of three seeds, and p99 is the worst seed's.
+
+| policy | notices | MB on air | readings, mean | readings, p99 | tasks, mean | tasks, p99 | missed | promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| epidemic | off | 2,298 | 7.8 s | 454 s | 0.4 s | 8 s | 0 | none |
+| epidemic | on | 632 | 1.8 s | 16 s | 0.4 s | 8 s | 0 | none |
+| prophet | off | 556 | 34.9 s | 443 s | 47.1 s | 1,071 s | 0 | none |
+| prophet | on | 139 | 33.7 s | 442 s | 47.2 s | 1,071 s | 0 | none |
+| spray | off | 166 | 54.3 s | 803 s | 30.7 s | 708 s | 0 | none |
+| spray | on | 76 | 53.1 s | 803 s | 32.0 s | 708 s | 0 | none |
+| spray-plus | off | 174 | 36.2 s | 449 s | 9.3 s | 338 s | 0 | none |
+| spray-plus | on | 86 | 34.6 s | 443 s | 12.3 s | 546 s | 0 | none |
+| ember-lean | off | 229 | 32.8 s | 442 s | 3.5 s | 166 s | 0 | none |
+| ember-lean | on | 89 | 33.9 s | 442 s | 3.8 s | 166 s | 0 | none |
+| ember-wide | off | 418 | 10.8 s | 441 s | 1.2 s | 72 s | 0 | none |
+| ember-wide | on | 118 | 9.5 s | 441 s | 1.3 s | 72 s | 0 | none |
+| ember | off | 399 | 13.6 s | 441 s | 1.2 s | 72 s | 0 | none |
+| ember | on | 112 | 12.1 s | 441 s | 1.3 s | 72 s | 0 | none |
+
+- **Copies explode without a bound.** Epidemic routing puts 6 times `ember`'s bytes on air, and 20 times without
+  notices. Then it also waits 4 times as long as with them. It still loses nothing that it owes.
+- **Readings** wait 35% as long under `ember` as under the best bounded scheme, `spray-plus`, for 30% more
+  bytes. At equal bytes, `ember-lean` only matches it.
+- **Tasks** wait a ninth as long as under `spray-plus`, and a third as long at equal bytes.
+
+### Carriers that mislead
+
+Readings' mean time over the floor, on each scenario's own seed:
+
+| `scenarios/misleading-*.toml` | `ember` | `spray-plus` |
+| --- | --- | --- |
+| `busybodies`: drones meet everyone but a post | 28 s; all arrive | 580 s; 20% have not arrived by the end |
+| `shift-change`: routes swap, and the best carriers park | 17 s; all arrive | 34 s; all arrive |
+| `full-stores`: the quickest carriers have the least room | 454 s; all arrive | 764 s; 22% have not |
