@@ -140,12 +140,6 @@ impl Lookups {
         })
     }
 
-    /// Whether `peer` has asked for `destination` since `then`, which shows that it has no route there.
-    pub fn has_asked(&self, peer: NodeId, destination: NodeId, since: Instant) -> bool {
-        let mut waiting = self.pending.range(every_root(destination)).filter(|(_, one)| !one.is_answered);
-        waiting.any(|(_, pending)| pending.askers.first() == Some(&peer) && pending.heard_at >= since)
-    }
-
     pub fn any_stand(&self, now: Instant) -> bool {
         self.last_heard.is_some_and(|at| now - at < STANDS_FOR)
     }

@@ -4,7 +4,6 @@ use embermesh_bundle::{Instant, NodeId};
 
 use super::{Hop, Neighbour, Router};
 use crate::gossip::{Gossip, MAX_ENTRIES, Way};
-use crate::trails::Trail;
 
 /// Twice the trails that any node keeps.
 const MOST_WITHDRAWALS: usize = 32_768;
@@ -44,10 +43,6 @@ impl Router {
     pub(super) fn hear_trail(&mut self, hop: Hop, destination: NodeId, now: Instant) {
         if destination == self.me || (!self.lookups.is_wanted(destination) && self.trails.is_full()) {
             return;
-        }
-        let leads_nowhere = |trail: &Trail| self.lookups.has_asked(trail.via, destination, trail.learnt_at);
-        if self.trails.get(destination).is_some_and(leads_nowhere) {
-            self.drop_trail(destination);
         }
         self.learn_trail(destination, hop, now);
         self.answer_lookups(destination, now);
@@ -113,5 +108,28 @@ impl Router {
             self.tell_of_trail(peer, destination, false);
         }
         self.changed.insert(destination);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use embermesh_bundle::Role;
+
+    use super::*;
+    use crate::gossip::{Lookup, Name, Nodes};
+
+    #[test]
+    fn the_echo_of_an_answer_does_not_turn_a_trail_round() {
+        let (ahead, behind, destination) = (NodeId(2), NodeId(3), NodeId(9));
+        let mut router = Router::new(NodeId(1), Role::Sensor, 0);
+        [ahead, behind].into_iter().for_each(|peer| router.meet(peer, Role::Sensor, 8000));
+        let trail = |cost| Gossip::Trails(vec![Way { destination, cost }]);
+        // A node that has only a trail passes lookups on, so this one does not show that `ahead` has none.
+        let wanted = vec![(Name(7), Nodes(vec![destination]))];
+        let lookup = Gossip::Lookup(Lookup { root: None, life_ms: 20_000, hubs_ms: 0, wanted });
+        for (from, gossip) in [(ahead, trail(100)), (ahead, lookup), (behind, trail(276))] {
+            router.hear(from, gossip, Instant::ZERO);
+        }
+        assert_eq!(router.route(destination), Some(Hop { via: ahead, cost: 188 }));
     }
 }
