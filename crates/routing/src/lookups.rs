@@ -4,7 +4,7 @@
 //! One that was given to a neighbour that had silently gone, or that came just before a link did, is therefore not lost.
 //! Lookups for one destination merge while they stand, whoever made them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
@@ -76,6 +76,8 @@ pub(crate) struct Lookups {
     names: Names,
     /// What each neighbour is to be asked when there is air for it, and whether that is for hubs only.
     unsent: BTreeMap<NodeId, BTreeMap<Key, bool>>,
+    /// Those on a tree that have lost an asker, and so perhaps the way back for their answer.
+    orphans: BTreeSet<Key>,
     last_heard: Option<Instant>,
     tidy_at: Option<Instant>,
 }
@@ -189,10 +191,27 @@ impl Lookups {
     /// What went to `peer` may not have arrived, and it will ask again if it comes back.
     pub fn part_with(&mut self, peer: NodeId) {
         self.unsent.remove(&peer);
-        for pending in self.pending.values_mut() {
+        for (&key, pending) in &mut self.pending {
+            self.orphans.extend((key.root.is_some() && pending.askers.contains(&peer)).then_some(key));
             pending.asked.retain(|one| *one != peer);
             pending.askers.retain(|one| *one != peer);
         }
+    }
+
+    /// Owes each orphan's answer to the next hop toward its root, which is where most lookups come from. That neighbour
+    /// has heard the lookup too. Returns the neighbours and destinations for which the answer is here already.
+    pub fn adopt_orphans(&mut self, parent: impl Fn(NodeId) -> Option<NodeId>, now: Instant) -> Vec<(NodeId, NodeId)> {
+        let mut owed = Vec::new();
+        self.orphans.retain(|key| {
+            let Some(pending) = self.pending.get_mut(key).filter(|pending| now < pending.ends_at) else { return false };
+            let Some(parent) = key.root.and_then(&parent) else { return true };
+            if !pending.askers.contains(&parent) {
+                pending.askers.push(parent);
+                owed.extend(pending.is_answered.then_some((parent, key.destination)));
+            }
+            false
+        });
+        owed
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -53,6 +53,12 @@ impl Mesh {
         }
     }
 
+    fn deliver_all(&mut self) {
+        for (&(from, to), queue) in &mut self.in_flight {
+            queue.drain(..).for_each(|gossip| self.routers[to as usize].hear(NodeId(from), gossip, self.now));
+        }
+    }
+
     /// Seeks for a new urgent message, or else to repair a route.
     fn look_up(&mut self, seeker: u32, destination: u32, is_urgent: bool) {
         let router = &mut self.routers[seeker as usize];
@@ -331,4 +337,27 @@ fn a_neighbour_that_once_asked_for_a_destination_is_asked_for_it_later() {
     mesh.look_up(0, 2, false);
     mesh.run_for(3);
     assert!(mesh.leads(0, 2));
+}
+
+#[test]
+fn an_answer_finds_its_way_back_though_the_link_that_its_lookup_took_has_gone() {
+    for gone_before_the_answer in [true, false] {
+        let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Truck; 5]].concat());
+        [(0, 1), (0, 2), (1, 3), (3, 4), (4, 5)].into_iter().for_each(|(a, b)| mesh.toggle(a, b, 8000));
+        mesh.run_for(1);
+        mesh.look_up(0, 5, true);
+        // The lookup is held up on its way to 4, or its answer on the way from 3, until it no longer stands anywhere.
+        let slow = if gone_before_the_answer { (3, 4) } else { (3, 1) };
+        let mut held = VecDeque::new();
+        for _ in 0..900 {
+            mesh.tick(|| false);
+            held.append(mesh.in_flight.get_mut(&slow).unwrap());
+            mesh.deliver_all();
+        }
+        mesh.toggle(1, 3, 8000);
+        mesh.toggle(2, 3, 8000);
+        mesh.in_flight.get_mut(&slow).into_iter().for_each(|queue| queue.append(&mut held));
+        mesh.run_for(2);
+        assert!(mesh.leads(0, 5), "{gone_before_the_answer}");
+    }
 }

@@ -109,6 +109,11 @@ impl Router {
 
     /// Has the lookups that stand here looked at again, since a neighbour or a route has changed.
     pub(super) fn review_lookups(&mut self, now: Instant) {
+        let parent =
+            |root| Some(self.gradients.get(root)?.selected?.via).filter(|via| self.neighbours.contains_key(via));
+        for (parent, destination) in self.lookups.adopt_orphans(parent, now) {
+            self.answer(parent, destination, now);
+        }
         if self.lookups.any_stand(now) {
             (now + BATCH).bring_forward(&mut self.spread_at);
         }
