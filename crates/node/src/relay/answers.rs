@@ -45,8 +45,7 @@ impl Core {
         }
         if let Some((reason, pieces)) = &refused {
             let (reason, is_full) = (*reason, reason.is_full());
-            let is_aside =
-                is_full && purpose == Purpose::Forward && pieces.without(&exchange.set_aside(id, now)).is_empty();
+            let is_aside = is_full && purpose == Purpose::Forward && pieces.without(&exchange.blocked(now)).is_empty();
             let retry_at = &mut exchange.retry_at[purpose as usize];
             let retry_at = if is_aside {
                 *retry_at = now.max(*retry_at);

@@ -165,7 +165,7 @@ impl<'a> Outlook<'a> {
                 // In a run with older pieces they would lose their place ahead at every later hop.
                 pieces.subtract(&self.flow.fresh);
             }
-            let aside = exchange.map(|one| one.set_aside(self.id, self.core.now())).unwrap_or_default();
+            let aside = exchange.map(|one| one.blocked(self.core.now())).unwrap_or_default();
             let Some(exchange) = exchange.filter(|_| purpose == Purpose::Forward && !aside.is_empty()) else {
                 return attempt(purpose, &pieces, Duration::ZERO);
             };

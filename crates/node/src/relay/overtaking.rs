@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
 use crate::context::Context;
 use crate::flow::{Exchange, Flow};
@@ -22,22 +22,8 @@ impl Exchange {
     }
 
     /// The pieces that this neighbour has lately said their destination has no room to doubt.
-    fn blocked(&self, now: Instant) -> Ranges {
+    pub fn blocked(&self, now: Instant) -> Ranges {
         Ranges::from(0..if now < self.blocked_until { self.blocked_below } else { 0 })
-    }
-
-    /// The pieces that others may overtake, since this neighbour is likely to refuse only these.
-    pub fn set_aside(&self, id: FlowId, now: Instant) -> Ranges {
-        let blocked = self.blocked(now);
-        match id.class {
-            Class::Task => Ranges::default(),
-            _ if self.peer != id.destination => blocked,
-            _ => {
-                // New pieces may have been refused only for being in a run with old ones. Offering the newest shows that.
-                let newest = self.refused.last().filter(|_| !blocked.is_empty()).unwrap_or(Seq::MAX);
-                self.refused.intersection(&(0..newest).into()).union(&blocked)
-            }
-        }
     }
 }
 
