@@ -37,7 +37,8 @@ const PASSING: u64 = 86;
 const URGENT: u64 = 91;
 /// A node's own unread reports, which a full store must not leave on one disk.
 const OWN_REPORTS: u64 = 92;
-const FILLS_A_GAP: u64 = 94;
+/// For what lets other things leave: a piece that they wait for, or this node's control messages.
+const FINISHING: u64 = 94;
 /// What is kept for watchers counts toward no level. It has this share while the store is under that level.
 const WATCHERS_SHARE: u64 = 5;
 const WATCHERS_UNDER: u64 = 75;
@@ -117,11 +118,8 @@ impl Room<'_> {
         let is_open = purpose == Purpose::Forward
             && matches!(id.class, Class::Reading | Class::Task)
             && ![id.source, id.destination].contains(&self.me)
-            && self.router.route(id.destination).is_some()
-            && !self
-                .flows
-                .get(&id)
-                .is_some_and(|flow| flow.held().contains(first) || flow.blocked(self.clock.now()).contains(first))
+            && self.can_move_on(id, first)
+            && !self.flows.get(&id).is_some_and(|flow| flow.held().contains(first))
             && self.vault.can_note(ENTRY_NOTE_BYTES)
             && self.vault.escape_buffer.has_room_for_followers(pieces * PIECE_BYTES as u64);
         if is_open { pieces } else { 0 }
@@ -144,14 +142,14 @@ impl Room<'_> {
             self.may_trickle(id, first)
         };
         let is_the_front = || {
-            let lowest = flow.and_then(|flow| self.ahead_of(id, flow, first).first());
+            let lowest = flow.and_then(|flow| self.queued(flow).first());
             bytes < 2 * piece_bytes && lowest.is_none_or(|lowest| first < lowest)
         };
         // Pieces behind the front may use the buffer too. With the store this full it takes only the lowest missing
         // piece, so a gap of 30 pieces would otherwise take 30 round trips.
         let may_follow = || {
             (id.destination != self.me && self.is_near_the_front(id, first))
-                || self.fits(FILLS_A_GAP, 2 * piece_bytes).is_err()
+                || self.fits(FINISHING, 2 * piece_bytes).is_err()
         };
         can_move_on
             && id.source != self.me
@@ -172,10 +170,8 @@ impl Room<'_> {
         let level = self.level_for(id, purpose);
         self.fits(level, bytes).or_else(|full| {
             let is_on_its_way = purpose == Purpose::Forward && self.router.route(id.destination).is_some();
-            if self.may_unblock(id, first, is_on_its_way)
-                || (id.class == Class::Control && (ends_here || is_on_its_way))
-            {
-                self.fits(FILLS_A_GAP, bytes)
+            if self.may_unblock(id, first, is_on_its_way) {
+                self.fits(FINISHING, bytes)
             } else if is_on_its_way && self.may_trickle(id, first) {
                 self.fits(level.max(PASSING), bytes)
             } else if is_on_its_way && self.is_near_the_front(id, first) {
@@ -190,7 +186,6 @@ impl Room<'_> {
     pub fn admit_whole(&self, arrival: Arrival, bytes: u64) -> Result<(), Full> {
         let level = match arrival {
             Arrival::InDoubt if self.bytes_in_doubt() + bytes < self.share(PASSING_SHARE) => URGENT,
-            Arrival::InDoubt if self.would_shut_out_own_task(bytes) => return Err(Full::Cap),
             Arrival::InDoubt => MIRRORS,
             Arrival::Ordinary => PASSING,
             Arrival::Urgent => URGENT,
@@ -200,7 +195,7 @@ impl Room<'_> {
 
     /// Whether more of a message that has begun to arrive fits.
     pub fn admit_rest(&self, bytes: u64) -> Result<(), Full> {
-        self.fits_beside(0, FILLS_A_GAP, bytes)
+        self.fits_beside(0, FINISHING, bytes)
     }
 
     /// Whether more of the unread reports of `owner` may wait here on their way to `node`.
@@ -246,15 +241,17 @@ impl Room<'_> {
     fn may_unblock(&self, id: FlowId, first: u64, is_on_its_way: bool) -> bool {
         let ends_here = id.destination == self.me;
         let Some(flow) = self.flows.get(&id) else { return ends_here };
+        // Part of a message stays until the whole has been delivered.
+        let is_mid_message =
+            flow.among(&(0..first).into()).next_back().is_some_and(|held| held.onward().contains(&first));
         if ends_here {
-            return flow.held().without(&flow.in_doubt).last().is_none_or(|last| first < last)
-                || is_mid_message(flow, first);
+            return is_mid_message || flow.held().without(&flow.in_doubt).last().is_none_or(|last| first < last);
         }
         // The start of this message may be in its destination's escape buffer, with no custody signal until this piece
         // completes it.
         let completes = || {
             let oldest = flow.custody().first().and_then(|seq| flow.get(seq));
-            is_mid_message(flow, first) && oldest.is_none_or(|held| first < held.onward().end)
+            is_mid_message && oldest.is_none_or(|held| first < held.onward().end)
         };
         is_on_its_way && unsent(flow).first().map_or_else(completes, |lowest| first < lowest)
     }
@@ -270,27 +267,23 @@ impl Room<'_> {
     }
 
     fn bytes_in_doubt(&self) -> u64 {
-        // Old readings count at once, since a burst is stored before the inbox has put any of it in doubt.
-        let is_old =
-            |flow: &Flow| flow.all().next().is_some_and(|held| self.inbox.may_predate_loss(held.stamp, 0, self.clock));
-        let doubted = |class, flow: &Flow| match class {
-            Class::Reading if is_old(flow) => flow.bytes(),
-            _ => flow.bytes_of(&flow.in_doubt),
-        };
-        self.flows.range(flows_to(self.me)).map(|(id, flow)| doubted(id.class, flow)).sum()
+        self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(&flow.in_doubt)).sum()
     }
 
-    /// What waits here, and piece `first` cannot overtake.
-    fn ahead_of(&self, id: FlowId, flow: &Flow, first: u64) -> Ranges {
-        let blocked = flow.blocked(self.clock.now());
-        if id.class == Class::Task || blocked.contains(first) { unsent(flow) } else { unsent(flow).without(&blocked) }
+    /// What waits here, and later pieces do not overtake.
+    fn queued(&self, flow: &Flow) -> Ranges {
+        unsent(flow).without(&flow.blocked(self.clock.now()))
     }
 
-    /// Whether a neighbour's piece `first` would soon be gone again. It overtakes what is blocked.
+    /// Whether there is a route, and no word that the destination will refuse piece `first`.
+    fn can_move_on(&self, id: FlowId, first: u64) -> bool {
+        let is_blocked = self.flows.get(&id).is_some_and(|flow| flow.blocked(self.clock.now()).contains(first));
+        self.router.route(id.destination).is_some() && !is_blocked
+    }
+
+    /// Whether a neighbour's piece `first` would soon be gone again.
     fn may_trickle(&self, id: FlowId, first: u64) -> bool {
-        let blocked = |flow: &Flow| flow.blocked(self.clock.now());
-        !self.flows.get(&id).is_some_and(|flow| blocked(flow).contains(first))
-            && self.is_passing(id, |flow| flow.bytes_of(&unsent(flow).without(&blocked(flow))))
+        self.can_move_on(id, first) && self.is_passing(id, |flow| flow.bytes_of(&self.queued(flow)))
     }
 
     /// The destination can be reached, and little is waiting here for it.
@@ -340,11 +333,6 @@ impl Room<'_> {
 fn unsent(flow: &Flow) -> Ranges {
     let refused_before = flow.exchanges.iter().map(|one| one.open(Purpose::moves_custody).intersection(&one.refused));
     refused_before.fold(flow.active(), |all, pieces| all.union(&pieces))
-}
-
-/// Whether `first` belongs to a message of which part is here, and stays until the whole has been delivered.
-fn is_mid_message(flow: &Flow, first: u64) -> bool {
-    flow.among(&(0..first).into()).next_back().is_some_and(|held| held.onward().contains(&first))
 }
 
 /// Making room.

@@ -95,8 +95,6 @@ pub struct Outbox {
     doubted: BTreeMap<FlowId, (Ranges, NoteSlot)>,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     refused_until: BTreeMap<NodeId, Instant>,
-    /// The bytes of the largest task that was lately refused for lack of room, and until when it counts as waiting.
-    refused_task: Option<(u64, Instant)>,
     alert_limit: AlertLimit,
     pulse: Pulse,
     checkups: Checkups,
@@ -126,7 +124,6 @@ impl Outbox {
             warned: BTreeMap::new(),
             doubted: BTreeMap::new(),
             refused_until: BTreeMap::new(),
-            refused_task: None,
             alert_limit: AlertLimit::default(),
             pulse: Pulse::default(),
             checkups: Checkups::default(),

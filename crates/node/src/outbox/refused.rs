@@ -13,16 +13,6 @@ const RETRIED_WITHIN: Duration = Duration::from_secs(30);
 const MOST_SOUGHT: usize = 16;
 
 impl Outbox {
-    pub fn note_refused_task(&mut self, bytes: u64, now: Instant) {
-        if bytes >= self.refused_task_bytes(now) {
-            self.refused_task = Some((bytes, now + RETRIED_WITHIN));
-        }
-    }
-
-    pub fn refused_task_bytes(&self, now: Instant) -> u64 {
-        self.refused_task.filter(|&(_, until)| until > now).map_or(0, |(bytes, _)| bytes)
-    }
-
     pub fn seeks(&self, destination: NodeId, now: Instant) -> bool {
         self.refused_until.get(&destination).is_some_and(|&until| until > now)
     }

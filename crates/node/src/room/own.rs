@@ -4,7 +4,7 @@ use embermesh_bundle::{Class, FlowId};
 use embermesh_store::Full;
 
 use super::Room;
-use super::{FILLS_A_GAP, HALF_OF_THE_CAP, OWN, PASSING, URGENT};
+use super::{FINISHING, HALF_OF_THE_CAP, OWN, URGENT};
 use crate::context::Source;
 use crate::flow::Flow;
 use crate::outbox::PIECE_OVERHEAD;
@@ -27,13 +27,6 @@ impl Room<'_> {
     pub fn largest_message(&self) -> u64 {
         // Each piece of 2 KiB is stored with up to 10% more.
         self.share(OWN) * 9 / 10
-    }
-
-    /// Whether `bytes` more in doubt, which may stay for weeks, would take the room that a refused task is waiting for.
-    pub(super) fn would_shut_out_own_task(&self, bytes: u64) -> bool {
-        let task_bytes = self.outbox.refused_task_bytes(self.clock.now());
-        let room_bytes = self.share(OWN).checked_sub(self.bytes_in_doubt() + task_bytes);
-        task_bytes > 0 && room_bytes.is_some_and(|room_bytes| bytes > room_bytes)
     }
 
     /// In a small store, what lies above the usual level is too few bytes for a trickle and its keys. So tasks that
@@ -65,23 +58,19 @@ impl Room<'_> {
 impl Source<'_> {
     pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
         let (level, left_bytes) = match id.class {
-            Class::Control => (FILLS_A_GAP, 0),
+            Class::Control => (FINISHING, 0),
             Class::Task | Class::Alert => (URGENT, self.room().left_by_own_task(bytes)),
             Class::Reading | Class::Bulk => (OWN, 0),
         };
-        let fits = |core: &Self| match core.room().fits(FILLS_A_GAP, bytes + left_bytes) {
+        let fits = |core: &Self| match core.room().fits(FINISHING, bytes + left_bytes) {
             Err(Full::Cap) => Err(Full::Cap),
             _ => core.room().fits(level, bytes),
         };
         // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
-        let verdict = fits(self).or_else(|_| self.room().fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
+        fits(self).or_else(|_| self.room().fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
             self.evict_spares(bytes);
             self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self))
-        });
-        if verdict.is_err() && id.class == Class::Task {
-            self.outbox.note_refused_task(bytes, self.clock.now());
-        }
-        verdict
+        })
     }
 
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the
@@ -92,11 +81,8 @@ impl Source<'_> {
             self.seek_for_refused(id.destination);
             return Err(Full::Cap);
         }
-        // In a small store the margin would go to the keys of all that passes, or to tasks that are stuck.
-        let stuck_bytes = self.room().urgent_bytes() + self.outbox.keys().stored_bytes() + NOTES_BYTES;
         // The reports of a trickle stay if nobody reads them, so it must stop while they can still be lodged.
-        let most = if self.outbox.is_lodging_reports() { URGENT } else { FILLS_A_GAP };
-        let level = most.min(PASSING + stuck_bytes / self.room().share(1).max(1));
+        let level = if self.outbox.is_lodging_reports() { URGENT } else { FINISHING };
         self.room().fits(level, bytes + QUESTION_BYTES)
     }
 }
