@@ -6,6 +6,7 @@
 
 mod exchange;
 mod holdings;
+mod refusals;
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
@@ -23,7 +24,7 @@ use crate::relay::{Inquiry, OpenQuestion, Stall};
 use crate::vault::{NoteSlot, Ticket, Vault};
 use crate::wire::Purpose;
 
-pub use exchange::Exchange;
+pub use exchange::{Answered, Exchange};
 pub use holdings::{Holdings, Proof};
 
 pub type Flows = BTreeMap<FlowId, Box<Flow>>;

@@ -331,7 +331,8 @@ impl Room<'_> {
 
 /// What waits here to be passed on. To offer again what was refused does not mean that it is going.
 fn unsent(flow: &Flow) -> Ranges {
-    let refused_before = flow.exchanges.iter().map(|one| one.open(Purpose::moves_custody).intersection(&one.refused));
+    let refused_before =
+        flow.exchanges.iter().map(|one| one.open(Purpose::moves_custody).intersection(one.refusals.no_room()));
     refused_before.fold(flow.active(), |all, pieces| all.union(&pieces))
 }
 

@@ -1,15 +1,11 @@
 //! Where one flow stands with one neighbour.
 
-use std::time::Duration;
-
 use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
 use smallvec::SmallVec;
 
+use super::refusals::Refusals;
 use crate::expiring::ExpiringRanges;
-use crate::wire::Purpose;
-
-/// The count of refusals must outlast each wait and the offer after it, or the waits would never grow.
-const REFUSALS_OUTLAST: Duration = Duration::from_secs(10);
+use crate::wire::{Answer, Purpose, Reason, Terms};
 
 /// Pieces on their way to a neighbour for one purpose.
 #[derive(Debug)]
@@ -19,6 +15,11 @@ pub struct Transfer {
     pub open: Ranges,
     /// The part of `open` that has been asked for and not yet sent.
     pub wanted: Ranges,
+}
+
+pub struct Answered {
+    pub taken: Ranges,
+    pub refused: Option<(Reason, Ranges)>,
 }
 
 /// It lasts no longer than the meeting.
@@ -45,15 +46,7 @@ pub struct Exchange {
     pub awaits_go_ahead: ExpiringRanges,
     /// It will not carry anything below this, which it believes delivered.
     pub stale_below: Seq,
-    /// It had no room to take custody of these, and has not asked for them since.
-    pub refused: Ranges,
-    /// What it last said of the pieces that are [blocked](crate::relay), and how long that is believed.
-    pub blocked_below: Seq,
-    pub blocked_until: Instant,
-    pub retry_at: [Instant; Purpose::COUNT],
-    /// For the pieces that are set aside, so that their refusal delays no others.
-    pub retry_aside_at: Instant,
-    pub refusals: u8,
+    pub refusals: Refusals,
     pub watched: bool,
 }
 
@@ -72,12 +65,7 @@ impl Exchange {
             awaits_notice: ExpiringRanges::default(),
             awaits_go_ahead: ExpiringRanges::default(),
             stale_below: 0,
-            refused: Ranges::default(),
-            blocked_below: 0,
-            blocked_until: Instant::ZERO,
-            retry_at: Default::default(),
-            retry_aside_at: Instant::ZERO,
-            refusals: 0,
+            refusals: Refusals::default(),
             watched: false,
         }
     }
@@ -100,9 +88,46 @@ impl Exchange {
         self.open(Purpose::moves_custody).union(&self.succeeds)
     }
 
-    /// Whether it has refused something for this purpose, and taken nothing since.
-    pub fn has_refused(&self, purpose: Purpose) -> bool {
-        self.refusals > 0 && self.retry_at[purpose as usize] > Instant::ZERO
+    /// Returns what the answer settles of the open transfer, or `None` if it is from a round that is over.
+    pub fn handle_answer(&mut self, answer: Answer, held: &Ranges, now: Instant) -> Option<Answered> {
+        let Terms { purpose, round, .. } = answer.terms;
+        if let Some((Reason::Blocked(below), _)) = answer.refused {
+            self.refusals.handle_blocked(below, now);
+        }
+        if purpose.moves_custody() && round != self.round {
+            return None;
+        }
+        let stale_below = if matches!(purpose, Purpose::Forward | Purpose::Mirror) { 0 } else { answer.stale_below };
+        self.stale_below = self.stale_below.max(stale_below);
+        let transfer = self.transfer(purpose);
+        transfer.open.remove(0..stale_below);
+        transfer.wanted.add(&answer.wanted.intersection(&transfer.open));
+        let taken = transfer.open.extract(&answer.taken);
+        let refused = answer.refused.map(|(reason, pieces)| (reason, transfer.open.extract(&pieces)));
+        let refused = refused.filter(|(_, pieces)| !pieces.is_empty());
+        transfer.wanted = transfer.wanted.intersection(&transfer.open);
+        if purpose.moves_custody() {
+            self.refusals.handle_wanted(&answer.wanted);
+        }
+        if let Some((reason, pieces)) = &refused {
+            if reason.is_full() && purpose.moves_custody() {
+                self.refusals.handle_no_room(pieces, held);
+            }
+            let is_blocked = reason.is_full()
+                && purpose == Purpose::Forward
+                && pieces.without(&self.refusals.blocked(now)).is_empty();
+            self.refusals.back_off(purpose, *reason, is_blocked, now);
+        }
+        if !taken.is_empty() {
+            self.refusals.handle_taken();
+        }
+        self.has.add(&taken);
+        match purpose {
+            Purpose::Forward | Purpose::Lift => self.succeeds.add(&taken),
+            Purpose::Move => self.answers_for.add(&taken),
+            Purpose::Mirror | Purpose::Copy => {}
+        }
+        Some(Answered { taken, refused })
     }
 
     /// Ends whatever transfers `pieces` are in.
@@ -130,7 +155,7 @@ impl Exchange {
         self.has.is_empty()
             && self.stale_below == 0
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
-            && self.retry_at.iter().all(|&at| at + REFUSALS_OUTLAST * self.refusals.min(1).into() <= now)
+            && self.refusals.are_over(now)
             && [&self.expected, &self.awaits_notice].iter().all(|set| set.is_over(now))
     }
 }

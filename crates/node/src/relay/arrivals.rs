@@ -30,7 +30,7 @@ impl Flow {
         let named = pending.stored.union(&pending.no_room);
         self.attested = DatedRanges { pieces: named.intersection(self.held()), at: now };
         if let Some((exchange, below)) = self.exchange_mut(from).zip(pending.blocked_below) {
-            exchange.handle_blocked(below, now);
+            exchange.refusals.handle_blocked(below, now);
         }
         if notice.0.flow.class == Class::Bulk {
             // It is as good as a custody signal from the destination.

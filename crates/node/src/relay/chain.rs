@@ -38,16 +38,16 @@ impl Core {
         self.shared().give_back(id, &evicted);
     }
 
-    pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
-        let flow = self.flows.get_mut(&id)?;
-        flow.at_destination.subtract(&flow.exchange(from)?.has.intersection(pieces));
-        let exchange = flow.exchange_mut(from)?;
+    pub(super) fn hear_returned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
+        // Their notice may have come first.
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let Some(exchange) = flow.exchanges.iter_mut().find(|exchange| exchange.peer == from) else { return };
+        flow.at_destination.subtract(&exchange.has.intersection(pieces));
         let (succeeded, mirrored) = (exchange.succeeds.intersection(pieces), exchange.mirrors.intersection(pieces));
         let answered_for = exchange.answers_for.intersection(pieces);
         exchange.forget(pieces);
         self.mend_chain(id, &succeeded, &answered_for);
         self.miss_partner(id, from, mirrored);
-        Some(())
     }
 }
 

@@ -41,18 +41,18 @@ impl Core {
         }
     }
 
-    pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) -> Option<()> {
+    pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {
         let now = self.now();
-        let flow = self.flows.get_mut(&id)?;
-        let exchange = flow.exchange_mut(from)?;
+        // Only the neighbour that was given these pieces has a say, and they may have been taken back since.
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        let Some(exchange) = flow.exchange_mut(from) else { return };
         let given = exchange.handed_on().intersection(pieces);
         if given.is_empty() {
-            return None;
+            return;
         }
         exchange.forget(&given);
-        exchange.retry_at[Purpose::Forward as usize] = now + RESEND_AFTER;
+        exchange.refusals.pause(Purpose::Forward, now + RESEND_AFTER);
         flow.take_custody(&given.intersection(flow.held()), || self.relay.new_round());
         self.dispute(id, from, &given);
-        Some(())
     }
 }

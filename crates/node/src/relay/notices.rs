@@ -121,7 +121,7 @@ impl Core {
             // There is no room to report it yet. Offering the pieces again will bring the notice back.
             self.take_up_again(id, &handed_on);
             let round = self.relay.rounds;
-            self.flow_mut(id).open_exchange(from, round).retry_at = [now + STALL; Purpose::COUNT];
+            self.flow_mut(id).open_exchange(from, round).refusals.pause_all(now + STALL);
             return;
         }
         if id.source != self.me && !self.tuning.notices {

@@ -103,7 +103,7 @@ impl<'a> Outlook<'a> {
 
     /// Whether the neighbour has not lately refused this flow for this purpose.
     pub fn may_ask(&self, peer: NodeId, purpose: Purpose) -> bool {
-        self.flow.exchange(peer).is_none_or(|exchange| self.has_come(exchange.retry_at[purpose as usize]))
+        self.flow.exchange(peer).is_none_or(|exchange| self.has_come(exchange.refusals.retry_at(purpose)))
     }
 
     /// How hard to look for the destination, if that is up to this node.
@@ -165,13 +165,13 @@ impl<'a> Outlook<'a> {
                 // In a run with older pieces they would lose their place ahead at every later hop.
                 pieces.subtract(&self.flow.fresh);
             }
-            let aside = exchange.map(|one| one.blocked(self.core.now())).unwrap_or_default();
+            let aside = exchange.map(|one| one.refusals.blocked(self.core.now())).unwrap_or_default();
             let Some(exchange) = exchange.filter(|_| purpose == Purpose::Forward && !aside.is_empty()) else {
                 return attempt(purpose, &pieces, Duration::ZERO);
             };
             let overtaking = self.flow.overtaking(self.id, exchange, &in_tier(&pieces), &aside);
             attempt(purpose, &overtaking, Duration::ZERO).or_else(|| {
-                self.has_come(exchange.retry_aside_at)
+                self.has_come(exchange.refusals.retry_blocked_at())
                     .then(|| attempt(purpose, &pieces.intersection(&aside), Duration::ZERO))?
             })
         };
@@ -197,7 +197,7 @@ impl<'a> Outlook<'a> {
     fn needing_no_offer(&self, neighbour: &Neighbour, purpose: Purpose, pieces: &Ranges) -> Ranges {
         let (flow, exchange) = (self.flow, self.flow.exchange(neighbour.node));
         match purpose {
-            _ if exchange.is_some_and(|exchange| exchange.has_refused(purpose)) => Ranges::default(),
+            _ if exchange.is_some_and(|exchange| exchange.refusals.any_for(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
             Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.sole_copy),
             Purpose::Forward => {
@@ -208,7 +208,7 @@ impl<'a> Outlook<'a> {
                     neighbour.bytes_in(neighbour.round_trip / 64)
                 };
                 let hurries = flow.bytes_of(pieces) < few
-                    && exchange.is_none_or(|exchange| exchange.refusals == 0)
+                    && exchange.is_none_or(|exchange| !exchange.refusals.any())
                     && pieces.intersection(&flow.attested.pieces).is_empty();
                 let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.sole_copy });
                 if exchange.is_none_or(|exchange| exchange.has.intersection(pieces).is_empty()) {

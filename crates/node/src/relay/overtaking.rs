@@ -4,32 +4,17 @@
 //! So a refusal says how far the doubt is known to reach. A giver offers what lies beyond first, and a relay does not
 //! count the rest as a queue. This changes only the order of offers, so a lie does no more than a refusal.
 
-use std::time::Duration;
-
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
 use crate::context::Context;
 use crate::flow::{Exchange, Flow};
 
-/// Far longer than the pause before refused pieces are offered again, so each refusal renews it.
-const BELIEVED_FOR: Duration = Duration::from_secs(90);
 /// About what the smallest relay lets pass when it is full.
 const OVERTAKING_BYTES: u64 = 4 << 10;
 
-impl Exchange {
-    pub(super) fn handle_blocked(&mut self, below: Seq, now: Instant) {
-        (self.blocked_below, self.blocked_until) = (below, now + BELIEVED_FOR);
-    }
-
-    /// The pieces that this neighbour has lately said their destination has no room to doubt.
-    pub fn blocked(&self, now: Instant) -> Ranges {
-        Ranges::from(0..if now < self.blocked_until { self.blocked_below } else { 0 })
-    }
-}
-
 impl Flow {
     pub fn blocked(&self, now: Instant) -> Ranges {
-        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.blocked(now)))
+        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.refusals.blocked(now)))
     }
 
     /// The part of `pieces` to offer ahead of those that are set `aside`.
@@ -60,7 +45,7 @@ impl Context<'_> {
             self.inbox.last_turned_away_in_doubt(id, self.room())
         } else {
             let onward = self.router.route(id.destination).filter(|hop| hop.via != peer)?;
-            self.flows.get(&id)?.exchange(onward.via)?.blocked(self.now()).last()
+            self.flows.get(&id)?.exchange(onward.via)?.refusals.blocked(self.now()).last()
         };
         last.map(|last| last.saturating_add(1))
     }

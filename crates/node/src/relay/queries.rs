@@ -150,7 +150,7 @@ impl Flow {
     }
 
     fn refused(&self) -> Ranges {
-        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.refused))
+        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(exchange.refusals.no_room()))
     }
 
     /// Notes who has asked, and takes from the query what is on its way between the two and may have crossed it.

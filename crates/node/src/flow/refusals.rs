@@ -1,0 +1,102 @@
+//! What one neighbour has refused of one flow, and when to ask it again.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Instant, Ranges, Seq};
+
+use crate::wire::{Purpose, Reason};
+
+/// The count must outlast each wait and the offer after it, or the waits would never grow.
+const COUNT_OUTLASTS: Duration = Duration::from_secs(10);
+/// Longer than the pause before refused pieces are offered or asked about again, so each answer renews it.
+const BLOCKED_FOR: Duration = Duration::from_secs(90);
+
+#[derive(Debug, Default)]
+pub struct Refusals {
+    /// It had no room to take custody of these, and has not asked for them since.
+    no_room: Ranges,
+    /// See [`Reason::Blocked`].
+    blocked_below: Seq,
+    blocked_until: Instant,
+    retry_at: [Instant; Purpose::COUNT],
+    /// For the pieces that are blocked, so that their refusal delays no others.
+    retry_blocked_at: Instant,
+    /// Since it last took anything.
+    count: u8,
+}
+
+impl Refusals {
+    pub fn handle_blocked(&mut self, below: Seq, now: Instant) {
+        (self.blocked_below, self.blocked_until) = (below, now + BLOCKED_FOR);
+    }
+
+    pub(super) fn handle_wanted(&mut self, pieces: &Ranges) {
+        self.no_room.subtract(pieces);
+    }
+
+    pub(super) fn handle_no_room(&mut self, pieces: &Ranges, held: &Ranges) {
+        self.no_room = self.no_room.intersection(held).union(pieces);
+    }
+
+    pub(super) fn handle_taken(&mut self) {
+        self.count = 0;
+    }
+
+    /// `is_blocked` if it refused only pieces that others may overtake.
+    pub(super) fn back_off(&mut self, purpose: Purpose, reason: Reason, is_blocked: bool, now: Instant) {
+        let mut retry_at = &mut self.retry_at[purpose as usize];
+        if is_blocked {
+            *retry_at = now.max(*retry_at);
+            retry_at = &mut self.retry_blocked_at;
+        }
+        // Only a refusal that comes after the last wait has ended lengthens the next. The others are of pieces that
+        // were already in flight.
+        self.count = self.count.saturating_add(u8::from(now >= *retry_at)).max(1);
+        // A live route is retried within seconds, since a relay that is full is also draining.
+        let (first_ms, longest_ms): (u64, u64) = match (purpose, reason) {
+            (_, Reason::Invalid) => (5000, 60_000),
+            (Purpose::Forward, _) => (100, 4000),
+            (_, Reason::Needless) => (1000, 8000),
+            (Purpose::Mirror, _) => (5000, 15_000),
+            _ => (15_000, 120_000),
+        };
+        *retry_at = now + Duration::from_millis((first_ms << (self.count - 1).min(10)).min(longest_ms));
+    }
+
+    pub fn pause(&mut self, purpose: Purpose, until: Instant) {
+        self.retry_at[purpose as usize] = until;
+    }
+
+    pub fn pause_all(&mut self, until: Instant) {
+        self.retry_at = [until; Purpose::COUNT];
+    }
+
+    pub fn no_room(&self) -> &Ranges {
+        &self.no_room
+    }
+
+    pub fn blocked(&self, now: Instant) -> Ranges {
+        Ranges::from(0..if now < self.blocked_until { self.blocked_below } else { 0 })
+    }
+
+    pub fn retry_at(&self, purpose: Purpose) -> Instant {
+        self.retry_at[purpose as usize]
+    }
+
+    pub fn retry_blocked_at(&self) -> Instant {
+        self.retry_blocked_at
+    }
+
+    /// Whether it has refused anything, and taken nothing since.
+    pub fn any(&self) -> bool {
+        self.count > 0
+    }
+
+    pub fn any_for(&self, purpose: Purpose) -> bool {
+        self.any() && self.retry_at(purpose) > Instant::ZERO
+    }
+
+    pub(super) fn are_over(&self, now: Instant) -> bool {
+        self.retry_at.iter().all(|&at| at + COUNT_OUTLASTS * self.any().into() <= now)
+    }
+}
