@@ -20,7 +20,7 @@ use crate::expiring::ExpiringRanges;
 use crate::invariants::{Broken, require, require_within};
 use crate::notes::{Origin, StoredPiece};
 use crate::piece::{NO_SHARE, Retried};
-use crate::relay::{Inquiry, OpenQuestion, Stall};
+use crate::relay::{OpenQuestion, QueryTimers, Stall};
 use crate::vault::{NoteSlot, Ticket, Vault};
 use crate::wire::Purpose;
 
@@ -118,7 +118,7 @@ pub struct Flow {
     /// The part of a file that is attested, and so is sent nowhere unless a query shows that it is wanted.
     pub at_destination: Ranges,
     pub stall: Option<Stall>,
-    pub inquiry: Inquiry,
+    pub query_timers: QueryTimers,
     /// Since when offers have been put off for another neighbour's, with nothing arriving.
     pub put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.

@@ -66,7 +66,7 @@ impl Core {
             role: neighbour.role,
             met_s_ago: (now - neighbour.met_at).as_secs_f64(),
             last_progress_s_ago: neighbour.last_progress.map(|at| (now - at).as_secs_f64()),
-            suspect: neighbour.suspect,
+            suspect: neighbour.suspicion.is_suspect(),
             clock_s: neighbour
                 .last_hello
                 .as_ref()

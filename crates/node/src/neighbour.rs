@@ -10,6 +10,7 @@ use embermesh_bundle::{FlowId, Instant, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Profile};
 
+use crate::relay::Suspicion;
 use crate::wire::{Queue, RecentAlerts, Record, SharedNotice};
 
 pub use spare_air::SpareAir;
@@ -72,11 +73,7 @@ pub struct Neighbour {
     pub contenders: u32,
     /// When the mirrors that it has taken will have been paid for, out of this node's share of that channel.
     pub mirrors_paid_at: Instant,
-    /// Since when it has had custody on a live route with no notice coming back through it.
-    pub unanswered_since: Option<Instant>,
-    pub suspect: bool,
-    /// Until then, no notice clears it.
-    pub on_probation_until: Instant,
+    pub suspicion: Suspicion,
     /// Its queues that are full just now.
     pub holds: BTreeSet<Queue>,
     pub turns: Turns,
@@ -115,9 +112,7 @@ impl Neighbour {
             mirror_asked_at: None,
             contenders: 0,
             mirrors_paid_at: Instant::ZERO,
-            unanswered_since: None,
-            suspect: false,
-            on_probation_until: now,
+            suspicion: Suspicion::default(),
             holds: BTreeSet::new(),
             turns: Turns::default(),
             alerts_sent: RecentAlerts::default(),

@@ -20,7 +20,7 @@ impl Core {
         if via.is_none() && !flow.in_doubt.is_empty() {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), Demand::Spare, now);
         }
-        let due = flow.inquiry.poll_deadline().into_iter().chain(lapse_at).min();
+        let due = flow.query_timers.poll_deadline().into_iter().chain(lapse_at).min();
         self.resume_doubted(id, &unasked);
         self.tell_all(id, out);
         due

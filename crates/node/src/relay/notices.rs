@@ -1,9 +1,8 @@
 //! Delivery notices: they release every copy that they reach, and follow the copies back to the source.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
 
 use super::copies::chase_limit;
 use crate::core::{Core, LinkCall, STALL};
@@ -14,62 +13,14 @@ use crate::wire::{Purpose, SharedNotice};
 
 /// A task that is younger has not been copied to other hubs.
 const SPREAD_AFTER_MS: u64 = 3000;
-/// A doubt is not final, so word of one goes stale.
-pub(super) const DOUBT_BELIEVED_FOR: Duration = Duration::from_secs(3600);
-/// By now few copies are left for a notice to answer. Without an end, a hub's board grows for days.
-const PINNED_FOR: Duration = Duration::from_secs(7200);
-
-/// The latest notice heard for each of the flows most recently heard of.
-#[derive(Default)]
-pub struct NoticeBoard {
-    /// Each with when it was pinned.
-    by_flow: BTreeMap<FlowId, (Verified, Instant)>,
-    oldest_first: VecDeque<FlowId>,
-}
-
-impl NoticeBoard {
-    pub(super) fn forget_old(&mut self, now: Instant) {
-        self.by_flow.retain(|_, (_, pinned_at)| now - *pinned_at < PINNED_FOR);
-        if self.oldest_first.len() > self.by_flow.len() {
-            self.oldest_first.retain(|id| self.by_flow.contains_key(id));
-        }
-    }
-
-    fn get(&self, id: FlowId) -> Option<&Verified> {
-        self.by_flow.get(&id).map(|(notice, _)| notice)
-    }
-
-    fn pin(&mut self, notice: &Verified, from: NodeId, now: Instant, limit: usize) {
-        let (id, tally) = (notice.notice().0.flow, notice.tally());
-        let is_fresh_doubt = from == id.destination && !tally.in_doubt.is_empty();
-        let gives_up_more = |old: &Verified| !notice.needless().without(&old.needless()).is_empty();
-        match self.get(id) {
-            Some(old) if tally.tells_more_than(old.tally()) => {}
-            Some(old) if gives_up_more(old) && !old.tally().tells_more_than(tally) => {}
-            Some(old) if is_fresh_doubt && !old.tally().tells_more_than(tally) => {}
-            Some(_) => return,
-            None => self.oldest_first.push_back(id),
-        }
-        self.by_flow.insert(id, (notice.clone(), now));
-        if self.oldest_first.len() > limit
-            && let Some(oldest) = self.oldest_first.pop_front()
-        {
-            self.by_flow.remove(&oldest);
-        }
-    }
-}
 
 impl Core {
     /// The pieces of a flow that this node can prove need go no further.
     pub(super) fn known_outcomes(&self, id: FlowId) -> Ranges {
-        if let Some(ledger) = self.inbox.ledgers().get(&id) {
-            return ledger.published.arrived();
+        match self.inbox.ledgers().get(&id) {
+            Some(ledger) => ledger.published.arrived(),
+            None => self.relay.board.settled(id, self.router.route(id.destination).is_some(), self.now()),
         }
-        let Some((notice, pinned_at)) = self.relay.board.by_flow.get(&id) else { return Ranges::default() };
-        // A destination that can be reached speaks for itself about its doubts.
-        let believes_doubts =
-            self.now() - *pinned_at < DOUBT_BELIEVED_FOR && self.router.route(id.destination).is_none();
-        if believes_doubts { notice.tally().arrived() } else { notice.needless() }
     }
 
     /// Sends `peer` a notice if one settles any of `pieces`, and returns those that it settles.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, wire_struct};
 
 use super::asking::PATIENCE;
-use super::notices::DOUBT_BELIEVED_FOR;
+use super::board::DOUBT_BELIEVED_FOR;
 use crate::flow::{Exchange, Flow};
 use crate::wire::{MOST_RANGES, Purpose, Record};
 
@@ -89,7 +89,7 @@ impl Backoff {
 
 /// When a holder asks about the pieces of one flow that it is not moving. Each new route starts it afresh.
 #[derive(Debug, Default)]
-pub struct Inquiry {
+pub struct QueryTimers {
     unconfirmed: Option<Box<Backoff>>,
     /// Those in doubt have their own, so that a doubt of days delays no other query.
     doubted: Option<Box<Backoff>>,
@@ -97,7 +97,7 @@ pub struct Inquiry {
     resend_at: Option<Instant>,
 }
 
-impl Inquiry {
+impl QueryTimers {
     pub fn poll_deadline(&self) -> Option<Instant> {
         [&self.unconfirmed, &self.doubted].into_iter().flatten().map(|backoff| backoff.due).chain(self.resend_at).min()
     }
@@ -121,24 +121,24 @@ impl Flow {
         now: Instant,
         out: &mut Outgoing,
     ) -> Ranges {
-        let mut inquiry = std::mem::take(&mut self.inquiry);
+        let mut timers = std::mem::take(&mut self.query_timers);
         // Whoever has just handed these over is counting on this node to move them.
         self.in_doubt.subtract(self.holdings.custody());
         if let Some(via) = via {
             let longest = if id.class == Class::Task { LONGEST_WAIT } else { LONGEST_WAIT_IN_DOUBT };
-            let doubted = Backoff::poll(&mut inquiry.doubted, now, longest, || self.in_doubt.clone());
-            inquiry.resend_at.take_if(|_| !doubted.is_empty());
+            let doubted = Backoff::poll(&mut timers.doubted, now, longest, || self.in_doubt.clone());
+            timers.resend_at.take_if(|_| !doubted.is_empty());
             let silent =
-                Backoff::poll(&mut inquiry.unconfirmed, now, LONGEST_WAIT, || self.unconfirmed(id.source == me));
+                Backoff::poll(&mut timers.unconfirmed, now, LONGEST_WAIT, || self.unconfirmed(id.source == me));
             let mut query = Query::new(id, silent.union(&doubted));
             query.follow_holders(self.exchanges.iter(), out);
             query.send(via, out);
         } else {
-            (inquiry.unconfirmed, inquiry.doubted) = (None, None);
+            (timers.unconfirmed, timers.doubted) = (None, None);
         }
-        let resends = inquiry.resend_at.take_if(|at| *at <= now).is_some();
-        inquiry.resend_at = (!self.in_doubt.is_empty()).then(|| inquiry.resend_at.unwrap_or(now + RESEND_AFTER));
-        self.inquiry = inquiry;
+        let resends = timers.resend_at.take_if(|at| *at <= now).is_some();
+        timers.resend_at = (!self.in_doubt.is_empty()).then(|| timers.resend_at.unwrap_or(now + RESEND_AFTER));
+        self.query_timers = timers;
         if resends { self.in_doubt.clone() } else { Ranges::default() }
     }
 
@@ -234,7 +234,7 @@ impl Flow {
             out.extend((!pieces.is_empty()).then_some((exchange.peer, Record::GoAhead { flow, pieces })));
         }
         self.cleared.add(&cleared, now, PATIENCE);
-        if self.inquiry.doubted.is_some() { self.in_doubt.intersection(pieces) } else { Ranges::default() }
+        if self.query_timers.doubted.is_some() { self.in_doubt.intersection(pieces) } else { Ranges::default() }
     }
 }
 

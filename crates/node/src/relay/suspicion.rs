@@ -24,6 +24,45 @@ pub struct Stall {
     since: Instant,
 }
 
+/// Whether one neighbour is thought to discard what it takes. It lasts no longer than the meeting.
+#[derive(Debug, Default)]
+pub struct Suspicion {
+    /// Since when it has had custody on a live route with no notice coming back through it.
+    unanswered_since: Option<Instant>,
+    is_suspect: bool,
+    /// Until then, no notice clears it.
+    on_probation_until: Instant,
+}
+
+impl Suspicion {
+    pub fn is_suspect(&self) -> bool {
+        self.is_suspect
+    }
+
+    /// A piece has been its move `since` then, and it `owes_word` unless it has asked for a pause. Returns when to look
+    /// again, or `None` if it is now a suspect.
+    fn handle_stall(&mut self, since: Instant, owes_word: bool, now: Instant) -> Option<Instant> {
+        let mut due = since + NEGLECT;
+        if owes_word {
+            // If that time passed with nothing waiting on it, the count starts again.
+            self.unanswered_since.take_if(|silent| now - *silent > SILENCE + LEAST_WAIT);
+            due = due.min((*self.unanswered_since.get_or_insert(now) + SILENCE).max(since + LEAST_WAIT));
+        }
+        self.is_suspect = due <= now;
+        if now >= since + NEGLECT {
+            // Its next notice would clear it before another route had been found.
+            self.on_probation_until = now + SILENCE;
+        }
+        (!self.is_suspect).then_some(due)
+    }
+
+    /// Returns whether that clears a suspect.
+    fn handle_signed_word(&mut self, now: Instant) -> bool {
+        self.unanswered_since = None;
+        now >= self.on_probation_until && std::mem::take(&mut self.is_suspect)
+    }
+}
+
 impl Core {
     /// Looks for a neighbour that sits on the flow. Returns when to look again.
     pub(super) fn review_successors(&mut self, id: FlowId) -> Option<Instant> {
@@ -38,7 +77,7 @@ impl Core {
                 None => flow.active().contains(seq).then(|| (via, Ranges::default()))?,
             };
         let neighbour = self.neighbours.get_mut(&with).filter(|_| with != id.destination)?;
-        if neighbour.suspect {
+        if neighbour.suspicion.is_suspect() {
             if via != with {
                 self.take_up_again(id, &given);
             }
@@ -46,21 +85,11 @@ impl Core {
         }
         let since = earlier.filter(|old| (old.seq, old.with) == (seq, with)).map_or(now, |old| old.since);
         flow.stall = Some(Stall { seq, with, since });
-        let mut due = since + NEGLECT;
-        if !given.is_empty() || !neighbour.holds.contains(&Queue::of(id, false)) {
-            // If that time passed with nothing waiting on it, the count starts again.
-            neighbour.unanswered_since.take_if(|silent| now - *silent > SILENCE + LEAST_WAIT);
-            due = due.min((*neighbour.unanswered_since.get_or_insert(now) + SILENCE).max(since + LEAST_WAIT));
-        }
-        if due > now {
+        let owes_word = !given.is_empty() || !neighbour.holds.contains(&Queue::of(id, false));
+        if let Some(due) = neighbour.suspicion.handle_stall(since, owes_word, now) {
             return Some(due);
         }
         tracing::warn!(neighbour = %with, destination = %id.destination, "nothing comes back through a neighbour");
-        neighbour.suspect = true;
-        if now >= since + NEGLECT {
-            // Its next notice would clear it before another route had been found.
-            neighbour.on_probation_until = now + SILENCE;
-        }
         self.price_link(with);
         self.router.distrust(with);
         self.dirty.extend(self.flows.keys());
@@ -71,15 +100,15 @@ impl Core {
     pub(super) fn acquit(&mut self, peer: NodeId) {
         let now = self.now();
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        (neighbour.last_progress, neighbour.unanswered_since) = (Some(now), None);
-        if now >= neighbour.on_probation_until && std::mem::take(&mut neighbour.suspect) {
+        neighbour.last_progress = Some(now);
+        if neighbour.suspicion.handle_signed_word(now) {
             self.price_link(peer);
         }
     }
 
     /// Whether a flow waits on a suspect, or on its route through one, so that a search may find a better way.
     pub fn doubts_route(&self, id: FlowId, flow: &Flow) -> bool {
-        let is_suspect = |peer| self.neighbours.get(&peer).is_some_and(|neighbour| neighbour.suspect);
+        let is_suspect = |peer| self.neighbours.get(&peer).is_some_and(|neighbour| neighbour.suspicion.is_suspect());
         match self.router.route(id.destination) {
             Some(hop) => !flow.held().is_empty() && is_suspect(hop.via),
             None => flow.exchanges.iter().any(|one| is_suspect(one.peer) && !entrusted(one, false).is_empty()),
