@@ -103,7 +103,7 @@ pub struct Flow {
     /// Young readings, which go ahead of any backlog.
     pub fresh: Ranges,
     /// A hub left these on this sensor, for another to collect.
-    pub stowed: Ranges,
+    pub cached: Ranges,
     /// Known to be still wanted since the present route appeared.
     pub still_wanted: Ranges,
     /// A go-ahead for these has just passed, so nobody else is sending them.
@@ -181,7 +181,7 @@ impl Flow {
         let hints = [
             &mut self.sole_copy,
             &mut self.fresh,
-            &mut self.stowed,
+            &mut self.cached,
             &mut self.still_wanted,
             &mut self.at_destination,
             &mut self.spent.pieces,
@@ -216,7 +216,7 @@ impl Flow {
             ("too_old", &self.too_old),
             ("sole_copy", &self.sole_copy),
             ("fresh", &self.fresh),
-            ("stowed", &self.stowed),
+            ("cached", &self.cached),
             ("in_doubt", &self.in_doubt),
             ("at_destination", &self.at_destination),
             spent,
@@ -275,9 +275,9 @@ impl Flow {
         active
     }
 
-    /// The stowed pieces that nobody has since asked this node to answer for.
-    pub fn idle(&self) -> Ranges {
-        self.stowed.without(self.custody()).without(self.kept())
+    /// The cached pieces that nobody has since asked this node to answer for.
+    pub fn only_cached(&self) -> Ranges {
+        self.cached.without(self.custody()).without(self.kept())
     }
 
     /// Makes this node the custodian of `pieces`, whatever it had arranged for them before.

@@ -28,7 +28,7 @@ impl Core {
     /// Asks about the pieces that are ready to go and may be stale. Returns when it will stop waiting.
     pub(super) fn ask_ahead(&mut self, id: FlowId) -> Option<Instant> {
         let now = self.now();
-        let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.stowed.is_empty())?;
+        let flow = self.flows.get_mut(&id).filter(|flow| !id.class.is_urgent() || !flow.cached.is_empty())?;
         let Some(hop) = self.router.route(id.destination) else {
             (flow.still_wanted, flow.asked, flow.cleared) = Default::default();
             return None;
@@ -40,7 +40,7 @@ impl Core {
         let mut doubtful = flow.active().without(&flow.still_wanted).without(&flow.sole_copy);
         if id.class.is_urgent() {
             // Only a depot's copies can afford to wait, and most of those are stale.
-            doubtful = doubtful.intersection(&flow.idle());
+            doubtful = doubtful.intersection(&flow.only_cached());
         }
         if let Some(asked) = &flow.asked {
             doubtful.subtract(&asked.pieces);

@@ -238,7 +238,7 @@ impl<'a> Outlook<'a> {
         };
         let is_large = yields && self.flow.bytes_of(&self.active) >= DETOUR_FROM_BYTES;
         let worth_sending = || match self.id.class.is_urgent() {
-            true => self.active.without(&self.flow.idle().without(&self.flow.still_wanted)),
+            true => self.active.without(&self.flow.only_cached().without(&self.flow.still_wanted)),
             false => self.active.intersection(&self.flow.still_wanted.union(&self.flow.sole_copy)),
         };
         (neighbour.node == best || is_large || best_is_shut()).then(|| (Purpose::Forward, worth_sending()))
@@ -294,7 +294,7 @@ impl<'a> Outlook<'a> {
 
     /// Leaves out what only waits here for a better placed carrier, and what has arrived or `peer` believes has.
     fn worth_carrying(&self, peer: NodeId, mut pieces: Ranges) -> Ranges {
-        pieces.subtract(&self.flow.idle());
+        pieces.subtract(&self.flow.only_cached());
         pieces.subtract(&self.flow.at_destination);
         pieces.remove(0..self.flow.exchange(peer).map_or(0, |exchange| exchange.stale_below));
         pieces

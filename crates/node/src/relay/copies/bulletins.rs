@@ -123,7 +123,7 @@ impl Bulletins {
             && !view.scheme.is_gathered()
             && view.scheme.expected_wait(post, view.now).is_some_and(|wait| wait < NEAR);
         let mut may_be_stale = view.flows.range(flows_to(post)).filter(|&(id, flow)| {
-            let newest = if view.role == Role::Sensor { flow.stowed.last() } else { flow.held().last() };
+            let newest = if view.role == Role::Sensor { flow.cached.last() } else { flow.held().last() };
             id.class == Class::Reading && newest.is_some_and(|seq| seq >= self.mark(id))
         });
         post != view.me && view.keyring.is_post(post) && (is_near || may_be_stale.nth(LEAST_FLOWS - 1).is_some())

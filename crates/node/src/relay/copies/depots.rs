@@ -41,9 +41,9 @@ pub fn suits(view: &View, held: &Held) -> bool {
 }
 
 pub fn old_stock(view: &View) -> Vec<Lot> {
-    let stock = view.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.stowed.is_empty());
+    let stock = view.flows.iter().filter(|(id, flow)| id.class.is_urgent() && !flow.cached.is_empty());
     let old = stock.map(|(&id, flow)| {
-        (id, flow.among(&flow.idle()).filter(|held| !suits(view, held)).map(|held| held.seq).collect::<Ranges>())
+        (id, flow.among(&flow.only_cached()).filter(|held| !suits(view, held)).map(|held| held.seq).collect::<Ranges>())
     });
     old.filter(|(_, old)| !old.is_empty()).collect()
 }

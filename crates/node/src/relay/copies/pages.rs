@@ -32,7 +32,7 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
             }
             // What else a sensor holds goes flow by flow, to its nearest carrier and to those that it hears.
             if view.role == Role::Sensor && (id.source != view.me || reach.hops == 1) {
-                pieces = pieces.intersection(&flow.idle());
+                pieces = pieces.intersection(&flow.only_cached());
             }
             pieces.remove(0..bulletins.mark(&id));
             page.extend(Entry::of(view, id, flow, &pieces, selection));
