@@ -52,4 +52,6 @@ for it. With accounts that cannot borrow from each other, the inbox could queue 
 | lines in them | 6,479 | 3,080 |
 
 The moves added about 1,100 lines, tests included: accessors, proofs, checks and the context. They removed no idea, so they could not make the node smaller.
-Offers, notices, mirrors, probes and the swapping of copies are still `impl Core`.
+
+Later, [queries](one-query.md), refusals, suspicion, the notice board and the copies each took their own state. Accounts for room [did not prove out](room-rules.md).
+Taking and sending runs, hearing notices, mirrors and planning are still `impl Core`.
