@@ -139,7 +139,9 @@ impl Discoveries {
                 return false;
             }
             asked.push((discovery.occasion, destination));
-            discovery.due = if discovery.occasion == Occasion::Beat { next_beat } else { first_beat };
+            // A beat that follows close on the first lookup may be lost with it.
+            let is_young = discovery.owed_since.is_some_and(|since| now - since < Duration::from_millis(FIRST_BEAT_MS));
+            discovery.due = if discovery.occasion == Occasion::Beat && !is_young { next_beat } else { first_beat };
             discovery.occasion = Occasion::Beat;
             true
         });

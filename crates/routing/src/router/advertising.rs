@@ -238,7 +238,7 @@ fn is_news(told: Option<&Distance>, peer: NodeId, destination: NodeId, gradient:
         (Some(told), Some(distance)) => {
             let answers = |&(owed, asked): &(NodeId, Serial)| owed == peer && !asked.is_after(distance.serial);
             let is_owed = told.serial != distance.serial && gradient.refresh_owed.iter().any(answers);
-            is_owed || told.cost.abs_diff(distance.cost) > told.cost / 8
+            is_owed || told.cost.abs_diff(distance.cost) > told.cost / 4
         }
         (Some(_), None) => !(gradient.exported && gradient.is_mending()),
         (None, distance) => distance.is_some(),
