@@ -47,7 +47,14 @@ Fresh readings were never held, so under a lasting overload the outer ring sent 
 Holding them with the backlog was simplest and fastest, but on `heal-storm` fresh readings then took 8.5 s, against 0.7, and on `heal-narrow` 257 s. A relay with a backlog of its own also shut out everybody behind it.
 So `Hold` names a queue, and fresh readings have their own, which counts only those of other sources. No new record was needed.
 
-Pacing mirrors on every shared channel, and not only in crowds, gave 7,700 readings against 7,000 on three seeds. That is too little to narrow the promise of two disks for.
+## Mirrors and beacons on a full channel
+
+At the channel's rate, pacing mirrors on every shared channel, and not only in crowds, gave 7,700 readings against 7,000 on three seeds, and we first left it out. At five times the rate mirrors took three quarters as much air as
+deliveries, and goodput fell to 22 a second from a peak of 39. A node on the grid hears eight, but contends with three times as many that it cannot hear, and its share says how many. So while the governor holds it under 15%, its mirrors get a tenth
+of that share. The grid then delivers 26 to 35 a second at one to ten times its rate. No second disk could keep up with such a load, and a sensor's usual reading in 30 s is far within the tenth.
+
+A silenced radio misses broadcasts, so on a full channel idle meetings were probed for their missing beacons: probes and their answers were two frames in five on the slow mesh. There a node now waits for eight beacons.
+At three tenths of the channel's rate that took 530 readings to 704.
 
 ## Starting together
 
@@ -56,6 +63,6 @@ Counting them on every radio slowed a hub's meetings at 20 kbit/s from 1.1 to 1.
 
 ## What is left
 
-A 50 kbit/s mesh with 16 in earshot, offered its channel's whole rate, stays stable and passes its tasks, but delivers under 1 reading a second in its first four minutes, against a peak of 4. The air goes to filling 60 relays' queues, and to adverts.
+A 50 kbit/s mesh with 16 in earshot, offered its channel's whole rate, stays stable and passes its tasks, but delivers under 1 reading a second for three minutes before it reaches its 3 or 4. The air goes to filling 60 relays' queues, and to adverts.
 
 On `staging` we tried granting one sender several batches in a row, and batches of 8 and 16. They gained 0 to 6%. Of the 570 kB that cross the post's radio in the drain, readings are 240, and no other single item is over 65.

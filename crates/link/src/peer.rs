@@ -20,6 +20,8 @@ const CUT: Duration = Duration::from_millis(2100);
 const WATCHED_SILENCE: Duration = Duration::from_millis(5400);
 /// A node counts toward the crowd for this long after its second missed beacon, so that a jam makes no crowd look small.
 const LINGERS_FOR: Duration = Duration::from_secs(20);
+/// How many beacons may be missed on a full channel.
+const MISSED_WHEN_FULL: u32 = 8;
 /// How long a call's counter shuts out lower ones. Any holder of the fleet key can forge one, so not for ever.
 const COUNTER_LIFE: Duration = Duration::from_secs(60);
 
@@ -169,11 +171,15 @@ impl Peer {
     }
 
     /// When the silence of a peer in a meeting calls for a probe, and how long to probe for.
-    pub fn silence(&self, now: Instant, own_role: Role, earshots: &[Earshot]) -> Option<(Instant, Duration)> {
+    pub fn silence(&self, now: Instant, radios: &[Radio], earshots: &[Earshot]) -> Option<(Instant, Duration)> {
         let meeting = self.meeting.as_ref().filter(|meeting| meeting.liveness.is_calm())?;
         let path = self.paths.iter().find(|path| path.route.radio == meeting.send_radio)?;
         let earshot = &earshots[meeting.send_radio];
-        let missed = match own_role {
+        let radio = &radios[meeting.send_radio];
+        let is_full = radio.is_held_back(now);
+        let missed = match radio.role {
+            // A radio misses broadcasts while others have the channel, and probes would only fill it further.
+            _ if is_full => MISSED_WHEN_FULL,
             // Chance loss must not make a throng probe its hub, or the hub probe them. Traffic finds a break by itself.
             _ if path.crowd > THRONG && path.beacon_interval < PATIENCE => 5,
             _ if earshot.crowd().max(path.crowd) > THRONG => 2,
@@ -183,7 +189,7 @@ impl Peer {
         };
         let silent_since = path.silent_since(now, earshot);
         let (overdue, watched) = (silent_since + path.overdue_after(missed), silent_since + WATCHED_SILENCE);
-        Some(if self.watched && watched < overdue {
+        Some(if self.watched && watched < overdue && !is_full {
             (watched, CUT + Duration::from_millis(200))
         } else if meeting.is_lossy || self.paths.len() > 1 {
             (overdue, PATIENCE)

@@ -180,10 +180,9 @@ impl Link {
         self.earshots.iter().any(Earshot::is_crowded)
     }
 
-    /// How many nodes contend with this one for a channel: the largest crowd on a radio that has shown itself to be shared.
+    /// How many nodes contend with this one for the fullest of its channels that have shown themselves to be shared.
     pub fn contenders(&self) -> u32 {
-        let shared = self.radios.iter().filter(|radio| radio.airtime.governor.suspects_sharing(self.now));
-        shared.map(|radio| radio.crowd).filter(|&crowd| crowd > crate::earshot::FEW).max().unwrap_or(0)
+        self.radios.iter().map(|radio| radio.contenders(self.now)).max().unwrap_or(0)
     }
 
     /// Whether anybody new or long silent, or a new banner, has been heard since this was last asked.
@@ -285,7 +284,7 @@ impl Link {
     fn plan(&mut self, id: NodeId) {
         self.review_greeting(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let silence = peer.silence(self.now, self.role, &self.earshots);
+        let silence = peer.silence(self.now, &self.radios, &self.earshots);
         if let Some((_, patience)) = silence.filter(|(overdue, _)| *overdue <= self.now)
             && let Some(meeting) = &mut peer.meeting
         {

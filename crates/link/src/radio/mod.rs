@@ -27,6 +27,7 @@ use self::hearing::Hearing;
 pub use self::quality::HEAVY_LOSS;
 use self::quality::Links;
 use self::strain::Strain;
+use crate::earshot::{FEW, THRONG};
 use crate::handshake::HANDSHAKE_BYTES;
 use crate::meeting::{EAGER_INTERVAL, LONGEST_ROUND_TRIP};
 use crate::wire::{CALL_BYTES, Call, FIRST_FRAME, Mark, Pair, call_version, mark_for};
@@ -37,6 +38,9 @@ const URGENT_STREAK: u8 = 7;
 
 /// What a radio usually queues before it drops anything.
 const FULL_QUEUE: Duration = Duration::from_millis(200);
+
+/// The share of a channel below which it counts as full of others' traffic.
+const HELD_BACK_BELOW: f32 = 0.15;
 
 /// A fast radio is fed several frames at each wake-up.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
@@ -247,6 +251,22 @@ impl Radio {
     /// Whether queues, here or on the way, are likely to be overflowing.
     pub fn is_congested(&self, now: Instant) -> bool {
         self.strain.is_high(now) || self.airtime.governor.has_cut_lately(now)
+    }
+
+    /// Whether others leave this radio only a small part of its channel just now.
+    pub fn is_held_back(&self, now: Instant) -> bool {
+        self.airtime.governor.has_cut_lately(now) && self.airtime.governor.share(now) < HELD_BACK_BELOW
+    }
+
+    /// How many contend for the channel, or none if it is not known to be full. Where a node hears only a few, most
+    /// are out of its earshot, and show only in how little of the channel it is left.
+    pub fn contenders(&self, now: Instant) -> u32 {
+        let governor = &self.airtime.governor;
+        match self.crowd {
+            crowd if crowd > FEW && governor.suspects_sharing(now) => crowd,
+            _ if self.is_held_back(now) => ((1.0 / governor.share(now)) as u32).min(2 * THRONG),
+            _ => 0,
+        }
     }
 
     /// The least time between a meeting's bare acknowledgements. One does for all that has come meanwhile.
