@@ -121,7 +121,13 @@ impl Core {
                 // It must be ahead of the pieces, or the next hop passes them on before it has a trail to leave.
                 self.router.leave_trail(id.source, peer);
             }
-            if self.neighbours.get_mut(&peer).is_some_and(|neighbour| neighbour.turns.enlist(tier, action, id)) {
+            let neighbour = self.neighbours.get_mut(&peer).expect("turns are found only for neighbours");
+            // A stalled link takes no record, so a mirror's time runs from now. One that is paced may yet wait for its share.
+            if purpose == Purpose::Mirror && neighbour.contenders == 0 && neighbour.mirror_asked_at.is_none() {
+                neighbour.mirror_asked_at = Some(now);
+                self.dirty.insert(id);
+            }
+            if neighbour.turns.enlist(tier, action, id) {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }
