@@ -28,6 +28,9 @@ def parser() -> argparse.ArgumentParser:
         "--outage-s", type=float, default=0, help="then stop a post so long, under load"
     )
     local.add_argument(
+        "--reboots", action="store_true", help="give each start a boot id of its own"
+    )
+    local.add_argument(
         "--upgrade-from", type=Path, help="begin on this binary, and upgrade under load"
     )
 
@@ -69,7 +72,11 @@ def main() -> int:
             recorder = record.Recorder(path)
             binary = options.embermesh.resolve()
             trial = loopback.Trial(
-                options.seed, options.rounds, options.outage_s, options.upgrade_from
+                options.seed,
+                options.rounds,
+                options.outage_s,
+                options.reboots,
+                options.upgrade_from,
             )
             loopback.run(binary, options.out, recorder, trial)
             return check([path])

@@ -11,6 +11,7 @@ from .record import Json, now
 
 TIMEOUT_S = 8
 WAIT_S = 2
+BEST_POST = "best_post"
 
 
 class NoAnswer(Exception):
@@ -27,13 +28,15 @@ class Refused(Exception):
 
 @dataclass
 class Message:
-    to: int
+    to: int | str
     kind: str
     lifetime_s: int
     key: str
     body: bytes
     receipt: bool = False
     books: bool = True
+    shared_key: str | None = None
+    """Set if this is one post's part of an alert for all."""
     booking: str | None = None
     may_be_accepted: bool = False
     id: str | None = None
@@ -43,11 +46,13 @@ class Message:
             "key": self.key,
             "receipt": self.receipt,
             "books": self.books,
+            "for_all": bool(self.shared_key),
         }
 
     def address(self) -> Json:
         """Booked readings go without keys, of which a small store could not keep an hour's."""
-        key = {} if self.books and self.kind == "reading" else {"key": self.key}
+        is_keyless = self.shared_key or (self.books and self.kind == "reading")
+        key = {} if is_keyless else {"key": self.key}
         return {"to": self.to, "class": self.kind, "lifetime_s": self.lifetime_s} | key
 
     def intent(self) -> Json:
@@ -79,6 +84,8 @@ class Client:
         """Gives `{"id": ...}` or `{"refused": ...}` for each message."""
         first = messages[0]
         try:
+            if first.shared_key:
+                return self._alert_all_posts(messages)
             if len(messages) > 1:
                 batch = {"messages": [message.as_json() for message in messages]}
                 return self._post("/v1/batches", batch)["results"]
@@ -117,6 +124,17 @@ class Client:
 
     def status(self) -> Json:
         return self._get("/v1/status")
+
+    def _alert_all_posts(self, parts: list[Message]) -> list[Json]:
+        first = parts[0]
+        body = base64.b64encode(first.body).decode()
+        alert: Json = {"lifetime_s": first.lifetime_s, "base64": body}
+        if first.books:
+            alert["bookings"] = [part.booking for part in parts]
+        else:
+            alert["key"] = first.shared_key
+        posts = self._post("/v1/alerts", alert)["posts"]
+        return [posts[str(part.to)] for part in parts]
 
     def _get(self, path: str) -> Json:
         return json.loads(self._call("GET", path))

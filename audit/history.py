@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import dropwhile
 
-from .client import Json
+from .client import BEST_POST, Json
 from .faults import OUTAGES, Fault, Faults
 from .fleet import NODES
 
@@ -41,7 +41,8 @@ class Story:
 
     @property
     def destination(self) -> int:
-        return self.offer["to"]
+        to = self.offer["to"]
+        return int(self.id.split("-")[1]) if to == BEST_POST else to
 
     @property
     def is_task(self) -> bool:
@@ -206,11 +207,10 @@ class History:
         )
 
     def superseded(self, story: Story) -> float:
-        """This went with its issuer's disk. When a task from after that first ran, or this was retried behind one."""
-        retried = story.last_accepted
+        """This went with its issuer's disk. When a task from after that first ran."""
         return min(
             (
-                min(later.delivered, retried if later.accepted < retried else math.inf)
+                later.delivered
                 for loss in self.source_forgot(story)
                 for later in self.task_chains.get((story.source, story.destination), ())
                 if story.is_task and later.accepted > loss.end

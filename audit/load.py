@@ -6,13 +6,13 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from .application import Application
-from .client import NoAnswer
+from .client import BEST_POST, NoAnswer
 from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet
 from .history import History
 from .owner import Owner
 from .promises import CHECKS
 from .record import Recorder, now
-from .sender import Sender, Stream
+from .sender import ALL_POSTS, Sender, Stream
 from .watcher import Watcher
 
 # The promised 60 s and 30 s, and the same again for the reports to come back.
@@ -29,6 +29,8 @@ def streams_of(node: int) -> list[Stream]:
         Stream(POSTS[0], "reading", 300, 0.15),
         Stream(POSTS[1], "reading", 300, 0.6, batch=9),
         Stream(POSTS[node % 2], "alert", 100, 5.0, books=False),
+        Stream(BEST_POST, "reading", 300, 1.0),
+        Stream(ALL_POSTS, "alert", 100, 5.0, books=node % 2 == 0),
         # Sensors are not issuers, so these must be refused.
         Stream(SENSORS[SENSORS.index(node) - 1], "task", 50, 20.0),
     ]

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import threading
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
@@ -20,8 +21,17 @@ from .record import Recorder, now
 ROUND_S = 75
 DAY_S = 86_400
 RESTARTS = DISK_LOSSES | {"kill", "upgrade"}
-PORT = 25100
+PORT = 22100
 UPGRADE_EVERY_S = 5
+# Runs a command under the boot id in the file $0, as if its machine had just come up.
+AFTER_REBOOT = (
+    "unshare",
+    "--map-root-user",
+    "--mount",
+    "sh",
+    "-c",
+    'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"',
+)
 
 
 @dataclass(frozen=True)
@@ -76,8 +86,15 @@ class Machine:
     """One node's process and folder."""
 
     def __init__(
-        self, node: int, binary: Path, fleet: Fleet, load: Load, recorder: Recorder
+        self,
+        node: int,
+        binary: Path,
+        fleet: Fleet,
+        load: Load,
+        recorder: Recorder,
+        reboots: bool,
     ) -> None:
+        self._reboots = reboots
         self._node = node
         self._binary = binary
         self._fleet = fleet
@@ -163,8 +180,12 @@ class Machine:
 
     def _start(self) -> subprocess.Popen[bytes]:
         settings = self._fleet.home(self._node) / "node.toml"
+        command: list[str | Path] = [self._binary, "node", "--settings", settings]
+        if self._reboots:
+            boot_id = self._fleet.folder / f"boot-{self._node}"
+            boot_id.write_text(f"{uuid.uuid4()}\n")
+            command = [*AFTER_REBOOT, boot_id, *command]
         with (self._fleet.folder.parent / f"node-{self._node}.log").open("ab") as log:
-            command = (self._binary, "node", "--settings", settings)
             return subprocess.Popen(command, stdout=log, stderr=log)
 
 
@@ -204,6 +225,7 @@ class Trial:
     seed: int
     rounds: int
     outage_s: float
+    reboots: bool
     released: Path | None
     """The binary that enrols and starts the fleet, if that is to be upgraded first."""
 
@@ -215,7 +237,10 @@ def run(binary: Path, out: Path, recorder: Recorder, trial: Trial) -> None:
     addresses = [f"127.{high}.{low}.{node}:{PORT}" for node in NODES]
     fleet = Fleet.enrol(first, out / "fleet", addresses)
     load = Load(fleet, recorder, trial.seed)
-    machines = {node: Machine(node, first, fleet, load, recorder) for node in NODES}
+    machines = {
+        node: Machine(node, first, fleet, load, recorder, trial.reboots)
+        for node in NODES
+    }
     try:
         threading.Thread(
             target=watch_sizes, args=(fleet, recorder), daemon=True

@@ -5,6 +5,7 @@ from collections import Counter
 
 from .application import RETRY_S, Application
 from .client import Client, Json, NoAnswer, Refused
+from .history import SLACK_S
 from .record import digest, now
 from .sender import SHORT_LIFE_S
 
@@ -28,10 +29,13 @@ class Owner:
         self._may_repeat: set[str] = set()
         self._listed: set[str] = set()
         self._last_tasks: dict[int, str] = {}
-        self._polite_until = self._brisk_until = 0.0
+        self._polite_until = self._brisk_until = self._repeats_until = 0.0
 
     def read_inbox(self, client: Client) -> None:
         page = self._read(client, self._positions.get("inbox"))
+        ids = {entry["id"] for entry in page["entries"]}
+        if page["asked"] > self._repeats_until and not ids & self._may_repeat:
+            self._may_repeat.clear()
         handle = self._take_all
         if (
             len(page["entries"]) > 0
@@ -126,6 +130,7 @@ class Owner:
             unacknowledged.clear()
         again = self._read(client, None, wait_s=0)
         self._may_repeat |= unacknowledged
+        self._repeats_until = now() + SLACK_S
         self._take_all(client, again)
 
     def _nap(self) -> None:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from math import inf
 
-from .client import Json
+from .client import BEST_POST, Json
 from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes
 from .history import DOUBT_MARGIN_S, DOUBT_S, SLACK_S, Findings, History, Story
 from .watching import reports_outlive_disks, watchers_see_all
@@ -12,7 +12,12 @@ SECOND_COPY_S = 30
 PATH_S = 60
 DELIVERY_S = 30
 FULL_CAUSES = {"store_full", "too_many_keys"}
-TEMPORARY_CAUSES = FULL_CAUSES | {"disk_full", "too_many_unsettled", "rate_limited"}
+TEMPORARY_CAUSES = FULL_CAUSES | {
+    "disk_full",
+    "too_many_unsettled",
+    "rate_limited",
+    "finding_post",
+}
 
 
 def may_be_lost(history: History, story: Story) -> bool:
@@ -140,9 +145,9 @@ def refusals(history: History) -> Findings:
 def batch_order(history: History) -> Findings:
     """No message of a batch is accepted ahead of an earlier one that was refused."""
     places = {key: place for place, key in enumerate(history.offers)}
-    latest: dict[tuple[int, int, str], int] = {}
+    latest: dict[tuple[object, ...], int] = {}
     for story in history.stories:
-        stream = story.source, story.destination, story.offer["class"]
+        stream = tuple(map(story.offer.get, ("node", "to", "class", "for_all")))
         # A key that went with its disk makes a second message, which has no place.
         place = places.pop(story.offer["key"], latest.get(stream, 0))
         if place < latest.get(stream, 0):
@@ -155,6 +160,25 @@ def only_issuers(history: History) -> Findings:
     for story in history.stories:
         if story.is_task and story.source not in POSTS:
             yield "a sensor's task was accepted", story
+
+
+def best_post_is_in_reach(history: History) -> Findings:
+    """The best post is a post, and not one that has been cut off for 60 s while another was in reach."""
+    for story in history.stories:
+        if story.offer["to"] != BEST_POST:
+            continue
+        since, until = story.offer["t"] - PATH_S, story.accepted
+        spans = {post: history.faults.connected(story.source, post) for post in POSTS}
+        if story.destination not in POSTS:
+            yield "the best post is no post", story
+        elif all(
+            end < since or until < start for start, end in spans[story.destination]
+        ) and any(
+            start <= since and until <= end
+            for post in POSTS
+            for start, end in spans[post]
+        ):
+            yield "the best post was out of reach", story
 
 
 def reports_are_true(history: History) -> Findings:
@@ -402,6 +426,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     refusals,
     batch_order,
     only_issuers,
+    best_post_is_in_reach,
     reports_are_true,
     reports_come,
     reports_outlive_disks,

@@ -13,14 +13,16 @@ from .record import digest, now
 
 SHORT_LIFE_S = 8
 LONG_LIFE_S = 3600
+ALL_POSTS = "all_posts"
 STRANGER = max(NODES) + 1
 
 
 @dataclass(frozen=True)
 class Stream:
-    """Messages of one class to one node, submitted in order."""
+    """Messages of one class, submitted in order."""
 
-    to: int
+    to: int | str
+    """A node, `BEST_POST` or `ALL_POSTS`."""
     kind: str
     body_bytes: int
     every_s: float
@@ -39,9 +41,13 @@ class Sender:
 
     def send(self, stop: threading.Event) -> None:
         stream, chance = self._stream, self._chance
-        last: Message | None = None
+        last: list[Message] = []
+        if isinstance(stream.to, str):
+            self._application.upgraded.wait()
         while not stop.wait(chance.uniform(0.5, 1.5) * stream.every_s):
             messages = [self._compose() for _ in range(stream.batch)]
+            if stream.to == ALL_POSTS:
+                messages = _for_each_post(*messages)
             was_cut_off = self._submit(messages)
             newest = messages[-1] if messages[-1].id else None
             # A booking must outlive the restart or the loss that has just been noticed.
@@ -49,10 +55,13 @@ class Sender:
                 self._repeat(last)
             elif newest and stream.kind == "task" and chance.random() < 0.05:
                 self._cancel(newest)
-            elif newest and self._application.upgraded.is_set():
+            elif (
+                newest and self._application.upgraded.is_set() and not newest.shared_key
+            ):
                 with suppress(NoAnswer):
                     self._misuse(newest)
-            last = newest
+            tail = messages if stream.to == ALL_POSTS else messages[-1:]
+            last = tail if newest else []
 
     def _compose(self) -> Message:
         stream, chance = self._stream, self._chance
@@ -67,12 +76,12 @@ class Sender:
             books=stream.books and self._application.upgraded.is_set(),
         )
 
-    def _repeat(self, message: Message) -> None:
-        if message.books:
+    def _repeat(self, messages: list[Message]) -> None:
+        if messages[0].books:
             with suppress(NoAnswer):
-                self._expect("wrong_booking", _with_another_body(message))
-        if message.id not in self._application.ended:
-            self._submit([message])
+                self._expect("wrong_booking", _with_another_body(messages[0]))
+        if all(message.id not in self._application.ended for message in messages):
+            self._submit(messages)
 
     def _cancel(self, message: Message) -> None:
         assert message.id
@@ -85,7 +94,7 @@ class Sender:
         if not self._stream.books:
             others = [
                 _with_another_body(message),
-                replace(message, to=sum(POSTS) - message.to),
+                replace(message, to=sum(POSTS) - int(message.to)),
                 replace(message, kind="reading"),
             ]
             self._expect("key_in_use", self._chance.choice(others))
@@ -153,6 +162,11 @@ class Sender:
             for message, result in zip(ready, results, strict=True):
                 message.may_be_accepted |= "refused" not in result
         return results + [refusal] * (len(messages) - len(ready))
+
+
+def _for_each_post(alert: Message) -> list[Message]:
+    alert = replace(alert, shared_key=alert.key, receipt=True)
+    return [replace(alert, to=post, key=f"{alert.key}-{post}") for post in POSTS]
 
 
 def _with_another_body(message: Message) -> Message:

@@ -260,6 +260,16 @@ class Checks(unittest.TestCase):
             self.assertEqual("in doubt for over a minute" in found, is_late)
             self.assertIn("skipped in doubt, and its issuer not told", found)
 
+    def test_the_best_post_is_one_in_reach(self) -> None:
+        def choosing(post: int, at: float) -> set[str]:
+            offer, accepted = sent(at, f"{SENSOR}-{post}-reading-0-0", "reading")
+            events = [offer | {"to": "best_post"}, accepted, fault("kill", 2, 40, 200)]
+            return {each for each in findings(events, []) if "best post" in each}
+
+        self.assertEqual(choosing(1, 110) | choosing(2, 90), set())
+        self.assertEqual(choosing(2, 110), {"the best post was out of reach"})
+        self.assertEqual(choosing(3, 110), {"the best post is no post"})
+
     def test_a_watcher_sees_each_entry_or_is_told(self) -> None:
         def watching(items: list[str], missed: int = 0) -> set[str]:
             views = [

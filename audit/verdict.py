@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from math import inf
 
+from .client import BEST_POST
 from .history import History, Story
 from .promises import CHECKS, DELIVERY_S, deadline, may_be_lost
 
@@ -42,6 +43,14 @@ def _describe(history: History) -> None:
     ]
     tallies = {
         "accepted": Counter(story.offer["class"] for story in history.stories),
+        "best post": Counter(
+            story.destination
+            for story in history.stories
+            if story.offer["to"] == BEST_POST
+        ),
+        "alerts for all posts": Counter(
+            story.destination for story in history.stories if story.offer.get("for_all")
+        ),
         "inboxes": {kind: len(history.of(kind)) for kind in ("delivered", "skipped")},
         "reports": Counter(event["outcome"] for event in history.of("report")),
         "refusals": Counter(event["cause"] for event in history.of("refused")),

@@ -25,13 +25,7 @@ def watchers_see_all(history: History) -> Findings:
             yield "lost track, with no disk lost", (node, log)
         seen = Counter(tuple(item) for view in own for item in view["items"])
         for (name, kind), times in seen.items():
-            # Tasks join the inbox again when one ahead of them goes stale.
-            if (
-                times > 1
-                and kind == "message"
-                and lost_s == inf
-                and "-task-" not in name
-            ):
+            if times > 1 and kind == "message" and lost_s == inf:
                 yield "watched twice", name
         unseen = [
             item
