@@ -39,8 +39,8 @@ All are in [route-rules.patch](../experiments/route-rules.patch). Figures are fo
 | option | result |
 | --- | --- |
 | Feasibility from what was really sent, not from what was selected | 2.15 million records of gradients became 2.17 |
-| Let even a doubled cost wait | 7% fewer adverts, but tasks' p99 rose to 22 and 32 s on two seeds. Probably lookups followed stale trees |
-| Hold a lost route for 1 s, or longer the further the post | 4% fewer adverts or less, and slower readings on one seed of two |
+| Let even a doubled cost wait | 2% fewer adverts, and tasks' p99 rose to 22 and 32 s on two seeds. Probably lookups followed stale trees |
+| Hold a lost route for 1 s, or longer the further the post | 8% fewer adverts at best, and slower readings on one seed of two |
 | Give a lookup a new root where its own is out of reach | Twice the lookups: each flap of a post flooded them again |
 | Stop it there, and have its maker ask again | A quarter more lookups, for the same reason |
 | Send lookups up to the root before they spread, so that they merge | 4% fewer |
@@ -51,7 +51,7 @@ changes links, whole subtrees really gain or lose a post.
 
 ## What bounds `joined-day`
 
-- **Bytes.** Readings and files being forwarded are already more than 2 for each byte and shortest hop, since the shortest path counts links that lose most frames. All routing records together are under a tenth of the bytes.
+- **Bytes.** On seed 101, readings and files being forwarded were already 2.5 for each byte and shortest hop. The shortest path is that of the final, joined mesh, and files are sent again after breaks. Routing records were 7% of the bytes, and about as much again in frames.
 - **Readings.** The slowest hundredth are backlogs. A region that has been cut off for a minute or two rejoins, and drains over 15 to 20 hops of shared channels, some of them poor.
 - **Processor time.** On fire-day no part of routing takes more than 5%, and beacons are the cheapest events. The largest items are choosing pages of copies (12%), ciphers (11%), planning flows (8%) and
   the checker's reading of disks (7%).

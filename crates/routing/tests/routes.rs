@@ -361,3 +361,33 @@ fn an_answer_finds_its_way_back_though_the_link_that_its_lookup_took_has_gone() 
         assert!(mesh.leads(0, 5), "{gone_before_the_answer}");
     }
 }
+
+#[test]
+fn a_cost_that_keeps_changing_is_told_less_and_less_often_and_then_at_once_again() {
+    let mut mesh = Mesh::new([vec![Role::Post], vec![Role::Truck; 2]].concat());
+    (0..2).for_each(|node| mesh.toggle(node, node + 1, 8000));
+    mesh.run_for(1);
+    let before = mesh.heard;
+    for step in 0..600 {
+        mesh.routers[1].meet(NodeId(POST), Role::Post, [8000, 12_000, 12_000][step % 3]);
+        (0..10).for_each(|_| mesh.tick(|| true));
+    }
+    assert!(mesh.heard - before < 25, "{} adverts for 400 changes in a minute", mesh.heard - before);
+
+    mesh.run_for(60);
+    mesh.routers[1].meet(NodeId(POST), Role::Post, 18_000);
+    (0..20).for_each(|_| mesh.tick(|| true));
+    assert_eq!(mesh.routers[2].route(NodeId(POST)).map(|hop| hop.cost), Some(188 + 88));
+}
+
+#[test]
+fn an_owed_destination_is_looked_up_again_in_time_if_the_first_lookups_are_lost_together() {
+    let mut mesh = convoy(6);
+    mesh.toggle(2, 3, 400);
+    mesh.run_for(12);
+    mesh.look_up(0, 11, true);
+    mesh.run_for(14);
+    mesh.toggle(2, 3, 400);
+    mesh.run_for(8);
+    assert!(mesh.leads(0, 11));
+}
