@@ -28,7 +28,8 @@ const TOLERANCE_MS: u64 = 2500;
 /// The calendar follows the wall clock's drift in steps of this.
 const DRIFT_STEP_MS: u64 = 20;
 /// Running time that is not on disk is taken for time off. Saves that slow down like this cost about 100 in the first day.
-const UPTIME_PER_SAVE: u128 = 16;
+const UPTIME_PER_SAVE: u32 = 16;
+const SAVES_APART: Duration = Duration::from_secs(2);
 /// Where clocks differ, a longer time off is less likely than a clock that is wrong.
 const CREDIBLE_GAP_MS: u64 = 900_000;
 /// A wall clock that jumps after a start may have been spoilt or put right. If it stays for this long, it was put right.
@@ -155,6 +156,7 @@ pub struct Clock {
     /// The stopwatches as they were at this start. New readings may crowd these out of the calendar before they are used.
     read_before: Stopwatches,
     needs_saving: bool,
+    save_due_at: Instant,
     neighbour_time: Option<NeighbourTime>,
     /// The wall clock less steady time: at the start, and since its last jump.
     first_wall_ms: i64,
@@ -210,6 +212,7 @@ impl Clock {
             calendar,
             merged,
             needs_saving: true,
+            save_due_at: now.mono + SAVES_APART,
             neighbour_time: None,
             first_wall_ms: wall_ms,
             last_wall_ms: wall_ms,
@@ -225,7 +228,7 @@ impl Clock {
     pub fn tick(&mut self, now: Now) {
         self.now = now;
         let unsaved_ms = self.steady_ms().saturating_sub(self.calendar.saved_at);
-        self.needs_saving |= u128::from(unsaved_ms) > self.uptime().as_millis() / UPTIME_PER_SAVE;
+        self.needs_saving |= Duration::from_millis(unsaved_ms) > self.uptime() / UPTIME_PER_SAVE;
         let wall_ms = now.wall_ms.saturating_sub_unsigned(self.steady_ms());
         let step_ms = wall_ms.saturating_sub(self.last_wall_ms);
         if step_ms.unsigned_abs() > TOLERANCE_MS {
@@ -339,6 +342,16 @@ impl Clock {
     /// Has the disk show that the node was still running now.
     pub fn note_running(&mut self) {
         self.needs_saving |= self.steady_ms() >= self.calendar.saved_at + RUNNING_NOTED_APART_MS;
+    }
+
+    /// When to save the calendar next, for a node that needs all its running time on disk.
+    pub fn save_due_at(&self) -> Instant {
+        self.save_due_at
+    }
+
+    pub fn handle_save_due(&mut self) {
+        self.save_due_at = self.now() + (self.uptime() / UPTIME_PER_SAVE).max(SAVES_APART);
+        self.note_running();
     }
 
     /// Whether a gap that no neighbour has confirmed lies between `stamp` and now. It may be of any length.

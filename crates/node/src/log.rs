@@ -1,7 +1,7 @@
 //! A durable log that an application reads by position. The inbox is one and the reports are another.
 //!
 //! Its [owner] acknowledges. Watchers only look, and what the owner has acknowledged is kept for them while there is
-//! room.
+//! room. The latest reports are kept in any case, to answer retries.
 
 mod history;
 mod owner;
@@ -368,6 +368,17 @@ impl<B: Batch> Log<B> {
         self.ready = vault.sync();
     }
 
+    /// Sets `bits` in the revision of every later position. It is for a log that is never revised.
+    pub fn brand(&mut self, bits: u64, vault: &mut Vault) {
+        self.marks.revision |= bits;
+        self.save_marks(vault);
+    }
+
+    /// Whether the reader of `position` has never read from this disk, even after the state that it is in now.
+    pub fn is_new_to(&self, position: Place) -> bool {
+        self.marks.starts.is_empty() && self.marks.revision & !position.revision != 0
+    }
+
     /// Takes out some items of one batch. `slice` cuts a batch down to some of its items.
     pub fn void(&mut self, indexes: Range<u64>, vault: &mut Vault, slice: impl Fn(&B, Range<u64>) -> B) {
         let at = self.batches.partition_point(|stored| stored.end() <= indexes.start);
@@ -401,12 +412,19 @@ impl<B: Batch> Log<B> {
         }
     }
 
-    /// The items from `from` on have been acknowledged. They stay if the log is watched.
+    /// The items from `from` on have been acknowledged. Reports stay, and so do entries that are watched.
     fn set_aside(&mut self, from: u64, vault: &mut Vault) {
         let passed = self.items_from(from).take_while(|(stored, _)| stored.end() <= self.marks.acknowledged);
         self.retained_bytes += passed.map(|(stored, _)| stored.bytes()).sum::<u64>();
+        if B::KIND == Kind::Inbox {
+            self.forget_unwatched(self.marks.acknowledged, vault);
+        }
+    }
+
+    /// Gives up the acknowledged items before `index`, unless the log is watched.
+    pub fn forget_unwatched(&mut self, index: u64, vault: &mut Vault) {
         if !self.watchers.are_expected() {
-            self.forget_before(self.marks.acknowledged, vault);
+            self.forget_before(index.max(self.retained_from), vault);
         }
     }
 

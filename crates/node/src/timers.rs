@@ -21,6 +21,8 @@ enum Timer {
     Outbox,
     /// The inbox answers a waiting reader.
     Inbox,
+    /// A node that has lost a disk notes how long it has run since, so that a restart on a wrong clock adds little doubt.
+    Calendar,
     /// Whatever is old is forgotten.
     Chores,
     /// Removals that no other commit has carried are due on disk. It only wakes the shell, which then polls the commit.
@@ -28,8 +30,8 @@ enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 7] =
-        [Self::Flows, Self::Router, Self::Relay, Self::Outbox, Self::Inbox, Self::Chores, Self::Commit];
+    const ALL: [Self; 8] =
+        [Self::Flows, Self::Router, Self::Relay, Self::Outbox, Self::Inbox, Self::Calendar, Self::Chores, Self::Commit];
 
     fn due_at(self, core: &Core) -> Option<Instant> {
         match self {
@@ -38,6 +40,7 @@ impl Timer {
             Self::Relay => core.relay.deadline(),
             Self::Outbox => core.outbox.poll_deadline(&core.vault),
             Self::Inbox => core.inbox.log().deadline(&core.vault),
+            Self::Calendar => core.inbox.lost_at().map(|_| core.clock.save_due_at()),
             Self::Chores => Some(core.chores_at),
             Self::Commit => core.vault.deadline(),
         }
@@ -59,6 +62,10 @@ impl Timer {
             Self::Relay => core.handle_relay_timeout(),
             Self::Outbox => core.source().handle_timeout(),
             Self::Inbox => core.destination().handle_timeout(),
+            Self::Calendar => {
+                core.clock.handle_save_due();
+                core.save_calendar();
+            }
             Self::Chores => {
                 core.chores_at = now + CHORES_EVERY;
                 core.save_calendar();

@@ -39,6 +39,10 @@ macro_rules! cases {
 
 cases! {
     Timings::Many,
+    a_crash_while_a_stale_task_holds_up_a_page_leaves_no_doubt: [71_459_489],
+    a_copy_of_a_new_disk_is_known_for_old_after_another_loss: [70_263_041],
+    a_retry_after_a_receipt_and_a_restart_is_not_overdue: [70_063_465],
+    a_restart_on_a_wrong_clock_does_not_forget_the_time_since_a_loss: [70_077_567],
     a_retry_that_nothing_has_passed_runs_after_a_wipe_and_lone_reboots: [40_403_286, 60_004_415, 71_003_004],
     a_task_that_lost_its_entry_in_a_crash_is_served_as_skipped: [50_023_401, 1_039_402_180],
     a_task_that_was_served_is_not_skipped_before_its_end: [1_070_088_106],

@@ -78,11 +78,18 @@ impl Destination<'_> {
         Ok(())
     }
 
-    /// Has the disk say that the waiting owner's next page may have been served.
+    /// Has the disk say that the waiting owner's next page may have been served. If a stale entry holds that page up, the
+    /// disk says that it was not, since a crash meanwhile would leave the whole page in doubt.
     pub(super) fn allow_next_page(&mut self) -> Option<()> {
+        let most = self.inbox.log.waiter.as_ref()?.max_entries as u64;
+        let (stored, items) = self.inbox.log.unacknowledged().next()?;
+        let (first, id, seq) = (stored.index + items.start, stored.batch.flow, stored.batch.pieces(items).start);
+        let is_open = self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(seq));
+        if is_open && self.piece_here(id, seq).is_some_and(|held| !held.is_in_time(id.class, self.clock)) {
+            self.inbox.settle_served(self.vault);
+            return None;
+        }
         let log = &mut self.inbox.log;
-        let most = log.waiter.as_ref()?.max_entries as u64;
-        let first = log.unacknowledged().next().map(|(stored, items)| stored.index + items.start)?;
         let is_needed = most > 0 && self.inbox.served.allowed() < log.end().min(first + most);
         if is_needed && self.inbox.served.allow(first + most, self.vault) {
             log.hold_until_synced(self.vault);
@@ -98,11 +105,11 @@ impl Destination<'_> {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
-        for (index, id, pieces) in entries.take_while(|&(index, ..)| index < allowed).take(most).collect::<Vec<_>>() {
+        for (index, id, pieces) in entries.take(most).collect::<Vec<_>>() {
             let skipped = Entry::Skipped(MessageId { flow: id, seq: pieces.start });
             // A position says one thing of all the open entries before it, so late ones get a page of their own.
             let entry = match self.standing(index, id, pieces.clone()) {
-                EntryState::Ready(delivery) if !is_late => {
+                EntryState::Ready(delivery) if !is_late && index < allowed => {
                     (bytes, served_end) = (bytes + delivery.len.min(MAX_INLINE_BYTES), index + 1);
                     Entry::Message(delivery)
                 }

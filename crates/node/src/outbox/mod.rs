@@ -50,6 +50,9 @@ pub use unsent::Unsent;
 use unsent::UnsentFlows;
 use upload::{Gathering, Upload};
 
+/// Reports that have been read stay up to this and for a minute of running, so that a retry after a restart learns its outcome.
+const RECENT_REPORTS_BYTES: u64 = 64 << 10;
+
 /// The outbox's word for [`Proof::Concluded`](crate::flow::Proof), which no other part can give.
 #[derive(Clone, Copy)]
 pub struct Concluded(());
@@ -80,6 +83,8 @@ pub struct Outbox {
     close_at: Option<Instant>,
     /// How recent messages ended, for a trace or a repeat.
     remembered: BTreeMap<FlowId, Tally>,
+    /// How far the reports had been acknowledged at the last two rounds of chores.
+    read_at_chores: [u64; 2],
     unsent: UnsentFlows,
     reports: Log<Vec<Report>>,
     /// The indexes of the warnings that were in that log before they were known to be outdated.
@@ -115,6 +120,7 @@ impl Outbox {
             inquiries: BTreeMap::new(),
             close_at: None,
             remembered: BTreeMap::new(),
+            read_at_chores: [0; 2],
             unsent: UnsentFlows::default(),
             reports: Log::new(epoch),
             withheld: Ranges::default(),
@@ -138,9 +144,9 @@ impl Outbox {
         self.awaited.range(messages_of(flow)).map(|(_, (one, _))| one)
     }
 
-    /// An application that has not read a final report may yet repeat its message, and that must not send it again.
-    pub fn remember_unread_outcomes(&mut self) {
-        for Report { id, outcome } in self.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch) {
+    /// An application may repeat a message that has had its final report, and that must not send it again.
+    pub fn remember_reported_outcomes(&mut self) {
+        for Report { id, outcome } in self.reports.items_from(0).flat_map(|(stored, _)| &stored.batch) {
             match outcome {
                 Outcome::Delivered => self.remembered.entry(id.flow).or_default().delivered.insert_one(id.seq),
                 Outcome::Expired => self.remembered.entry(id.flow).or_default().expired.insert_one(id.seq),
@@ -208,9 +214,10 @@ impl Outbox {
         self.reports.hang_up(request)
     }
 
-    /// Gives up the oldest reports that are kept for watchers, until the rest are within `most_bytes`.
+    /// Gives up the oldest reports that are kept for watchers and retries, until the rest are within `most_bytes`.
     pub fn trim_retained(&mut self, most_bytes: u64, vault: &mut Vault) {
-        let most_bytes = if self.reports.watchers.are_expected() { most_bytes } else { 0 };
+        let most_bytes =
+            if self.reports.watchers.are_expected() { most_bytes } else { most_bytes.min(RECENT_REPORTS_BYTES) };
         while self.reports.retained_bytes() > most_bytes && self.reports.forget_oldest(vault).is_some() {}
     }
 
@@ -243,5 +250,9 @@ impl Source<'_> {
     pub fn forget_gone_watchers(&mut self) {
         let end = self.outbox.reports.end();
         self.outbox.reports.watchers.forget_if_gone(end, self.clock.now(), self.vault);
+        // Chores are half a minute apart.
+        let [older, old] = self.outbox.read_at_chores;
+        self.outbox.read_at_chores = [old, self.outbox.reports.acknowledged()];
+        self.outbox.reports.forget_unwatched(older, self.vault);
     }
 }

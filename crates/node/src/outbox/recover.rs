@@ -57,7 +57,7 @@ impl Source<'_> {
             // Damage may have taken a task and its outline together.
             self.outbox.lineage.handle_old_disk(&[], self.vault);
         }
-        self.outbox.remember_unread_outcomes();
+        self.outbox.remember_reported_outcomes();
         self.withhold_outdated();
         self.forget_warnings();
     }

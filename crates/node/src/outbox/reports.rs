@@ -12,6 +12,7 @@ use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
 use crate::notes::Note;
 
 pub const PER_BATCH: usize = 32;
+const BRAND_BITS: u8 = 63;
 
 impl Batch for Vec<Report> {
     const KIND: Kind = Kind::Reports;
@@ -55,7 +56,10 @@ impl Source<'_> {
         self.outbox.reports.admit(reader, read, self.clock.now(), self.vault)?;
         self.vault.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
-            self.note_outdated(position.place.epoch);
+            if !self.outbox.reports.is_new_to(position.place) {
+                self.note_outdated(position.place.epoch);
+            }
+            self.outbox.reports.brand(position.place.revision, self.vault);
             self.withhold_outdated();
             self.outbox.lineage.learn(position.place.epoch);
         }
@@ -66,7 +70,9 @@ impl Source<'_> {
         let read = &Read { wait, ..*read };
         let index = log.present(read, self.vault);
         log.acknowledge(index, self.vault);
+        self.trim_retained();
         self.dirty.extend(self.outbox.safekeeping.handle_read(index).map(|message| message.flow));
+        let log = &mut self.outbox.reports;
         if let Some(displaced) = log.wait(request, read, self.clock.now()) {
             let page = log.empty_page();
             self.reply_when_synced(displaced.request, Reply::Reports(page));
@@ -145,9 +151,14 @@ impl Source<'_> {
         Some(())
     }
 
-    /// Nothing on an empty disk is outdated. That is noted, since the node may restart before the application has read.
+    /// Nothing on an empty disk is outdated, until the application has read from it and the disk comes back as a copy.
+    ///
+    /// So the disk takes three random bits as its brand. Positions carry the brands of all the disks that their reader has
+    /// known, as a Bloom filter. A false match only withholds `overdue`.
     pub fn note_empty_disk(&mut self) {
-        self.vault.rewrite(&mut self.outbox.outdated.1, &Note::Outdated(Vec::new()));
+        let digest = blake3::hash(&self.epoch.to_bytes());
+        let bits = digest.as_bytes()[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % BRAND_BITS));
+        self.outbox.reports.brand(bits, self.vault);
     }
 
     /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.
@@ -163,10 +174,6 @@ impl Source<'_> {
         let open = held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id));
         let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id);
         let epochs: BTreeSet<Epoch> = open.chain(unread).filter(|id| !is_later(id)).map(|id| id.flow.epoch).collect();
-        let began_empty = self.outbox.outdated.1.is_written() && self.outbox.reports.last_served_in().is_none();
-        if began_empty && !epochs.contains(&last_read) {
-            return;
-        }
         self.outbox.lineage.handle_old_disk(&since, self.vault);
         let (outdated, slot) = &mut self.outbox.outdated;
         *outdated = epochs.into_iter().filter(|&epoch| epoch != self.epoch && !since.contains(&epoch)).collect();
