@@ -40,3 +40,14 @@ had asked for no receipt never heard the end. It is now one note for each flow.
 An old disk accepted an alert and crashed before any report was read. The next start then found the disk to be old, and withheld that alert's `overdue` too (seed 70069603).
 A disk now notes the first start since it last served reports. If the application's position is from the start that served them, all from then on is newer than the loss.
 Noting each start's first read was tried first. It cost every node 50 bytes for good, and a restored disk's steady time could begin below it.
+
+## A copy of a new disk
+
+A wiped source was copied before its first read, wiped again, and restored from the copy (70263041). That disk had served nobody and the position was a stranger's, just as after a crash before the first read,
+where `overdue` is owed. The histories differ only in what the application has read, so the position must say. An empty disk now sets three random bits in the revision of its reports, which was unused, and
+adds those of any position that it is shown. After five lost disks one position in a hundred matches falsely, and that only withholds `overdue`. Naming the last start alone fails at the second wipe.
+
+## A retry after the receipt
+
+An application lost the reply to a send, read the receipt, and retried after another crash. The node had dropped the report, took the retry for open, and raised `overdue` (70063465).
+Reports now stay for a minute of running after they are read, as they do for watchers. An application retries as soon as its node answers, so that is enough. Keeping 64 KiB of them for good was tried first, and cost a sensor 20 kB.

@@ -57,13 +57,21 @@ clock decides, and `overdue` goes by the shorter time.
 
 A node that is alone has the same choice for `overdue`, and must warn within a minute if its clock is right. So it warns.
 
-## A stale task must not hold up a live one
+## A stale task holds up a live one
 
-After every node lost power for two hours, a new task waited as long again behind one that two right clocks called stale. The same two clocks could both have
-jumped while off, and nothing tells the two histories apart. But the harms differ. Skipping gives a true `expired`, early. Waiting breaks the 30 s for all that follows.
+After every node lost power for two hours, a new task waits as long again behind one that two right clocks call stale. The same two clocks could both have
+jumped while off, and nothing tells the two histories apart.
 
-So time off on which two clocks agree may end a task, only if a later one waits for it. The device counts it when it passes a missing task. That is not enough, since a task
-that is accepted while its issuer is still guessing lists the stale one with its whole lifetime. So the issuer also cancels it. A stale task with nothing behind it is kept, as before.
+Skipping it on their word was built, and taken out again (`experiments/two-clocks-skip.patch`). It keeps the 30 s after a power cut. But jamming moves clocks together, and then a live task
+is `expired` early, which cannot be undone. A wait can: the issuer has heard `overdue`, and cancelling frees the rest. The rule also let one clock that stepped back and returned end a task 13 s early (960002784).
 
-The first search found a task that this ended 13 s early (71302269). A node that had never met another took a clock that was 30 s ahead in one start for time off, and its first neighbour
+The first search found a task that the rule ended 13 s early (71302269). A node that had never met another took a clock that was 30 s ahead in one start for time off, and its first neighbour
 "confirmed" that by moving the date. What exceeds the neighbour's date now counts as disputed.
+
+## A jump that is taken back
+
+A clock stepped 30 s back, the node restarted, and the clock returned. The node allowed for the step after the return too, so all its messages were 30 s older than the truth, and one stayed in doubt (71608083).
+A jump that undoes the earlier one exactly now cancels it.
+
+A node that had lost its disk noted its running time only every 30 s, so a restart on a wrong clock made the loss look that much later (70077567). It now does so at the pace of a sixteenth of its uptime.
+That took a timer of its own, since the chores are too far apart and count on being so.

@@ -383,12 +383,6 @@ impl Clock {
         self.age(Stamp { least: 0, slack: 0, ..stamp }).least
     }
 
-    /// The same, with the time off on which two clocks agree. It may end a task that holds up others, and nothing else.
-    pub fn agreed_for_ms(&self, stamp: Stamp) -> u64 {
-        let off = self.time_off(stamp.at, self.steady_ms());
-        self.held_for_ms(stamp) + (off.agreed_ms - off.proven_ms).saturating_sub(TOLERANCE_MS)
-    }
-
     /// The earliest and the latest that the Unix time can be, by this node's calendar and its wall clock.
     pub fn date_ms(&self) -> RangeInclusive<i64> {
         let total_ms = self.calendar.starts.confirmed_floor_ms().saturating_add(self.steady_ms());
@@ -507,7 +501,7 @@ impl Clock {
         if let Some(total_ms) = own.filter(|&ms| is_settling && agree(theirs, ms.cast_signed())) {
             self.confirm(total_ms.cast_signed(), own);
         } else if agree(theirs, wall) && (is_believed || own.is_none() || self.is_credible(wall)) {
-            let readings = [wall, wall.saturating_sub(self.calendar.wall_lead_ms)];
+            let readings = [wall, wall.saturating_sub(self.lasting_lead_ms())];
             let is_plain = self.is_credible(wall) || self.calendar.wall_lead_ms.unsigned_abs() <= CREDIBLE_GAP_MS;
             let as_it_reads = self.settled(wall).filter(|_| self.calendar.is_attested && is_plain);
             self.confirm(wall, as_it_reads.or(self.choose(readings.into_iter().filter_map(|ms| self.settled(ms)))));
@@ -572,8 +566,16 @@ impl Clock {
 
     /// By the wall clock at the start and now, each with and without the jump that it had made before the restart.
     fn own_readings(&self) -> impl Iterator<Item = i64> + use<> {
-        let (walls, lead_ms) = ([self.first_wall_ms, self.last_wall_ms], self.calendar.wall_lead_ms);
-        walls.map(|ms| self.total_by(ms)).into_iter().flat_map(move |ms| [ms, ms.saturating_sub(lead_ms)])
+        let (first, last) = (self.total_by(self.first_wall_ms), self.total_by(self.last_wall_ms));
+        [first, first.saturating_sub(self.calendar.wall_lead_ms), last, last.saturating_sub(self.lasting_lead_ms())]
+            .into_iter()
+    }
+
+    /// The jump that the wall clock had made before the restart, unless it has been seen to take just that back.
+    fn lasting_lead_ms(&self) -> i64 {
+        let lead_ms = self.calendar.wall_lead_ms;
+        let is_undone = self.first_wall_ms.saturating_sub(lead_ms).abs_diff(self.last_wall_ms) <= TOLERANCE_MS;
+        if is_undone && lead_ms.unsigned_abs() > 2 * TOLERANCE_MS { 0 } else { lead_ms }
     }
 
     fn own_totals(&self) -> impl Iterator<Item = u64> {

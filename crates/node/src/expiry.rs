@@ -21,8 +21,6 @@ const MOST_ENDED_AT_ONCE: u64 = 16_384;
 const ENDINGS_APART: Duration = Duration::from_millis(200);
 /// A proven age leaves out the time on the way, which on a live path is less than this.
 const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;
-/// This much of the gap between the bounds on an age may come of late frames, and not of time off.
-const LATENESS_MS: u64 = 15_000;
 
 impl Held {
     /// Whether it may be handed to an application: even the upper bound on its age is within its lifetime.
@@ -36,21 +34,10 @@ impl Held {
 impl<Part> Context<'_, Part> {
     /// A lower bound on an age that no relay can have raised. A wrong clock can only make it smaller.
     pub fn proven_age_ms(&mut self, class: Class, held: &Held) -> u64 {
-        self.clock.held_for_ms(held.stamp).max(self.dated_age_ms(class, held)).min(self.clock.age(held.stamp).least)
-    }
-
-    /// The age by which a task stops waiting for missing ones. Time off counts if two clocks agree on it, here or at a
-    /// holder on the way, since a device that loses power with all its neighbours has nothing better.
-    pub fn agreed_age_ms(&mut self, task: &Held) -> u64 {
-        let age = self.clock.age(task.stamp);
-        let on_the_way_ms = if age.guessed { 0 } else { age.most.saturating_sub(LATENESS_MS) };
-        self.dated_age_ms(Class::Task, task).min(age.least.max(on_the_way_ms)).max(self.clock.agreed_for_ms(task.stamp))
-    }
-
-    /// By its issuer's date and this node's.
-    fn dated_age_ms(&mut self, class: Class, held: &Held) -> u64 {
-        let Some(order) = (class == Class::Task).then(|| self.order_of(held)).flatten() else { return 0 };
-        self.clock.date_ms().start().saturating_sub(i64::from(order.issued_s) * 1000).max(0).unsigned_abs()
+        let order = (class == Class::Task).then(|| self.order_of(held)).flatten();
+        let dated_ms =
+            order.map_or(0, |order| self.clock.date_ms().start().saturating_sub(i64::from(order.issued_s) * 1000));
+        self.clock.held_for_ms(held.stamp).max(dated_ms.max(0).unsigned_abs()).min(self.clock.age(held.stamp).least)
     }
 
     /// Whether a lifetime is over or about to be, on more than a relay's word.
@@ -94,8 +81,7 @@ impl Core {
                     }
                 }
                 (_, 0) => {
-                    let agreed_in_ms = u64::from(held.lifetime_ms).saturating_sub(self.clock.agreed_for_ms(held.stamp));
-                    wake_in(if agreed_in_ms > 0 { agreed_in_ms.min(left_ms) } else { left_ms });
+                    wake_in(left_ms);
                     maybe_over.insert_one(held.seq);
                 }
                 _ => wake_in(warning_in_ms),
@@ -128,7 +114,6 @@ impl Core {
         flow.too_old = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
         if is_own {
             finished &= self.source().raise_overdue(id, &maybe_over) & self.source().expire_own(id, &over);
-            finished &= self.source().give_up_stale_tasks(id);
         } else if id.destination == self.me {
             finished &= self.destination().expire_arrivals(id, &over);
         } else {

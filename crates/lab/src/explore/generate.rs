@@ -69,7 +69,7 @@ impl Case {
         let call_time = Duration::from_micros(draw.pick(&[100, 100, 20_000, 300_000]));
         let manners = if orders.is_empty() { draw.manners() } else { Vec::new() };
         let is_slow = |(_, manners): &(NodeId, Manners)| manners.work_ms >= 100;
-        let timely = draw.heal()
+        let timely = draw.heal(&manners)
             && commit_time.max(call_time).as_millis() < 100
             && mischief.most_lateness.as_secs() < 5
             && !manners.iter().any(is_slow);
@@ -316,8 +316,18 @@ impl Draw {
         twists
     }
 
+    /// A full source sends its next message only when the last is acknowledged, so each is a page of work for `reader`.
+    fn trickle_s(&self, reader: NodeId, manners: &Manners) -> f64 {
+        let messages = self.workload.nodes.iter().map(|source| {
+            let rows = || self.workload.traffic.iter().filter(|row| (row.from, row.to) == (source.id, reader));
+            let is_full = rows().map(|row| row.count * row.bytes).sum::<u64>() > source.storage_bytes;
+            rows().filter(|_| is_full).map(|row| row.count).sum::<u64>()
+        });
+        (messages.max().unwrap_or(0) * manners.work_ms) as f64 / 1000.0
+    }
+
     /// Joins the survivors by a random tree and a few more links. Returns whether it can keep the 30 s promise.
-    fn heal(&mut self) -> bool {
+    fn heal(&mut self, manners: &[(NodeId, Manners)]) -> bool {
         let destroyed =
             |node: &NodeId| self.workload.faults.iter().any(|f| f.node == *node && f.kind == FaultKind::Destroy);
         let mut nodes: Vec<NodeId> =
@@ -332,7 +342,8 @@ impl Draw {
         // On a shared channel the hops take turns.
         let turns = if self.workload.radios.iter().any(|radio| radio.shared) { nodes.len().min(4) / 2 } else { 1 };
         let settle_s = if nodes.len() < self.workload.nodes.len() { SETTLE_S + SPREADING_S } else { SETTLE_S };
-        let quiet_s = self.heal_s + settle_s + 8.0 * (turns as f64 * one_hop_s + round_trips_s);
+        let reading_s = manners.iter().map(|(node, manners)| self.trickle_s(*node, manners)).fold(0.0, f64::max);
+        let quiet_s = self.heal_s + (settle_s + 8.0 * (turns as f64 * one_hop_s + round_trips_s)).max(reading_s);
         // Lifetimes of an hour end, and questions are renewed, on the hour. Only silence waits for that.
         let hour_s = ((quiet_s + QUIET_S) / HOUR_S).floor() * HOUR_S;
         let round_up = |s: f64| (s / 10.0).ceil() * 10.0;

@@ -179,7 +179,7 @@ fn time_off_ends_a_lifetime_at_once_if_a_neighbour_ran_through_it_and_otherwise_
     for is_witnessed in [true, false] {
         let mut mesh = pair();
         mesh.meet(1, 2, 20.0);
-        let stale = mesh.task(1, 2, 600.0);
+        let (stale, fresh) = (mesh.task(1, 2, 600.0), mesh.task(1, 2, DAY_S));
         mesh.act(1, [Kill]);
         mesh.act(2, (!is_witnessed).then_some(Kill));
         mesh.run_for(HOUR_S);
@@ -190,51 +190,38 @@ fn time_off_ends_a_lifetime_at_once_if_a_neighbour_ran_through_it_and_otherwise_
             assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![], vec![Overdue]));
             mesh.meet(1, 2, 600.0);
         }
-        assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![], vec![Overdue, Expired]));
+        assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![fresh], vec![Overdue, Expired]));
     }
 }
 
-fn lose_power_together(mesh: &mut Harness, nodes: &[u32], for_s: f64) {
-    nodes.iter().for_each(|&node| mesh.act(node, [Kill, Action::LoseUnsynced]));
-    mesh.run_for(for_s);
-    nodes.iter().for_each(|&node| mesh.act(node, [Start]));
-}
-
+/// Two days have passed, or both clocks have jumped by two days. Both nodes see the same in each.
 #[test]
-fn no_task_waits_out_a_power_cut_behind_one_that_went_stale_in_it() {
-    // The fresh task is accepted before the cut, while its issuer is alone after it, or once the two have met.
-    for (moment, has_arrived) in [0, 1, 2].into_iter().flat_map(|moment| [(moment, false), (moment, true)]) {
+fn two_clocks_that_restart_two_days_ahead_skip_no_task_until_it_is_cancelled() {
+    for (off_s, has_arrived) in [0.0, 2.0 * DAY_S].into_iter().flat_map(|off_s| [(off_s, false), (off_s, true)]) {
         let mut mesh = pair();
         mesh.meet(1, 2, 20.0);
         mesh.act(2, [StopApplication]);
-        let (stale, mut fresh) = (mesh.task(1, 2, HOUR_S), Vec::new());
-        fresh.extend((moment == 0).then(|| mesh.task(1, 2, DAY_S)));
+        // This ends the read that was left waiting.
+        mesh.run_for(70.0);
+        let (first, second) = (mesh.task(1, 2, DAY_S), mesh.task(1, 2, 7.0 * DAY_S));
         has_arrived.then(|| mesh.meet(1, 2, 20.0));
-        lose_power_together(&mut mesh, &[1, 2], 2.0 * HOUR_S);
+        [1, 2].into_iter().for_each(|node| mesh.act(node, [Kill]));
+        mesh.run_for(off_s);
+        [1, 2].into_iter().for_each(|node| mesh.act(node, [SetClock { offset_s: 2.0 * DAY_S - off_s }, Start]));
         mesh.act(2, [StartApplication]);
-        fresh.extend((moment == 1).then(|| mesh.task(1, 2, DAY_S)));
         mesh.connect(1, 2);
-        (moment == 2).then(|| mesh.run_for(60.0));
-        fresh.extend((moment == 2).then(|| mesh.task(1, 2, DAY_S)));
-        mesh.run_for(30.0);
-        assert_eq!((mesh.inbox(2).first(), mesh.delivered(2)), (Some(&Entry::Skipped(stale)), fresh), "{moment}");
-        assert_eq!(mesh.outcomes(stale), [Overdue, Expired], "{moment} {has_arrived}");
-    }
-}
-
-#[test]
-fn a_device_passes_a_task_that_went_stale_in_a_power_cut_with_no_word_from_its_issuer() {
-    for is_carried in [false, true] {
-        let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Truck]);
-        mesh.act(2, [StopApplication]);
-        mesh.meet(2, 3, 20.0);
-        let (stale, fresh) = (mesh.task(1, 2, HOUR_S), mesh.task(1, 2, DAY_S));
-        mesh.meet(1, 3, 60.0);
-        (!is_carried).then(|| mesh.meet(2, 3, 30.0));
-        lose_power_together(&mut mesh, &[1, 2, 3], 2.0 * HOUR_S);
-        mesh.act(2, [StartApplication]);
-        mesh.meet(2, 3, 30.0);
-        assert_eq!((mesh.inbox(2).first(), mesh.delivered(2)), (Some(&Entry::Skipped(stale)), vec![fresh]));
+        mesh.run_for(600.0);
+        assert_eq!((mesh.inbox(2).len(), mesh.outcomes(first), mesh.outcomes(second)), (0, vec![Overdue], vec![]));
+        // A copy that crossed while the clocks were ahead keeps the age that they gave it.
+        if off_s == 0.0 && has_arrived {
+            [1, 2].into_iter().for_each(|node| mesh.act(node, [SetClock { offset_s: 0.0 }]));
+            mesh.run_for(30.0);
+            assert_eq!(mesh.delivered(2), [first, second]);
+        } else {
+            mesh.call(1, Request::Cancel(first));
+            mesh.run_for(30.0);
+            assert_eq!((mesh.delivered(2), mesh.outcomes(first)), (vec![second], vec![Overdue, Expired]));
+        }
     }
 }
 

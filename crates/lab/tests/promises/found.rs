@@ -39,6 +39,7 @@ macro_rules! cases {
 
 cases! {
     Timings::Many,
+    a_jump_that_is_taken_back_after_a_restart_is_no_time_off: [71_608_083, 960_002_784],
     a_crash_while_a_stale_task_holds_up_a_page_leaves_no_doubt: [71_459_489],
     a_copy_of_a_new_disk_is_known_for_old_after_another_loss: [70_263_041],
     a_retry_after_a_receipt_and_a_restart_is_not_overdue: [70_063_465],
@@ -70,6 +71,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    a_source_full_of_doubt_keeps_a_slow_reader_busy: [70_264_862],
     a_full_source_may_still_be_accepting_in_the_last_minute: [60_001_624],
     the_first_finds_of_the_search_stay_mended: [244, 303, 7771, 83_079],
     a_task_from_after_a_loss_is_not_given_up_with_the_older_ones_that_it_is_listed_with: [410_137, 530_326, 500_111_782],

@@ -186,7 +186,8 @@ fn a_watcher_sees_a_task_once_though_the_one_before_it_goes_stale_in_the_inbox()
         mesh.run_for(HOUR_S);
         [1, 3].into_iter().for_each(|node| mesh.act(node, [Action::Start]));
         mesh.act(1, [Action::StartApplication]);
-        mesh.meet(1, 3, 60.0);
+        // Only wall clocks say that the first is over, so it is withheld until its lifetime has been run out.
+        mesh.meet(1, 3, 660.0);
         assert_eq!(mesh.delivered(1), [tasks[1]]);
         let late = watch(&mut mesh, Some(if looks_early { early.next } else { start }));
         let shown = late.items.iter().filter(|(one, _)| matches!(&one.entry, Entry::Message(it) if it.id == tasks[1]));

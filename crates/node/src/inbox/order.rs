@@ -160,7 +160,8 @@ impl Destination<'_> {
             }
         }
         let margin_ms = if may_have_run { QUESTION_AWAITED_MS } else { SKIP_MARGIN_MS };
-        let to_end_ms = (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.agreed_age_ms(task));
+        let to_end_ms =
+            (u64::from(span.ends_in_s) * 1000 + margin_ms).saturating_sub(self.proven_age_ms(id.class, task));
         let least_ms = if span.epoch.is_some() && span.ends_in_s > 0 { EARLIER_START_AWAITED_MS } else { 0 };
         let wait_ms = to_end_ms.max(least_ms.saturating_sub(self.clock.held_for_ms(task.stamp)));
         if wait_ms > 0 && !may_have_run {

@@ -99,7 +99,6 @@ impl Source<'_> {
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
         }
         self.counters.accepted += 1;
-        self.give_up_stale_tasks(flow);
         if flow.class.is_urgent() {
             self.router.expedite_lookup(flow.destination);
         }

@@ -12,7 +12,6 @@ use super::awaited::{AWAITED_BYTES, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::context::Source;
-use crate::core::every_epoch_of;
 use crate::flow::{Held, Proof};
 use crate::log::MARKS_BYTES;
 use crate::notes::{Note, Origin};
@@ -85,25 +84,6 @@ impl Source<'_> {
             flow.release(pieces, Proof::Expiry(self.clock), self.vault);
         }
         finished
-    }
-
-    /// Cancels the tasks to the device of `id` that two clocks call stale, if a later one would wait for them. Without a
-    /// proof of the time off, that wait could be as long again. Returns whether there was room.
-    pub fn give_up_stale_tasks(&mut self, id: FlowId) -> bool {
-        if id.class != Class::Task {
-            return true;
-        }
-        let flows = || self.flows.range(every_epoch_of(id));
-        let is_stale = |held: &&Held| self.clock.agreed_for_ms(held.stamp) >= held.lifetime_ms.into();
-        let overdue = flows().flat_map(|(&id, flow)| flow.whole_messages(&flow.overdue).map(move |held| (id, held)));
-        let stale: Vec<_> = overdue.filter(|(_, held)| is_stale(held)).map(|(id, held)| (id, *held)).collect();
-        if stale.is_empty() {
-            return true;
-        }
-        let live = flows().flat_map(|(_, flow)| flow.all()).filter(|held| !is_stale(held));
-        let latest = live.map(|held| (held.stamp.at, held.seq)).max();
-        let mut in_the_way = stale.iter().filter(|(_, held)| Some((held.stamp.at, held.seq)) < latest);
-        in_the_way.all(|(id, held)| self.give_up(*id, held).is_ok())
     }
 
     /// The whole messages among `pieces` of which no copy has left. Only this start can vouch for that, since an
