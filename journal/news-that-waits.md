@@ -22,6 +22,17 @@ most of them alone in a frame and answered by an acknowledgement. Tracing every 
 - **A new custodian does not repeat a lookup** that passed it unanswered in the last 8 s.
 - **A crowd's sensors share one budget for lookups.** Charging hubs too took `real-storm`'s tasks from 1.1 s to 3.6.
 
+| `joined-day`, seeds 201 to 205: mean; worst | before | after, with the new governor and link prices |
+| --- | --- | --- |
+| tasks' p99 over the floor, s | 6.0; 12.1 | 4.9; 8.3 |
+| readings', s | 24; 55 | 16.5; 34 |
+| bytes | 5.3; 6.4 | 5.0; 6.0 |
+| datagrams, millions | 8.8 | 7.2 |
+| late readings | 122 | 0 |
+
+The quarter of the fleet now drains in 20 s. The first 15 minutes of `fleet.toml` have 5 and 0 late readings on two seeds. In the one such case that we traced, a drone's
+backlog drained over a shared channel, and its queries and notices, four of each to a run, went ahead of fresh readings.
+
 ## Three ways in which an answer was lost
 
 Each made a task late on `slow-day`, where a lookup and its answer take 8 s or more.
@@ -53,6 +64,6 @@ changes links, whole subtrees really gain or lose a post.
 
 - **Bytes.** On seed 101, readings and files being forwarded were already 2.5 for each byte and shortest hop. The shortest path is that of the final, joined mesh, and files are sent again after breaks. Routing records were 7% of the bytes, and about as much again in frames.
 - **Readings.** The slowest hundredth are backlogs. A region that has been cut off for a minute or two rejoins, and drains over 15 to 20 hops of shared channels, some of them poor.
-- **Processor time.** On fire-day no part of routing takes more than 5%, and beacons are the cheapest events. The largest items are choosing pages of copies (12%), ciphers (11%), planning flows (8%) and
+- **Processor time.** Fire-day takes 149 s where 0.2.0 took 91, for as many events. No part of routing takes more than 5%, and beacons are the cheapest events. The largest items are choosing pages of copies (12% and more), ciphers (11%), planning flows (8%) and
   the checker's reading of disks (7%).
 - **Lookups** still cross the whole tree, about every 2 s, since a carrier breaks the trail of a reading within the 30 s to the next.
