@@ -174,6 +174,25 @@ fn a_task_crosses_twenty_sensors_to_another_carrier() {
     assert!(holds(&mesh, STRAY, id));
 }
 
+/// Two drones stand at one end of a chain, so the sensors there pass on no route to the third, at the other end.
+#[test]
+fn a_task_reaches_carriers_that_have_no_route_to_its_holder() {
+    let (holder, pair, device, chain) = (2, [3, 4], 5, 6..11);
+    let roles = [[Role::Post].as_slice(), &[Role::Drone; 3], &[Role::Sensor; 6]].concat();
+    // The lean policy has no depots, which would be another way.
+    let options = Options { tuning: Tuning { policy: Policy::EmberLean, ..Tuning::default() }, ..Options::default() };
+    let mut mesh = Harness::of(Harness::workload(&roles), options);
+    chain.clone().skip(1).for_each(|sensor| mesh.connect(sensor - 1, sensor));
+    mesh.run_for(20.0);
+    let id = mesh.send(POST, device, Class::Task, b"go", DAY_S).unwrap();
+    meet(&mut mesh, POST, holder, 5.0);
+    pair.into_iter().for_each(|drone| mesh.connect(drone, chain.end - 1));
+    mesh.run_for(5.0);
+    mesh.connect(holder, chain.start);
+    mesh.run_for(15.0);
+    assert!(pair.into_iter().all(|drone| holds(&mesh, drone, id)));
+}
+
 #[test]
 fn an_island_is_left_one_copy() {
     let mut mesh = after_some_rounds(Policy::Ember);

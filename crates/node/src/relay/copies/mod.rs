@@ -199,12 +199,10 @@ impl Copies {
     /// The node at the end of `way` wants whatever is urgent and not in `seen`.
     pub fn handle_summary(&mut self, view: &View, way: &[NodeId], role: Role, seen: Bloom) -> Option<()> {
         let partner = self.partners.reach(view, way, role)?;
-        let (peer, way) = (partner.node(), partner.way());
-        let answers = self.summaries.answer(view, partner, &seen);
+        self.summaries.answer(view, partner, &seen, &mut self.orders);
         partner.let_stand(seen, view.now);
-        self.swaps[Cargo::Urgent as usize].forget_offers(peer);
+        self.swaps[Cargo::Urgent as usize].forget_offers(partner.node());
         self.review(view, Cargo::Urgent);
-        self.orders.extend(answers.into_iter().map(|contents| Order::Send(way.clone(), contents)));
         Some(())
     }
 

@@ -1,6 +1,6 @@
 //! A hub sends a *summary* of the urgent pieces and notices that it has seen to each hub and [depot](super::depots)
-//! nearby, which then [lists](super::pages) what seems to be missing. A hub also answers with the notices that the
-//! summary lacks, and a depot with a summary of its own.
+//! nearby, which then [lists](super::pages) what seems to be missing. That node answers with its own summary, unless it
+//! has just sent one, and a hub adds the notices that the first lacks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -101,17 +101,22 @@ impl Summaries {
         let Some((hub, hop)) = due.min_by_key(|(_, hop)| hop.cost) else { return };
         if self.next_hub_at <= now {
             self.next_hub_at = now + APART;
-            self.sent.insert(hub, (now, hop.via));
-            orders.push_back(Order::Introduce(way_to(view, hub, hop.via), summarise(view, self.seen.keys().copied())));
+            self.introduce(view, way_to(view, hub, hop.via), orders);
         }
         self.look_at = Some(self.next_hub_at);
     }
 
-    pub fn answer(&self, view: &View, asker: &Partner, seen: &Bloom) -> Vec<Contents> {
+    pub fn answer(&mut self, view: &View, asker: &Partner, seen: &Bloom, orders: &mut VecDeque<Order>) {
         if view.role == Role::Sensor {
-            return vec![Contents::Summary(summarise(view, self.seen.keys().copied()))];
+            let own = summarise(view, self.seen.keys().copied());
+            return orders.push_back(Order::Send(asker.way(), Contents::Summary(own)));
         }
-        let link = asker.first_link(view).filter(|_| asker.role != Role::Sensor);
+        let Some(link) = asker.first_link(view).filter(|_| asker.role != Role::Sensor) else { return };
+        // Sensors pass on routes to only two carriers, so the asker may know of this hub and not be known to it.
+        let is_unknown = view.router.hubs().all(|(hub, _)| hub != asker.node());
+        if is_unknown && view.scheme.sends_summaries(view.now) && self.is_due(view, asker.node(), link.node) {
+            self.introduce(view, asker.way(), orders);
+        }
         // Those of a gathering would all carry a notice the same way, so it goes only to one that has had a piece.
         let has_had = |notice: &Notice| {
             let last = notice.tally.arrived().last().unwrap_or(0);
@@ -123,13 +128,15 @@ impl Summaries {
                 && (!view.scheme.is_gathered() || notice.flow.class == Class::Bulk || has_had(notice))
         };
         let wanted = self.chasing.values().filter(|(notice, _)| is_wanted(&notice.0));
-        wanted
-            .take(link.map_or(0, |link| link.bytes_in(ALLOWANCE) / NOTICE_BYTES) as usize)
-            .map(|(notice, until)| Contents::Notice {
-                notice: notice.clone(),
-                chase_s: (*until - view.now).as_secs() as u16,
-            })
-            .collect()
+        for (notice, until) in wanted.take((link.bytes_in(ALLOWANCE) / NOTICE_BYTES) as usize) {
+            let chase_s = (*until - view.now).as_secs() as u16;
+            orders.push_back(Order::Send(asker.way(), Contents::Notice { notice: notice.clone(), chase_s }));
+        }
+    }
+
+    fn introduce(&mut self, view: &View, way: Vec<NodeId>, orders: &mut VecDeque<Order>) {
+        self.sent.insert(way[way.len() - 1], (view.now, way[1]));
+        orders.push_back(Order::Introduce(way, summarise(view, self.seen.keys().copied())));
     }
 
     fn is_due(&self, view: &View, hub: NodeId, via: NodeId) -> bool {
