@@ -142,7 +142,7 @@ fn copies_left_blindly(rate_bps: u64) -> usize {
 
 #[test]
 fn only_the_first_copies_of_a_reading_go_to_any_place_and_only_over_a_fast_radio() {
-    assert_eq!([1_000_000, 50_000].map(copies_left_blindly), [5, 0]);
+    assert_eq!([1_000_000, 50_000].map(copies_left_blindly), [4, 0]);
 }
 
 /// The source's nearest carrier takes custody. The other is two sensors away.

@@ -15,7 +15,7 @@ const POSTS_TOLD_TO_SENSORS: usize = 3;
 const POSTS_TOLD_TO_HUBS: usize = 16;
 const READING_DEPTH: u8 = 12;
 /// A sensor whose wait is shorter than this has too little to gain from a carrier beyond its neighbours.
-const SHORT_WAIT_S: f32 = 100.0;
+const SHORT_WAIT_S: f32 = 200.0;
 /// Nor does it call on one over a dearer link than this, in µs for 1,000 bytes.
 const DEAREST_CALL: u32 = 40_000;
 /// With nothing to go by, a reading first gets this long to find a route.
