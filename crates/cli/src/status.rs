@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use bytesize::ByteSize;
+use embermesh_bundle::Role;
 use embermesh_node::api::reader_called;
 use embermesh_node::status::{LinkStatus, NeighbourStatus, RadioStatus, Status};
 
@@ -42,7 +43,8 @@ fn describe(status: &Status) -> String {
     let (submissions, custody) = (counters.submissions_refused, counters.custody_refused);
     let by_neighbours = counters.custody_refused_by_neighbours;
     row("refusals", format!("{submissions} of submissions, {custody} of custody, {by_neighbours} by neighbours"));
-    row("in reach", format!("posts: {}", list(&status.reachable_posts)));
+    let posts = if status.role == Role::Post { "other posts" } else { "posts" };
+    row("in reach", format!("{posts}: {}", list(&status.reachable_posts)));
 
     status.radios.iter().for_each(|radio| row("radio", describe_radio(radio)));
     if status.neighbours.is_empty() {
