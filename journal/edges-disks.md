@@ -32,7 +32,8 @@ goes on running beneath the mount point, and when the card is mounted the node r
 | **A second link to a file of the store** | Chosen. It outlives the deletion, and a move to another disk must read the file first. Unread and deleted proves that no copy exists. |
 
 The file is renewed at each start, so its name also tells the store from a copy. Where nothing can be proved (`noatime`, a backup since the start, a record
-on another disk), the node waits. A copy that is made while the node runs, and mounted before it next starts, is an old disk like any other.
+on another disk), the node at first waited for an operator. The audit showed what that costs: on a `noatime` disk, which is usual on flash, no wiped sensor ever came back.
+"Moved to a card that is absent" and "backed up, then wiped" are the same to the node, so it now waits 15 s for a late mount and then starts as lost. If the card comes after that, it is refused by name, and nothing is hidden in silence. A copy that is made while the node runs, and mounted before it next starts, is an old disk like any other.
 
 ## What the check costs
 

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::Now;
 use embermesh_node::{Config, Node, OpenError};
-use embermesh_store::{Away, FolderDisk, LOST_NAME, LogStore, PeekDisk, Site};
+use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site};
 use embermesh_trust::Credentials;
 use tracing::warn;
 
@@ -39,9 +39,7 @@ impl DataFolder {
         let node = self.recover(now);
         let node = node.with_context(|| format!("cannot open the data folder {}", self.settings.data.display()))?;
         if let Err(error) = self.site.remember() {
-            warn!(
-                "cannot record where the store is, so an emptied data folder will need a file `{LOST_NAME}`: {error}"
-            );
+            warn!("cannot record where the store is, so a disk that is away may be taken for lost: {error}");
         }
         Ok(node)
     }

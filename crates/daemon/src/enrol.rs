@@ -14,7 +14,7 @@ pub fn create_data_folder(path: &Path) -> Result<()> {
     File::create(path.join(LOST_NAME)).map(drop).with_context(|| path.display().to_string())
 }
 
-fn create_empty_folder(path: &Path) -> Result<()> {
+pub fn create_empty_folder(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).with_context(|| path.display().to_string())
 }
 

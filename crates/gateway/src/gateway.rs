@@ -73,9 +73,7 @@ async fn serve(
     let store = FolderDisk::open(&settings.spool).and_then(|folder| LogStore::open(folder, settings.spool_bytes));
     let store = store
         .map_err(|error| if error.may_pass() { Error::Disk(error.to_string()) } else { unopened(settings, error) })?;
-    let mut remember =
-        || site.remember().unwrap_or_else(|error| tracing::warn!("cannot record where the spool is: {error}"));
-    remember();
+    site.remember().unwrap_or_else(|error| tracing::warn!("cannot record where the spool is: {error}"));
     let recorder = Recorder::open(settings.spool.join(RECORD_NAME)).map_err(|error| Error::Disk(error.to_string()))?;
     let listener = match settings.listen {
         Some(address) => Some(TcpListener::bind(address).await.map_err(|source| Error::Listen { address, source })?),
@@ -95,7 +93,6 @@ async fn serve(
     let proof = gateway.with(Agent::force_commit);
     let application = async {
         gateway.committed(proof).await;
-        remember();
         disk.clear();
         tracing::info!("the gateway of node {node} is open");
         node::serve(&gateway, &client, recorder).await

@@ -121,8 +121,8 @@ async fn a_store_that_was_moved_while_its_node_was_stopped_is_waited_for() {
 }
 
 #[tokio::test]
-async fn a_file_system_that_keeps_no_times_of_access_proves_no_loss() {
-    if !is_inside("disks::a_file_system_that_keeps_no_times_of_access_proves_no_loss") {
+async fn a_loss_that_cannot_be_proved_waits_for_a_late_mount_and_then_needs_nobody() {
+    if !is_inside("disks::a_loss_that_cannot_be_proved_waits_for_a_late_mount_and_then_needs_nobody") {
         return;
     }
     let rig = Rig::empty();
@@ -133,9 +133,25 @@ async fn a_file_system_that_keeps_no_times_of_access_proves_no_loss() {
     sh(&rig.path(2, ""), "rm data/*");
     let sensor = rig.start(2, "").await;
     assert_waits_for_its_disk(&rig, &sensor.client, 0).await;
-    sh(&rig.path(2, ""), "touch data/lost");
     submit_when_able(&sensor.client, &mut Vec::new()).await;
     sh(Path::new("/"), &format!("umount --lazy {}", rig.root().display()));
+}
+
+#[tokio::test]
+async fn a_card_that_comes_after_its_store_was_given_up_hides_nothing_in_silence() {
+    if !is_inside("disks::a_card_that_comes_after_its_store_was_given_up_hides_nothing_in_silence") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    let (home, mut accepted) = (rig.path(2, ""), Vec::new());
+    submit_when_able(&rig.start(2, "").await.client, &mut accepted).await;
+    move_to_card(&rig, 2);
+    submit_when_able(&rig.start(2, "").await.client, &mut accepted).await;
+    sh(&home, MOUNT);
+    let sensor = rig.start(2, "").await;
+    assert!(sensor.client.submit(keyed(accepted.len())).await.unwrap_err().is_temporary());
+    assert!(run(&home, "status").contains("under a mount"));
+    sh(&home, "umount --lazy data card");
 }
 
 /// The store is copied to a card, the node runs once more without it, and then the card is mounted over the store.

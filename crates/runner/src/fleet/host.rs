@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use embermesh_bundle::NodeId;
-use embermesh_daemon::enrol::create_data_folder;
+use embermesh_daemon::enrol::create_empty_folder;
 use embermesh_daemon::settings::Settings;
 use embermesh_lab::faults::Action;
 use embermesh_node::status::Holding;
@@ -83,7 +83,7 @@ impl Host {
             Action::Pause => self.process.as_mut().map_or(Ok(()), Process::pause),
             Action::Resume => self.process.as_mut().map_or(Ok(()), Process::resume),
             Action::LoseUnsynced => self.lose_unsynced(),
-            Action::Erase => self.remove_disk().and_then(|()| create_data_folder(&self.settings.data)),
+            Action::Erase => self.remove_disk().and_then(|()| create_empty_folder(&self.settings.data)),
             Action::Snapshot(number) => self.snapshot(number),
             Action::Restore(number) => self.restore(number),
             Action::SetClock { offset_s } => self.set_clock(offset_s),

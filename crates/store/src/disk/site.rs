@@ -11,12 +11,14 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use super::folder::{create_private, holds_a_store};
 
 /// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
 pub const LOST_NAME: &str = "lost";
+/// How long an empty folder that may be a mount point waits for its disk.
+const LATE_MOUNT: Duration = Duration::from_secs(15);
 const TAG_PREFIX: &str = "tag-";
 /// Not empty, since programs copy an empty file without reading it.
 pub(crate) const TAG_CONTENT: &[u8] = b"\n";
@@ -28,6 +30,8 @@ pub enum Away {
     Unmounted { mount: PathBuf, witness: PathBuf },
     #[error("it holds no store; mount its disk, or if that is lost for good, create the file `{LOST_NAME}` in it")]
     Missing,
+    #[error("it holds no store, which counts as lost unless its disk is mounted within {} s", LATE_MOUNT.as_secs())]
+    Empty,
     #[error(
         "the store that was last used here is under a mount or was moved aside; put it back, or to give up its \
          messages, create the file `{LOST_NAME}` in this folder"
@@ -44,6 +48,8 @@ pub struct Site {
     last_seen: Option<Sighting>,
     /// The folder has a tag that this process made. It needs no other, however often it is opened.
     is_tagged: bool,
+    /// Since when the folder has been empty with no sign of where the store went.
+    empty_since: Option<Instant>,
     fstab: PathBuf,
 }
 
@@ -75,16 +81,18 @@ impl Site {
             Some(state) => Path::new(&state).join(name),
             None => own_file.with_file_name(name),
         };
-        Ok(Self { folder, last_seen: Sighting::read(&record), record, is_tagged: false, fstab: "/etc/fstab".into() })
+        let last_seen = Sighting::read(&record);
+        Ok(Self { folder, last_seen, record, is_tagged: false, empty_since: None, fstab: "/etc/fstab".into() })
     }
 
     /// Succeeds if the folder holds the store, or if that is shown to be lost. It changes nothing in the folder.
     pub fn look(&mut self) -> Result<(), Away> {
         let folder = self.folder.canonicalize().unwrap_or_else(|_| self.folder.clone());
         let has_store = holds_a_store(&folder);
-        let is_own = has_store && self.last_seen.as_ref().is_none_or(|seen| folder.join(&seen.tag).exists());
+        let is_own = self.last_seen.as_ref().map_or(has_store, |seen| folder.join(&seen.tag).exists());
         let has_moved = self.last_seen.as_ref().is_some_and(|seen| seen.mount != mount_of(&folder));
         self.is_tagged &= is_own && !has_moved;
+        self.empty_since.take_if(|_| has_store || is_own);
         if folder.join(LOST_NAME).exists() {
             return Ok(());
         }
@@ -104,21 +112,26 @@ impl Site {
             // An old disk, or a blank one, has taken its place.
             _ if has_store || is_mount(&folder) => Ok(()),
             Fate::Deleted => Ok(()),
-            _ => Err(Away::Missing),
+            Fate::Exists => Err(Away::Missing),
+            Fate::Unknown if has_moved => Err(Away::Missing),
+            // A move to a card that is late looks like a backup and a wipe, and nobody stands beside a sensor. If the card
+            // comes after all, it is `Displaced`.
+            _ if self.empty_since.get_or_insert_with(Instant::now).elapsed() < LATE_MOUNT => Err(Away::Empty),
+            _ => Ok(()),
         }
     }
 
     /// Like [`Site::look`], for a store that is made when it is first needed.
     pub fn look_or_begin(&mut self) -> Result<(), Away> {
         match self.look() {
-            Err(Away::Missing) if self.last_seen.is_none() => Ok(()),
+            Err(Away::Empty) if self.last_seen.is_none() => Ok(()),
             found => found,
         }
     }
 
-    /// Call it once the store is open, and again after its first commit if it is new. Further calls cost nothing.
+    /// Call it once the store is open, and before anything is accepted onto it. Further calls cost nothing.
     pub fn remember(&mut self) -> io::Result<()> {
-        if self.is_tagged || !holds_a_store(&self.folder) {
+        if self.is_tagged {
             return Ok(());
         }
         self.is_tagged = true;
