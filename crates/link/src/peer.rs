@@ -130,6 +130,8 @@ pub struct Peer {
     pub session: Option<Session>,
     /// Only with a session.
     pub meeting: Option<Box<Meeting>>,
+    /// When that began to open.
+    pub opened_at: Option<Instant>,
     /// It runs beside a meeting when the peer seems to have restarted. A replayed call thus ends nothing.
     pub greeting: Option<Box<Greeting>>,
     pub starts: Starts,

@@ -49,6 +49,8 @@ pub struct Neighbour {
     pub is_poor: bool,
     pub spare_air: SpareAir,
     pub met_at: Instant,
+    /// The earliest that it can have counted the meeting as begun.
+    pub opened_at: Instant,
     /// When it came into earshot.
     pub heard_since: Instant,
     /// When this node last had a use for the meeting, and whether it has said that it still has.
@@ -97,6 +99,7 @@ impl Neighbour {
             is_poor: false,
             spare_air: SpareAir::ALL,
             met_at: now,
+            opened_at: now,
             heard_since: now,
             used_at: now,
             told_needed: true,

@@ -193,6 +193,7 @@ impl Node {
                 self.core.handle_link_event(event);
                 if let Some(neighbour) = priced.and_then(|peer| self.core.neighbours.get_mut(&peer)) {
                     neighbour.heard_since = self.link.heard_since(neighbour.node).unwrap_or(neighbour.met_at);
+                    neighbour.opened_at = self.link.opened_at(neighbour.node).unwrap_or(neighbour.met_at);
                     neighbour.is_poor = self.link.link_report(neighbour.node).is_some_and(|link| link.is_poor);
                 }
             }

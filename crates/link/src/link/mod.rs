@@ -156,6 +156,11 @@ impl Link {
         self.peers.get(&peer)?.paths.iter().filter(|path| path.present).map(|path| path.heard_since).min()
     }
 
+    /// Nothing that `peer` says in the present meeting is older than this. Under loss it can be up long before this end is.
+    pub fn opened_at(&self, peer: NodeId) -> Option<Instant> {
+        self.peers.get(&peer)?.opened_at
+    }
+
     pub fn radio_reports(&self, now: Instant) -> impl Iterator<Item = RadioReport> {
         self.radios.iter().map(move |radio| radio.report(now))
     }
@@ -409,7 +414,7 @@ impl Link {
             let patience = (3 * greeted_for.unwrap_or_default()).max(OPENING_PATIENCE * (1 << peer.failed_openings));
             meeting.liveness.challenge(patience.min(OPENING_PATIENCE * (1 << MOST_FAILED_OPENINGS)));
             meeting.follows_handshake = peer.session.as_ref().is_some_and(|session| session.meeting == 0);
-            (peer.meeting, peer.is_untold) = (Some(meeting), false);
+            (peer.meeting, peer.opened_at, peer.is_untold) = (Some(meeting), Some(now), false);
         }
     }
 

@@ -50,7 +50,7 @@ impl Core {
             heard_at: now,
         };
         // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
-        let lateness = neighbour.last_hello.as_ref().map_or(now - neighbour.met_at, |last| {
+        let lateness = neighbour.last_hello.as_ref().map_or(now - neighbour.opened_at, |last| {
             let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
             (now - last.heard_at).saturating_sub(written_apart)
         });
