@@ -26,7 +26,7 @@ const HOPE: u32 = 3;
 /// Above this share of frames lost, it pays to spend airtime on not stalling.
 pub const HEAVY_LOSS: f32 = 0.1;
 const HEAVY_SHORT_LOSS: f32 = 0.15;
-/// Neighbours move and weather changes, so a link that has carried nothing for this long is untried again.
+/// Weather changes, so a poor link that has carried nothing for this long is untried again. So is any that was not heard.
 const MEMORY: Duration = Duration::from_secs(1800);
 
 /// A share of frames lost. It starts as a guess that counts for a few frames, and spans the last `memory`.
@@ -238,6 +238,8 @@ impl Links {
 
     /// A beacon or a bare acknowledgement has come, after `missed` that did not.
     pub fn note_short(&mut self, now: Instant, peer: NodeId, missed: u64) {
+        let quality = self.to(now, peer);
+        quality.used_at = if quality.limit.is_none() { now } else { quality.used_at };
         for lost in (0..=missed).rev().map(|place| place > 0) {
             self.to(now, peer).short.note(lost, 1.0, 48.0);
             self.short.note(lost, 1.0, 128.0);
