@@ -4,6 +4,7 @@
 //! radio. So that a lone record need not ask first, each sender also has a small *allowance*. Acknowledgements refill
 //! it while the receiver has airtime to spare; otherwise only time does, and it is kept for urgent records.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
@@ -27,6 +28,8 @@ const LOSS_MEMORY: f32 = 48.0;
 pub struct Credit {
     /// The last frame number granted.
     limit: u64,
+    /// The frames without data that have gone free since the last that was acknowledged.
+    free: VecDeque<u64>,
     /// The frame that last gave up credit. Grants made before it arrived are void.
     given_up_by: u64,
     /// What the last frame asked for.
@@ -94,6 +97,14 @@ impl Credit {
         }
     }
 
+    /// Frame `number` has no data. In a long round trip so many such go that they would use up a grant before it came.
+    pub fn excuse(&mut self, number: u64, round_trip: Duration) {
+        if round_trip > LONG_ROUND_TRIP && self.asked.is_some() {
+            self.free.push_back(number);
+            self.limit += u64::from(self.covers(number));
+        }
+    }
+
     /// Decides what frame `number` asks for. `waiting` is the most urgent lane with more to send.
     pub fn ask(&mut self, number: u64, waiting: Option<Lane>, blocked: bool) -> Option<Lane> {
         let wants = waiting.filter(|_| blocked || self.asked.is_some() || self.run >= SHORT_RUN);
@@ -110,8 +121,9 @@ impl Credit {
     pub fn accept(&mut self, now: Instant, largest: u64, ack: &Ack, bytes_in_flight: usize, channel: &Channel) {
         let usual = Detail { open: true, crowd: Level::at_least(self.crowd), ..Detail::default() };
         let ack = ack.detail.as_ref().unwrap_or(&usual);
+        self.free.drain(..self.free.partition_point(|number| *number <= largest));
         if largest >= self.given_up_by {
-            self.limit = largest + u64::from(ack.credit);
+            self.limit = largest + u64::from(ack.credit) + if ack.credit > 0 { self.free.len() as u64 } else { 0 };
             self.was_granted |= ack.credit > 0 && self.asked.is_some();
         }
         let first = self.allowance == 0;
@@ -145,7 +157,7 @@ pub struct Grant {
     /// The part of them that no acknowledgement has named yet.
     untold: u64,
     pub wanted: Option<Lane>,
-    /// Frames that the sender has used since it asked.
+    /// The bytes that the sender has sent on credit since it asked.
     used: u64,
     /// A refund would come too late to be of use, so credit that went on a bare frame is renewed instead.
     is_far: bool,
@@ -158,12 +170,14 @@ pub struct Grant {
 impl Grant {
     pub fn is_due(&self, channel: &Channel, round_trip: Duration, is_contested: bool) -> Option<Lane> {
         // Credit for a long round trip that goes unused would idle this node's own backlog, so then it must be earned.
-        let earned = if is_contested && round_trip > LONG_ROUND_TRIP { 2 * self.used } else { u64::MAX };
-        // Over a long round trip the radio's bookings pace the grants, and bare frames use up much of the credit.
-        let lead = channel.lead(round_trip + round_trip.saturating_sub(LONG_ROUND_TRIP));
+        let earned = if is_contested && round_trip > LONG_ROUND_TRIP {
+            2 * self.used / channel.frame_bytes as u64
+        } else {
+            u64::MAX
+        };
         // Grants add up, so with two under way the loss of one stalls nothing, and no turn is missed.
         let cover = if self.loss > HEAVY_LOSS || self.wanted == Some(Lane::Urgent) { channel.batch } else { 0 };
-        self.wanted.filter(|_| self.outstanding <= lead.min(earned) + cover)
+        self.wanted.filter(|_| self.outstanding <= channel.lead(round_trip).min(earned) + cover)
     }
 
     pub fn extend(&mut self, now: Instant, round_trip: Duration, radio: &mut Radio) {
@@ -188,7 +202,7 @@ impl Grant {
     /// Accounts for the newest frame, and for the `missing` ones before it, which were on air too.
     pub fn redeem(&mut self, now: Instant, missing: u64, bytes: usize, has_data: bool, radio: &mut Radio) {
         if has_data {
-            (self.data_bytes, self.used) = (bytes, self.used + u64::from(self.outstanding > 0));
+            (self.data_bytes, self.used) = (bytes, self.used + if self.outstanding > 0 { bytes as u64 } else { 0 });
             radio.airtime.relay_phase.took_in(radio.channel.airtime_of_frames(bytes));
         }
         let credited = missing.min(self.outstanding);

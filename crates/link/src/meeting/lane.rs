@@ -7,6 +7,9 @@ use embermesh_bundle::{Malformed, Ranges, Reader, Wire};
 
 use crate::MAX_RECORD_BYTES;
 
+/// Beside this many unacknowledged bytes, one frame more costs nothing.
+const LONG_STREAM: u64 = 1 << 20;
+
 #[derive(Default)]
 pub struct SendLane {
     /// Whether the caller may have another record.
@@ -48,7 +51,11 @@ impl SendLane {
     pub fn take(&mut self, room: u64, echo: bool, record: &mut Vec<u8>, pull: impl FnMut(&mut Vec<u8>)) -> Range<u64> {
         let repeat = take_first(&mut self.lost, room);
         repeat.iter().filter(|_| echo).for_each(|range| self.again.insert(range.clone()));
-        let range = repeat.unwrap_or_else(|| self.take_unsent(room, record, pull));
+        // The oldest gap holds up the whole window, so behind a long stream its repair is echoed before anything new.
+        let holds_up = |start: Option<u64>| start == Some(self.base) && self.unsent - self.base > LONG_STREAM;
+        let (echo, is_echo_due) =
+            (echo || holds_up(repeat.as_ref().map(|range| range.start)), holds_up(self.echoes.first()));
+        let range = repeat.unwrap_or_else(|| if is_echo_due { 0..0 } else { self.take_unsent(room, record, pull) });
         if range.is_empty() {
             let range = take_first(&mut self.echoes, room).unwrap_or(range);
             self.echoes.add(&self.again.extract(&range.clone().into()));

@@ -156,9 +156,7 @@ impl Liveness {
             (BRISK_INTERVAL * (2 * self.probes.min(8) + 1)).min(LAZIEST_INTERVAL).max(silence / 8)
         };
         let usual = usual.max(pace.spacing * (8 + self.probes.min(64)) / 8).min(LONGEST_PAUSE);
-        // A probe that goes before the last can be answered is mostly wasted, so only two go in a round trip.
-        let overlap = if pace.backlog { Duration::ZERO } else { pace.round_trip * 9 / 16 };
-        let spacing = pace.spacing.max(pace.timeout / 4).max(overlap);
+        let spacing = pace.spacing.max(pace.timeout / 4);
         // The first probe usually follows plain loss, so it gets the time for an answer and no more.
         let interval = if self.probes == 0 && !pace.lossy { pace.timeout.min(LAZIEST_INTERVAL) } else { usual };
         if self.give_up_at.is_none() {
@@ -166,7 +164,9 @@ impl Liveness {
             let probes = FEWEST_PROBES << u8::from(pace.lossy || pace.untimed);
             self.give_up_at = Some(now + patience.max(pace.timeout + probes * spacing).max(3 * pace.timeout));
         }
-        self.probe_at = Some(now + interval.max(spacing));
+        // One of the first two is nearly always answered, so no third goes before that could have happened.
+        let overlap = if pace.backlog || self.probes > 1 { Duration::ZERO } else { pace.round_trip * 9 / 16 };
+        self.probe_at = Some(now + interval.max(spacing).max(overlap));
         if self.probes == 0 {
             self.overdue_at = now + if pace.untimed { LONGEST_ROUND_TRIP } else { pace.timeout };
         }

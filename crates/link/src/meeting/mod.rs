@@ -26,7 +26,7 @@ use self::liveness::Liveness;
 pub use self::liveness::{EAGER_INTERVAL, LONGEST_ROUND_TRIP, PATIENCE};
 use self::receipts::{LEISURE, Receipts};
 use self::recovery::Recovery;
-use crate::radio::{Channel, Radio, Turn};
+use crate::radio::{Channel, LONG_ROUND_TRIP, Radio, Turn};
 use crate::{Event, Lane, LinkReport};
 
 /// The first answer may take the longest round trip that the link supports, and be lost a few times.
@@ -227,7 +227,11 @@ impl Meeting {
             if !ready || self.liveness.suspects_cut() {
                 return None;
             }
-            Some((lane, self.credit.room(now, number, lane, channel, self.recovery.min_round_trip())?))
+            // A whole lane waits for a repair, so that must not wait a long round trip for credit.
+            let round_trip = self.recovery.min_round_trip();
+            let is_pressing = round_trip > LONG_ROUND_TRIP && self.sending[lane as usize].has_lost();
+            let rank = if is_pressing { Lane::Urgent } else { lane };
+            Some((lane, self.credit.room(now, number, rank, channel, round_trip)?))
         })
     }
 

@@ -16,10 +16,12 @@ use crate::wire::Pair;
 const MEMORY: usize = 16;
 /// A datagram of this length is long enough to show the rate.
 const LONG_BYTES: usize = 64;
+const SAMPLES_OWED: u8 = 6;
 /// With pairs of one length only, up to this much of their excess is taken for the price of a frame.
 const USUAL_PRICE: Nanos = 2 * MILLISECOND;
-/// No radio is slower than half the slowest that is supported, or has a higher price. A longer gap had another cause.
-const SLOWEST_BYTE: Nanos = 800_000;
+/// The slowest radio that is supported. A gap that is a quarter longer had another cause, as when a handshake is lost
+/// and its repeat follows its mark.
+const SLOWEST_BYTE: Nanos = 400_000;
 const HIGHEST_PRICE: Nanos = 20 * MILLISECOND;
 /// How far a radio of unknown rate may run ahead of the slowest: two handshakes.
 const BLIND_BURST: Duration = Duration::from_millis(300);
@@ -34,12 +36,14 @@ struct Samples {
     unmarked: Nanos,
     /// The marks sent since the last sample came.
     unreported: u8,
+    /// The samples that a new peer may need, however many this radio has.
+    owed: u8,
 }
 
 impl Samples {
     fn add(&mut self, bytes: u16, excess: f32) {
         self.ring[self.count % MEMORY] = (bytes, excess);
-        (self.count, self.unreported) = (self.count + 1, 0);
+        (self.count, self.unreported, self.owed) = (self.count + 1, 0, self.owed.saturating_sub(1));
     }
 
     /// Those that are not much shorter than `bytes`. A short one magnifies the error of the host's timers.
@@ -61,11 +65,11 @@ impl Samples {
     }
 
     /// Marks come often until there are enough samples, and then just often enough to follow a radio that changes its
-    /// rate. They thin out while none is reported, as over a long round trip.
+    /// rate. They thin out while none is reported. A lost one takes air that nobody counts, so not every frame has one.
     fn wants(&mut self, bytes: usize, channel: &Channel) -> bool {
         self.unmarked += channel.airtime(bytes);
-        let is_settled = self.as_long_as(bytes).count() > MEMORY / 2;
-        let is_due = self.unmarked >= if is_settled { SECOND } else { SECOND.min(channel.frame << self.unreported) };
+        let is_settled = self.as_long_as(bytes).count() > MEMORY / 2 && self.owed == 0;
+        let is_due = self.unmarked >= if is_settled { SECOND } else { SECOND.min((2 * channel.frame) << self.unreported) };
         if is_due {
             (self.unmarked, self.unreported) = (0, (self.unreported + 1).min(20));
         }
@@ -96,7 +100,7 @@ impl Gauge {
         self.long.count > 0
     }
 
-    /// A setting can be far too high, so until a radio has been timed it sends no more than the slowest could.
+    /// A setting can be far too high, so until a radio has been timed it sends half of what the slowest could.
     pub fn gate(&self) -> Instant {
         let blind_for = if self.knows_rate() { Duration::ZERO } else { self.blind_until - Instant::ZERO };
         Instant::ZERO + blind_for.saturating_sub(BLIND_BURST)
@@ -104,8 +108,13 @@ impl Gauge {
 
     pub fn sent(&mut self, now: Instant, bytes: usize) {
         let slowest = (bytes as u64 + Channel::FRAMING_BYTES) * SLOWEST_BYTE;
-        let risk = slowest.saturating_sub(2 * self.told.airtime(bytes));
+        let risk = 2 * slowest.saturating_sub(self.told.airtime(bytes));
         self.blind_until = self.blind_until.max(now) + Duration::from_nanos(risk);
+    }
+
+    /// A new peer may have only the handshake to go by, and one sample can be wrong.
+    pub fn shook_hands(&mut self) {
+        self.long.owed = SAMPLES_OWED;
     }
 
     /// Whether to time the datagram that is about to go.
@@ -116,7 +125,7 @@ impl Gauge {
     /// Takes a pair that was timed at either end of a link, and returns the radio as it now seems.
     pub fn measure(&mut self, Pair { bytes, gap_us }: Pair) -> Channel {
         let excess = gap_us as f32 * 1000.0 - self.told.airtime(bytes.into()) as f32;
-        if excess < (HIGHEST_PRICE + (Nanos::from(bytes) + Channel::FRAMING_BYTES) * SLOWEST_BYTE) as f32 {
+        if excess < (HIGHEST_PRICE + (Nanos::from(bytes) + Channel::FRAMING_BYTES) * SLOWEST_BYTE * 5 / 4) as f32 {
             self.samples(bytes.into()).add(bytes, excess);
         }
         let on_air = |bytes| bytes + Channel::FRAMING_BYTES as f64;
@@ -135,7 +144,7 @@ impl Gauge {
                 (excess - per_byte * on_air(bytes), per_byte)
             }
         };
-        self.told.slowed(price as Nanos, (per_byte.min(SLOWEST_BYTE as f64 / 2.0) * 1000.0) as u64)
+        self.told.slowed(price as Nanos, (per_byte.min(SLOWEST_BYTE as f64) * 1000.0) as u64)
     }
 
     fn samples(&mut self, bytes: usize) -> &mut Samples {

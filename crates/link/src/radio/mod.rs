@@ -184,7 +184,11 @@ impl Radio {
     pub fn mark(&mut self, datagram: &[u8]) -> Option<Mark> {
         let is_wanted = match datagram[0] {
             FIRST_FRAME.. => self.gauge.wants_mark(datagram.len(), &self.channel),
-            first => call_version(first).is_none(),
+            first if call_version(first).is_some() => false,
+            _ => {
+                self.gauge.shook_hands();
+                true
+            }
         };
         mark_for(datagram).filter(|_| is_wanted)
     }

@@ -175,3 +175,23 @@ fn a_radio_that_is_slower_than_its_setting_is_never_saturated() {
     let saturated: Vec<_> = (0..seeds).filter_map(play).collect();
     assert!(saturated.is_empty(), "{}", saturated.join("\n"));
 }
+
+#[test]
+fn a_repeated_or_late_handshake_does_not_make_a_fast_radio_seem_slow() {
+    for seed in 0..200 {
+        let mut mesh = Mesh::new(seed);
+        (0..3).for_each(|_| _ = mesh.add(Role::Truck, &[profile(100_000_000, 5, 240)]));
+        mesh.connect(0, 1, 0.0..FOREVER, 0.0);
+        mesh.send(0, 1, Lane::Normal, 2000, 100);
+        // The sender has long been sure of its radio when a newcomer hears its first datagrams.
+        mesh.connect(0, 2, 10.0..FOREVER, 0.29);
+        mesh.run_until(10.0);
+        let reorder = if seed % 2 == 0 { 0.3 } else { 0.0 };
+        mesh.air.set_mischief(Mischief { duplicate: 0.0, reorder, most_lateness: Duration::from_millis(20) });
+        mesh.run_until(20.0);
+        mesh.air.set_mischief(Mischief::default());
+        mesh.send(0, 2, Lane::Normal, 2000, 100);
+        mesh.run_until(40.0);
+        assert_eq!(mesh.nodes[2].received.len(), 100, "seed {seed}");
+    }
+}
