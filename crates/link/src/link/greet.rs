@@ -14,11 +14,11 @@ use embermesh_bundle::NodeId;
 
 use super::Link;
 use crate::greeting::{Greeting, REOPENING_BYTES, Step};
-use crate::handshake::{HANDSHAKE_BYTES, Party};
+use crate::handshake::Party;
 use crate::meeting::PATIENCE;
 use crate::peer::{Path, Route};
 use crate::session::Session;
-use crate::wire::{Call, Incarnation, Intent, Mark, Pair, Purpose};
+use crate::wire::{Call, Incarnation, Intent, Pair, Purpose};
 use crate::{MAX_BANNER_BYTES, MAX_PEERS, Oddity};
 
 impl Link {
@@ -262,9 +262,8 @@ impl Link {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let former = peer.greeting.take();
         let is_reopening = step.is_calling() && peer.session_with(incarnation).is_some();
-        let channel = &self.radios[route.radio].channel;
-        let handshake = channel.airtime(size_of::<Mark>()) + channel.airtime(HANDSHAKE_BYTES);
-        let airtime = if is_reopening { channel.airtime(REOPENING_BYTES) } else { handshake };
+        let radio = &self.radios[route.radio];
+        let airtime = if is_reopening { radio.channel.airtime(REOPENING_BYTES) } else { radio.handshake_airtime() };
         let mut greeting = Box::new(Greeting::new(self.now, route, incarnation, step, Duration::from_nanos(airtime)));
         greeting.last_call = former.as_ref().and_then(|former| former.last_call);
         greeting.peer_crowd = peer.path(route.radio).map_or(0, |path| path.crowd);

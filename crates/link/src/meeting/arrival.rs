@@ -10,7 +10,7 @@ use super::{FIRST_PATIENCE, Meeting};
 use crate::radio::Radio;
 use crate::session::Session;
 use crate::wire::{Ack, Frame, Header, Pair, Reply};
-use crate::{Event, Lane};
+use crate::{Event, Lane, MIN_MTU};
 
 /// A frame that has been decrypted and parsed.
 pub struct Arrival<'a> {
@@ -101,11 +101,13 @@ impl Meeting {
         Ok(true)
     }
 
-    /// Tells the peer how its marked frame was timed. It may be sending slowly until it knows.
+    /// Tells the peer how its marked frame was timed. After a short one it may be sending slowly until it knows.
     pub fn report_pair(&mut self, now: Instant, radio: usize, pair: Pair) {
         if radio == self.ack_radio() {
             self.receipts.pair = Some(pair);
-            self.receipts.ack_due = self.receipts.has_unreported().then_some(now).or(self.receipts.ack_due);
+            if self.receipts.has_unreported() && usize::from(pair.bytes) <= MIN_MTU {
+                self.receipts.ack_due = Some(now);
+            }
         }
     }
 

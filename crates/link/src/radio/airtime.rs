@@ -30,7 +30,7 @@ const FULL: f32 = 0.65;
 const ONE_WAY: f32 = 0.12;
 /// How much unused airtime can be made up later. The larger sum is for radios that can be stopped quickly.
 const SAVINGS: Nanos = 120 * MILLISECOND;
-const DEEP_SAVINGS: Nanos = 800 * MILLISECOND;
+const DEEP_SAVINGS: Nanos = 1000 * MILLISECOND;
 /// How early a frame is handed to the radio. It covers the lateness of real timers.
 const QUEUE_AHEAD: Nanos = 3 * MILLISECOND;
 /// How far urgent frames, and acknowledgements, may overdraw.

@@ -14,6 +14,7 @@ use crate::RadioSpec;
 use crate::wire::Pair;
 
 const MEMORY: usize = 16;
+const RUN: usize = 6;
 /// A datagram of this length is long enough to show the rate.
 const LONG_BYTES: usize = 64;
 const SAMPLES_OWED: u8 = 6;
@@ -44,6 +45,11 @@ impl Samples {
     fn add(&mut self, bytes: u16, excess: f32) {
         self.ring[self.count % MEMORY] = (bytes, excess);
         (self.count, self.unreported, self.owed) = (self.count + 1, 0, self.owed.saturating_sub(1));
+        // Samples that agree several times running mean a radio that has changed its rate, so the older ones must go.
+        let latest: [_; RUN] = std::array::from_fn(|back| self.ring[(self.count + MEMORY - 1 - back) % MEMORY]);
+        if self.count > MEMORY && latest.iter().all(|one| one.0 == bytes && (one.1 - excess).abs() < excess / 32.0) {
+            self.ring = std::array::from_fn(|place| latest[place % RUN]);
+        }
     }
 
     /// Those that are not much shorter than `bytes`. A short one magnifies the error of the host's timers.
@@ -69,7 +75,8 @@ impl Samples {
     fn wants(&mut self, bytes: usize, channel: &Channel) -> bool {
         self.unmarked += channel.airtime(bytes);
         let is_settled = self.as_long_as(bytes).count() > MEMORY / 2 && self.owed == 0;
-        let is_due = self.unmarked >= if is_settled { SECOND } else { SECOND.min((2 * channel.frame) << self.unreported) };
+        let soonest = channel.frame.max(2 * channel.airtime(bytes));
+        let is_due = self.unmarked >= if is_settled { SECOND } else { SECOND.min(soonest << self.unreported) };
         if is_due {
             (self.unmarked, self.unreported) = (0, (self.unreported + 1).min(20));
         }
@@ -112,14 +119,19 @@ impl Gauge {
         self.blind_until = self.blind_until.max(now) + Duration::from_nanos(risk);
     }
 
+    /// Whether a handshake has a mark. It needs none on a radio that is set to the slowest rate.
+    pub fn marks_handshakes(&self) -> bool {
+        self.told.rate_bps() > 8 * SECOND / SLOWEST_BYTE
+    }
+
     /// A new peer may have only the handshake to go by, and one sample can be wrong.
     pub fn shook_hands(&mut self) {
         self.long.owed = SAMPLES_OWED;
     }
 
-    /// Whether to time the datagram that is about to go.
+    /// Whether to time the datagram that is about to go. Short ones say little until the rate is known.
     pub fn wants_mark(&mut self, bytes: usize, channel: &Channel) -> bool {
-        self.samples(bytes).wants(bytes, channel) || bytes >= LONG_BYTES && !self.knows_rate()
+        if self.knows_rate() { self.samples(bytes).wants(bytes, channel) } else { bytes >= LONG_BYTES }
     }
 
     /// Takes a pair that was timed at either end of a link, and returns the radio as it now seems.
@@ -150,4 +162,14 @@ impl Gauge {
     fn samples(&mut self, bytes: usize) -> &mut Samples {
         if bytes < LONG_BYTES { &mut self.short } else { &mut self.long }
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_radio_that_slows_down_is_followed() {
+    let mut gauge = Gauge::new(RadioSpec { rate_bps: 1_000_000, mtu: 1200 });
+    let mut frame_after = |gap_us, count| (0..count).map(|_| gauge.measure(Pair { bytes: 1200, gap_us }).frame).last();
+    assert_eq!(frame_after(9728, 40), Some(9_728_000));
+    assert_eq!(frame_after(40_000, RUN - 1), Some(9_728_000));
+    assert!(frame_after(40_000, 1).is_some_and(|frame| frame.abs_diff(40_000_000) < 10_000));
 }

@@ -180,17 +180,22 @@ impl Radio {
         self.pair_for = Some(peer);
     }
 
-    /// The mark to send ahead of a datagram. The peer may be new, so a handshake always has one.
+    /// The mark to send ahead of a datagram. The peer may be new, so a handshake has one.
     pub fn mark(&mut self, datagram: &[u8]) -> Option<Mark> {
         let is_wanted = match datagram[0] {
             FIRST_FRAME.. => self.gauge.wants_mark(datagram.len(), &self.channel),
             first if call_version(first).is_some() => false,
             _ => {
                 self.gauge.shook_hands();
-                true
+                self.gauge.marks_handshakes()
             }
         };
         mark_for(datagram).filter(|_| is_wanted)
+    }
+
+    pub fn handshake_airtime(&self) -> u64 {
+        let mark = if self.gauge.marks_handshakes() { self.channel.airtime(size_of::<Mark>()) } else { 0 };
+        mark + self.channel.airtime(HANDSHAKE_BYTES)
     }
 
     /// How long the next frame to a neighbour may be. Until the radio has been timed, short ones give it more tries.
