@@ -9,7 +9,7 @@ a node whose channel was full. Figures are from `sim`, on seeds 1 to 3.
 
 Round trips cannot tell the price of a frame from the delay of the path, and the gap between two frames that were queued together can.
 
-- *Timing any frame that followed another closely.* Eight senders interleaved, each seemed eight times as slow, and the hub fell to 12% busy. Pairs are now sent on purpose.
+- *Timing any frame that followed another closely.* Eight senders interleaved, each seemed eight times as slow, and the hub fell to 12% busy. Pairs are now sent on purpose, with [marks](far-and-lossy-links.md#marks).
 - *Believing any gap.* Two late frames made a radio seem to carry 1 kbit/s, and a crowd's beacons made one seem too full to send. Neither was ever measured again.
   An estimate that silences its own source needs bounds.
 
