@@ -142,6 +142,8 @@ struct NeighbourTime {
 pub struct News {
     pub ages: bool,
     pub time_report: bool,
+    /// Time off that had been confirmed was taken back.
+    pub came_back: bool,
 }
 
 /// A *total* here is the time off since the node's first start, as some clock would have it.
@@ -484,6 +486,7 @@ impl Clock {
             if let Some(total_ms) = shorter {
                 // The clocks that agreed on the time off were both ahead, and have come back.
                 self.confirm(wall, Some(total_ms));
+                self.news.came_back = true;
             } else if agree(theirs, self.total_ms().cast_signed()) {
                 self.date_at(self.total_ms().cast_signed());
             } else if (agree(theirs, wall) && is_believed) || (walls_agree && !self.calendar.is_attested) {

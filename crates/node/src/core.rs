@@ -207,6 +207,9 @@ impl Core {
             self.dirty.extend(self.flows.keys());
             self.destination().serve_inbox();
         }
+        if news.came_back {
+            self.destination().return_stale_copies();
+        }
         if news.time_report {
             self.save_calendar();
             for (&peer, neighbour) in &mut self.neighbours {

@@ -316,7 +316,7 @@ impl Draw {
         twists
     }
 
-    /// A full source sends its next message only when the last is acknowledged, so each is a page of work for `reader`.
+    /// A source that is full of doubt sends a message only when the last is acknowledged, so each is a page of work for `reader`.
     fn trickle_s(&self, reader: NodeId, manners: &Manners) -> f64 {
         let messages = self.workload.nodes.iter().map(|source| {
             let rows = || self.workload.traffic.iter().filter(|row| (row.from, row.to) == (source.id, reader));
@@ -342,7 +342,8 @@ impl Draw {
         // On a shared channel the hops take turns.
         let turns = if self.workload.radios.iter().any(|radio| radio.shared) { nodes.len().min(4) / 2 } else { 1 };
         let settle_s = if nodes.len() < self.workload.nodes.len() { SETTLE_S + SPREADING_S } else { SETTLE_S };
-        let reading_s = manners.iter().map(|(node, manners)| self.trickle_s(*node, manners)).fold(0.0, f64::max);
+        let in_doubt = manners.iter().filter(|(node, _)| !keeps_its_disk(&self.workload, *node));
+        let reading_s = in_doubt.map(|(node, manners)| self.trickle_s(*node, manners)).fold(0.0, f64::max);
         let quiet_s = self.heal_s + (settle_s + 8.0 * (turns as f64 * one_hop_s + round_trips_s)).max(reading_s);
         // Lifetimes of an hour end, and questions are renewed, on the hour. Only silence waits for that.
         let hour_s = ((quiet_s + QUIET_S) / HOUR_S).floor() * HOUR_S;

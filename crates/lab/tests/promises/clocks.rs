@@ -212,11 +212,10 @@ fn two_clocks_that_restart_two_days_ahead_skip_no_task_until_it_is_cancelled() {
         mesh.connect(1, 2);
         mesh.run_for(600.0);
         assert_eq!((mesh.inbox(2).len(), mesh.outcomes(first), mesh.outcomes(second)), (0, vec![Overdue], vec![]));
-        // A copy that crossed while the clocks were ahead keeps the age that they gave it.
-        if off_s == 0.0 && has_arrived {
+        if off_s == 0.0 {
             [1, 2].into_iter().for_each(|node| mesh.act(node, [SetClock { offset_s: 0.0 }]));
             mesh.run_for(30.0);
-            assert_eq!(mesh.delivered(2), [first, second]);
+            assert_eq!(mesh.delivered(2), [first, second], "{has_arrived}");
         } else {
             mesh.call(1, Request::Cancel(first));
             mesh.run_for(30.0);

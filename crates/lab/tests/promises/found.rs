@@ -48,7 +48,7 @@ cases! {
     a_task_that_lost_its_entry_in_a_crash_is_served_as_skipped: [50_023_401, 1_039_402_180],
     a_task_that_was_served_is_not_skipped_before_its_end: [1_070_088_106],
     a_settled_task_that_a_mirror_brings_back_is_not_listed: [70_028_211],
-    a_crash_just_after_a_page_leaves_in_doubt_only_what_could_be_in_it: [70_056_207, 70_178_091],
+    a_crash_just_after_a_page_leaves_in_doubt_only_what_could_be_in_it: [70_056_207, 70_178_091, 72_108_221, 1_072_171_591],
     a_cancelled_task_is_cleared_of_a_doubt_that_came_of_a_guessed_age: [70_080_540],
     new_readings_that_were_refused_with_old_ones_in_doubt_are_offered_again: [70_000_591],
     a_reading_from_just_after_a_loss_is_cleared_of_doubt_by_its_source: [71_039_224],

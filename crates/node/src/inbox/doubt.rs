@@ -210,10 +210,7 @@ impl Destination<'_> {
             let flow = self.flows.entry(id).or_default();
             let is_old = |held: &&Held| held.stamp.at < started_at;
             let parts: Ranges = flow.among(&parts_in(flow)).filter(is_old).map(|held| held.seq).collect();
-            flow.discard(&parts, Proof::Unusable, self.vault);
-            flow.cleared.subtract(&parts);
-            self.dirty.insert(id);
-            self.give_back(id, &parts);
+            self.drop_for_resending(id, &parts);
         }
     }
 

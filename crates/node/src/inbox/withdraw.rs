@@ -7,7 +7,8 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::EntryRange;
 use crate::context::Destination;
-use crate::flow::Held;
+use crate::core::flows_to;
+use crate::flow::{Held, Proof};
 
 impl Destination<'_> {
     /// Withdraws the flow's entries that only a relay's word makes too old. Returns whether there were any.
@@ -20,6 +21,26 @@ impl Destination<'_> {
         let late: Vec<Held> = late.copied().collect();
         let stale = late.iter().filter(|held| !self.is_surely_ending(id.class, held)).map(Held::onward).collect();
         self.withdraw(id, stale)
+    }
+
+    /// Clocks that were ahead have come back, but a copy that came meanwhile keeps the age that they gave it. So those that
+    /// have no entry are dropped, and their keepers send them again.
+    pub fn return_stale_copies(&mut self) {
+        let holding = self.flows.range(flows_to(self.me)).filter(|(_, flow)| !flow.held().is_empty());
+        for id in holding.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let (placed, flow) = (self.ledger_mut(id).placed(), &self.flows[&id]);
+            let is_stale = |held: &&Held| !held.is_in_time(id.class, self.clock);
+            let stale = flow.among(&flow.held().without(&placed)).filter(is_stale).map(|held| held.seq).collect();
+            self.drop_for_resending(id, &stale);
+        }
+    }
+
+    pub(super) fn drop_for_resending(&mut self, id: FlowId, pieces: &Ranges) {
+        let flow = self.flows.entry(id).or_default();
+        flow.discard(pieces, Proof::Unusable, self.vault);
+        flow.cleared.subtract(pieces);
+        self.dirty.insert(id);
+        self.give_back(id, pieces);
     }
 
     /// Withdraws those of `lapsed` that were entered for watchers, so that an inbox with no owner does not fill for good.
