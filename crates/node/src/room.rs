@@ -167,7 +167,7 @@ impl Room<'_> {
         if ends_here && self.inbox.is_arriving(id, first) {
             return self.admit_rest(bytes);
         }
-        let level = self.level_for(id, purpose);
+        let level = self.level_for(id, purpose, first);
         self.fits(level, bytes).or_else(|full| {
             let is_on_its_way = purpose == Purpose::Forward && self.router.route(id.destination).is_some();
             if self.may_unblock(id, first, is_on_its_way) {
@@ -217,15 +217,20 @@ impl Room<'_> {
     }
 
     /// How full the store may be for a neighbour's pieces.
-    fn level_for(&self, id: FlowId, purpose: Purpose) -> u64 {
+    fn level_for(&self, id: FlowId, purpose: Purpose, first: u64) -> u64 {
         // Spares make way, so they do not count against a flow that is at its share.
         let is_at_its_share = |flow: &Flow| flow.bytes() >= self.share(ONE_FLOW_SHARE) && purpose == Purpose::Forward;
         let counted = |flow: &Flow| if is_at_its_share(flow) { flow.bytes_of(&flow.owed()) } else { flow.bytes() };
         let flow_bytes = self.flows.get(&id).map_or(0, |flow| counted(flow));
         let ends_here = id.destination == self.me;
+        // One task can be more than the share of a small store, and half of it is no second copy.
+        let is_within_share = || {
+            flow_bytes < self.share(ONE_FLOW_SHARE)
+                || self.flows.get(&id).is_some_and(|flow| is_mid_message(flow, first))
+        };
         match purpose {
             Purpose::Copy if !ends_here => COPIES,
-            Purpose::Mirror if !ends_here && id.class.is_urgent() && flow_bytes < self.share(ONE_FLOW_SHARE) => OWN,
+            Purpose::Mirror if !ends_here && id.class.is_urgent() && is_within_share() => OWN,
             _ if id.class.is_urgent() && (ends_here || flow_bytes < self.share(ONE_FLOW_SHARE)) => URGENT,
             _ if ends_here => PASSING,
             Purpose::Mirror if id.class == Class::Bulk => FILE_MIRRORS,
@@ -241,17 +246,15 @@ impl Room<'_> {
     fn may_unblock(&self, id: FlowId, first: u64, is_on_its_way: bool) -> bool {
         let ends_here = id.destination == self.me;
         let Some(flow) = self.flows.get(&id) else { return ends_here };
-        // Part of a message stays until the whole has been delivered.
-        let is_mid_message =
-            flow.among(&(0..first).into()).next_back().is_some_and(|held| held.onward().contains(&first));
         if ends_here {
-            return is_mid_message || flow.held().without(&flow.in_doubt).last().is_none_or(|last| first < last);
+            return is_mid_message(flow, first)
+                || flow.held().without(&flow.in_doubt).last().is_none_or(|last| first < last);
         }
         // The start of this message may be in its destination's escape buffer, with no custody signal until this piece
         // completes it.
         let completes = || {
             let oldest = flow.custody().first().and_then(|seq| flow.get(seq));
-            is_mid_message && oldest.is_none_or(|held| first < held.onward().end)
+            is_mid_message(flow, first) && oldest.is_none_or(|held| first < held.onward().end)
         };
         is_on_its_way && unsent(flow).first().map_or_else(completes, |lowest| first < lowest)
     }
@@ -334,6 +337,11 @@ fn unsent(flow: &Flow) -> Ranges {
     let refused_before =
         flow.exchanges.iter().map(|one| one.open(Purpose::moves_custody).intersection(one.refusals.no_room()));
     refused_before.fold(flow.active(), |all, pieces| all.union(&pieces))
+}
+
+/// Whether `first` belongs to a message of which an earlier part is here.
+fn is_mid_message(flow: &Flow, first: u64) -> bool {
+    flow.among(&(0..first).into()).next_back().is_some_and(|held| held.onward().contains(&first))
 }
 
 /// Making room.

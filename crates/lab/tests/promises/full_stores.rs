@@ -329,3 +329,16 @@ fn a_source_full_of_stranded_tasks_still_sends_readings_to_a_device_that_it_must
         assert_eq!(mesh.received(3).len(), sent);
     }
 }
+
+#[test]
+fn the_largest_task_has_a_second_disk_on_the_smallest_neighbour() {
+    for bytes in [42_666, 65_536] {
+        let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[2]);
+        mesh.connect(1, 2);
+        let task = mesh.send(1, 3, Class::Task, &vec![7; bytes], DAY_S).unwrap();
+        mesh.run_for(31.0);
+        mesh.cut(1, 2);
+        mesh.meet(2, 3, 90.0);
+        assert_eq!(mesh.delivered(3), [task], "{bytes} bytes");
+    }
+}
