@@ -127,8 +127,8 @@ impl Core {
             && flow.among(settled).any(|held| !held.is_first);
         for exchange in &mut flow.exchanges {
             let theirs = match self.tuning.notices {
-                true => exchange.has.union(&exchange.open(|_| true)).union(&exchange.awaits_notice.at(now)),
-                false => exchange.precedes.union(&exchange.mirrors).union(&exchange.awaits_notice.at(now)),
+                true => exchange.has.union(&exchange.open(|_| true)).union(&exchange.awaited_outcomes(now)),
+                false => exchange.precedes.union(&exchange.mirrors).union(&exchange.awaited_outcomes(now)),
             };
             let theirs = theirs.intersection(settled);
             let is_concerned = !theirs.is_empty() && (exchange.peer != id.destination || splits_a_message);

@@ -1,7 +1,7 @@
 //! The one way to ask what has become of some pieces.
 //!
-//! A *query* follows the holders to whom the pieces were left, and the route from wherever it finds none. It ends at
-//! the first node that can answer:
+//! A *query* follows the holders to whom its asker left the pieces, and otherwise the route. It ends at the first node
+//! that can answer:
 //!
 //! | that node | answers |
 //! | --- | --- |
@@ -30,6 +30,8 @@ const LONGEST_WAIT_IN_DOUBT: Duration = Duration::from_secs(640);
 const RESEND_AFTER: Duration = DOUBT_BELIEVED_FOR.saturating_mul(2);
 /// How long a node passes answers back to one that has asked.
 const ANSWERED_WITHIN: Duration = Duration::from_secs(20);
+/// An outcome that comes later is no answer: by then the asker has sent the pieces, or will ask again.
+const OUTCOME_WITHIN: Duration = PATIENCE.saturating_mul(2);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Query {
@@ -177,7 +179,10 @@ impl Flow {
         }
         let Some(hops) = query.hops.checked_add(1) else { return relayed };
         query.hops = hops;
-        query.follow_holders(self.exchanges.iter().filter(|exchange| exchange.peer != from), &mut relayed.out);
+        // Whoever is about to send pieces need not hear from those who are sending them already.
+        if query.is_entrusted || id.class == Class::Bulk {
+            query.follow_holders(self.exchanges.iter().filter(|exchange| exchange.peer != from), &mut relayed.out);
+        }
         let here = self.held().without(self.damaged());
         let (unclaimed, reply) = self.answer_query(from, &mut query, &here, onward.is_none(), now);
         relayed.out.extend(reply.map(|reply| (from, reply)));
@@ -239,6 +244,11 @@ impl Flow {
 }
 
 impl Exchange {
+    /// The pieces whose outcome this neighbour has just asked for.
+    pub(super) fn awaited_outcomes(&self, now: Instant) -> Ranges {
+        self.awaits_notice.at(now + (ANSWERED_WITHIN - OUTCOME_WITHIN))
+    }
+
     /// The pieces for which the next move is this neighbour's.
     fn left_to_it(&self) -> Ranges {
         let unsent = self.transfers.iter().fold(Ranges::default(), |all, transfer| all.union(&transfer.wanted));
