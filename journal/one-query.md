@@ -37,6 +37,9 @@ The same 7 of 8,000 seeds of the fault search failed. While an application is do
 - **The source swallowed its mirrors' queries**, since it asks for itself. That was right while the word was pushed. Once it went only to those who had just asked,
   a holder behind the source suspected it. Passing them on costs 0.2% of bytes.
 - **A longer wait needs a push.** A holder that asks every 40 s heard of a settled doubt too late. Whoever is told that pieces are stored is now owed their notice.
+- **One treatment for every query cost air.** A query before sending followed other holders' chains too, and its asker was owed outcomes for 20 s, not 5.
+  No small workload showed it. Undoing both on `scenarios/copy-pressure.toml`, over eight seeds, took queries from 251,000 to 189,000, notices from 111,000 to 100,000 and bytes
+  from 324 to 309 MB. Readings delivered rose from 22,374 to 23,284 of 24,000, and the tasks' p99 from 53 to 56 s. Queries still outnumber notices there.
 
 ## Switched off, and kept
 

@@ -34,3 +34,16 @@ The heavy found cases at many timings did: 8 timings to pick rules, and 200 to c
 | A relay takes the piece that completes a message | Kept. Without it 4343 stalled for good in 2 of 60. |
 | A message whose room has been taken moves to memory; spares do not count against a flow's share | Kept. Without both, 550450 failed 6 of 200 for 1, and 4343 once. |
 | A few messages in doubt may pass the level for doubt | Kept, though nothing fails. A full node could otherwise list none. |
+
+## What the new seeds found
+
+850005752 lost a task of 42 kB with its issuer's disk, beside an empty neighbour of 128 kB. The mirror stopped at one flow's share, 41 kB. A mirror may now finish the task that it has begun.
+
+About one seed in a thousand still fails. None has been traced:
+
+| seed | symptom |
+| --- | --- |
+| 850007180 | A small destination with a source that has started 2,000 times does not drain. |
+| 850002219, 850009584 | A message is neither delivered nor reported expired. |
+| 850005851 | A source with one stuck task of 42 kB never accepts a second, in 5 timings of 12. |
+| 850005369 | Pieces are still on air at the end. |
