@@ -75,3 +75,17 @@ A jump that undoes the earlier one exactly now cancels it.
 
 A node that had lost its disk noted its running time only every 30 s, so a restart on a wrong clock made the loss look that much later (70077567). It now does so at the pace of a sixteenth of its uptime.
 That took a timer of its own, since the chores are too far apart and count on being so.
+
+Two more made an age wrong:
+
+| fault | mend |
+| --- | --- |
+| Under 60% loss a neighbour was up 5 s before this end was, so its first hello looked fresh and shortened the time off (71678259). | A first hello is dated from when the link began to open. |
+| A task that crossed while both clocks were two days ahead kept that age after they came back. | Its device then drops it, and it is sent again. |
+
+## Two that no node can see
+
+A sensor that has met nobody is restored 27 minutes late, and delivers readings that old (72066961). A sensor whose clock was 27 minutes behind, and was set while it rebooted, has the same disk and the same clock.
+
+Two clocks step 30 s back, one after being off for 30 s. Both take that for a correction, since two clocks that had been ahead would show the same. An older disk then counts 30 s too few, and its task
+runs 26 s late (72334625). Never moving a date back would mend it, and withhold every message after a real correction.

@@ -38,3 +38,8 @@ store fills first, and it refuses messages, while a neighbour of the same size h
 Refusing as soon as a report could not be lodged was the other way. It would stop every program that never reads reports, and messages that were already accepted would still make more.
 
 The first test lost 26 of 1,318: a trickle of new messages could take the store to 94%, and lodging stops at 92%. It also restored 312 twice, from a joined lodging and its parts.
+
+## A neighbour that says nothing
+
+A full or paused neighbour drops a lodging in silence, and the next was tried after 30 s. The audit lost 22 s of a sensor's reports that way, beside a relay with room.
+Up to four neighbours now get 4 s and four round trips each before the waits begin to double. A refusal on air would not have covered the paused one.

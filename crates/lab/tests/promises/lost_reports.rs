@@ -53,6 +53,20 @@ fn a_neighbour_keeps_reports_only_until_they_are_read_and_none_repeats() {
 }
 
 #[test]
+fn reports_pass_over_a_silent_neighbour_within_seconds() {
+    let mut mesh = unattended();
+    mesh.connect(1, 3);
+    mesh.run_for(70.0);
+    mesh.act(2, [Action::Pause]);
+    let task = mesh.task(1, 3, HOUR_S);
+    mesh.run_for(15.0);
+    mesh.act(1, WIPE);
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
+}
+
+#[test]
 fn reports_outlive_two_disks_in_a_row() {
     let mut mesh = unattended();
     let task = mesh.task(1, 2, HOUR_S);

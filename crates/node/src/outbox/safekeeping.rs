@@ -21,6 +21,9 @@ const LODGED_AT_THE_LATEST: Duration = Duration::from_secs(20);
 /// What has not come back by now is lodged with another neighbour, at doubling intervals.
 const RETURNED_WITHIN: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 7;
+/// A full or silent neighbour says nothing, so the first few get only this and some round trips, if there are others.
+const PASSED_OVER_AFTER: Duration = Duration::from_secs(4);
+const MOST_PASSED_OVER: u32 = 4;
 const MOST_LODGED_AT_ONCE: usize = 8 * PER_BATCH;
 /// A signature and a seal cost as much as this many reports. Smaller lodgings are made again as one, once there are enough.
 const SMALL_LODGING: u64 = 64;
@@ -84,7 +87,10 @@ pub struct Safekeeping {
     lodge_at: Option<Instant>,
     /// The indexes that have been lodged and have not come back, and when to give up on them.
     away: (Ranges, Instant),
+    /// Picks the neighbour.
     failures: u32,
+    /// Those since anything last came back.
+    failures_in_a_row: u32,
     /// The messages that have come back, each with the start that lodged it and the unread indexes that it keeps.
     unanswered: BTreeMap<MessageId, (Epoch, Ranges)>,
     /// The messages whose final reports have been put back in this start.
@@ -132,6 +138,7 @@ impl Safekeeping {
     /// Leaves `message` unanswered if it is needed. Returns the smaller ones that it makes needless.
     fn handle_returned(&mut self, message: MessageId, epoch: Epoch, unread: Ranges) -> Vec<MessageId> {
         self.away.0.subtract(&unread);
+        self.failures_in_a_row = 0;
         let is_part =
             |indexes: &Ranges| !indexes.is_empty() && *indexes != unread && indexes.without(&unread).is_empty();
         let others = self.unanswered.values().filter(|(_, indexes)| !is_part(indexes));
@@ -150,6 +157,7 @@ impl Source<'_> {
         keeping.lodge_at = None;
         if now >= keeping.away.1 && !keeping.away.0.is_empty() {
             (keeping.away.0, keeping.failures) = (Ranges::default(), keeping.failures + 1);
+            keeping.failures_in_a_row += 1;
         }
         let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.lodged(self.epoch));
         let reports = exposed.iter().flat_map(|indexes| {
@@ -171,10 +179,10 @@ impl Source<'_> {
     fn lodge(&mut self, reports: Vec<(u64, Report)>) -> Option<()> {
         // One that has long been in earshot is the likeliest to be there after a loss.
         let mut neighbours: Vec<_> =
-            self.neighbours().map(|one| (one.role.is_carrier(), one.met_at, one.node)).collect();
+            self.neighbours().map(|one| (one.role.is_carrier(), one.met_at, one.round_trip, one.node)).collect();
         neighbours.sort_unstable();
-        let failures = self.outbox.safekeeping.failures;
-        let &(.., neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
+        let Safekeeping { failures, failures_in_a_row, .. } = self.outbox.safekeeping;
+        let &(.., round_trip, neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
         if !self.room().has_room_to_lodge(self.me, neighbour) {
             return None;
         }
@@ -185,7 +193,10 @@ impl Source<'_> {
         self.send_control(neighbour, &Control::Lodge(Lodged { epoch: self.epoch, reports, signature })).ok()?;
         let (now, (away, until)) = (self.clock.now(), &mut self.outbox.safekeeping.away);
         if away.is_empty() {
-            *until = now + RETURNED_WITHIN * (1 << failures.min(MOST_DOUBLINGS));
+            *until = match failures_in_a_row.checked_sub(MOST_PASSED_OVER.min(neighbours.len() as u32 - 1)) {
+                None => now + PASSED_OVER_AFTER + 4 * round_trip,
+                Some(doublings) => now + RETURNED_WITHIN * (1 << doublings.min(MOST_DOUBLINGS)),
+            };
         }
         away.add(&indexes);
         Some(())
