@@ -1,7 +1,6 @@
 # A reading's first copies go anywhere
 
-This would add to [routing-downhill.md](routing-downhill.md). It is `experiments/first-copies.patch`, and is not adopted because of its
-bytes on heal-storm. Figures are from `sim` and the reference judge, as means over seeds:
+This added to [routing-downhill.md](routing-downhill.md), as d2deb44, and was then replaced by [what-a-copy-is-worth.md](what-a-copy-is-worth.md). Figures are from `sim` and the reference judge, as means over seeds:
 the readings' mean wait over their mean floor; their p99 over the floor; and bytes for each payload byte and hop.
 
 ## The problem
