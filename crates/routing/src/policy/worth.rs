@@ -8,8 +8,8 @@ use super::Reach;
 use super::ember::Breadth;
 
 /// Between two nodes that expect the usual wait, over one hop of a fast link.
-const ON_A_HUB: f32 = 11.5;
-const ON_AN_ISLAND: f32 = 6.5;
+const ON_A_HUB: f32 = 10.5;
+const ON_AN_ISLAND: f32 = 6.0;
 /// What each doubling adds or takes away.
 const PER_GIVERS_WAIT: f32 = 2.5;
 const PER_TAKERS_WAIT: f32 = -3.5;
