@@ -55,5 +55,5 @@ pub use embermesh_routing::Policy;
 pub use invariants::Broken;
 pub use node::Node;
 pub use notes::version::check_format;
-pub use recover::{OpenError, holdings_on};
+pub use recover::{OpenError, holdings_on, served_on};
 pub use wire::RecordKind;

@@ -13,6 +13,7 @@ use crate::core::Core;
 use crate::flow::{Flow, Held, Proof};
 use crate::inbox::Inbox;
 use crate::keyring::Keyring;
+use crate::log::Batch;
 use crate::notes::version::Survey;
 use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
 use crate::outbox::Outbox;
@@ -60,6 +61,20 @@ pub fn holdings_on(store: &mut dyn Store) -> Vec<Holding> {
         Holding { flow, owed: held.clone(), held, copies: Ranges::default() }
     };
     DiskContents::read(store).pieces.into_iter().map(holding).collect()
+}
+
+/// The pieces that a stopped node holds, and by its disk may have served.
+pub fn served_on(store: &mut dyn Store) -> Vec<(FlowId, Ranges)> {
+    let contents = DiskContents::read(store);
+    let notes = || contents.notes.keys().filter_map(|bytes| Note::from_bytes(bytes).ok());
+    let mark = notes().filter_map(|note| if let Note::Served(mark) = note { Some(mark) } else { None }).max();
+    let served = |note| {
+        let Note::InboxRun { index, run } = note else { return None };
+        let pieces = run.pieces(0..mark?.saturating_sub(index).min(run.len()));
+        let held = contents.pieces.get(&run.flow)?.iter().map(|held| held.seq);
+        Some((run.flow, held.filter(|seq| pieces.contains(seq)).collect()))
+    };
+    notes().filter_map(served).collect()
 }
 
 #[derive(Default)]

@@ -240,10 +240,12 @@ impl Case {
         ))
     }
 
-    /// A source that was full may still be accepting its application's backlog. Each node may pass that on once.
+    /// A source that is full of what a lost disk leaves stuck may still be accepting its application's backlog. Each node may pass that on once.
     fn check_silence(&self, pieces_sent: &[u64], script: &Script, record: &Record, findings: &mut Findings) {
         let since_s = self.workload.duration_s - QUIET_S - PROMPT_S;
         let accepted = record.events.iter().filter(|event| event.kind == EventKind::Accepted && event.t_s >= since_s);
+        let is_stuck = |node| self.workload.traffic.iter().any(|row| row.from == node && !self.kept_its_disk(row.to));
+        let accepted = accepted.filter(|event| is_stuck(event.node));
         let bytes = accepted.filter_map(|event| Some(script.message(event.msg?).bytes));
         let new_pieces: u64 = bytes.map(|bytes| bytes.div_ceil(PIECE_BYTES as u64)).sum();
         for (node, &sent) in self.workload.nodes.iter().zip(pieces_sent).filter(|(_, sent)| **sent > new_pieces) {
