@@ -44,13 +44,15 @@ Fire-day, seeds 300 to 315, which were tuned on:
 | the sum, and a finer filter for tasks | 1.061 | 340 | 41 | 5.76 |
 | the same with 65,536 copies, and more to islands | 1.059 | 342 | 145 | 5.88 |
 | sensors on the way to a carrier do not halve the share (this breaks the bound); tasks are copied at 0.5 s | 1.057 | 302 | 68 | 5.97 |
-TUNED
 
 One task that misses a chance holds back its successors, so one seed can add 100 s to the tasks' mean.
 
 **The tasks' fault was a Bloom filter.** At a byte a piece it was wrong for one in forty, and stood for 100 s, which is longer than most contacts. So
 each hand-off had a 2.5% chance of not happening, against a target for the slowest 1%. It had been sized for bytes, with the thought that a mistake costs only a
 copy. At 14 bits it costs 7 MB more of 750. Parcels also go 24 hops now, not 12.
+
+**Hubs did not always know of each other.** One task in seed 307 was 1,681 s late in about half of all builds. Sensors pass on routes to two carriers, so of three
+around one chain, one was unknown to the others, and they never sent it the summary that asks for tasks. A hub now answers a summary from one that it has no route to.
 
 **Heal-storm's bytes** had risen by 46% because sensors offered their backlogs to carriers that stood still. A sensor cannot see that
 from a route, so the carrier now declines. Its bytes are as they were (833 MB against 831).
@@ -87,4 +89,38 @@ Slow-day, seeds 300 to 307:
 The much better hub is for fleets with no trunk. Copies are now 2% of the field radio's bytes, so no rule about them can gain much more. Over half of the slowest
 readings had a route, of about 9 hops, that ended before they had drained.
 
-UNUSED
+## How many copies
+
+Seeds 600 to 611, with the depths for a hub and an island. *Before* is 0943f1f, so the link's changes since then count too.
+
+| | fire-day: ratio; p99; tasks' p99; bytes | real-day |
+| --- | --- | --- |
+| before | 1.101; 595; 48; 4.95 | 1.143; 659; 112; 5.25 |
+| 12.5 and 7, without the answer to summaries | 1.070; 434; 8; 6.06 | |
+| 11.5 and 6.5 | 1.067; 377; 18; 5.84 | 1.106; 511; 84; 6.12 |
+| **10.5 and 6** | 1.074; 430; 16; 5.65 | 1.111; 551; 48; 5.87 |
+
+The last is chosen because bytes may be at most 6. On unused seeds, with the worst in brackets:
+
+| | ratio | p99 | tasks' p99 | bytes |
+| --- | --- | --- | --- | --- |
+| fire-day, 12 seeds from 700 | 1.070 | 365 (622) | 50 (226) | 5.63 |
+| real-day, 11 seeds | 1.100 | 431 (642) | 64 (271) | 5.68 |
+| slow-day, 8 seeds | 1.383 | 1,129 (1,416) | 950 (2,196) | 3.29 |
+| fleet-day 404, 405 and 407, at 12.5 and 7 | 1.088 | 382 (406) | 107 (191) | 6.43 |
+
+The readings' targets of 250 and 300 s are missed. Bytes bound them: even with endless bandwidth the model needs about 6 bytes for 250 s. Short contacts add the rest.
+`ember-lean` took 3.57 bytes on fire-day, against a target of 3; only 6% of those are hubs' copies of readings.
+
+## What a sensor pays
+
+On fire-day 600, at 11.5 and 6.5, a sensor sends 17% more (374 kB). Its mean memory peaks 6% higher (157 kB), and its mean disk 12% (129 kB).
+
+Its memory crept because queues kept the room of their worst burst. On a fleet of 200 sensors for 24 hours, the mean of hours 4 to 8 and of 20 to 24 was 134 and 145 kB.
+With the link's, the rotas' and the copying's queues trimmed it is 125 and 132 kB, so it is still not flat, and the rest is not traced. Disk moves between 48 and 64 kB, and is highest
+at the end; on 400 sensors it stayed at 46 to 49 kB.
+
+## One part
+
+`Copies` now owns partners, swaps, summaries and bulletins, and a summary is a parcel like any other. That made the code about 200 lines longer, not shorter. Files, the classic schemes and a
+sensor's copies for a carrier in earshot are still offered flow by flow.
