@@ -91,3 +91,13 @@ A later count, on seed 1 of each, in MB:
 No kind is more than 5% of the whole. [Abandoning stalled links](stalls-and-trails.md) saved 0.7 MB of probes. Acknowledging gossip at leisure saved
 1.5 MB, but would hold up a route for half a second at each loss, and was dropped. Adverts have no one cause: new routes, new serials and
 retractions each make a quarter to a third.
+
+## What the short tags risk
+
+| a forged | passes, each try | so a radio flooded at 1 Mbit/s; at 100 Mbit/s lets one in every | and it can |
+| --- | --- | --- | --- |
+| frame | 2⁻⁶⁴ | 120 million years; a million years | put bytes in a lane. Messages and notices have their own seals |
+| call | 2⁻³² | 12 days; 3 hours | cause a greeting or a probe, or slow one node's beacons for a while. It starts no meeting |
+
+A call's tag is also its nonce, so two calls share a mask with a chance of 2⁻³². A listener that finds such a pair learns
+how their node numbers, incarnations and counters differ.

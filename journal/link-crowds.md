@@ -59,3 +59,20 @@ six minutes. We had feared for carriers between two sites, but on slow-day seeds
 A hub that is 88% busy has no room for a burst that it cannot foresee. With a backlog both ways, 200 strangers take it
 over 90% in 2 to 10 runs of 20, and in 14 with 1 s of delay. [Counting lost calls](link-unheard.md) has since mended that
 at 50 kbit/s and more.
+
+## The limits, as last measured
+
+- A radio with a backlog is 74% to 88% busy up to 300 ms of delay, and 68% to 86% at 1 s. With 30% loss a radio of
+  20 kbit/s is about 60% busy.
+- A hub that only sends, to dozens of neighbours that were switched on together, can mistake the lulls between their
+  beacons for a jammer. It is then about 80% busy.
+- Strangers that cannot hear each other beacon at their usual rate until the hub can tell them of the crowd. For a crowd
+  that appears at once, at up to 30% loss:
+  - A quiet hub stays below 90% with 200 carriers or sensors, at 20 kbit/s or more. The exception is 200 sensors at
+    20 kbit/s with 1 s of delay and 30% loss, which pass it in a quarter of runs.
+  - A hub that is already full of traffic stays below 90% with 200 at 50 kbit/s or more, or 100 carriers at 20 kbit/s,
+    at 20 ms of delay. With 200 at 20 kbit/s it passes 90% in a quarter of runs, and that is over in 20 s. A long delay makes
+    it likelier. With 200 strangers its other meetings may end and start again.
+  - More than 208 carriers at 50 kbit/s or less, or 300 sensors at 20 kbit/s, fill the radio with beacons alone. The hub
+    may then send nothing until they have slowed down: at 20 kbit/s it meets 260 carriers in 5 minutes, and 500 sensors in 12.
+    More than 800 can silence it for good. Faster radios bear more in proportion.
