@@ -433,3 +433,49 @@ stopped, and the node got SIGHUP.
 
 Seed 1 lost 19 unread reports with the disk of its 128 kB sensor. Lodged reports could take 3% of a store, about a dozen lodgings. With 10%, six runs of that seed kept every promise.
 Six runs of the old build beside them had not ended after 150 s, which is how a run behaves when something is missing. A longer spell with no reader will still pass the limit.
+
+## 0.3.0: the best post, reboots and one channel
+
+The audit did not send to the best post or to all posts, never rebooted a node, and gave each link the air to itself. It now does all of
+these. The new streams draw from dice of their own, so each seed keeps its faults and its old traffic.
+
+`audit/one-channel` puts all UDP through one queue in the kernel. The project's emulator models earshot better, but it serves only `run`, and
+the audit shares no code with what it checks. The load takes about 3.5 Mbit/s of that channel.
+
+### What it found
+
+| what happened | it takes | state |
+| --- | --- | --- |
+| A wiped node waited for an operator, for ever. | Any backup of its folder before the wipe, or a `noatime` disk. `run` hid it by marking its wipes. | mended in `b06ada7` |
+| A task with an hour to live was skipped at once. | Both ends reboot two days ahead. | mended in `2279391` |
+| Unread final reports died with their disk, though a relay with room was in reach (seed 74, `--rounds 2`). | The first neighbour that is asked is silent or full. The next was asked only after 30 s. | mended in `aeb737f` |
+| Ten files took over 30 s on a connected path (seed 66, `--outage-s 130`). | One channel of 4 Mbit/s, which the load nearly fills. Tasks, alerts and readings were all in time. | A stated limit. The check was left as it is, so that run fails. |
+
+### The audit's five corrections, read again
+
+| correction | verdict | now |
+| --- | --- | --- |
+| A keyed retry after a lost disk has no place in its batch. | Right. | |
+| A slow application acknowledges later than it takes. | Right. It covers only a recorded nap. | |
+| A reader with no position gets its repeats over several pages. | Too loose: an id that did not come again could repeat unseen for the rest of the run. | Only until a later page has none of them. |
+| A task that is retried behind a newer one is skipped before that one runs. | Outdated: a retry now has its booking's place. | Gone. No verdict on seven records changed. |
+| A watcher may see a task twice. | It excused a fault of the node, since mended. | Gone. |
+
+### Tests and rules that changed since `0943f1f`
+
+| change | verdict | now |
+| --- | --- | --- |
+| A doubt is excused only for what was served, or about to be (`f4077b6`). | Stricter. | |
+| "About to be" was widened three times (`c71312d`, `060d32a`, `b0d7c63`). | **Too loose.** Each seed's own case is sound, but a read is always waiting, so a death in any commit excused all that the node held, even out of turn or past its lifetime. | Only entries below the disk's mark of what was served. That mark is the node's own, so one that is raised too far goes unseen. |
+| The last minute may carry what was accepted in the last 90 s (`7861db8`). | The old rule was wrong for a source whose destination is destroyed. **Too loose** for any other, which should have recovered. | Only a source with traffic for a lost disk. |
+| Retried tasks expect a skip (`4bb6bfa`). | Stricter. The histories that look alike are all played. | |
+| Two agreeing clocks may end a task (`ebe56d7`). | **Wrong.** It pinned a deletion by wall clocks. | The old test is back. |
+| A flood of starts need not be refused; the bound on their store rose from 40,000 to 50,667 bytes (`ebe56d7`). | Rightly changed. The refusal was the lock-out, and the bound is the stated limit. | |
+| A moved store is waited for, and `run` marks its wipes (`343f8fd`). | The first is right. The second was **too loose**. | `run` leaves a bare folder. |
+| A slow reader gets time for each message of a full source (`2279391`). | The test was wrong, but only for a source that is full of doubt. | Only after the reader's lost disk. |
+| A test of two clocks dropped the branch that failed (`2279391`). | **Too loose.** It was a fault of the node. | Mended, and the branch is back. |
+| The best post and alerts in the checker and its targets; the tests of copies, queries, lookups and a guessed age. | As strict, or rightly changed. | |
+| An old disk that missed a skip reports `in_doubt` alone. | Right: it may have given a final report already. | |
+
+While those fixes came in, 26 runs on `e043d9d`, `2279391` and `ed31925` were each made once, and only seeds 66 and 74 failed. One of them was on twelve
+machines, through power cuts, partitions, a full disk and a clock three days ahead. [Figures](../docs/figures.md#faults) has the runs of the release.
