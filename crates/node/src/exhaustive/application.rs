@@ -1,11 +1,11 @@
-//! An application that sends one message at a time, keeps both reads waiting, and writes down all that it is told.
+//! An application that books and sends one message at a time, keeps both reads waiting, and writes down all that it is told.
 //! From that record it settles whatever is in doubt.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, MessageId, NodeId};
 
-use crate::api::{Entry, Envelope, Position, Read, Reply, Report, Request, RequestId, Submission};
+use crate::api::{Entry, Envelope, Position, Read, Refusal, Reply, Report, Request, RequestId, Submission};
 
 const SUBMIT: usize = 0;
 const INBOX: usize = 1;
@@ -38,8 +38,8 @@ pub struct Application {
 impl Application {
     pub fn send(&mut self, to: NodeId, messages: &[(Class, usize, u64)]) {
         for (index, &(class, bytes, lifetime_s)) in messages.iter().enumerate() {
-            let (lifetime, key) = (Duration::from_secs(lifetime_s), Some(index.to_string()));
-            let envelope = Envelope { to, class, lifetime, key, booking: None, receipt: true };
+            let lifetime = Duration::from_secs(lifetime_s);
+            let envelope = Envelope { to, class, lifetime, key: None, booking: None, receipt: true };
             self.to_send.push(Submission { envelope, body: vec![index as u8; bytes] });
         }
     }
@@ -88,8 +88,11 @@ impl Application {
                 Request::SettleDoubt { had, lacks }
             }
             _ => {
+                let next = &mut self.to_send[self.accepted.len()];
+                let Some(booking) = &mut next.envelope.booking else { return Request::Book(vec![next.intent()]) };
+                *booking = booking.for_first_try(self.first_tried_at.is_none());
                 self.first_tried_at.get_or_insert(now);
-                Request::Submit(vec![self.to_send[self.accepted.len()].clone()])
+                Request::Submit(vec![next.clone()])
             }
         }
     }
@@ -97,6 +100,12 @@ impl Application {
     fn read(&mut self, call: usize, reply: Reply, now: Instant) {
         self.is_calling[call] = false;
         match reply {
+            Reply::Booked(mut results) => {
+                self.to_send[self.accepted.len()].envelope.booking = Some(results.remove(0).unwrap());
+            }
+            Reply::Submitted(results) if matches!(results[0], Err(Refusal::BookingLapsed)) => {
+                (self.to_send[self.accepted.len()].envelope.booking, self.first_tried_at) = (None, None);
+            }
             Reply::Submitted(mut results) => {
                 let Submission { envelope, body } = &self.to_send[self.accepted.len()];
                 let ends_at = self.first_tried_at.take().unwrap() + envelope.lifetime;

@@ -46,7 +46,7 @@ impl World<'_> {
                 let is_true = match report.outcome {
                     Outcome::Delivered => !delivered.is_empty(),
                     Outcome::Expired => delivered.is_empty() && *at >= message.ends_at,
-                    Outcome::InDoubt => destination_was_wiped,
+                    Outcome::InDoubt => destination_was_wiped || (skipped.is_some() && self.lost_pages.contains(&id)),
                     Outcome::Overdue => *at >= message.ends_at,
                     Outcome::Finished(_) => false,
                 };
@@ -115,7 +115,7 @@ impl World<'_> {
         self.applications[self.hosts.len() - 1].entries.iter()
     }
 
-    /// Its places in the destination's inbox, under any id: a retry after a wipe has a new one.
+    /// Its places in the destination's inbox, under any id.
     fn deliveries(&self, id: MessageId) -> Vec<usize> {
         let number = self.applications[0].accepted.iter().position(|message| message.id == id);
         let is_it = |entry: &Entry| number_of(entry) == number;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, NodeId, Now};
+use embermesh_bundle::{Instant, MessageId, NodeId, Now};
 use embermesh_link::{Event, Lane, Outbound};
 use embermesh_store::{Commit, LogStore, SimDisk};
 use embermesh_trust::{Authority, Credentials, Roster};
@@ -12,6 +12,7 @@ use super::application::Application;
 use super::{Scenario, Upset};
 use crate::config::{Config, Tuning};
 use crate::core::Core;
+use crate::recover::served_on;
 use crate::timers;
 
 pub const CAP_BYTES: u64 = 1 << 20;
@@ -62,6 +63,8 @@ pub struct World<'a> {
     pub hosts: Vec<Host>,
     pub applications: Vec<Application>,
     pub wiped: Option<usize>,
+    /// What a crash left on disk as served. The application may never have had it.
+    pub lost_pages: Vec<MessageId>,
     pub now: Instant,
     queues: Vec<Queue>,
     is_up: Vec<bool>,
@@ -85,6 +88,7 @@ impl<'a> World<'a> {
             hosts: Vec::new(),
             applications: roles.iter().map(|_| Application::default()).collect(),
             wiped: None,
+            lost_pages: Vec::new(),
             now: Instant::ZERO,
             queues: directions.flat_map(|way| [queue(way, Lane::Urgent), queue(way, Lane::Normal)]).collect(),
             is_up: vec![false; links.len()],
@@ -122,6 +126,11 @@ impl<'a> World<'a> {
             Upset::Crash { node, commit_lands } => {
                 if let Some(commit) = self.hosts[node].commit.take().filter(|_| commit_lands) {
                     drop(commit.run());
+                }
+                for (flow, pieces) in
+                    served_on(&mut LogStore::open(self.hosts[node].disk.snapshot(), CAP_BYTES).unwrap())
+                {
+                    self.lost_pages.extend(pieces.iter().flatten().map(|seq| MessageId { flow, seq }));
                 }
                 self.restart(node, self.hosts[node].disk.snapshot());
             }
