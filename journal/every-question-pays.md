@@ -16,7 +16,8 @@ We had guessed that acknowledgements were the trouble, since there were most of 
 
 ## What changed
 
-- A link's shortest round trip is at most its radio's shortest and a frame, until it has shown a steady delay of its own for 30 s.
+- A link's shortest round trip is at most its radio's shortest and a frame, until four of its round trips have been alike, or for 30 s.
+  At first only 30 s of steady delay would do, and a peer by satellite got 0.6% of its goodput on a radio that also had a near one. No workload has such a radio, so we found that only on rereading.
 - Urgent frames, probes and requests pay the governor. They may overdraw by a frame and a half, so they still go first.
 - A brief acknowledgement now counts. It does not say how long it was held, but there is a most.
 

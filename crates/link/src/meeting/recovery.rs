@@ -15,6 +15,8 @@ use crate::wire::{Ack, Reply};
 const LONGEST_SAMPLE: Duration = Duration::from_secs(6);
 /// A steady delay that outlasts this, though the governor has slowed the radio, is the path's own and no queue.
 const LONGEST_QUEUE: Duration = Duration::from_secs(30);
+/// A queue that many share varies, so this many round trips alike are the path's own.
+const STEADY_SAMPLES: u8 = 4;
 
 /// On a path that reorders, a missing frame is first echoed, and is taken for lost after this many times as long.
 const LATENESS: u32 = 4;
@@ -43,8 +45,10 @@ pub struct RoundTrip {
     variation: Duration,
     /// When a sample last came near `min`.
     prompt_at: Instant,
-    /// The path has shown a steady delay of its own, beyond that of the radio's other links.
-    is_far: bool,
+    /// The link's own shortest, and how many samples in a row have come near it. It stands as `min` once it is believed.
+    own_min: Duration,
+    steady: u8,
+    believed_at: Instant,
 }
 
 #[derive(Default)]
@@ -177,21 +181,34 @@ impl Recovery {
         };
         // A first round trip may have been all queue. Taken for the path's own, it would bring on long leads and echoes.
         let nearest = radio.timed(elapsed);
-        let min = elapsed.min(nearest);
-        let first = RoundTrip { min, smoothed: elapsed, variation: elapsed / 4, prompt_at: now, is_far: false };
-        let estimate = self.round_trip.get_or_insert(first);
-        estimate.min = estimate.min.min(if estimate.is_far { elapsed } else { min });
+        let estimate = self.round_trip.get_or_insert(RoundTrip {
+            min: elapsed,
+            smoothed: elapsed,
+            variation: elapsed / 4,
+            prompt_at: now,
+            own_min: elapsed,
+            steady: 0,
+            believed_at: now + LONGEST_QUEUE,
+        });
+        let is_steady = elapsed.saturating_sub(least_held).abs_diff(estimate.own_min) < tolerance / 2;
+        estimate.steady = if is_steady { estimate.steady.saturating_add(1) } else { 0 };
+        if estimate.steady == STEADY_SAMPLES {
+            estimate.believed_at = now;
+        }
+        estimate.own_min = estimate.own_min.min(elapsed);
+        estimate.min = if now >= estimate.believed_at { estimate.own_min } else { estimate.own_min.min(nearest) };
         let [shortest, longest] = [most_held, least_held].map(|held| elapsed.saturating_sub(held).max(estimate.min));
         let net = estimate.smoothed.clamp(shortest, longest);
         if shortest == longest || net != estimate.smoothed {
             estimate.variation = (3 * estimate.variation + estimate.smoothed.abs_diff(net)) / 4;
             estimate.smoothed = (7 * estimate.smoothed + net) / 8;
         }
-        let delay = shortest - estimate.min;
+        // The governor need not wait for as much proof, since one more sample can put it right.
+        let delay = shortest.saturating_sub(if estimate.steady > 1 { estimate.own_min } else { estimate.min });
         if delay < tolerance {
             estimate.prompt_at = now;
         } else if now > estimate.prompt_at + LONGEST_QUEUE && estimate.variation < tolerance / 4 {
-            (estimate.min, estimate.prompt_at, estimate.is_far) = (net.min(estimate.smoothed), now, true);
+            (estimate.own_min, estimate.prompt_at) = (net.min(estimate.smoothed), now);
         }
         radio.answered(now, sent_at, bytes, delay, ack.detail.as_ref().is_some_and(|detail| detail.full));
     }

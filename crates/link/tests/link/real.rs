@@ -195,3 +195,21 @@ fn a_repeated_or_late_handshake_does_not_make_a_fast_radio_seem_slow() {
         assert_eq!(mesh.nodes[2].received.len(), 100, "seed {seed}");
     }
 }
+
+/// As on an interface that reaches one peer nearby, and another by satellite.
+#[test]
+fn a_far_peer_is_not_taken_for_a_queue_on_a_radio_that_has_a_near_one() {
+    let goodput = |has_near_peer| {
+        let mut mesh = Mesh::new(1);
+        [5, 500, 5].into_iter().for_each(|delay_ms| _ = mesh.add(Role::Truck, &[profile(1_000_000, delay_ms, 1200)]));
+        mesh.connect(0, 1, 10.0..FOREVER, 0.0);
+        if has_near_peer {
+            mesh.connect(0, 2, 0.0..FOREVER, 0.0);
+        }
+        mesh.run_until(15.0);
+        mesh.flood(0, 1, Lane::Normal);
+        mesh.run_until(40.0);
+        mesh.nodes[1].bytes_from(0, 15.0..40.0) as f64
+    };
+    within("goodput beside a near peer, over that alone", goodput(true) / goodput(false), 0.8..);
+}
