@@ -1,4 +1,4 @@
-"""Audits embermesh's promises from outside. docs/audit.md describes it."""
+"""Audits embermesh's promises from outside. docs/internals/audit.md describes it."""
 
 import argparse
 import signal

@@ -271,7 +271,7 @@ limit, timing, workload or seed was loosened.
 | The exhaustive check's ids and skips, `orphan_duty`, the full nodes' test, and the search's first end. | Tightened as asked. |
 | Two tests of bulletins build their marks with a salt of 0. | As strict. |
 | New tests of oversized records, routing and an old disk; two more kept seeds. | Stricter. The old disk's test has no expired task in between, so it misses the case above. |
-| A new test of a crowd at a loaded hub holds it to 90% only from 20 s after the crowd arrives. | Looser than the design's "any 10 s". [link.md](../docs/link.md) states the miss. |
+| A new test of a crowd at a loaded hub holds it to 90% only from 20 s after the crowd arrives. | Looser than the design's "any 10 s". [link.md](../docs/internals/link.md) states the miss. |
 
 ### A fourth review
 

@@ -8,7 +8,7 @@ copied every reading to one another, at 98 bytes on air for each byte delivered.
 
 ## What was chosen
 
-Beacons say enough to choose by, and a node calls only those that it has a use for ([the rules](../docs/link.md#whom-a-node-meets)).
+Beacons say enough to choose by, and a node calls only those that it has a use for ([the rules](../docs/internals/link.md#whom-a-node-meets)).
 
 The hard part is the 60 s promise: if two nodes are joined by hearing, they must be joined by meetings. With a post that is
 easy, since everybody needs a next hop to it. Without one, a label for each component would need a new gradient, with its own
