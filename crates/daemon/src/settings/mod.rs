@@ -1,4 +1,4 @@
-//! A node's settings. docs/settings.md describes each.
+//! A node's settings. docs/settings.md and docs/radios.md describe each.
 
 mod address;
 mod file;
