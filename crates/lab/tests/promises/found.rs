@@ -71,6 +71,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    a_question_crosses_a_healed_path_of_two_hops: [71_656_933],
     a_hello_from_before_this_end_was_up_does_not_shorten_the_time_off: [71_678_259],
     a_source_full_of_doubt_keeps_a_slow_reader_busy: [70_264_862],
     a_full_source_may_still_be_accepting_in_the_last_minute: [60_001_624],
