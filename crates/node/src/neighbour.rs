@@ -9,6 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::{FlowId, Instant, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Profile};
+use embermesh_trust::Certificate;
 
 use crate::relay::Suspicion;
 use crate::wire::{Queue, RecentAlerts, Record, SharedNotice};
@@ -42,6 +43,8 @@ impl LastHello {
 pub struct Neighbour {
     pub node: NodeId,
     pub role: Role,
+    /// The one that it showed in the handshake.
+    pub certificate: Certificate,
     /// Microseconds of airtime for 1,000 bytes.
     pub cost: u32,
     pub round_trip: Duration,
@@ -90,10 +93,11 @@ pub struct Neighbour {
 }
 
 impl Neighbour {
-    pub fn new(node: NodeId, role: Role, cost: u32, round_trip: Duration, now: Instant) -> Self {
+    pub fn new(certificate: Certificate, cost: u32, round_trip: Duration, now: Instant) -> Self {
         Self {
-            node,
-            role,
+            node: certificate.node,
+            role: certificate.role,
+            certificate,
             cost,
             round_trip,
             is_poor: false,
@@ -140,6 +144,11 @@ impl Neighbour {
     /// How many bytes the link carries in `span`.
     pub fn bytes_in(&self, span: Duration) -> u64 {
         self.pipe().bytes_in(span)
+    }
+
+    /// How long the spare air would take to carry `bytes` for each of `crowd` neighbours like this one.
+    pub fn round(&self, crowd: usize, bytes: u64) -> Duration {
+        self.spare_air.stretch(Duration::from_micros(u64::from(self.cost) * crowd as u64 * bytes / 1000))
     }
 
     pub fn pipe(&self) -> Pipe {

@@ -8,7 +8,9 @@ mod tests;
 
 use std::sync::Arc;
 
-use embermesh_bundle::{Class, FlowId, Malformed, NodeId, Ranges, Reader, Seq, Variant, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{
+    Class, FlowId, Malformed, NodeId, Ranges, Reader, Role, Seq, Variant, Wire, wire_enum, wire_struct,
+};
 use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Signature};
 
@@ -304,6 +306,24 @@ impl Wire for Notice {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SharedNotice(pub Arc<Notice>);
+
+impl SharedNotice {
+    /// As `me` sends it to a neighbour. A node that has only ever had one certificate showed that in the handshake.
+    pub fn sent_by(mut self, me: &Certificate) -> Self {
+        if me.role != Role::Post && me.generation == 0 && self.0.certificate.as_deref() == Some(me) {
+            Arc::make_mut(&mut self.0).certificate = None;
+        }
+        self
+    }
+
+    /// Undoes [`Self::sent_by`], so that nodes further on can check it too.
+    pub fn heard_from(mut self, sender: &Certificate) -> Self {
+        if sender.role != Role::Post && self.0.flow.destination == sender.node && self.0.certificate.is_none() {
+            Arc::make_mut(&mut self.0).certificate = Some(Box::new(sender.clone()));
+        }
+        self
+    }
+}
 
 impl Wire for SharedNotice {
     fn encode(&self, out: &mut Vec<u8>) {

@@ -24,6 +24,11 @@ impl SpareAir {
         self.0 = free.min(self.0 + since_last.div_duration_f32(RECOVERS_IN));
     }
 
+    /// How long `airtime` takes if it gets only what is spare, or a tenth of the time if that is more.
+    pub fn stretch(self, airtime: Duration) -> Duration {
+        airtime.div_f32(self.0.max(LEAST_PACE))
+    }
+
     /// What a link of this cost comes to, if there is any air to spare.
     pub fn price(self, cost: u32) -> Option<u32> {
         (self.0 > 0.0).then(|| (cost as f32 / self.0) as u32)

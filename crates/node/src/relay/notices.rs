@@ -152,7 +152,7 @@ impl Core {
     fn send_notice(&mut self, peer: NodeId, notice: SharedNotice) {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
             self.link_calls.push(LinkCall::Wake(peer, lane_of(notice.0.flow.class)));
-            neighbour.queue_notice(notice);
+            neighbour.queue_notice(notice.sent_by(self.keyring.me()));
         }
     }
 }
