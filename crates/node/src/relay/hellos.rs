@@ -11,6 +11,8 @@ use crate::wire::{Hello, Record};
 
 const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
+/// About one batch of a slow radio's frames.
+const TURN_BYTES: u64 = 1000;
 const HELLOS_APART: Duration = Duration::from_secs(2);
 const MOST_DOUBLINGS: u8 = 6;
 
@@ -82,10 +84,13 @@ impl Core {
     pub(super) fn bound_transit(&mut self, from: NodeId, takers_ms: u64) -> u64 {
         let now = self.now();
         let transit_ms = now.as_millis().saturating_sub(takers_ms);
+        let others = self.neighbours.len().saturating_sub(1);
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
             let run_airtime = Duration::from_micros(4 * u64::from(neighbour.cost));
             let fair = FAIR_TRANSIT + 2 * neighbour.round_trip + run_airtime;
-            let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair;
+            // On a busy radio the rest of a run waits while the others have their turns. No hello would mend that.
+            let queued = if transit_ms > 0 { neighbour.round(others, TURN_BYTES) } else { Duration::ZERO };
+            let is_off = Duration::from_millis(now.as_millis().abs_diff(takers_ms)) > fair + queued;
             if !is_off && now - neighbour.greeted_at > HELLOS_APART * (1 << MOST_DOUBLINGS) {
                 neighbour.corrections = 0;
             } else if is_off && now - neighbour.greeted_at > HELLOS_APART * (1 << neighbour.corrections) {
