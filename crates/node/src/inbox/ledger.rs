@@ -56,6 +56,8 @@ pub struct Ledger {
     slot: NoteSlot,
     notice: Option<SharedNotice>,
     announced_at: Option<Instant>,
+    /// Until then a few more outcomes are not worth a notice.
+    pub quiet_until: Instant,
 }
 
 impl Ledger {
@@ -76,6 +78,7 @@ impl Ledger {
             slot,
             notice,
             announced_at,
+            quiet_until: Instant::ZERO,
         };
         ledger.publish_from(0, ledger.tally.clone());
         ledger
@@ -222,8 +225,8 @@ impl Destination<'_> {
         Some(ledger.notice.get_or_insert_with(sign).clone())
     }
 
-    /// Whether to send the notice back now to those who brought the pieces.
-    pub fn poll_notice(&mut self, id: FlowId) -> Option<Announcement> {
+    /// Whether to send the notice back now to those who brought the pieces. If so, the next waits for at least `pause`.
+    pub fn poll_notice(&mut self, id: FlowId, pause: Duration) -> Option<Announcement> {
         let now = self.now();
         let (ledger, flow) = (self.inbox.ledgers.get_mut(&id)?, self.flows.get(&id)?);
         let is_cut = ledger.uncut.is_some();
@@ -238,11 +241,13 @@ impl Destination<'_> {
         if waiting == 0 {
             return None;
         }
-        let may_wait = !id.class.is_urgent() && waiting < NOTICE_AT_PIECES;
-        if let Some(due) = ledger.announced_at.map(|last| last + NOTICES_APART).filter(|&due| may_wait && due > now) {
-            return Some(Announcement::Later(due));
+        if waiting < NOTICE_AT_PIECES && now < ledger.quiet_until {
+            return Some(Announcement::Later(ledger.quiet_until));
         }
         ledger.announced_at = Some(now);
+        if !id.class.is_urgent() {
+            ledger.quiet_until = now + NOTICES_APART.max(pause);
+        }
         Some(Announcement::Now { settled, next_page_at: is_cut.then(|| now + PAGES_APART) })
     }
 

@@ -28,6 +28,10 @@ impl Core {
 
     pub(super) fn hear_query(&mut self, from: NodeId, mut query: Query) {
         let (id, now, round) = (query.flow, self.now(), self.relay.rounds);
+        if query.is_entrusted && now < self.quiet_until(id) {
+            // The asker brought these, so the last notice has crossed its query, or the next will answer it.
+            query.pieces.subtract(&self.known_outcomes(id));
+        }
         query.pieces.subtract(&self.answer_with_notice(from, id, &query.pieces.clone()));
         if query.pieces.is_empty() {
             return;

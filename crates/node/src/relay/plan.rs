@@ -83,7 +83,8 @@ impl Core {
     /// Moves a flow that ends here as far on as it can go, and returns when to try again.
     fn plan_arrivals(&mut self, id: FlowId) -> Option<Instant> {
         let retry_at = [self.destination().admit_messages(id), self.obey_controls(id)];
-        let notice_at = match self.destination().poll_notice(id) {
+        let pause = self.notice_pause(id);
+        let notice_at = match self.destination().poll_notice(id, pause) {
             Some(Announcement::Now { settled, next_page_at }) => {
                 self.pass_notice(id, &settled, None, |core| core.destination().own_notice(id));
                 next_page_at

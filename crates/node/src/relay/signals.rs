@@ -16,8 +16,8 @@ const NOTICE_MAY_COME_WITHIN: Duration = Duration::from_secs(1);
 pub struct Signals {
     /// By the commit that each waits for, and whom it is for.
     waiting: BTreeMap<(Ticket, NodeId, Terms), Ranges>,
-    /// Those that wait for `sync_at` even once they are synced, since this node's own notice may make them needless.
-    delayed: Vec<((Ticket, NodeId, Terms), Ranges)>,
+    /// Those that wait until then even once they are synced, since this node's own notice may make them needless.
+    delayed: BTreeMap<(Instant, Ticket, NodeId, Terms), Ranges>,
     /// When to sync for those that a notice has not made needless by then.
     sync_at: Option<Instant>,
 }
@@ -28,10 +28,9 @@ impl Signals {
         self.waiting.entry((written, peer, terms)).or_default().add(pieces);
     }
 
-    /// The same, but not before a notice has had time to go instead.
-    pub fn handle_taken_here(&mut self, written: Ticket, peer: NodeId, terms: Terms, pieces: &Ranges, now: Instant) {
-        self.delayed.push(((written, peer, terms), pieces.clone()));
-        self.sync_soon(now);
+    /// The same, but not before a notice that may go from `at` has had time to go instead.
+    pub fn handle_taken_here(&mut self, written: Ticket, peer: NodeId, terms: Terms, pieces: &Ranges, at: Instant) {
+        self.delayed.entry((at + NOTICE_MAY_COME_WITHIN, written, peer, terms)).or_default().add(pieces);
     }
 
     pub fn sync_soon(&mut self, now: Instant) {
@@ -43,16 +42,21 @@ impl Signals {
     pub fn handle_dropped(&mut self, id: FlowId, dropped: &Ranges) {
         let of_flow = self.waiting.iter_mut().filter(|((.., terms), _)| terms.flow == id);
         of_flow.for_each(|(_, pieces)| pieces.subtract(dropped));
+        let of_flow = self.delayed.iter_mut().filter(|((.., terms), _)| terms.flow == id);
+        of_flow.for_each(|(_, pieces)| pieces.subtract(dropped));
     }
 
     pub fn handle_parting(&mut self, peer: NodeId) {
         self.waiting.retain(|&(_, to, _), _| to != peer);
-        self.delayed.retain(|&((_, to, _), _)| to != peer);
+        self.delayed.retain(|&(_, _, to, _), _| to != peer);
     }
 
-    pub fn handle_timeout(&mut self, flows: &Flows, vault: &mut Vault) {
+    pub fn handle_timeout(&mut self, now: Instant, flows: &Flows, vault: &mut Vault) {
         self.sync_at = None;
-        self.delayed.drain(..).for_each(|(key, pieces)| self.waiting.entry(key).or_default().add(&pieces));
+        while let Some(due) = self.delayed.first_entry().filter(|entry| entry.key().0 <= now) {
+            let ((_, written, peer, terms), pieces) = due.remove_entry();
+            self.handle_taken(written, peer, terms, &pieces);
+        }
         self.waiting.retain(|&(_, peer, terms), pieces| !unsettled(flows, peer, terms.flow, pieces).is_empty());
         if let Some((&(latest, ..), _)) = self.waiting.last_key_value() {
             vault.demand(latest);
@@ -60,7 +64,7 @@ impl Signals {
     }
 
     pub fn poll_deadline(&self) -> Option<Instant> {
-        self.sync_at
+        self.sync_at.into_iter().chain(self.delayed.keys().next().map(|&(at, ..)| at)).min()
     }
 
     /// The next signal whose pieces are synced, and whom it is for.
