@@ -55,7 +55,11 @@ impl Query {
     /// Asks each neighbour about the pieces that were left to it, and keeps the rest.
     fn follow_holders<'a>(&mut self, exchanges: impl Iterator<Item = &'a Exchange>, out: &mut Outgoing) {
         for exchange in exchanges {
-            let pieces = self.pieces.extract(&exchange.left_to_it());
+            let mut pieces = self.pieces.extract(&exchange.left_to_it());
+            if exchange.peer == self.flow.destination && self.flow.class == Class::Reading {
+                // The chain ends there, and its answer to these is only waiting for the air that a query would take.
+                pieces.subtract(&exchange.open(Purpose::moves_custody));
+            }
             Self { pieces, is_entrusted: true, ..*self }.send(exchange.peer, out);
         }
     }
