@@ -64,7 +64,7 @@ impl Outlook<'_> {
         if due.is_empty() || !self.has_come(core.now() + START_GRACE.saturating_sub(core.clock.uptime())) {
             return None;
         }
-        if self.awaits_share() {
+        if self.awaits_share() || self.awaits_delivery() {
             return None;
         }
         // Only a source has pieces that were never mirrored, and those are in order of age.
@@ -93,6 +93,13 @@ impl Outlook<'_> {
         self.next_hop().is_some()
             && !self.id.class.is_urgent()
             && self.core.neighbours.values().any(|one| is_unpaid(one))
+    }
+
+    /// A destination that has just answered a call is the best second disk, and a mirror would take the same air.
+    fn awaits_delivery(&self) -> bool {
+        let (core, destination) = (self.core, &self.id.destination);
+        let answered = core.neighbours.get(destination).filter(|_| core.relay.called.contains_key(destination));
+        answered.is_some_and(|one| !self.has_come(one.met_at + ANSWER_WITHIN))
     }
 
     /// How long a task with no route takes to copy. No receipt can come meanwhile, so it need not wait as long.

@@ -126,6 +126,11 @@ impl Bulletins {
             let newest = if view.role == Role::Sensor { flow.cached.last() } else { flow.held().last() };
             id.class == Class::Reading && newest.is_some_and(|seq| seq >= self.mark(id))
         });
-        post != view.me && view.keyring.is_post(post) && (is_near || may_be_stale.nth(LEAST_FLOWS - 1).is_some())
+        // A gathering that meets the post is offered no copies, and notices clear those that it has.
+        let is_with_it = view.scheme.is_gathered() && view.neighbours.contains_key(&post);
+        post != view.me
+            && !is_with_it
+            && view.keyring.is_post(post)
+            && (is_near || may_be_stale.nth(LEAST_FLOWS - 1).is_some())
     }
 }

@@ -22,6 +22,8 @@ const APART: Duration = Duration::from_millis(1500);
 /// A hub that joins a gathering has better things to send at first, and a post for longer. Nor does one in a gathering
 /// send a summary to a neighbour that it has messages on the way to.
 const GATHERING_SETTLES: Duration = Duration::from_secs(30);
+/// On a slow radio it takes as long as this much of a backlog.
+const GATHERING_BRINGS_KB: u64 = 500;
 /// The airtime of the notices that one summary may bring, which matters on slow radios.
 const ALLOWANCE: Duration = Duration::from_millis(1500);
 const LATEST_PIECES: u64 = 3;
@@ -148,7 +150,10 @@ impl Summaries {
         };
         let is_new_post =
             || view.role == Role::Post && view.neighbours.values().all(|one| now - one.met_at < RENEW_AFTER);
-        let is_settled = |one: &Neighbour| now - one.met_at >= GATHERING_SETTLES && one.watchers == 0;
+        let is_settled = |one: &Neighbour| {
+            let settles = Duration::from_micros(u64::from(one.cost) * GATHERING_BRINGS_KB);
+            now - one.met_at >= settles.clamp(GATHERING_SETTLES, RENEW_AFTER) && one.watchers == 0
+        };
         (via == hub || link.role == Role::Sensor)
             && (!view.scheme.is_gathered() || (!is_new_post() && is_settled(link)))
             && self.sent.get(&hub).is_none_or(|&(at, old)| now - at >= pause(old))
