@@ -305,7 +305,8 @@ impl Link {
         }
         for (radio, turn) in needs {
             if peer.path(radio).is_some_and(|path| path.join(turn)) {
-                self.radios[radio].enqueue(turn, id);
+                // A hub that a whole crowd calls first meets those that it has something for.
+                self.radios[radio].enqueue(turn, id, turn == Turn::Greeting && peer.wanted);
             }
         }
 

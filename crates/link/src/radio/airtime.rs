@@ -44,6 +44,8 @@ const CALL_BURST: Nanos = 300 * MILLISECOND;
 
 /// While sending comes first, a relay sends this many batches for each that it grants.
 const DRAINING_TURNS: u64 = 36;
+/// And a node with urgent data this many for each that it grants to a normal lane.
+const URGENT_TURNS: u64 = 4;
 /// Over a longer round trip `used` learns too late to steer by, and grants would come in waves.
 pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(160);
 
@@ -249,6 +251,11 @@ impl Airtime {
             Lane::Normal => DRAINING_TURNS * batch,
         };
         self.sent_since_grant < owed
+    }
+
+    /// Whether this node's urgent data still goes before a grant for a normal lane.
+    pub fn owes_urgent(&self) -> bool {
+        self.sent_since_grant < URGENT_TURNS * self.channel.batch_airtime()
     }
 
     pub fn sent_data(&mut self, airtime: Nanos, in_turn: bool) {

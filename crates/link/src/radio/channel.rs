@@ -49,7 +49,7 @@ impl Channel {
         let mut channel = Self { picos_per_byte, price, frame_bytes, frame: 0, batch: 0 };
         channel.frame = channel.airtime(frame_bytes).max(1);
         // A whole batch must fit in the radio's queue, which holds 200 ms or four datagrams.
-        channel.batch = (160 * MILLISECOND / channel.frame).clamp(3, 4).max((5 * MILLISECOND / channel.frame).min(16));
+        channel.batch = (200 * MILLISECOND / channel.frame).clamp(3, 4).max((5 * MILLISECOND / channel.frame).min(16));
         channel
     }
 

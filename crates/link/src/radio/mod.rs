@@ -315,8 +315,9 @@ impl Radio {
         self.airtime.fear(now, u64::from(lost) * self.channel.airtime(CALL_BYTES));
     }
 
-    pub fn enqueue(&mut self, turn: Turn, peer: NodeId) {
-        self.queues[turn.index()].push_back(peer);
+    pub fn enqueue(&mut self, turn: Turn, peer: NodeId, goes_first: bool) {
+        let queue = &mut self.queues[turn.index()];
+        if goes_first { queue.push_front(peer) } else { queue.push_back(peer) }
     }
 
     /// Whose turn it is. Grants and data come before bare acknowledgements, since those can ride along.
@@ -419,7 +420,8 @@ impl Radio {
     }
 
     fn grant_gate(&self, lane: Lane) -> Instant {
-        if self.airtime.owes_sending(lane) && self.waiting(Turn::Send) > 0 {
+        let yields = lane == Lane::Normal && self.waits(Turn::Send(Lane::Urgent)) && self.airtime.owes_urgent();
+        if yields || self.airtime.owes_sending(lane) && self.waiting(Turn::Send) > 0 {
             Instant::from_micros(u64::MAX)
         } else {
             self.airtime.grant_gate(lane)
