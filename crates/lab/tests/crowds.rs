@@ -222,3 +222,28 @@ fn an_overloaded_grid_goes_on_delivering_and_lets_tasks_through() {
     }
     assert!(delivered[2] - delivered[1] > 60 * 24, "{delivered:?}");
 }
+
+#[test]
+fn a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise() {
+    let roles = [vec![Role::Post], vec![Role::Truck; 40], vec![Role::Sensor; 20]].concat();
+    let mut workload = Harness::workload(&roles);
+    workload.radios[0] = Radio::ideal("field", 50_000, 20.0, 240);
+    let mut mesh = Harness::of(workload, Options::default());
+    gather(&mut mesh, 2..=61);
+    let mut sent = Vec::new();
+    for turn in 0..660 {
+        if turn == 480 {
+            (2..=61).for_each(|node| mesh.connect_with_loss(1, node, LOSS));
+        }
+        let node = 2 + turn % 60;
+        let id = reading(&mut mesh, node, 1);
+        // The path has existed for 60 s by turn 600.
+        sent.extend((turn < 600).then_some(id));
+        if turn % 6 == 0 {
+            sent.extend(mesh.send(1, 2 + turn / 6 % 30, Class::Task, &[7; 120], DAY_S));
+        }
+        mesh.run_for(0.5);
+    }
+    let late = sent.iter().filter(|id| !mesh.delivered(id.flow.destination.0).contains(id)).count();
+    assert_eq!((late, sent.len()), (0, 710));
+}
