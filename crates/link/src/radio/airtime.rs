@@ -44,7 +44,7 @@ const CALL_BURST: Nanos = 300 * MILLISECOND;
 
 /// While sending comes first, a relay sends this many batches for each that it grants.
 const DRAINING_TURNS: u64 = 36;
-/// And a node with urgent data this many for each that it grants to a normal lane.
+/// And a hub with urgent data this many for each that it grants to a normal lane.
 const URGENT_TURNS: u64 = 4;
 /// Over a longer round trip `used` learns too late to steer by, and grants would come in waves.
 pub const LONG_ROUND_TRIP: Duration = Duration::from_millis(160);
@@ -145,7 +145,8 @@ impl Airtime {
     pub fn allow_for(&mut self, now: Instant, round_trip: Duration) {
         self.longest_round_trip.raise(now, round_trip.min(Duration::from_secs(3)), now + WINDOW);
         let round_trip = self.longest_round_trip.get(now);
-        let overshoot = Duration::from_nanos(3 * self.channel.frame) + round_trip.mul_f64(1.0 - SHARE);
+        let frames = if self.channel.is_slow() { self.channel.batch } else { 3 };
+        let overshoot = Duration::from_nanos(frames * self.channel.frame) + round_trip.mul_f64(1.0 - SHARE);
         self.stretch = (1024.0 / (SHARE - overshoot.div_duration_f64(WINDOW)).max(0.5)).ceil() as u64;
         let is_long = round_trip > LONG_ROUND_TRIP;
         self.booking_stretch = if is_long { self.stretch } else { 1024 };

@@ -48,8 +48,8 @@ impl Channel {
         let frame_bytes = mtu.min(quick_bytes as usize).max(MIN_MTU);
         let mut channel = Self { picos_per_byte, price, frame_bytes, frame: 0, batch: 0 };
         channel.frame = channel.airtime(frame_bytes).max(1);
-        // A whole batch must fit in the radio's queue, which holds 200 ms or four datagrams.
-        channel.batch = (200 * MILLISECOND / channel.frame).clamp(3, 4).max((5 * MILLISECOND / channel.frame).min(16));
+        // A whole batch and a few short frames must fit in the radio's queue, which holds 200 ms or four datagrams.
+        channel.batch = (170 * MILLISECOND / channel.frame).clamp(3, 4).max((5 * MILLISECOND / channel.frame).min(16));
         channel
     }
 

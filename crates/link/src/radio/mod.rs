@@ -35,6 +35,8 @@ use crate::{Lane, MIN_MTU, RadioReport, RadioSpec};
 
 /// How many turns in a row go to the urgent lane while the normal one waits.
 const URGENT_STREAK: u8 = 7;
+/// A radio with more meetings than this is the hub of a crowd.
+const HUB_FROM: u32 = 8;
 
 /// What a radio usually queues before it drops anything.
 const FULL_QUEUE: Duration = Duration::from_millis(200);
@@ -420,7 +422,9 @@ impl Radio {
     }
 
     fn grant_gate(&self, lane: Lane) -> Instant {
-        let yields = lane == Lane::Normal && self.waits(Turn::Send(Lane::Urgent)) && self.airtime.owes_urgent();
+        // A hub's many senders would otherwise take a batch between any two of its urgent turns.
+        let has_urgent = self.meetings > HUB_FROM && self.waits(Turn::Send(Lane::Urgent));
+        let yields = lane == Lane::Normal && has_urgent && self.airtime.owes_urgent();
         if yields || self.airtime.owes_sending(lane) && self.waiting(Turn::Send) > 0 {
             Instant::from_micros(u64::MAX)
         } else {
