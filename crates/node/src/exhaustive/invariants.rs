@@ -46,7 +46,10 @@ impl World<'_> {
                 let is_true = match report.outcome {
                     Outcome::Delivered => !delivered.is_empty(),
                     Outcome::Expired => delivered.is_empty() && *at >= message.ends_at,
-                    Outcome::InDoubt => destination_was_wiped || (skipped.is_some() && self.lost_pages.contains(&id)),
+                    Outcome::InDoubt => {
+                        destination_was_wiped
+                            || (id.flow.class == Class::Task && skipped.is_some() && self.lost_pages.contains(&id))
+                    }
                     Outcome::Overdue => *at >= message.ends_at,
                     Outcome::Finished(_) => false,
                 };
@@ -67,13 +70,8 @@ impl World<'_> {
                 assert!(self.has_custodian(message), "nobody answers for {id}");
             }
         }
-        // Only a source that has lost its keys may give a retry a new id.
-        let is_known = |entry: &Entry, id| match self.wiped {
-            Some(0) => number_of(entry) < Some(accepted.len()),
-            _ => accepted.iter().any(|message| message.id == id),
-        };
-        let unknown =
-            self.inbox().filter(|(entry, _)| matches!(entry, Entry::Message(one) if !is_known(entry, one.id)));
+        let is_known = |id| accepted.iter().any(|message| message.id == id);
+        let unknown = self.inbox().filter(|(entry, _)| matches!(entry, Entry::Message(one) if !is_known(one.id)));
         // The one whose acceptance the source's application has yet to read.
         assert!(unknown.count() <= usize::from(self.applications[0].is_sending()), "a retry made a second message");
     }
