@@ -18,6 +18,7 @@ We had guessed that acknowledgements were the trouble, since there were most of 
 
 - A link's shortest round trip is at most its radio's shortest and a frame, until four of its round trips have been alike, or for 30 s.
   At first only 30 s of steady delay would do, and a peer by satellite got 0.6% of its goodput on a radio that also had a near one. No workload has such a radio, so we found that only on rereading.
+  The first cure counted any four samples, and a burst of frames meets one queue: a quarter of the fleet at 15,000 datagrams a second then drained in 60 to 65 s, not 15 to 21. Counting one sample in each round trip mended that, but cost the far peer a quarter. Calling the rest of its flight timely brought the slow drain back (45 to 58 s). So the rest of a flight now says nothing either way: 19 to 22 s, and the far peer loses nothing.
 - Urgent frames, probes and requests pay the governor. They may overdraw by a frame and a half, so they still go first.
 - A brief acknowledgement now counts. It does not say how long it was held, but there is a most.
 

@@ -48,6 +48,7 @@ pub struct RoundTrip {
     /// The link's own shortest, and how many samples in a row have come near it. It stands as `min` once it is believed.
     own_min: Duration,
     steady: u8,
+    steady_at: Instant,
     believed_at: Instant,
 }
 
@@ -188,10 +189,17 @@ impl Recovery {
             prompt_at: now,
             own_min: elapsed,
             steady: 0,
+            steady_at: sent_at,
             believed_at: now + LONGEST_QUEUE,
         });
         let is_steady = elapsed.saturating_sub(least_held).abs_diff(estimate.own_min) < tolerance / 2;
-        estimate.steady = if is_steady { estimate.steady.saturating_add(1) } else { 0 };
+        let is_same_flight = is_steady && sent_at < estimate.steady_at;
+        if !is_steady {
+            estimate.steady = 0;
+        } else if !is_same_flight {
+            // Frames that were in flight together met the same queue, so only one of them counts.
+            (estimate.steady, estimate.steady_at) = (estimate.steady.saturating_add(1), now);
+        }
         if estimate.steady == STEADY_SAMPLES {
             estimate.believed_at = now;
         }
@@ -210,6 +218,9 @@ impl Recovery {
         } else if now > estimate.prompt_at + LONGEST_QUEUE && estimate.variation < tolerance / 4 {
             (estimate.own_min, estimate.prompt_at) = (net.min(estimate.smoothed), now);
         }
-        radio.answered(now, sent_at, bytes, delay, ack.detail.as_ref().is_some_and(|detail| detail.full));
+        // One flight is one witness of a queue that may yet turn out to be the path.
+        if !is_same_flight || delay < tolerance {
+            radio.answered(now, sent_at, bytes, delay, ack.detail.as_ref().is_some_and(|detail| detail.full));
+        }
     }
 }
