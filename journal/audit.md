@@ -479,3 +479,8 @@ the audit shares no code with what it checks. The load takes about 3.5 Mbit/s of
 
 While those fixes came in, 26 runs on `e043d9d`, `2279391` and `ed31925` were each made once, and only seeds 66 and 74 failed. One of them was on twelve
 machines, through power cuts, partitions, a full disk and a clock three days ahead. [Figures](../docs/figures.md#faults) has the runs of the release.
+
+On `3ceadda`, one run in nine failed: seed 92, with an upgrade. Three tasks with an hour to live were skipped 28 s after acceptance, and their issuer had been replaced 4 to 5 s after accepting them. No newer task ran
+for another 32 s. The reports were true and order held. We suspect the 15 s for which a new task waits for a lost one, and have not traced it. The same seed passed on `5729bff`.
+
+Seed 66 nearly fills one shared channel. Only files were late, but more than before: 19 against 10, and the readings' median wait rose from 0.9 to 5.1 s, in one run each.

@@ -126,3 +126,9 @@ Readings' mean time over the floor, on each scenario's own seed:
 | `busybodies`: drones meet everyone but a post | 28 s; all arrive | 580 s; 20% have not arrived by the end |
 | `shift-change`: routes swap, and the best carriers park | 17 s; all arrive | 34 s; all arrive |
 | `full-stores`: the quickest carriers have the least room | 454 s; all arrive | 764 s; 22% have not |
+
+| fleet-day by policy, 0.2.0, worst of seeds 51 to 53 | readings: p99 over the floor; ratio | tasks: p99 over the floor | bytes a payload byte a hop |
+| --- | --- | --- | --- |
+| `ember-lean` | 1,112 s; 1.33 | 768 s | 3.2 |
+| `ember` | 670 s; 1.17 | 202 s | 4.7 |
+| `ember-wide` | 615 s; 1.15 | 123 s | 5.5 |
