@@ -26,7 +26,7 @@ pub use run::{RunReader, RunWriter};
 /// The most ranges in one set on air, which keeps every record within the link's limit.
 pub const MOST_RANGES: usize = 128;
 const GOSSIP_TAG: u8 = 2;
-const FIRST_OPTIONAL_TAG: u8 = 128;
+pub const FIRST_OPTIONAL_TAG: u8 = 128;
 /// A record can grow by a few bytes as it is passed on.
 const LONGEST_RECORD_BYTES: usize = embermesh_link::MAX_RECORD_BYTES - 1024;
 

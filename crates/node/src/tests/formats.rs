@@ -11,7 +11,7 @@ use crate::control::Control;
 use crate::notes::{FORMAT_VERSION, Note, StoredPiece, v1};
 use crate::piece::Head;
 use crate::relay::Contents;
-use crate::wire::Record;
+use crate::wire::{FIRST_OPTIONAL_TAG, Record};
 
 const SAMPLES: usize = 4;
 const TRIES: u32 = 3000;
@@ -51,14 +51,25 @@ fn kinds_of<T: Wire + Debug + Variant>(name: &str) -> impl Iterator<Item = (Stri
     T::TAGS.iter().map(move |&tag| (format!("{name}-{tag}"), samples_of::<T>(&[tag])))
 }
 
-/// Compares the kinds with their files, or writes those if asked to and the version is not released.
+/// Whether a release that does not know this kind of record skips it, so that a released version may gain it.
+fn is_optional(kind: &str) -> bool {
+    let tag = kind.strip_prefix("record-").or(kind.strip_prefix("gossip-"));
+    tag.is_some_and(|tag| tag.parse::<u8>().unwrap() >= FIRST_OPTIONAL_TAG)
+}
+
+/// Compares the kinds with their files. If asked to, it first writes those that are not released.
 fn assert_unchanged(version: &str, kinds: Vec<(String, String)>) {
     let folder = folder(version);
     let is_released = folder.join("released").exists();
-    if std::env::var_os("UPDATE_FORMATS").is_some() && !is_released {
-        _ = fs::remove_dir_all(&folder);
-        fs::create_dir_all(&folder).unwrap();
-        kinds.iter().for_each(|(kind, text)| fs::write(folder.join(kind), text).unwrap());
+    if std::env::var_os("UPDATE_FORMATS").is_some() {
+        if !is_released {
+            _ = fs::remove_dir_all(&folder);
+            fs::create_dir_all(&folder).unwrap();
+        }
+        let may_be_written = |kind: &str| !is_released || is_optional(kind) && !folder.join(kind).exists();
+        for (kind, text) in kinds.iter().filter(|(kind, _)| may_be_written(kind)) {
+            fs::write(folder.join(kind), text).unwrap();
+        }
     }
     let advice = if is_released { "it is released, so raise the version" } else { "run again with UPDATE_FORMATS=1" };
     for (kind, text) in &kinds {
