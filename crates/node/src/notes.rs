@@ -13,7 +13,7 @@ use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
-use crate::outbox::{Awaited, Unsent};
+use crate::outbox::{Awaited, Ended, Unsent};
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
 pub use outline::{OUTLINE_BYTES, Outline};
@@ -94,6 +94,7 @@ pub enum Note {
     /// The starts since which this disk has lost nothing that it knows of.
     Unbroken(Vec<Epoch>),
     Unsent(Unsent),
+    Ended(Ended),
     /// It is written once, as the twin of its piece.
     Outline(Outline),
     /// The steady times of the reads from which tasks that a lost disk holds up count their minute.
@@ -131,6 +132,7 @@ wire_enum!(Note {
     71 => Unbroken(starts),
     72 => Unsent(unsent),
     73 => Outline(outline),
+    90 => Ended(ended),
 });
 
 impl Note {
@@ -161,6 +163,7 @@ impl Note {
             Self::Keys(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
             Self::Unsent(unsent) => Some(unsent.noted.at),
+            Self::Ended(ended) => Some(ended.noted.at),
             Self::Pack(pack) => Some(pack.packed.at),
             Self::Ledger { touched, .. } => Some(touched.at),
             Self::UnreadSince(at) => Some(*at),

@@ -73,7 +73,9 @@ pub(super) fn out_of_room_s(case: &Case) -> FxHashMap<Msg, f64> {
         if case.troubles.source_keeps(&story) {
             kept.entry(from).or_default().push((accepted_s, stored_bytes(bytes)));
         }
-        if story.life.in_doubt {
+        // A source that has lost a disk keeps a doubt to itself, since it may have reported the outcome already.
+        let is_untold = case.troubles.source_lost_s(&story).max(case.troubles.destination_lost_s(&story)).is_finite();
+        if story.life.in_doubt || is_untold {
             let since_s = case.troubles.destination_lost_s(&story).max(accepted_s);
             let left_bytes = room_for_doubt.entry(to).or_insert(record_bytes(case, to) * DOUBT_PERCENT / 100);
             let held_bytes = stored_bytes(bytes).min(*left_bytes);

@@ -331,14 +331,12 @@ fn an_unused_booking_holds_up_no_task_and_cannot_overtake_one() {
         let first = mesh.task(1, 2, DAY_S);
         if restarts {
             mesh.act(1, POWER_CUT);
-            try_once(&mut mesh, &passed);
-        } else {
-            assert_eq!(answer(&mut mesh, &passed), Err(Refusal::BookingLapsed));
         }
+        assert_eq!(answer(&mut mesh, &passed), Err(Refusal::BookingLapsed));
         let second = mesh.task(1, 2, DAY_S);
         mesh.meet(1, 2, 20.0);
         assert_eq!(mesh.delivered(2), [first, second]);
-        assert_eq!(mesh.outcomes(passed.envelope.booking.unwrap().id()), Vec::from_iter(restarts.then_some(Expired)));
+        assert_eq!(mesh.outcomes(passed.envelope.booking.unwrap().id()), []);
     }
 }
 
@@ -366,10 +364,9 @@ fn a_booking_that_was_passed_an_hour_ago_lapses_and_its_later_use_is_never_lost_
         let alert = try_once(&mut mesh, &untouched);
         mesh.cut(1, 2);
         mesh.act(1, POWER_CUT);
-        let id = try_once(&mut mesh, &passed);
-        mesh.run_for(60.0);
+        assert_eq!(answer(&mut mesh, &passed), Err(Refusal::BookingLapsed));
         mesh.meet(1, 2, 60.0);
-        assert_eq!((mesh.outcomes(alert).pop(), mesh.outcomes(id).pop()), (Some(Delivered), Some(InDoubt)));
+        assert_eq!(mesh.outcomes(alert).pop(), Some(Delivered));
     }
 }
 
@@ -560,7 +557,9 @@ fn a_message_that_was_read_as_expired_is_not_delivered_when_it_is_submitted_agai
         short.iter().for_each(|(_, message)| _ = try_once(&mut mesh, &with_lifetime(message.clone(), 600)));
         mesh.meet(1, 2, 90.0);
         assert_eq!((mesh.received(2), mesh.holdings(1)), (long, vec![]), "{class}");
-        assert!(short.iter().all(|(id, _)| mesh.outcomes(*id) == [Expired, Expired]), "{class}");
+        let (forgotten, latest) = short.split_at(4);
+        assert!(forgotten.iter().all(|(id, _)| mesh.outcomes(*id) == [Expired, Expired]), "{class}");
+        assert!(latest.iter().all(|(id, _)| mesh.outcomes(*id) == [Expired]), "{class}");
     }
 }
 

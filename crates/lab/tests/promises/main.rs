@@ -5,6 +5,7 @@ mod cancels;
 mod clocks;
 mod custody;
 mod damage;
+mod final_reports;
 mod flight_plans;
 mod found;
 mod full_stores;

@@ -32,8 +32,9 @@ fn a_retry_of_a_task_that_has_run_does_not_overtake_an_earlier_task_in_doubt() {
     let message = bookings::booked(&mut mesh, Class::Task, 300, DAY_S);
     let first_try = bookings::try_once(&mut mesh, &message);
     mesh.meet(1, 2, 30.0);
-    // For a minute after its receipt has been read, the issuer would know the retry for a repeat.
+    // For a month after its receipt, the issuer would know the retry for a repeat.
     mesh.run_for(100.0);
+    final_reports::sleep_for_days(&mut mesh, 32.0);
     // After a lost disk, the issuer would give the retry up.
     mesh.act(1, POWER_CUT);
     let next = mesh.task(1, 2, DAY_S);

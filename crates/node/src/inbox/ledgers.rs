@@ -2,7 +2,7 @@
 //!
 //! A packed ledger is found like any other, and is unpacked when it changes. Only a start's random name tells it from a
 //! new start on an old copy of the source's disk, so names are kept while there is room. Then the oldest are forgotten,
-//! and what was accepted before that is in doubt, as after a lost disk.
+//! as is any after a month, and what was accepted before that is in doubt, as after a lost disk.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -191,31 +191,46 @@ impl Ledgers {
     pub fn forget_beyond(&mut self, each_bytes: u64, most_bytes: u64, vault: &mut Vault) -> Option<()> {
         loop {
             let all_bytes: u64 = self.series.values().map(|series| series.packed_bytes).sum();
-            let over = self.series.iter_mut().filter(|(_, series)| {
+            let over = self.series.iter().filter(|(_, series)| {
                 series.packs.last().is_some_and(|last| !last.pack.epochs.is_empty())
                     && (series.packed_bytes > each_bytes || all_bytes > most_bytes)
             });
             // A control message does no harm if it is obeyed twice, so forgetting those leaves no doubt.
             let (&id, series) = over.max_by_key(|(id, series)| (id.class == Class::Control, series.packed_bytes))?;
-            let oldest = series.packs.iter().position(|shelved| !shelved.pack.epochs.is_empty())?;
-            let forgotten = Pack::new(id, series.packs[oldest].pack.packed, Vec::new());
-            let slot = vault.can_note(0).then(|| vault.write(&Note::Pack(forgotten.clone())))?;
-            series.erase_oldest(oldest + 1, vault);
-            self.shelve(forgotten, slot);
+            let oldest = series.packs.iter().find(|shelved| !shelved.pack.epochs.is_empty())?;
+            self.forget_up_to(id, oldest.pack.packed, vault)?;
         }
     }
 
     /// Forgets the ledgers that `is_old`, given when each last changed, unless their flows are in use.
     pub fn retire(&mut self, is_old: impl Fn(Stamp) -> bool, is_in_use: impl Fn(FlowId) -> bool, vault: &mut Vault) {
         let old = self.loose.iter().filter(|&(&id, ledger)| is_old(ledger.touched) && !is_in_use(id));
-        for id in old.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.remove(id, vault);
+        for (id, touched) in old.map(|(&id, ledger)| (id, ledger.touched)).collect::<Vec<_>>() {
+            if id.class == Class::Control || self.forget_up_to(series_of(id), touched, vault).is_some() {
+                self.remove(id, vault);
+            }
         }
-        self.series.retain(|_, series| {
-            let old = series.packs.partition_point(|shelved| is_old(shelved.pack.packed));
-            series.erase_oldest(old, vault);
-            series.loose > 0 || !series.packs.is_empty()
-        });
+        let last_old = |(&id, series): (&FlowId, &Series)| {
+            let packs = series.packs.iter().map(|shelved| &shelved.pack).filter(|pack| !pack.epochs.is_empty());
+            Some((id, packs.take_while(|pack| is_old(pack.packed)).last()?.packed))
+        };
+        for (id, packed) in self.series.iter().filter_map(last_old).collect::<Vec<_>>() {
+            self.forget_up_to(id, packed, vault);
+        }
+        self.series.retain(|_, series| series.loose > 0 || !series.packs.is_empty());
+    }
+
+    /// Notes that what a source had sent by `then` may have been delivered, and erases the packs of that time. Returns
+    /// `None` if there is no room.
+    fn forget_up_to(&mut self, id: FlowId, then: Stamp, vault: &mut Vault) -> Option<()> {
+        let then = self.forgotten_up_to(id).filter(|before| before.at > then.at).unwrap_or(then);
+        let forgotten = Pack::new(id, then, Vec::new());
+        let series = self.series.get_mut(&id)?;
+        let slot = vault.can_note(0).then(|| vault.write(&Note::Pack(forgotten.clone())))?;
+        let is_old = |shelved: &Shelved| shelved.pack.epochs.is_empty() || shelved.pack.packed.at <= then.at;
+        series.erase_oldest(series.packs.partition_point(is_old), vault);
+        self.shelve(forgotten, slot);
+        Some(())
     }
 
     fn packed(&self, id: FlowId) -> Option<&Ledger> {

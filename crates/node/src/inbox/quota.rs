@@ -4,7 +4,7 @@
 use embermesh_bundle::{Class, FlowId, Seq};
 
 use super::ledgers::LOOSE_BYTES;
-use crate::api::{MAX_INLINE_BYTES, MAX_MESSAGE_BYTES};
+use crate::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use crate::clock::{Age, Stamp};
 use crate::context::Destination;
 use crate::core::every_epoch_of;
@@ -59,6 +59,9 @@ impl Destination<'_> {
     pub(super) fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
         self.inbox.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control).is_some_and(|forgotten| {
             let (forgotten, message) = self.clock.ages_together(forgotten, stamp);
+            // Nearly every source has starts that are forgotten for their age, so a guess is trusted to be within that.
+            let message =
+                Age { guessed: message.guessed && forgotten.least <= MAX_LIFETIME.as_millis() as u64, ..message };
             !forgotten.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))
         })
     }

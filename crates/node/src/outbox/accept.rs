@@ -80,7 +80,9 @@ impl Source<'_> {
             }
             Ok(accepted)
         };
-        let results = batch.iter().map(&mut submit).collect();
+        let results: Vec<_> = batch.iter().map(&mut submit).collect();
+        let failed = batch.iter().zip(&results).filter(|(_, result)| result.is_err());
+        failed.for_each(|(submission, _)| self.note_refused(&submission.envelope));
         self.confirm(request, results, written)
     }
 
@@ -98,6 +100,7 @@ impl Source<'_> {
             // A device takes a flow's tasks in the order of their numbers.
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
         }
+        self.save_lapses(flow);
         self.counters.accepted += 1;
         if flow.class.is_urgent() {
             self.router.expedite_lookup(flow.destination);
@@ -177,18 +180,17 @@ impl Source<'_> {
             IdSource::Next => self.resolve(to, class)?,
             IdSource::Booked(id) | IdSource::Retried(Booking { id, .. }, _) => id.flow.destination,
         };
-        let post = (class == Class::Alert && self.keyring.is_post(to)).then_some(to);
         self.check_address(to, class, len)?;
         if !(Duration::from_secs(1)..=MAX_LIFETIME).contains(&lifetime) {
             return Err(Refusal::BadLifetime);
-        } else if class == Class::Alert && !self.outbox.alert_limit.allows(post, now) {
-            return Err(Refusal::RateLimited);
-        } else if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.vault) {
+        }
+        self.check_rate(to, class)?;
+        if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.vault) {
             return Err(Refusal::TooManyKeys);
         }
         let mut draft = Draft { origin: Origin::of(envelope), ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
-            self.outbox.alert_limit.charge(post, now);
+            self.outbox.alert_limit.charge(self.keyring.is_post(to).then_some(to), now);
         }
         if self.keyring.is_post(to) {
             draft.head.extensions.extend(self.health_for(class, len));

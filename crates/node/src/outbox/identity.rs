@@ -45,13 +45,17 @@ impl Source<'_> {
             let flow = FlowId { destination: self.resolve(to, class)?, source: self.me, class, epoch: self.epoch };
             // An id that is booked for a full store would most likely stay unused.
             self.check_address(flow.destination, class, len)?;
+            refused.note(to, class, self.check_rate(flow.destination, class))?;
             let verdict = self
                 .admit_own(flow, batch_bytes + stored_bytes(len, 0))
                 .map_err(|full| self.room().refusal_for(full, batch_bytes + len));
             refused.note(to, class, verdict)?;
             let floor = self.floor_of(flow);
+            self.outbox.outflows.entry(flow).or_default().numbering.lapse_in_the_way(floor, now);
+            self.save_lapses(flow);
+            let floor = self.floor_of(flow);
             let numbering = &mut self.outbox.outflows.entry(flow).or_default().numbering;
-            refused.note(to, class, numbering.may_book(floor, now).then_some(()).ok_or(Refusal::TooManyUnused))?;
+            refused.note(to, class, numbering.may_book(floor).then_some(()).ok_or(Refusal::TooManyUnused))?;
             batch_bytes += stored_bytes(len, 0);
             let id = MessageId { flow, seq: numbering.book(pieces_in(len), now) };
             let follows = if class == Class::Task { self.starts_before(flow) } else { Vec::new() };
@@ -88,12 +92,7 @@ impl Source<'_> {
         let Some(booking @ Booking { id, .. }) = envelope.booking else { return Ok(Identity::New(IdSource::Next)) };
         // The application has given up on an earlier try, though its connection may not show that yet.
         self.abort_upload_of(id);
-        let standing = match self.outbox.outflows.get(&id.flow) {
-            _ if id.flow.epoch != self.epoch => BookingState::Forgotten,
-            Some(outflow) => outflow.numbering.standing(id.seq),
-            None => BookingState::NeverGiven,
-        };
-        match standing {
+        match self.standing_of(id.flow, booking.pieces()) {
             BookingState::Unused => Ok(Identity::New(IdSource::Booked(id))),
             BookingState::Used => Ok(Identity::Repeat(id)),
             BookingState::Lapsed => Err(Refusal::BookingLapsed),
@@ -109,6 +108,36 @@ impl Source<'_> {
                     if self.outbox.lineage.is_unbroken_since(id.flow.epoch) { self.epoch } else { id.flow.epoch };
                 Ok(Identity::New(IdSource::Retried(booking, Retry { start, booked_s_ago })))
             }
+        }
+    }
+
+    pub(super) fn standing_of(&self, flow: FlowId, pieces: Range<Seq>) -> BookingState {
+        let standing = match self.outbox.outflows.get(&flow) {
+            _ if flow.epoch != self.epoch => BookingState::Forgotten,
+            Some(outflow) => outflow.numbering.standing(pieces.clone()),
+            None => BookingState::NeverGiven,
+        };
+        match standing {
+            BookingState::Forgotten if self.outbox.ended.has_lapsed(MessageId { flow, seq: pieces.start }) => {
+                BookingState::Lapsed
+            }
+            _ => standing,
+        }
+    }
+
+    /// A flow's floor will pass its lapsed bookings, so a later start must refuse them too.
+    pub(super) fn save_lapses(&mut self, flow: FlowId) {
+        if let Some(outflow) = self.outbox.outflows.get_mut(&flow) {
+            self.outbox.ended.note_lapsed(flow, &outflow.numbering.take_newly_lapsed(), self.clock, self.vault);
+        }
+    }
+
+    /// The application may well abandon a booking under which it was refused.
+    pub(super) fn note_refused(&mut self, envelope: &Envelope) {
+        if let Some(booking) = envelope.booking
+            && let Some(outflow) = self.outbox.outflows.get_mut(&booking.id.flow)
+        {
+            outflow.numbering.note_refused(booking.pieces());
         }
     }
 
@@ -177,6 +206,7 @@ impl Source<'_> {
     fn knows_of(&self, id: MessageId, pieces: Range<Seq>) -> bool {
         self.flows.get(&id.flow).is_some_and(|flow| flow.held().covers(pieces))
             || self.outbox.awaited.contains_key(&id)
+            || self.outbox.ended.has_reported(id)
             || matches!(self.outcome_of(id), Some(Outcome::Delivered | Outcome::Expired))
     }
 

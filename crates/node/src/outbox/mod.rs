@@ -5,6 +5,7 @@ mod awaited;
 mod booking;
 mod cancel;
 mod checkups;
+mod ended;
 mod health;
 mod identity;
 mod lineage;
@@ -37,6 +38,8 @@ pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
 pub use checkups::Checkup;
 use checkups::Checkups;
+pub use ended::Ended;
+use ended::EndedFlows;
 use health::Pulse;
 pub use health::{Gauges, Health};
 use lineage::Lineage;
@@ -86,6 +89,7 @@ pub struct Outbox {
     /// How far the reports had been acknowledged at the last two rounds of chores.
     read_at_chores: [u64; 2],
     unsent: UnsentFlows,
+    ended: EndedFlows,
     reports: Log<Vec<Report>>,
     /// The indexes of the warnings that were in that log before they were known to be outdated.
     withheld: Ranges,
@@ -122,6 +126,7 @@ impl Outbox {
             remembered: BTreeMap::new(),
             read_at_chores: [0; 2],
             unsent: UnsentFlows::default(),
+            ended: EndedFlows::default(),
             reports: Log::new(epoch),
             withheld: Ranges::default(),
             safekeeping: Safekeeping::default(),
@@ -245,6 +250,7 @@ impl Source<'_> {
     pub fn forget_old_keys(&mut self) {
         self.outbox.keys.forget_old(self.clock, self.vault);
         self.outbox.unsent.forget_old(self.clock, self.vault);
+        self.outbox.ended.forget_old(self.clock, self.vault);
     }
 
     pub fn forget_gone_watchers(&mut self) {

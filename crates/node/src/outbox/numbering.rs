@@ -33,7 +33,9 @@ pub enum BookingState {
 pub struct Numbering {
     next: Seq,
     unused: Ranges,
+    refused: Ranges,
     lapsed: Ranges,
+    newly_lapsed: Ranges,
     forgotten_below: Seq,
     /// When the bookings below each number may lapse, soonest first.
     lapse_times: VecDeque<(Instant, Seq)>,
@@ -45,15 +47,21 @@ impl Numbering {
         self.next
     }
 
+    pub fn has_booked(&self) -> bool {
+        self.may_lapse_below > 0 || !self.lapse_times.is_empty()
+    }
+
     /// The lowest number that a message may still be given.
     pub fn lowest_open(&self) -> Seq {
         self.unused.first().unwrap_or(self.next)
     }
 
-    pub fn standing(&self, seq: Seq) -> BookingState {
+    pub fn standing(&self, pieces: Range<Seq>) -> BookingState {
+        let seq = pieces.start;
         match seq {
-            _ if seq >= self.next => BookingState::NeverGiven,
-            _ if self.unused.contains(seq) => BookingState::Unused,
+            _ if pieces.end > self.next => BookingState::NeverGiven,
+            _ if self.unused.covers(pieces) => BookingState::Unused,
+            _ if self.unused.contains(seq) => BookingState::NeverGiven,
             _ if self.lapsed.contains(seq) => BookingState::Lapsed,
             _ if seq < self.forgotten_below => BookingState::Forgotten,
             _ => BookingState::Used,
@@ -61,9 +69,26 @@ impl Numbering {
     }
 
     /// Whether one more hole is allowed, beside those that the flow's `floor` has still to pass.
-    pub fn may_book(&mut self, floor: Seq, now: Instant) -> bool {
-        self.lapse_old(now);
+    pub fn may_book(&self, floor: Seq) -> bool {
         self.unused.iter().len() + self.lapsed.iter().rev().take_while(|hole| hole.end > floor).count() < MOST_HOLES
+    }
+
+    /// Lapses the old bookings. If there are too many holes, so do those under which a message was refused.
+    pub fn lapse_in_the_way(&mut self, floor: Seq, now: Instant) {
+        self.lapse_old(now);
+        if !self.may_book(floor) {
+            let refused = std::mem::take(&mut self.refused);
+            self.lapse(&refused);
+        }
+    }
+
+    pub fn note_refused(&mut self, pieces: Range<Seq>) {
+        self.refused.insert(pieces);
+        self.refused = self.refused.intersection(&self.unused);
+    }
+
+    pub fn take_newly_lapsed(&mut self) -> Ranges {
+        std::mem::take(&mut self.newly_lapsed)
     }
 
     pub fn book(&mut self, pieces: u64, now: Instant) -> Seq {
@@ -92,11 +117,17 @@ impl Numbering {
 
     pub fn lapse_below(&mut self, seq: Seq) {
         if self.lowest_open() < seq {
-            self.lapsed.add(&self.unused.extract(&(0..seq).into()));
-            let excess = self.lapsed.iter().len().saturating_sub(MOST_LAPSED_REMEMBERED);
-            let forgotten = self.lapsed.split_lowest(excess).last();
-            self.forgotten_below = self.forgotten_below.max(forgotten.map_or(0, |last| last + 1));
+            self.lapse(&(0..seq).into());
         }
+    }
+
+    fn lapse(&mut self, pieces: &Ranges) {
+        let lapsed = self.unused.extract(pieces);
+        self.newly_lapsed.add(&lapsed);
+        self.lapsed.add(&lapsed);
+        let excess = self.lapsed.iter().len().saturating_sub(MOST_LAPSED_REMEMBERED);
+        let forgotten = self.lapsed.split_lowest(excess).last();
+        self.forgotten_below = self.forgotten_below.max(forgotten.map_or(0, |last| last + 1));
     }
 
     /// Those above every used number are in nobody's way, and stay.
@@ -106,5 +137,21 @@ impl Numbering {
         }
         let topmost = self.unused.iter().next_back().filter(|last| last.end == self.next);
         self.lapse_below(self.may_lapse_below.min(topmost.map_or(self.next, |last| last.start)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_booking_that_is_stretched_over_other_numbers_was_never_given() {
+        let mut numbering = Numbering::default();
+        let [first, used, last] = [(); 3].map(|()| numbering.book(1, Instant::ZERO));
+        numbering.take(used..used + 1, Instant::ZERO);
+        for seq in [first, last] {
+            assert_eq!(numbering.standing(seq..seq + 1), BookingState::Unused);
+            assert_eq!(numbering.standing(seq..seq + 2), BookingState::NeverGiven);
+        }
     }
 }

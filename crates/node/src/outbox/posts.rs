@@ -34,6 +34,11 @@ impl AlertLimit {
 }
 
 impl Source<'_> {
+    pub(super) fn check_rate(&self, to: NodeId, class: Class) -> Result<(), Refusal> {
+        let allows = || self.outbox.alert_limit.allows(self.keyring.is_post(to).then_some(to), self.now());
+        if class != Class::Alert || allows() { Ok(()) } else { Err(Refusal::RateLimited) }
+    }
+
     pub fn posts(&self) -> Result<Posts, Refusal> {
         let (all, now) = (self.keyring.other_posts(), self.now());
         let reached = || all.iter().filter_map(|&post| Some((self.router.route(post)?.cost, post))).min();

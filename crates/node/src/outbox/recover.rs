@@ -16,6 +16,10 @@ impl Source<'_> {
                 self.outbox.remembered.entry(unsent.flow).or_default().expired.add(&unsent.pieces);
                 self.outbox.unsent.recover(unsent, slot, self.vault);
             }
+            Note::Ended(ended) => {
+                self.remember(ended.flow, &ended.tally());
+                self.outbox.ended.recover(ended, slot, self.vault);
+            }
             Note::Keys(batch) => self.outbox.keys.recover(&batch, slot),
             Note::Awaited(awaited) => {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);

@@ -1,13 +1,17 @@
 //! The log of reports that the application reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, MessageId, Wire};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire};
 
-use crate::api::{Outcome, Page, Read, Reader, Refusal, Reply, Report, RequestId, Watch};
+use super::Awaited;
+use super::numbering::BookingState;
+use super::safekeeping::is_warning;
+use crate::api::{Page, Read, Reader, Refusal, Reply, Report, RequestId, Watch};
 use crate::context::Source;
+use crate::flow::Held;
 use crate::log::{Batch, Kind, MARKS_BYTES, Marks, Stored};
 use crate::notes::Note;
 
@@ -38,18 +42,45 @@ pub(super) fn one_by_one<'a>(
 }
 
 impl Source<'_> {
-    /// Appends at most [`PER_BATCH`] reports, if there is room.
+    /// Appends at most [`PER_BATCH`] reports, if there is room. It alone decides which may be made.
     pub fn report(&mut self, mut reports: Vec<Report>) -> bool {
-        reports.retain(|report| !self.is_outdated(report));
+        reports.retain(|one| !(self.outbox.ended.rules_out(one) || self.is_outdated(one) || self.is_unused(one.id)));
         if reports.is_empty() {
             return true;
         }
         let fits = self.vault.can_note(reports.to_bytes().len() + MARKS_BYTES);
         if fits {
-            self.outbox.reports.append(reports, self.vault);
+            self.outbox.reports.append(reports.clone(), self.vault);
             self.outbox.safekeeping.handle_unread(self.clock.now());
+            self.note_ended(&reports);
         }
         fits
+    }
+
+    fn note_ended(&mut self, reports: &[Report]) {
+        let mut by_flow: BTreeMap<FlowId, Vec<_>> = BTreeMap::new();
+        // Only a task is reported when a copy comes back, and only what was booked can be retried.
+        let may_return = |flow: FlowId| {
+            flow.class == Class::Task || self.outbox.outflows.get(&flow).is_none_or(|one| one.numbering.has_booked())
+        };
+        reports
+            .iter()
+            .filter(|one| may_return(one.id.flow))
+            .for_each(|one| by_flow.entry(one.id.flow).or_default().push((one, self.pieces_of(one.id))));
+        by_flow.iter().for_each(|(&flow, ends)| self.outbox.ended.note_reported(flow, ends, self.clock, self.vault));
+    }
+
+    /// Only the first, if the message is no longer here.
+    fn pieces_of(&self, id: MessageId) -> Range<Seq> {
+        let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(Held::onward);
+        let awaited = || self.outbox.awaited.get(&id).map(|(one, _)| one).map(Awaited::pieces);
+        held.or_else(awaited).unwrap_or(id.seq..id.seq.saturating_add(1))
+    }
+
+    /// Whether this start knows that it has accepted no such message.
+    fn is_unused(&self, id: MessageId) -> bool {
+        let standing = self.standing_of(id.flow, id.seq..id.seq.saturating_add(1));
+        ![BookingState::Used, BookingState::Forgotten].contains(&standing)
     }
 
     pub fn read_reports(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
@@ -124,11 +155,9 @@ impl Source<'_> {
         self.outbox.withheld = outdated.map(|(_, after)| after - 1).collect();
     }
 
-    /// `overdue` would take back a final report, if the application has had one.
+    /// A warning would take back a final report, if the application has had one.
     fn is_outdated(&self, report: &Report) -> bool {
-        report.outcome == Outcome::Overdue
-            && self.outbox.outdated.0.contains(&report.id.flow.epoch)
-            && !self.is_new_here(report.id)
+        is_warning(report) && self.outbox.outdated.0.contains(&report.id.flow.epoch) && !self.is_new_here(report.id)
     }
 
     /// Whether this start stored an open message, as it does a retry. Then no old disk has brought it back.

@@ -78,7 +78,7 @@ fn digest(epoch: Epoch, reports: &[Alike]) -> [u8; 32] {
 }
 
 /// A warning is true only until the final report. Any other is true for ever, and does no harm if it repeats.
-fn is_warning(report: &Report) -> bool {
+pub(super) fn is_warning(report: &Report) -> bool {
     matches!(report.outcome, Outcome::Overdue | Outcome::InDoubt)
 }
 

@@ -12,7 +12,7 @@ use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
 /// A day longer than a booking lasts.
-const KEPT_FOR: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+pub(super) const KEPT_FOR: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
 const MOST_RANGES: usize = 8;
 const NOTE_BYTES: usize = 64 + 12 * MOST_RANGES;
 const STORE_BYTES_A_FLOW: u64 = 8192;

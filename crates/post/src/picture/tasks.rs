@@ -170,6 +170,8 @@ impl Tasks {
             Outcome::Overdue => self.advance(report.id, TaskState::Overdue),
             Outcome::Expired => self.advance(report.id, TaskState::Expired),
             Outcome::InDoubt => self.advance(report.id, TaskState::InDoubt),
+            // A device of an earlier release takes a result for a task that it has skipped.
+            Outcome::Finished(_) if self.get(&report.id).is_some_and(|task| task.state == TaskState::Expired) => {}
             Outcome::Finished(result) => self.reclassify(report.id, |task| {
                 task.state = if result.succeeded { TaskState::Done } else { TaskState::Failed };
                 task.result = Some(result.text.clone());
@@ -270,6 +272,7 @@ mod tests {
         assert_eq!(state_after(&[Outcome::Overdue]), TaskState::Overdue);
         assert_eq!(state_after(&[Outcome::Overdue, Outcome::Delivered, Outcome::Overdue]), TaskState::Delivered);
         assert_eq!(state_after(&[Outcome::InDoubt, Outcome::Expired, Outcome::InDoubt]), TaskState::Expired);
+        assert_eq!(state_after(&[Outcome::Expired, failed.clone()]), TaskState::Expired);
         assert_eq!(state_after(&[failed, Outcome::Delivered]), TaskState::Failed);
     }
 

@@ -1,0 +1,124 @@
+//! Nothing follows a final report but a delivered task's result, and what a node has forgotten is unknown.
+
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_lab::faults::Action::{Kill, Pause, Restore, Resume, Snapshot, Start, StartApplication, StopApplication};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+
+use crate::bookings::{book, booked, try_once};
+use crate::*;
+
+/// Lets time pass without playing each second of it.
+pub fn sleep_for_days(mesh: &mut Harness, days: f64) {
+    [1, 2].into_iter().for_each(|node| mesh.act(node, [Pause]));
+    mesh.run_for(days * DAY_S);
+    [1, 2].into_iter().for_each(|node| mesh.act(node, [Resume]));
+    mesh.run_for(60.0);
+}
+
+#[test]
+fn an_old_disk_does_not_take_back_delivered_when_its_device_is_in_doubt() {
+    let mut mesh = pair();
+    let task = mesh.task(1, 2, HOUR_S);
+    mesh.act(1, [Kill, Snapshot(0), Start]);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, WIPE);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.meet(1, 2, 120.0);
+    assert_eq!(mesh.outcomes(task), [Delivered]);
+}
+
+#[test]
+fn a_copy_that_a_carrier_brings_back_is_not_reported_again() {
+    for restart in [&[][..], &POWER_CUT] {
+        let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+        let task = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 30.0);
+        mesh.meet(1, 2, 30.0);
+        mesh.run_for(3.0 * HOUR_S);
+        mesh.act(1, restart.to_vec());
+        mesh.connect(1, 2);
+        mesh.meet(1, 3, 60.0);
+        assert_eq!((mesh.outcomes(task), mesh.holdings(3)), (vec![Delivered], vec![]));
+    }
+}
+
+#[test]
+fn a_retry_after_a_final_report_and_a_restart_is_neither_sent_nor_reported() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    mesh.act(2, [StopApplication]);
+    let message = booked(&mut mesh, Class::Reading, 300, 20.0);
+    let id = try_once(&mut mesh, &message);
+    mesh.run_for(30.0);
+    mesh.act(2, [StartApplication]);
+    mesh.run_for(600.0);
+    mesh.act(1, POWER_CUT);
+    mesh.act(2, WIPE);
+    assert_eq!(answer(&mut mesh, &message), Ok(Accepted { id, is_repeat: true, outcome: Some(Expired) }));
+    mesh.run_for(120.0);
+    assert_eq!((mesh.outcomes(id), mesh.delivered(2)), (vec![Overdue, Expired], vec![]));
+}
+
+#[test]
+fn a_task_whose_booking_lapsed_before_a_restart_is_refused() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    let passed = booked(&mut mesh, Class::Task, 300, 20.0);
+    for _ in 0..2 {
+        mesh.task(1, 2, HOUR_S);
+        mesh.run_for(20.0);
+    }
+    mesh.act(1, POWER_CUT);
+    assert_eq!(answer(&mut mesh, &passed), Err(Refusal::BookingLapsed));
+}
+
+#[test]
+fn what_was_delivered_is_not_reported_expired_after_its_ledger_is_forgotten() {
+    for class in [Class::Reading, Class::Task] {
+        let mut mesh = pair();
+        let id = mesh.send(1, 2, class, &READING, DAY_S).unwrap();
+        mesh.connect(1, 2);
+        assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == [id]));
+        mesh.cut(1, 2);
+        mesh.run_for(60.0);
+        sleep_for_days(&mut mesh, 32.0);
+        mesh.act(2, POWER_CUT);
+        let new = mesh.send(1, 2, class, &READING, DAY_S).unwrap();
+        mesh.meet(1, 2, 90.0);
+        assert_eq!((mesh.outcomes(id), mesh.outcomes(new)), (vec![Overdue, InDoubt], vec![Delivered]), "{class}");
+    }
+}
+
+#[test]
+fn a_late_retry_is_not_delivered_again_after_its_ledger_is_forgotten() {
+    let mut mesh = pair();
+    let mut message = booked(&mut mesh, Class::Reading, 300, 7.0 * DAY_S);
+    message.envelope.receipt = false;
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 120.0);
+    sleep_for_days(&mut mesh, 29.0);
+    mesh.act(1, POWER_CUT);
+    try_once(&mut mesh, &message);
+    sleep_for_days(&mut mesh, 3.0);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.delivered(2), [id]);
+}
+
+#[test]
+fn refused_messages_that_are_abandoned_do_not_stop_later_ones() {
+    for (class, lifetime_s, is_linked) in [(Class::Alert, DAY_S, false), (Class::Reading, 0.5, true)] {
+        let mut mesh = Harness::new(&[Sensor, Post]);
+        if is_linked {
+            mesh.connect(1, 2);
+        }
+        let mut send = |lifetime_s: f64| {
+            let envelope = Envelope { lifetime: Duration::from_secs_f64(lifetime_s), ..envelope(2, class, None) };
+            let mut message = Submission { envelope, body: vec![7] };
+            mesh.run_for(0.5);
+            message.envelope.booking = Some(book(&mut mesh, &message)?);
+            answer(&mut mesh, &message)
+        };
+        let accepted = (0..600).flat_map(|_| [lifetime_s, DAY_S]).filter(|&lifetime_s| send(lifetime_s).is_ok());
+        assert!(accepted.count() >= 590, "{class}");
+    }
+}
