@@ -263,6 +263,8 @@ pub enum Refusal {
     NotOwner { owner: String },
     #[error("more bytes were sent than were announced")]
     UploadOverrun,
+    #[error("the upload was interrupted, and none of it is kept; send it again")]
+    UploadInterrupted,
     #[error("the decree is not signed by this fleet's authority")]
     ForeignDecree,
 }
@@ -280,6 +282,7 @@ impl Refusal {
                 | Self::TooManyKeys
                 | Self::TooManyUnused
                 | Self::FindingPost
+                | Self::UploadInterrupted
         )
     }
 }

@@ -4,6 +4,7 @@
 //! answers for it, and becomes so again when that neighbour is lost. So each connected chain of holders has
 //! exactly one that acts, and a break is mended by the node next to it.
 
+mod aside;
 mod exchange;
 mod holdings;
 mod refusals;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, MessageId, Wire};
-use embermesh_store::{Commit, Committed, Failed, Full, RECORD_OVERHEAD, RecordId, Store};
+use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 use crate::api::Refusal;
 use crate::escape_buffer::EscapeBuffer;
@@ -127,14 +127,16 @@ impl Vault {
         stored.encode(&mut self.buffer);
         self.untidy = true;
         if !self.escape_buffer.pieces_of(stored.flow).contains(stored.piece.seq) {
-            let (record, bytes) = (self.store.put(&self.buffer)?, self.buffer.len());
+            let bytes = self.buffer.len();
+            self.buffer.resize(bytes.max(least_bytes(stored)), 0);
+            let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
             if stored.flow.class == Class::Task && stored.origin != Origin::Received {
                 let outline = Note::Outline(Outline::of(stored.flow, Held::new(stored, record, bytes)));
                 self.outlines.extend(self.store.put(&outline.to_bytes()).map(|outline| (record, outline)));
             }
             return Ok((record, bytes));
         }
-        let record = self.store.put(&Note::Placeholder.to_bytes())?;
+        let record = put(&mut *self.store, stored.flow.class, &Note::Placeholder.to_bytes())?;
         self.escape_buffer.records.insert(record, self.buffer.clone());
         Ok((record, self.buffer.len()))
     }
@@ -144,7 +146,7 @@ impl Vault {
         self.buffer.clear();
         stored.encode(&mut self.buffer);
         self.untidy = true;
-        let record = self.store.put(&Note::Placeholder.to_bytes())?;
+        let record = put(&mut *self.store, stored.flow.class, &Note::Placeholder.to_bytes())?;
         self.escape_buffer.let_in_lone(
             MessageId { flow: stored.flow, seq: stored.piece.seq },
             record,
@@ -182,6 +184,11 @@ impl Vault {
     ///
     /// A step must ask first, because it has to write all its notes or none.
     pub fn can_note(&self, extra_bytes: usize) -> bool {
+        fits(&*self.store, Reserve::Bookkeeping, STEP_BYTES / 2 + extra_bytes)
+    }
+
+    /// The same, for a step that frees room or leads to one that does. Other bookkeeping leaves room for these.
+    pub fn can_settle(&self, extra_bytes: usize) -> bool {
         self.has_room_for(STEP_BYTES / 2 + extra_bytes)
     }
 
@@ -195,9 +202,9 @@ impl Vault {
         if self.has_room_for(bytes) { Ok(()) } else { Err(self.store().limit().into()) }
     }
 
+    /// Whether a note fits in the very last of the room.
     pub fn has_room_for(&self, note_bytes: usize) -> bool {
-        let needed = 2 * (note_bytes as u64 + RECORD_OVERHEAD);
-        self.store.free_bytes() >= needed || self.store.free_bytes_with_reserve() >= needed
+        fits(&*self.store, Reserve::Freeing, note_bytes)
     }
 
     /// Writes `note` in place of whatever `slot` held. The caller has checked [`Vault::can_note`].
@@ -210,9 +217,7 @@ impl Vault {
         self.buffer.clear();
         note.encode(&mut self.buffer);
         self.untidy = true;
-        // Going on without the note could break a promise. A restart from the last commit cannot.
-        let records =
-            [(); 2].map(|()| Some(self.store.put_from_reserve(&self.buffer).expect("room for a note was checked")));
+        let records = [(); 2].map(|()| Some(self.store.put_reserved(&self.buffer)));
         let fingerprint = note.fingerprint(&self.buffer);
         self.notes_checksum = self.notes_checksum.wrapping_add(fingerprint);
         NoteSlot { records, fingerprint }
@@ -239,4 +244,28 @@ impl Vault {
             }
         }
     }
+}
+
+fn fits(store: &dyn Store, reserve: Reserve, note_bytes: usize) -> bool {
+    note_bytes <= MAX_RECORD_BYTES && store.free_bytes_for(reserve) >= 2 * (note_bytes as u64 + RECORD_OVERHEAD)
+}
+
+/// A question or its answer is how a full store empties, so one that has been admitted may draw on the reserve.
+fn put(store: &mut dyn Store, class: Class, record: &[u8]) -> Result<RecordId, Full> {
+    store.put(record).or_else(|full| {
+        let is_freeing = class == Class::Control && fits(store, Reserve::Freeing, (STEP_BYTES + record.len()) / 2);
+        if is_freeing { Ok(store.put_reserved(record)) } else { Err(full) }
+    })
+}
+
+/// A short message of this node's own is padded to the size of the two notes that may take its place, so that cancelling
+/// it or its expiry never needs more room.
+fn least_bytes(stored: &StoredPiece) -> usize {
+    /// The tag and the small fields of such a note.
+    const REST_BYTES: usize = 4;
+    if stored.origin == Origin::Received || stored.flow.class == Class::Control || stored.piece.sealed.len() > 128 {
+        return 0;
+    }
+    let shared = ((stored.flow, stored.piece.seq), (stored.stamp, stored.piece.head.lifetime_ms));
+    2 * (shared.to_bytes().len() + REST_BYTES) + RECORD_OVERHEAD as usize
 }

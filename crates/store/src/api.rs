@@ -31,6 +31,14 @@ pub enum Full {
     Disk,
 }
 
+/// How far a record may draw on what the store keeps back, under its cap and on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reserve {
+    Bookkeeping,
+    /// For a step that lets records be removed. It has room when all else is refused.
+    Freeing,
+}
+
 /// The record's bytes are lost. Remove it, and fetch another copy if there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the record is damaged on disk")]
@@ -74,15 +82,12 @@ pub trait Store: Send {
     /// Always succeeds if `record.len() + RECORD_OVERHEAD <= free_bytes()`.
     fn put(&mut self, record: &[u8]) -> Result<RecordId, Full>;
 
-    /// As `put`, but on a full disk it may draw on the reserve. It is for the few bytes that let a caller remove more.
-    fn put_from_reserve(&mut self, record: &[u8]) -> Result<RecordId, Full> {
-        self.put(record)
-    }
+    /// Puts a record for which the caller has found room in [`Store::free_bytes_for`], however the disk has changed since.
+    /// If it cannot be written after all, the commit fails.
+    fn put_reserved(&mut self, record: &[u8]) -> RecordId;
 
-    /// What `put_from_reserve` can take now.
-    fn free_bytes_with_reserve(&self) -> u64 {
-        self.free_bytes()
-    }
+    /// The room for the few bytes of bookkeeping that go on when `put` refuses.
+    fn free_bytes_for(&self, reserve: Reserve) -> u64;
 
     /// Replaces the contents of `out` with the record, committed or not.
     fn get(&mut self, id: RecordId, out: &mut Vec<u8>) -> Result<(), Damaged>;

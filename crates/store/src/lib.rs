@@ -25,7 +25,7 @@ mod disk;
 mod log;
 
 pub use api::{
-    Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Store,
+    Commit, Committed, Damaged, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve, Store,
 };
 pub use disk::{Away, Disk, DiskStats, FolderDisk, LOST_NAME, Loss, PeekDisk, SimDisk, Site};
 pub use log::{FORMAT_VERSION, LogStore, MIN_CAP_BYTES};

@@ -264,7 +264,7 @@ impl Lane {
                     log.note_accepted(now, node, first.msg, id, first.unanswered_try.unwrap_or(call.sent_at))
                 }
                 // The node gave up on the upload, so it starts again.
-                Err(Refusal::UnknownMessage) if was_uploading => return true,
+                Err(Refusal::UnknownMessage | Refusal::UploadInterrupted) if was_uploading => return true,
                 Err(Refusal::BookingLapsed) => {
                     first.booking = None;
                     self.waiting

@@ -39,6 +39,8 @@ pub struct Options {
     pub call_time: Duration,
     /// Whether to keep the [`Spending`], which takes time.
     pub counts_kinds: bool,
+    /// What each node is told that it may use.
+    pub memory_bytes: u64,
 }
 
 impl Default for Options {
@@ -48,6 +50,7 @@ impl Default for Options {
             commit_time: Duration::from_millis(1),
             call_time: Duration::from_micros(100),
             counts_kinds: false,
+            memory_bytes: u64::MAX,
         }
     }
 }

@@ -1,11 +1,39 @@
 //! A full node refuses, goes on working, and recovers by itself.
 
+mod draining;
+mod passing_over;
+
+use std::collections::BTreeMap;
+
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
 use embermesh_node::api::{Outcome, Refusal, Request, TaskResult};
 
 use crate::*;
+
+/// Submits `count` messages at once, and returns those that are accepted.
+fn batch(
+    mesh: &mut Harness,
+    from: u32,
+    to: u32,
+    class: Class,
+    bytes: usize,
+    lifetime_s: f64,
+    count: usize,
+) -> Vec<MessageId> {
+    let envelope = Envelope { lifetime: Duration::from_secs_f64(lifetime_s), ..envelope(to, class, None) };
+    match mesh.call(from, Request::Submit(vec![Submission { envelope, body: vec![7; bytes] }; count])) {
+        Reply::Submitted(results) => results.into_iter().flatten().map(|accepted| accepted.id).collect(),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Whether `outcome` is the latest report of each of one source's messages.
+fn all_end_as(mesh: &Harness, ids: &[MessageId], outcome: Outcome) -> bool {
+    let latest: BTreeMap<_, _> = mesh.reports(ids[0].flow.source.0).iter().map(|one| (one.id, &one.outcome)).collect();
+    ids.iter().all(|id| latest.get(id) == Some(&&outcome))
+}
 
 fn fill_with_tasks(mesh: &mut Harness, from: u32, to: u32) {
     let tasks = (0..1000).map_while(|_| mesh.send(from, to, Class::Task, &READING, DAY_S).ok()).count();

@@ -1,8 +1,9 @@
 //! Where one flow stands with one neighbour.
 
-use embermesh_bundle::{Instant, NodeId, Ranges, Seq};
+use embermesh_bundle::{Class, Instant, NodeId, Ranges, Seq};
 use smallvec::SmallVec;
 
+use super::Holdings;
 use super::refusals::Refusals;
 use crate::expiring::ExpiringRanges;
 use crate::wire::{Answer, Purpose, Reason, Terms};
@@ -89,8 +90,8 @@ impl Exchange {
     }
 
     /// Returns what the answer settles of the open transfer, or `None` if it is from a round that is over.
-    pub fn handle_answer(&mut self, answer: Answer, held: &Ranges, now: Instant) -> Option<Answered> {
-        let Terms { purpose, round, .. } = answer.terms;
+    pub fn handle_answer(&mut self, answer: Answer, holdings: &Holdings, now: Instant) -> Option<Answered> {
+        let Terms { flow: id, purpose, round } = answer.terms;
         if let Some((Reason::Blocked(below), _)) = answer.refused {
             self.refusals.handle_blocked(below, now);
         }
@@ -111,11 +112,16 @@ impl Exchange {
         }
         if let Some((reason, pieces)) = &refused {
             if reason.is_full() && purpose.moves_custody() {
-                self.refusals.handle_no_room(pieces, held);
+                self.refusals.handle_no_room(pieces, holdings.held());
             }
-            let is_blocked = reason.is_full()
-                && purpose == Purpose::Forward
-                && pieces.without(&self.refusals.blocked(now)).is_empty();
+            let may_overtake = reason.is_full() && purpose == Purpose::Forward;
+            let blocked = self.refusals.blocked(now);
+            // Only tasks have an order to keep. A relay that is merely full would refuse any other piece as well.
+            if may_overtake && id.class != Class::Task && answer.wanted.is_empty() {
+                let at_the_end = if self.peer == id.destination { pieces } else { &pieces.intersection(&blocked) };
+                self.refusals.aside.add(at_the_end, holdings, now);
+            }
+            let is_blocked = may_overtake && pieces.without(&blocked).without(&self.refusals.aside.pieces()).is_empty();
             self.refusals.back_off(purpose, *reason, is_blocked, now);
         }
         if !taken.is_empty() {
@@ -141,6 +147,7 @@ impl Exchange {
 
     pub fn forget(&mut self, pieces: &Ranges) {
         self.withdraw(pieces);
+        self.refusals.aside.remove(pieces);
         if pieces.contains(self.stale_below.wrapping_sub(1)) {
             self.stale_below = 0;
         }

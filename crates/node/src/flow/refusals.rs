@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, Ranges, Seq};
 
+use super::aside::Aside;
 use crate::wire::{Purpose, Reason};
 
 /// The count must outlast each wait and the offer after it, or the waits would never grow.
@@ -15,11 +16,12 @@ const BLOCKED_FOR: Duration = Duration::from_secs(90);
 pub struct Refusals {
     /// It had no room to take custody of these, and has not asked for them since.
     no_room: Ranges,
+    pub aside: Aside,
     /// See [`Reason::Blocked`].
     blocked_below: Seq,
     blocked_until: Instant,
     retry_at: [Instant; Purpose::COUNT],
-    /// For the pieces that are blocked, so that their refusal delays no others.
+    /// For the pieces that are blocked or set aside, so that their refusal delays no others.
     retry_blocked_at: Instant,
     /// Since it last took anything.
     count: u8,
@@ -32,6 +34,7 @@ impl Refusals {
 
     pub(super) fn handle_wanted(&mut self, pieces: &Ranges) {
         self.no_room.subtract(pieces);
+        self.aside.remove(pieces);
     }
 
     pub(super) fn handle_no_room(&mut self, pieces: &Ranges, held: &Ranges) {

@@ -168,7 +168,7 @@ impl Destination<'_> {
 
     /// Whether there is room to change a ledger in `ranges` places and the log's marks, in one step.
     pub fn can_amend(&self, id: FlowId, ranges: usize) -> bool {
-        self.vault.can_note(self.ledger_bytes(id, ranges) + self.inbox.log.marks_bytes())
+        self.vault.can_settle(self.ledger_bytes(id, ranges) + self.inbox.log.marks_bytes())
     }
 
     /// The size of a ledger's note after it has changed in `ranges` places.

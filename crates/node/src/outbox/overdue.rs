@@ -69,7 +69,7 @@ impl Source<'_> {
         }
         let finished = self.end_each(id, &never_left, |core, batch| core.expire_at_source(id, batch, pieces))
             && self.end_each(id, &pieces.without(&never_left), |core, batch| {
-                let fits = core.vault.can_note(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
+                let fits = core.vault.can_settle(batch.len() * AWAITED_BYTES) && core.warn_of(id, batch);
                 for held in batch.iter().filter(|_| fits) {
                     let told = match held.origin {
                         Origin::Received if core.is_surely_ending(id.class, held) => Told::Unknown,
@@ -97,7 +97,7 @@ impl Source<'_> {
     fn expire_at_source(&mut self, id: FlowId, firsts: &[Held], ending: &Ranges) -> bool {
         let reports =
             firsts.iter().map(|held| Report { id: MessageId { flow: id, seq: held.seq }, outcome: Outcome::Expired });
-        let done = self.vault.can_note(firsts.len() * AWAITED_BYTES + MARKS_BYTES) && self.report(reports.collect());
+        let done = self.vault.can_settle(firsts.len() * AWAITED_BYTES + MARKS_BYTES) && self.report(reports.collect());
         if done {
             self.remember(id, &Tally { expired: firsts.iter().map(Held::onward).collect(), ..Tally::default() });
         }

@@ -68,7 +68,8 @@ impl Source<'_> {
             return self.gather(request, name, gathering, bytes);
         }
         let Some(mut upload) = self.outbox.uploads.remove(&name) else {
-            return self.refuse_upload(Refusal::UnknownMessage);
+            // It was begun before the store was opened again, or a retry has displaced it.
+            return self.refuse_upload(Refusal::UploadInterrupted);
         };
         let accepted = match self.write_upload(&mut upload, bytes) {
             Ok(()) if upload.received < upload.len => {
@@ -106,7 +107,7 @@ impl Source<'_> {
             return match self.identify(envelope, key, upload.len, Some(body))? {
                 Identity::Repeat(id) => self.repeat(id, envelope),
                 // The first try has been forgotten meanwhile, so the upload must start again.
-                Identity::New(_) => Err(Refusal::UnknownMessage),
+                Identity::New(_) => Err(Refusal::UploadInterrupted),
             };
         };
         if envelope.booking.is_some_and(|booking| booking.body != body) {

@@ -22,7 +22,7 @@ impl Core {
         // A notice may have ended the flow, or a parting the exchange, while the answer was on its way.
         let Some(flow) = self.flows.get_mut(&id) else { return };
         let exchange = flow.exchanges.iter_mut().find(|exchange| exchange.peer == from);
-        let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, flow.holdings.held(), now));
+        let answered = exchange.and_then(|exchange| exchange.handle_answer(answer, &flow.holdings, now));
         let Some(Answered { taken, refused }) = answered else { return };
         self.dirty.insert(id);
         if refused.as_ref().is_some_and(|(reason, _)| reason.is_full()) {

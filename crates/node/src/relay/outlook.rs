@@ -165,14 +165,24 @@ impl<'a> Outlook<'a> {
                 // In a run with older pieces they would lose their place ahead at every later hop.
                 pieces.subtract(&self.flow.fresh);
             }
-            let aside = exchange.map(|one| one.refusals.blocked(self.core.now())).unwrap_or_default();
-            let Some(exchange) = exchange.filter(|_| purpose == Purpose::Forward && !aside.is_empty()) else {
+            let Some(exchange) = exchange.filter(|_| purpose == Purpose::Forward) else {
                 return attempt(purpose, &pieces, Duration::ZERO);
             };
-            let overtaking = self.flow.overtaking(self.id, exchange, &in_tier(&pieces), &aside);
-            attempt(purpose, &overtaking, Duration::ZERO).or_else(|| {
-                self.has_come(exchange.refusals.retry_blocked_at())
-                    .then(|| attempt(purpose, &pieces.intersection(&aside), Duration::ZERO))?
+            let (refusals, offer) = (&exchange.refusals, |pieces: &Ranges| attempt(purpose, pieces, Duration::ZERO));
+            let (aside, probes) = refusals.aside.with_probes(|| pieces.union(&exchange.open(Purpose::moves_custody)));
+            let blocked = refusals.blocked(self.core.now());
+            if aside.is_empty() && blocked.is_empty() {
+                return offer(&pieces);
+            }
+            let may_retry = self.has_come(refusals.retry_blocked_at());
+            let retry = |refused: &Ranges| may_retry.then(|| offer(&pieces.intersection(refused)))?;
+            let others = in_tier(&pieces.without(&aside));
+            // A relay judges an offer by its first piece, so each probe goes alone.
+            let probe = probes.into_iter().flatten().find_map(|seq| retry(&(seq..seq + 1).into()));
+            probe.or_else(|| match blocked.is_empty() {
+                true => offer(&others),
+                false => offer(&self.flow.overtaking(self.id, exchange, &others, &blocked))
+                    .or_else(|| retry(&blocked.without(&aside))),
             })
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);

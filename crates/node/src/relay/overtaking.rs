@@ -1,7 +1,8 @@
 //! A destination that has lost its disk may have no room for all that is in doubt, until its operator acts. What was
-//! accepted since must not wait behind that, here or on a relay that it has filled.
+//! accepted since must not wait behind that, here or on a relay that it has filled. Nor must anything wait behind a large
+//! message that its destination has no room for.
 //!
-//! So a refusal says how far the doubt is known to reach. A giver offers what lies beyond first, and a relay does not
+//! So a refusal says how far those pieces are known to reach. A giver offers what lies beyond first, and a relay does not
 //! count the rest as a queue. This changes only the order of offers, so a lie does no more than a refusal.
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
@@ -12,9 +13,15 @@ use crate::flow::{Exchange, Flow};
 /// About what the smallest relay lets pass when it is full.
 const OVERTAKING_BYTES: u64 = 4 << 10;
 
+impl Exchange {
+    fn blocked(&self, now: Instant) -> Ranges {
+        self.refusals.blocked(now).union(&self.refusals.aside.stuck(now))
+    }
+}
+
 impl Flow {
     pub fn blocked(&self, now: Instant) -> Ranges {
-        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.refusals.blocked(now)))
+        self.exchanges.iter().fold(Ranges::default(), |all, exchange| all.union(&exchange.blocked(now)))
     }
 
     /// The part of `pieces` to offer ahead of those that are set `aside`.
@@ -39,13 +46,13 @@ impl Flow {
 }
 
 impl Context<'_> {
-    /// How far the pieces that the destination has no room to doubt are known to reach, for a refusal to `peer`.
+    /// How far the pieces that the destination has no room for are known to reach, for a refusal to `peer`.
     pub(super) fn blocked_below(&self, peer: NodeId, id: FlowId) -> Option<Seq> {
         let last = if id.destination == self.me {
             self.inbox.last_turned_away_in_doubt(id, self.room())
         } else {
             let onward = self.router.route(id.destination).filter(|hop| hop.via != peer)?;
-            self.flows.get(&id)?.exchange(onward.via)?.refusals.blocked(self.now()).last()
+            self.flows.get(&id)?.exchange(onward.via)?.blocked(self.now()).last()
         };
         last.map(|last| last.saturating_add(1))
     }

@@ -15,6 +15,8 @@ const RECORD_BYTES: u64 = 128;
 const OPEN_MESSAGE_BYTES: u64 = 512;
 const REPORT_BYTES: u64 = 128;
 const KEY_BYTES: u64 = 80;
+/// With its numbering, its exchanges with neighbours and the search for its destination.
+const FLOW_BYTES: u64 = 2048;
 
 impl Room<'_> {
     /// Whether pieces of `bytes` more keep within `level` percent of the budget.
@@ -22,7 +24,8 @@ impl Room<'_> {
         let (records, most_bytes) = (self.vault.store().records(), self.memory_bytes / 100 * level);
         let used_bytes = (records + bytes / PIECE_BYTES as u64) * RECORD_BYTES
             + self.outbox.reports().unread() * REPORT_BYTES
-            + self.outbox.keys().count() * KEY_BYTES;
+            + self.outbox.keys().count() * KEY_BYTES
+            + self.flows.len() as u64 * FLOW_BYTES;
         // Counting the open messages reads every flow, so it is put off until it can matter.
         used_bytes + records * OPEN_MESSAGE_BYTES <= most_bytes
             || used_bytes + self.open_messages() * OPEN_MESSAGE_BYTES <= most_bytes

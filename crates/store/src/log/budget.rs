@@ -6,7 +6,7 @@
 //! | up to 1/16 | the copies that one commit makes before it deletes their originals |
 //! | up to 1/32 | the reserve against a full disk |
 //! | 1/64 | the marks of the commit in flight |
-//! | 9% or more | garbage: removed records, tombstones and old marks |
+//! | 9% or more | garbage: removed records, tombstones and old marks. Steps that free room may borrow 1/32 of the cap from it |
 
 /// Below this, the fixed costs of a commit outweigh what compaction can gain.
 pub const MIN_CAP_BYTES: u64 = 96 << 10;
@@ -32,6 +32,29 @@ impl Budget {
 
     pub fn capacity_bytes(self) -> u64 {
         self.cap_bytes - self.cap_bytes / 5
+    }
+
+    /// What steps that free room may add to a store that is at its capacity.
+    pub fn overdraft_bytes(self) -> u64 {
+        self.cap_bytes / 32
+    }
+
+    /// Whether records of `used_bytes` leave too little for the steps that would remove them.
+    pub fn is_exceeded_by(self, used_bytes: u64) -> bool {
+        used_bytes > self.capacity_bytes() + self.overdraft_bytes() / 2
+    }
+
+    /// The budget of a cap that records of `used_bytes` would leave some room under.
+    pub fn stretched_to(self, used_bytes: u64) -> Self {
+        Self { cap_bytes: self.cap_bytes.max(used_bytes / 2 * 3), ..self }
+    }
+
+    /// Follows the records down, until they are well within `limit`.
+    pub fn narrowed(self, limit: Self, used_bytes: u64) -> Self {
+        if used_bytes <= limit.capacity_bytes() / 16 * 15 {
+            return limit;
+        }
+        Self { cap_bytes: self.cap_bytes.min(limit.stretched_to(used_bytes).cap_bytes), ..limit }
     }
 
     /// No segment is longer, unless it holds a single record.
@@ -72,7 +95,8 @@ impl Budget {
 
     /// The garbage that may stay. It never takes from the records' share, and it shrinks as the store empties.
     pub fn garbage_bytes(self, used_bytes: u64) -> u64 {
-        (used_bytes / 2).max(self.floor_bytes * 2).min(self.log_bytes() - self.capacity_bytes())
+        let for_records = self.capacity_bytes().max(used_bytes.min(self.capacity_bytes()) + self.overdraft_bytes());
+        (used_bytes / 2).max(self.floor_bytes * 2).min(self.log_bytes() - for_records)
     }
 
     /// Short of the limit, so that a small commit is never split over two files.

@@ -29,7 +29,8 @@ use reader::{Found, Reader};
 use segments::{Segments, push_tombstone};
 
 use crate::{
-    Commit, Committed, Damaged, Disk, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Store,
+    Commit, Committed, Damaged, Disk, Failed, Full, MAX_RECORD_BYTES, OpenError, RECORD_OVERHEAD, RecordId, Reserve,
+    Store,
 };
 
 /// With this much waiting, the store asks for a commit.
@@ -50,6 +51,9 @@ struct Pending {
 /// The [`Store`] that nodes run on.
 pub struct LogStore {
     disk: Arc<dyn Disk>,
+    /// That of the cap.
+    limit: Budget,
+    /// The same, unless the store is still shrinking to a lowered cap.
     budget: Budget,
     index: Index,
     segments: Segments,
@@ -69,17 +73,19 @@ pub struct LogStore {
 impl LogStore {
     /// Recovers what is on the disk, and syncs it. The store's files will never add up to more than `cap_bytes`.
     ///
-    /// A store that is already larger, because its cap was lowered, refuses records until it has shrunk.
+    /// A store that is already larger, because its cap was lowered, takes only bookkeeping until it has shrunk.
     pub fn open(disk: impl Disk, cap_bytes: u64) -> Result<Self, OpenError> {
         if cap_bytes < MIN_CAP_BYTES {
             return Err(OpenError::CapTooSmall(cap_bytes));
         }
-        let budget = Budget::new(cap_bytes, disk.segment_floor_bytes());
+        let limit = Budget::new(cap_bytes, disk.segment_floor_bytes());
         let recovered = recovery::recover(&disk)?;
         let used_bytes = recovered.slots.iter().map(|slot| cost_bytes(slot.length())).sum();
+        let budget = if limit.is_exceeded_by(used_bytes) { limit.stretched_to(used_bytes) } else { limit };
         batch::keep_reserve(&disk, budget.reserve_bytes(recovered.segments.largest_bytes()))?;
         Ok(Self {
             disk: Arc::new(disk),
+            limit,
             budget,
             index: Index::new(recovered.slots),
             segments: recovered.segments,
@@ -155,15 +161,18 @@ impl Store for LogStore {
         Ok(self.append(record))
     }
 
-    fn put_from_reserve(&mut self, record: &[u8]) -> Result<RecordId, Full> {
-        self.put(record).or_else(|full| {
-            let fits = full == Full::Disk && cost_bytes(record.len()) <= self.free_bytes_with_reserve();
-            if fits { Ok(self.append(record)) } else { Err(full) }
-        })
+    fn put_reserved(&mut self, record: &[u8]) -> RecordId {
+        if record.len() > MAX_RECORD_BYTES {
+            self.failure = Some(io::Error::other("a record is too long"));
+            return self.append(&[]);
+        }
+        self.append(record)
     }
 
-    fn free_bytes_with_reserve(&self) -> u64 {
-        self.free_bytes().max(self.free_under_cap().min(self.free_in_reserve()))
+    fn free_bytes_for(&self, reserve: Reserve) -> u64 {
+        let overdraft_bytes = if reserve == Reserve::Freeing { self.budget.overdraft_bytes() } else { 0 };
+        let on_disk = self.free_on_disk(self.disk.available_bytes()).max(self.free_in_reserve(reserve));
+        self.free_below(self.budget.capacity_bytes() + overdraft_bytes).min(on_disk)
     }
 
     fn get(&mut self, id: RecordId, out: &mut Vec<u8>) -> Result<(), Damaged> {
@@ -193,7 +202,7 @@ impl Store for LogStore {
     }
 
     fn capacity_bytes(&self) -> u64 {
-        self.budget.capacity_bytes()
+        self.limit.capacity_bytes()
     }
 
     fn free_bytes(&self) -> u64 {
@@ -234,6 +243,7 @@ impl Store for LogStore {
 
     fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {
         self.in_flight = None;
+        self.budget = self.budget.narrowed(self.limit, self.used_bytes);
         self.promised_available_bytes.set(0);
         done.outcome().inspect_err(|Failed(error)| self.failure = Some(copy_of(error)))
     }

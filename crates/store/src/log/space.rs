@@ -3,7 +3,7 @@
 use super::LogStore;
 use super::entry::HEADER_BYTES;
 use super::segments::Goal;
-use crate::{Full, RECORD_OVERHEAD};
+use crate::{Full, RECORD_OVERHEAD, Reserve};
 
 /// Each record pays for its tombstone when it is put, so that it can always be removed.
 const PREPAID_BYTES: u64 = RECORD_OVERHEAD - HEADER_BYTES as u64;
@@ -25,12 +25,16 @@ impl LogStore {
     }
 
     pub(super) fn free_under_cap(&self) -> u64 {
+        self.free_below(self.limit.capacity_bytes())
+    }
+
+    pub(super) fn free_below(&self, capacity_bytes: u64) -> u64 {
         if self.index.is_full() {
             return 0;
         }
         let prepaid = (self.index.live() as u64 + self.pending.removed_records) * PREPAID_BYTES;
         let in_log = self.segments.total_bytes() + self.pending.entry_bytes + prepaid;
-        let for_records = self.budget.capacity_bytes().saturating_sub(self.used_bytes);
+        let for_records = capacity_bytes.saturating_sub(self.used_bytes);
         for_records.min(self.budget.log_bytes().saturating_sub(in_log))
     }
 
@@ -41,10 +45,15 @@ impl LogStore {
     }
 
     /// Half of the reserve stays for tombstones and compaction, which are what win the space back.
-    pub(super) fn free_in_reserve(&self) -> u64 {
+    pub(super) fn free_in_reserve(&self, reserve: Reserve) -> u64 {
         let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes());
-        let kept = self.budget.reserve_bytes(self.segments.largest_bytes()) / 2 + in_flight + self.pending.entry_bytes;
+        let eighths_kept = if reserve == Reserve::Freeing { 4 } else { 6 };
+        let kept = self.full_reserve_bytes() / 8 * eighths_kept + in_flight + self.pending.entry_bytes;
         self.disk.available_bytes().saturating_add(self.disk.reserve_bytes()).saturating_sub(kept)
+    }
+
+    fn full_reserve_bytes(&self) -> u64 {
+        self.budget.reserve_bytes(self.segments.largest_bytes())
     }
 
     /// Whether there is garbage that is worth a commit of its own.
@@ -58,6 +67,12 @@ impl LogStore {
         let mut allowed = self.budget.garbage_bytes(self.used_bytes);
         if self.free_on_disk(available_bytes) < self.budget.segment_bytes(self.used_bytes) {
             allowed = allowed.min((self.used_bytes / 16).max(self.budget.floor_bytes / 4));
+        }
+        // Only compaction wins back what has been taken from the reserve, however little garbage there is.
+        let reserve_bytes = self.full_reserve_bytes();
+        let taken = reserve_bytes.saturating_sub(available_bytes.saturating_add(self.disk.reserve_bytes()));
+        if taken > reserve_bytes / 8 {
+            allowed = allowed.min(self.segments.garbage_bytes().saturating_sub(taken));
         }
         allowed / 4 * 3
     }

@@ -6,7 +6,7 @@ use std::iter::repeat_with;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use embermesh_store::{FolderDisk, Full, LogStore, SimDisk, Store};
+use embermesh_store::{FolderDisk, Full, LogStore, RECORD_OVERHEAD, Reserve, SimDisk, Store};
 
 use crate::{LARGE_CAP, commit, contents, fill, open, record, settle};
 
@@ -104,4 +104,21 @@ fn a_real_file_system_fills_and_recovers() {
     assert!(added > kept / 2, "{added} after keeping {kept}");
     drop(store);
     assert_eq!(contents(&mut open()).len(), kept + added);
+}
+
+#[test]
+fn a_record_whose_room_was_found_is_taken_while_a_commit_uses_the_disk() {
+    let disk = SimDisk::new();
+    disk.set_size_limit(Some(1 << 20));
+    let mut store = open(&disk, LARGE_CAP);
+    let count = fill_disk(&mut store, 50);
+    store.put_reserved(&record(0, store.free_bytes_for(Reserve::Freeing) as usize / 2));
+    let writing = store.begin_commit();
+    let room = store.free_bytes_for(Reserve::Freeing);
+    let written = writing.run();
+    assert!(store.free_bytes_for(Reserve::Freeing) < room, "the batch now counts twice");
+    store.put_reserved(&record(1, (room - RECORD_OVERHEAD) as usize));
+    store.end_commit(written).unwrap();
+    commit(&mut store);
+    assert_eq!(contents(&mut open(&disk, LARGE_CAP)).len(), count + 2);
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use embermesh_store::{
-    Disk, Full, LogStore, MAX_RECORD_BYTES, MIN_CAP_BYTES, OpenError, RECORD_OVERHEAD, SimDisk, Store,
+    Disk, Full, LogStore, MAX_RECORD_BYTES, MIN_CAP_BYTES, OpenError, RECORD_OVERHEAD, Reserve, SimDisk, Store,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -134,4 +134,22 @@ fn the_limits_on_caps_and_records_are_exact() {
     store.put(&record(0, MAX_RECORD_BYTES)).unwrap();
     commit(&mut store);
     assert_eq!(contents(&mut open(&disk, u64::MAX)), [record(0, MAX_RECORD_BYTES)]);
+}
+
+#[test]
+fn the_cap_holds_while_steps_that_free_room_use_all_of_theirs() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, MIN_CAP_BYTES);
+    let (mut random, mut ids) = (ChaCha8Rng::seed_from_u64(1), fill(&mut store, 60, 10));
+    assert!(store.free_bytes_for(Reserve::Freeing) > 2000);
+    for serial in 0..20_000 {
+        let commit = store.begin_commit();
+        while store.free_bytes_for(Reserve::Freeing) >= 60 + RECORD_OVERHEAD {
+            ids.push(store.put_reserved(&record(serial, 60)));
+        }
+        store.remove(ids.swap_remove(random.random_range(0..ids.len())));
+        store.end_commit(commit.run()).unwrap();
+    }
+    assert!(store.used_bytes() > store.capacity_bytes());
+    assert!(disk.stats().peak_size_bytes <= MIN_CAP_BYTES);
 }

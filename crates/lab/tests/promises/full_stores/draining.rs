@@ -1,0 +1,122 @@
+//! Freeing room never needs room.
+
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_lab::faults::Action::{StartApplication, StopApplication};
+use embermesh_node::api::{Outcome, Read};
+
+use super::{all_end_as, batch};
+use crate::*;
+
+/// Post 1, and sensors 2 and 3, which have met.
+fn sensors_apart_from_their_post(storage_bytes: u64, memory_bytes: u64) -> Harness {
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
+    workload.nodes[1].storage_bytes = storage_bytes;
+    let mut mesh = Harness::of(workload, Options { memory_bytes, ..Options::default() });
+    mesh.connect(2, 3);
+    mesh.run_for(10.0);
+    mesh
+}
+
+fn fill(mesh: &mut Harness, from: u32, to: u32, bytes: usize, lifetime_s: f64) -> Vec<MessageId> {
+    batch(mesh, from, to, Class::Reading, bytes, lifetime_s, 10_000)
+}
+
+fn lower_cap(mesh: &mut Harness, node: u32, cap_bytes: u64) {
+    mesh.act(node, [Action::Kill]);
+    mesh.mesh().set_cap(NodeId(node), cap_bytes).unwrap();
+    mesh.act(node, [Action::Start]);
+}
+
+#[test]
+fn a_post_over_a_lowered_cap_delivers_all_that_it_holds_and_shrinks() {
+    let mut mesh = pair();
+    mesh.act(1, [StopApplication]);
+    let ids = mesh.readings(2, 1, 1000);
+    mesh.connect(1, 2);
+    mesh.run_for(30.0);
+    lower_cap(&mut mesh, 1, 128_000);
+    mesh.act(1, [StartApplication]);
+    mesh.run_for(90.0);
+    assert_eq!(mesh.received(1), ids);
+    assert!(mesh.disk(1).size_bytes() <= 128_000);
+}
+
+#[test]
+fn a_source_over_a_lowered_cap_takes_its_receipts_and_shrinks() {
+    let mut mesh = pair();
+    let ids = mesh.readings(2, 1, 2000);
+    lower_cap(&mut mesh, 2, 128_000);
+    assert_eq!(mesh.send(2, 1, Class::Reading, &READING, DAY_S), Err(Refusal::StoreFull));
+    mesh.meet(1, 2, 90.0);
+    assert!(all_end_as(&mesh, &ids, Outcome::Delivered));
+    assert!(mesh.disk(2).size_bytes() <= 128_000);
+    mesh.reading(2, 1, DAY_S);
+}
+
+#[test]
+fn a_store_full_of_short_readings_that_expire_reports_them_and_takes_more() {
+    for bytes in [0, 8] {
+        let mut mesh = sensors_apart_from_their_post(128_000, u64::MAX);
+        let ids = fill(&mut mesh, 2, 1, bytes, 40.0);
+        mesh.run_for(90.0);
+        assert!(all_end_as(&mesh, &ids, Outcome::Overdue));
+        mesh.meet(1, 2, 60.0);
+        assert!(all_end_as(&mesh, &ids, Outcome::Expired));
+        assert!(fill(&mut mesh, 2, 1, bytes, 40.0).len() * 10 >= ids.len() * 9);
+    }
+}
+
+#[test]
+fn a_store_full_of_short_readings_lets_each_be_cancelled() {
+    let mut mesh = sensors_apart_from_their_post(128_000, u64::MAX);
+    let ids = fill(&mut mesh, 2, 1, 0, DAY_S);
+    mesh.cut(2, 3);
+    for &id in &ids {
+        assert!(matches!(mesh.call(2, Request::Cancel(id)), Reply::Done));
+    }
+    mesh.meet(1, 2, 120.0);
+    assert!(all_end_as(&mesh, &ids, Outcome::Expired));
+}
+
+#[test]
+fn each_destination_counts_against_the_memory() {
+    let mut mesh = sensors_apart_from_their_post(4_000_000, 2_000_000);
+    let taken = (100..10_000).map_while(|to| mesh.send(2, to, Class::Reading, &READING, DAY_S).ok()).count();
+    // Each was measured at 1,500 bytes, before any neighbour had been offered it.
+    assert!((100..2_000_000 / 1500).contains(&taken), "{taken}");
+}
+
+/// Post 1 holds unread readings, and its disk is then full. Returns how many a reader of one at a time gets.
+fn read_one_by_one(mesh: &mut Harness, most: usize) -> usize {
+    let (mut from, wait) = (None, Duration::from_secs(1));
+    for count in 0..most {
+        match mesh.call(1, Request::ReadInbox(Read { from, max_entries: 1, wait })) {
+            Reply::Inbox(page) if page.items.len() == 1 => from = Some(page.next),
+            _ => return count,
+        }
+    }
+    most
+}
+
+#[test]
+fn a_post_on_a_full_disk_is_read_one_entry_at_a_time() {
+    for is_filled_by_another in [false, true] {
+        let mut workload = Harness::workload(&[Post, Sensor]);
+        workload.nodes.iter_mut().for_each(|node| node.storage_bytes = 1 << 30);
+        workload.radios[0] = embermesh_workload::Radio::ideal("field", 20_000_000, 5.0, 1200);
+        let mut mesh = Harness::of(workload, Options::default());
+        mesh.act(1, [StopApplication]);
+        mesh.disk(1).set_size_limit((!is_filled_by_another).then_some(8_000_000));
+        mesh.connect(1, 2);
+        for _ in 0..160 {
+            batch(&mut mesh, 2, 1, Class::Reading, 50, DAY_S, 500);
+            mesh.run_for(0.5);
+        }
+        mesh.run_for(60.0);
+        mesh.cut(1, 2);
+        if is_filled_by_another {
+            mesh.disk(1).set_size_limit(Some(mesh.disk(1).size_bytes()));
+        }
+        assert_eq!(read_one_by_one(&mut mesh, 5000), 5000);
+    }
+}

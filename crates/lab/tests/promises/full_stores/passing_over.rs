@@ -1,0 +1,63 @@
+//! One message that does not fit holds up no other.
+
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_lab::faults::Action::{StartApplication, StopApplication};
+
+use crate::*;
+
+fn with_caps(roles: &[Role], caps: &[u64]) -> Harness {
+    let mut workload = Harness::workload(roles);
+    workload.nodes.iter_mut().zip(caps).for_each(|(node, &cap)| node.storage_bytes = cap);
+    Harness::of(workload, Options::default())
+}
+
+fn upload(mesh: &mut Harness, to: u32, class: Class, bytes: usize) -> MessageId {
+    answer(mesh, &Submission { envelope: envelope(to, class, None), body: vec![5; bytes] }).unwrap().id
+}
+
+#[test]
+fn messages_pass_those_that_are_too_large_for_their_destination() {
+    for (class, relay_bytes) in [Class::Reading, Class::Bulk]
+        .into_iter()
+        .flat_map(|class| [None, Some(4_000_000), Some(128_000)].map(|relay_bytes| (class, relay_bytes)))
+    {
+        let mut mesh = with_caps(&[Sensor, Post, Truck], &[4_000_000, 400_000, relay_bytes.unwrap_or(128_000)]);
+        let mut small = Vec::new();
+        for _ in 0..3 {
+            upload(&mut mesh, 2, class, 400_000);
+            small.extend([300, 20_000, 300].map(|bytes| upload(&mut mesh, 2, class, bytes)));
+        }
+        mesh.run_for(60.0);
+        match relay_bytes {
+            Some(_) => [1, 2].into_iter().for_each(|end| mesh.connect(end, 3)),
+            None => mesh.connect(1, 2),
+        }
+        mesh.run_for(90.0);
+        assert_eq!(mesh.received(2), small, "{class:?} through {relay_bytes:?}");
+    }
+}
+
+#[test]
+fn a_file_that_waits_behind_an_oversize_one_goes_once_there_is_room() {
+    let mut mesh = with_caps(&[Sensor, Post], &[4_000_000, 400_000]);
+    mesh.act(2, [StopApplication]);
+    upload(&mut mesh, 2, Class::Bulk, 400_000);
+    let files = [(); 4].map(|()| upload(&mut mesh, 2, Class::Bulk, 150_000));
+    mesh.connect(1, 2);
+    mesh.run_for(120.0);
+    mesh.act(2, [StartApplication]);
+    mesh.run_for(30.0);
+    assert_eq!(mesh.received(2), files);
+}
+
+#[test]
+fn an_upload_that_spans_a_restart_is_told_to_try_again() {
+    let mut mesh = pair();
+    let begin = Request::BeginUpload { envelope: envelope(1, Class::Bulk, None), len: 100_000 };
+    let Reply::Uploading(upload) = mesh.call(2, begin) else { panic!("it was refused") };
+    mesh.act(2, POWER_CUT);
+    let Reply::Submitted(results) = mesh.call(2, Request::ContinueUpload { upload, bytes: vec![0; 100_000] }) else {
+        panic!("it went on")
+    };
+    assert!(results[0].as_ref().is_err_and(Refusal::is_temporary));
+}
