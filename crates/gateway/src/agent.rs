@@ -8,23 +8,28 @@ mod custodian;
 mod dating;
 mod exports;
 mod labels;
+mod pace;
+mod parts;
 mod reassembly;
 mod to_mesh;
 mod to_peers;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::fmt::Display;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, MessageId, NodeId, Now, Ranges};
+use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Ranges};
 use embermesh_node::api::Position;
 use embermesh_store::{Commit, Committed, Failed, Store};
 use hardy_bpv7::dtn_time::DtnTime;
 
 pub use self::arrivals::Sender;
 use self::custodian::Custodian;
-use self::labels::{describe, identity, slot};
+use self::labels::{describe, identity, is_export, slot};
+use self::pace::Pace;
+pub use self::pace::SHORT_TRANSFER_BYTES;
 pub use self::to_mesh::Batch;
 pub use self::to_peers::{Outgoing, Transferred};
 use crate::Settings;
@@ -35,10 +40,14 @@ use crate::routes::{Hop, Routes, node_endpoint};
 pub use crate::spool::Ticket;
 use crate::spool::{Digest, Lane, Moment, Origin, Parcel, Queues, Seen, Spool};
 
-/// The lifetime of the gateway's own reports and signals, and how long it waits for the mesh to tell an outcome.
+/// The lifetime of the gateway's own reports and signals.
 const REPORT_LIFETIME: Duration = Duration::from_secs(86_400);
 /// A crash can cost the bundles in the spool this much of their age.
 const CLOCK_SAVED_EVERY_MS: u64 = 10_000;
+/// How long a bundle waits that only new settings, here or at the next hop, can let go. It doubles with each try.
+const FIRST_RETRY_MS: u64 = 2_000;
+const SLOWEST_RETRY_MS: u64 = 60_000;
+const DATE_AWAITED_MS: u64 = 1_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
@@ -64,11 +73,16 @@ pub struct Agent {
     queues: Queues,
     /// What has arrived of each bundle that is being joined.
     joining: HashMap<Digest, Ranges>,
+    /// The one set of each origin that may pass its share, so that half-joined bundles cannot block each other.
+    overrunning: HashMap<Origin, Digest>,
     /// One for each peer.
     custodians: Vec<Custodian>,
+    paces: Vec<Pace>,
     unsent_signals: BTreeMap<Eid, Signal>,
-    /// The bundles that their peer cannot be given as they are. The log names each once.
-    unsuited: HashSet<Ticket>,
+    /// How long each bundle that was set aside last waited.
+    set_aside_ms: HashMap<Ticket, u64>,
+    /// Bundles before this one have been through a time when the gateway was off.
+    first_ticket: Ticket,
     last_mesh_lane: Option<Lane>,
     /// When the batch that is with the node was made up.
     batch_made: Moment,
@@ -92,12 +106,15 @@ impl Agent {
         let mut agent = Self {
             routes: settings.routes(Some(node)),
             custodians: (0..settings.peers.len() as u64).map(|peer| Custodian::new((seed >> 33) + peer + 1)).collect(),
+            paces: vec![Pace::default(); settings.peers.len()],
             settings,
             own: node_endpoint(node),
             queues: Queues::default(),
             joining: HashMap::new(),
             unsent_signals: BTreeMap::new(),
-            unsuited: HashSet::new(),
+            overrunning: HashMap::new(),
+            set_aside_ms: HashMap::new(),
+            first_ticket: spool.next_ticket(),
             last_mesh_lane: None,
             batch_made: Moment::default(),
             next_sequence_number: seed >> 2,
@@ -112,7 +129,16 @@ impl Agent {
             spool,
         };
         for ticket in agent.spool.tickets() {
-            let Some((parcel, bundle)) = agent.load_or_drop(ticket) else { continue };
+            let Some((mut parcel, bundle)) = agent.load_or_drop(ticket) else { continue };
+            if parcel.origin == Origin::Parts {
+                // Damage may have taken one of the others.
+                let part = agent.spool.part(ticket).filter(|_| !agent.spool.is_damaged());
+                if !part.is_some_and(|part| agent.resume_part(parcel, part)) {
+                    agent.discard(ticket);
+                }
+                continue;
+            }
+            parcel.joins = parcel.joins.map(|_| agent.set_of(parcel.origin, &bundle));
             agent.queues.insert(ticket, slot(&agent.routes, &parcel, &bundle));
             agent.queues.release(ticket);
             if let (Some(set), Ok((span, _))) = (parcel.joins, bundle.span()) {
@@ -150,6 +176,11 @@ impl Agent {
         if !self.spool.is_empty() && self.clock_ms >= self.spool.state.clock_ms + CLOCK_SAVED_EVERY_MS {
             self.spool.touch();
         }
+    }
+
+    /// Their sources have heard `delivered`, which is final.
+    pub fn expired_exports(&self) -> u64 {
+        self.spool.expired_exports()
     }
 
     pub fn position(&self, log: Log) -> Option<Position> {
@@ -204,15 +235,7 @@ impl Agent {
 
     /// Spools a bundle. The caller has checked its origin's share.
     fn hold(&mut self, origin: Origin, bundle: &Bundle, age: Duration, joins: Option<Digest>) -> Result<(), Rejection> {
-        let parcel = Parcel {
-            ticket: self.spool.next_ticket(),
-            digest: identity(bundle),
-            origin,
-            joins,
-            age_on_arrival_ms: millis(age),
-            arrived_ms: self.clock_ms,
-            arrived_wall_ms: self.wall_ms,
-        };
+        let parcel = self.parcel(identity(bundle), origin, millis(age), joins);
         self.spool.put(parcel, &bundle.encode()).map_err(|_| Rejection::Full)?;
         self.queues.insert(parcel.ticket, slot(&self.routes, &parcel, bundle));
         // Fragments are only ever joined, so they need not wait for the disk.
@@ -224,6 +247,11 @@ impl Agent {
         Ok(())
     }
 
+    fn parcel(&self, digest: Digest, origin: Origin, age_on_arrival_ms: u64, joins: Option<Digest>) -> Parcel {
+        let (ticket, arrived_wall_ms) = (self.spool.next_ticket(), *self.witnesses.date_ms(self.now()).end());
+        Parcel { ticket, digest, origin, joins, age_on_arrival_ms, arrived_ms: self.clock_ms, arrived_wall_ms }
+    }
+
     fn load(&mut self, ticket: Ticket) -> Option<(Parcel, Bundle)> {
         let (parcel, bytes) = self.spool.get(ticket)?;
         Some((parcel, Bundle::decode(&bytes).ok()?))
@@ -231,8 +259,14 @@ impl Agent {
 
     fn load_or_drop(&mut self, ticket: Ticket) -> Option<(Parcel, Bundle)> {
         self.load(ticket).or_else(|| {
-            tracing::error!("a bundle is damaged in the spool, and is lost");
-            self.discard(ticket);
+            let whole = self.whole_of(ticket);
+            if whole != ticket {
+                self.discard_parts(whole);
+                self.queues.release(whole);
+            } else if self.spool.holds(ticket) {
+                tracing::error!("a bundle is damaged in the spool, and is lost");
+                self.discard(ticket);
+            }
             None
         })
     }
@@ -241,15 +275,47 @@ impl Agent {
     fn take(&mut self, lane: Lane) -> Option<(Parcel, Bundle)> {
         loop {
             let ticket = self.queues.take(lane)?;
-            if let Some(loaded) = self.load_or_drop(ticket) {
-                return Some(loaded);
+            let Some((parcel, bundle)) = self.load_or_drop(ticket) else { continue };
+            if self.age(&parcel, self.now()) < bundle.primary.lifetime {
+                return Some((parcel, bundle));
+            }
+            // A date that nobody confirms only holds a task back, until a later task must pass it.
+            let is_overtaken = self.queues.behind(self.whole_of(ticket)).next_back() >= Some(self.first_ticket);
+            if is_overtaken || self.witnesses.settle_the_date(self.now()) {
+                self.delete(ticket, &expired());
+            } else {
+                self.queues.release_at(ticket, self.clock_ms + DATE_AWAITED_MS);
             }
         }
     }
 
-    /// At least this old: the time that the gateway was off does not count.
-    fn age(parcel: &Parcel, at: Moment) -> Duration {
-        Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(at.clock_ms.saturating_sub(parcel.arrived_ms)))
+    /// The time that the gateway was off counts only for a task, which must not run late.
+    fn age(&self, parcel: &Parcel, at: Moment) -> Duration {
+        let mut held_ms = at.clock_ms.saturating_sub(parcel.arrived_ms);
+        if parcel.ticket < self.first_ticket && self.is_task(parcel.ticket) {
+            let by_date_ms = self.witnesses.date_ms(at).end().saturating_sub(parcel.arrived_wall_ms);
+            let has_gone_back = by_date_ms.saturating_add_unsigned(dating::AGREE_WITHIN_MS) < held_ms as i64;
+            held_ms = if has_gone_back { u64::MAX } else { held_ms.max(by_date_ms.max(0) as u64) };
+        }
+        Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
+    }
+
+    fn is_task(&self, ticket: Ticket) -> bool {
+        self.queues.slot(ticket).is_some_and(|slot| slot.is_task)
+    }
+
+    /// The gateway has answered for the bundle, so it keeps offering it until its lifetime ends.
+    fn set_aside(&mut self, ticket: Ticket, why: impl Display) {
+        let whole = self.whole_of(ticket);
+        if !self.set_aside_ms.contains_key(&whole)
+            && let Some((_, bundle)) = self.load(ticket)
+        {
+            tracing::warn!("{} waits: {why}", describe(&bundle));
+            self.set_aside_ms.insert(whole, 0);
+        }
+        let wait_ms = self.set_aside_ms.entry(ticket).or_default();
+        *wait_ms = (2 * *wait_ms).clamp(FIRST_RETRY_MS, SLOWEST_RETRY_MS);
+        self.queues.put_back(ticket, self.clock_ms + *wait_ms);
     }
 
     fn now(&self) -> Moment {
@@ -261,20 +327,24 @@ impl Agent {
         if let (Some(slot), Some((parcel, bundle))) = (self.queues.slot(ticket), self.load(ticket)) {
             let subject = Subject::of(&bundle);
             self.report(&subject, Event::Forwarded);
-            // The mesh delivers once, so only peers send copies.
-            if let Origin::Peer(_) = parcel.origin {
+            // The mesh delivers a message once, but a bundle can reach another gateway twice.
+            if parcel.origin != Origin::Gateway && !is_export(&parcel, &bundle) {
                 let awaits = message.filter(|_| self.settings.status_reports && subject.wants_outcome());
-                let until_ms = slot.expires_ms + awaits.map_or(0, |_| millis(REPORT_LIFETIME));
-                self.spool.remember(Seen { digest: parcel.digest, until_ms, awaits: awaits.zip(Some(subject)) });
+                let seen = Seen { digest: parcel.digest, until_ms: slot.expires_ms, awaits: awaits.zip(Some(subject)) };
+                self.spool.remember(seen, matches!(slot.lane, Lane::Mesh(_, Class::Task)));
             }
         }
         self.discard(ticket);
     }
 
     fn delete(&mut self, ticket: Ticket, cause: &Unacceptable) {
+        let ticket = self.whole_of(ticket);
         let loaded = self.load(ticket);
         self.discard(ticket);
-        if let Some((_, bundle)) = loaded {
+        if let Some((parcel, bundle)) = loaded {
+            if is_export(&parcel, &bundle) {
+                self.spool.count_expired_export();
+            }
             tracing::warn!("deleted {}: {cause}", describe(&bundle));
             self.report(&Subject::of(&bundle), Event::Deleted(cause.reason));
         }
@@ -282,9 +352,10 @@ impl Agent {
 
     fn discard(&mut self, ticket: Ticket) {
         let lane = self.queues.slot(ticket).map(|slot| slot.lane);
+        self.discard_parts(ticket);
         self.queues.remove(ticket);
         self.spool.remove(ticket);
-        self.unsuited.remove(&ticket);
+        self.set_aside_ms.remove(&ticket);
         match lane {
             Some(Lane::Peer(peer)) => self.custodians[peer].forget(ticket),
             Some(lane @ Lane::Joining(set)) if self.queues.ready_in(lane).next().is_none() => {

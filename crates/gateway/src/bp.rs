@@ -25,7 +25,7 @@ use hardy_cbor::encode::{Encoder, ToCbor};
 pub const DTN_EPOCH_UNIX_MS: i64 = 946_684_800_000;
 const PAYLOAD_NUMBER: u64 = 1;
 
-/// Why a bundle can go no further. Trying again will not help.
+/// Why a bundle can go no further, as it and the settings are.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{why}")]
 pub struct Unacceptable {
@@ -108,6 +108,10 @@ impl Block {
     /// Changing or removing such a block would break the security block that covers it.
     pub fn is_protected(&self) -> bool {
         self.signed || self.encrypted
+    }
+
+    pub fn is_signed(&self) -> bool {
+        self.signed
     }
 
     pub fn is_encrypted(&self) -> bool {

@@ -12,7 +12,6 @@ use tokio::time::sleep;
 
 use crate::Gateway;
 use crate::agent::{Agent, Batch, Log, Rejection, Sender};
-use crate::bp::MAX_HEADER_BYTES;
 
 const RETRY: Duration = Duration::from_secs(1);
 const LONG_POLL: Duration = Duration::from_secs(30);
@@ -104,7 +103,7 @@ impl Application<'_> {
     async fn read_inbox(&self) -> Result<(), Error> {
         let read = self.next_read(Log::Inbox).await;
         let page = self.recorder.lock().await.read(self.client, read).await?;
-        self.hear_clocks().await?;
+        self.exchange_news().await?;
         for (entry, next) in page.items {
             if let Entry::Message(message) = entry
                 && !self.take(message).await?
@@ -119,11 +118,15 @@ impl Application<'_> {
         Ok(())
     }
 
-    /// The neighbour that has just brought a message is most likely still there.
-    async fn hear_clocks(&self) -> Result<(), Error> {
+    /// Learns the neighbours' clocks, and tells the posts of lost exports. The neighbour that has just brought a
+    /// message is most likely still there.
+    async fn exchange_news(&self) -> Result<(), Error> {
         if self.clocks_heard.get().is_none_or(|at| at.elapsed() > RETRY) {
             let status = self.client.status().await?;
             self.gateway.hear_clocks(&status);
+            if let expired @ 1.. = self.gateway.with(|agent| agent.expired_exports()) {
+                self.client.set_health(&[("exports_expired".into(), expired as f32)].into()).await?;
+            }
             self.clocks_heard.set(status.neighbours.first().map(|_| Instant::now()));
         }
         Ok(())
@@ -150,11 +153,6 @@ impl Application<'_> {
     async fn take(&self, message: Delivery) -> Result<bool, Error> {
         let flow = message.id.flow;
         if self.gateway.with(|agent| agent.is_gateway(flow.source)) {
-            let limit = self.gateway.settings().max_bundle_bytes + MAX_HEADER_BYTES as u64;
-            if message.len > limit {
-                tracing::error!("dropped message {}: it holds a bundle over max_bundle_bytes", message.id);
-                return Ok(true);
-            }
             let bundle = self.body(&message, 0, message.len).await?;
             let outcome = self.gateway.with(|agent| agent.receive(Sender::Gateway { transit: message.age }, &bundle));
             return Ok(outcome != Err(Rejection::Full));

@@ -4,38 +4,51 @@ mod queues;
 mod records;
 mod seen;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use embermesh_bundle::{MessageId, Wire};
-use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RecordId, Store};
+use embermesh_node::api::Booking;
+use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Store};
 
 pub use self::queues::{Lane, Queues, Slot};
-use self::records::Record;
-pub use self::records::{Booked, Digest, Moment, Origin, Parcel, Seen, State, Ticket};
+pub use self::records::{Booked, Digest, Moment, Origin, Parcel, Part, Seen, State, Ticket};
+use self::records::{Memory, Record};
 use self::seen::SeenIndex;
 
 /// Added to what each record counts against a share, so that tiny bundles cannot fill memory with their index.
 const INDEX_BYTES: u64 = 1 << 10;
+const ALERT_CHARGE_BYTES: u64 = 4 * INDEX_BYTES;
 const BYTES_PER_RECORD: usize = MAX_RECORD_BYTES / 2;
+/// Kept free of bundles, for the bookings, memories and positions without which none could leave.
+const MOST_RESERVE_BYTES: u64 = 256 << 10;
 
 struct Held {
     parcel: Parcel,
     records: Vec<RecordId>,
     charge_bytes: u64,
     booked: Option<(RecordId, Booked)>,
+    part: Option<Part>,
+    is_latecomer: bool,
 }
 
 pub struct Spool {
     store: Box<dyn Store>,
     held: HashMap<Ticket, Held>,
     held_digests: HashSet<Digest>,
+    booked_ids: HashMap<MessageId, Ticket>,
+    /// Each bundle that has been cut, with each of its parts.
+    parts: BTreeSet<(Ticket, Ticket)>,
     used_bytes: HashMap<Origin, u64>,
+    /// How many of each origin's bundles came when its share was full.
+    latecomers: HashMap<Origin, u64>,
     share_bytes: u64,
     next_ticket: Ticket,
     seen: SeenIndex,
     /// Written with every commit.
     pub state: State,
     state_record: Option<RecordId>,
+    expired_exports: u64,
+    expired_exports_record: Option<RecordId>,
     dirty: bool,
 }
 
@@ -44,40 +57,70 @@ impl Spool {
     pub fn open(mut store: Box<dyn Store>, shares: u64) -> Self {
         let mut records = Vec::new();
         store.scan(&mut |id, bytes| match Record::split(bytes) {
-            Ok((record, part)) => records.push((id, record, part.len())),
+            Ok((record, part)) => records.push((id, record, part.len(), bytes.len() as u64 + RECORD_OVERHEAD)),
             Err(error) => tracing::warn!("a record in the spool cannot be read: {error}"),
         });
+        let memory_bytes = store.capacity_bytes() / 8;
         let mut spool = Self {
-            share_bytes: store.capacity_bytes() / shares,
+            share_bytes: (store.capacity_bytes() - memory_bytes) / shares,
             store,
             held: HashMap::new(),
             held_digests: HashSet::new(),
+            booked_ids: HashMap::new(),
+            parts: BTreeSet::new(),
             used_bytes: HashMap::new(),
+            latecomers: HashMap::new(),
             next_ticket: Ticket(0),
-            seen: SeenIndex::default(),
+            seen: SeenIndex::new(memory_bytes),
             state: State::default(),
             state_record: None,
+            expired_exports: 0,
+            expired_exports_record: None,
             dirty: false,
         };
-        records.sort_by_key(|(_, record, _)| match record {
-            Record::Continued { index, .. } => *index,
-            Record::Booked(_) => u32::MAX,
-            _ => 0,
+        records.sort_by_key(|(_, record, ..)| match record {
+            Record::Parcel(parcel) => (parcel.ticket.0, 0),
+            Record::Continued { ticket, index } => (ticket.0, *index),
+            Record::Seen(seen) => (seen.until_ms, 0),
+            _ => (u64::MAX, 0),
         });
-        for (id, record, len) in records {
+        // Their numbers are below any that has been given since, because no more of them are ever written.
+        let mut earlier_numbers = 0..;
+        for (id, record, len, record_bytes) in records {
             match record {
                 Record::State(state) => (spool.state, spool.state_record) = (state, Some(id)),
                 Record::Parcel(parcel) => spool.index(parcel, id, len),
                 Record::Continued { ticket, .. } => spool.extend(ticket, id, len),
-                Record::Seen(seen) => spool.seen.insert(id, seen),
+                Record::Seen(seen) => {
+                    let memory = Memory { number: earlier_numbers.next().unwrap_or_default(), is_task: false, seen };
+                    spool.seen.insert(Some(id), record_bytes, memory);
+                }
+                Record::Memory(memory) => spool.seen.insert(Some(id), record_bytes, memory),
                 Record::Booked(booked) => spool.index_booking(id, booked),
+                Record::Part(part) => spool.index_part(id, part),
+                Record::ExpiredExports(count) => {
+                    (spool.expired_exports, spool.expired_exports_record) = (count, Some(id))
+                }
             }
         }
         spool
     }
 
-    pub fn tickets(&self) -> Vec<Ticket> {
+    /// In order of arrival.
+    pub fn tickets(&self) -> BTreeSet<Ticket> {
         self.held.keys().copied().collect()
+    }
+
+    pub fn holds(&self, ticket: Ticket) -> bool {
+        self.held.contains_key(&ticket)
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.store.damaged_records() > 0
+    }
+
+    pub fn has_room_to_remember_a_task(&self) -> bool {
+        self.seen.has_room_for_a_task()
     }
 
     pub fn next_ticket(&self) -> Ticket {
@@ -87,6 +130,11 @@ impl Spool {
     /// A share can be overrun by one bundle, so that no bundle is too large for it.
     pub fn has_room_for(&self, origin: Origin) -> bool {
         self.used_bytes.get(&origin).is_none_or(|&used| used < self.share_bytes)
+    }
+
+    /// Alerts have a little room beyond a share, however far a large bundle has overrun it.
+    pub fn has_room_for_an_alert(&self, origin: Origin) -> bool {
+        self.latecomers.get(&origin).is_none_or(|&count| count * ALERT_CHARGE_BYTES < self.share_bytes / 8)
     }
 
     /// Whether the bundle is here now, or was passed on.
@@ -101,6 +149,12 @@ impl Spool {
     /// Stores all of the bundle or none of it.
     pub fn put(&mut self, parcel: Parcel, bundle: &[u8]) -> Result<(), Full> {
         let ticket = parcel.ticket;
+        let reserve_bytes = MOST_RESERVE_BYTES.min(self.store.capacity_bytes() / 16);
+        // Reports tell of what has been taken already, so they may use half of the reserve.
+        let reserve_bytes = if parcel.origin == Origin::Gateway { reserve_bytes / 2 } else { reserve_bytes };
+        if self.store.free_bytes() < bundle.len() as u64 + reserve_bytes {
+            return Err(self.store.limit());
+        }
         for (index, part) in (0..).zip(bundle.chunks(BYTES_PER_RECORD)) {
             let head = if index == 0 { Record::Parcel(parcel) } else { Record::Continued { ticket, index } };
             let record = self.store.put(&[&head.to_bytes(), part].concat()).inspect_err(|_| self.remove(ticket))?;
@@ -108,6 +162,21 @@ impl Spool {
         }
         self.dirty = true;
         Ok(())
+    }
+
+    pub fn put_part(&mut self, parcel: Parcel, part: Part, fragment: &[u8]) -> Result<(), Full> {
+        self.put(parcel, fragment)?;
+        let record = self.store.put(&Record::Part(part).to_bytes()).inspect_err(|_| self.remove(part.ticket))?;
+        self.index_part(record, part);
+        Ok(())
+    }
+
+    pub fn part(&self, ticket: Ticket) -> Option<Part> {
+        self.held.get(&ticket)?.part
+    }
+
+    pub fn parts_of(&self, whole: Ticket) -> impl Iterator<Item = Ticket> {
+        self.parts.range((whole, Ticket(0))..=(whole, Ticket(u64::MAX))).map(|&(_, part)| part)
     }
 
     /// `None` if it has been removed, or is damaged on disk.
@@ -125,6 +194,10 @@ impl Spool {
         self.held.get(&ticket)?.booked.as_ref().map(|(_, booked)| booked)
     }
 
+    pub fn booked_as(&self, message: MessageId) -> Option<Ticket> {
+        self.booked_ids.get(&message).copied()
+    }
+
     pub fn book(&mut self, booked: Booked) -> Result<(), Full> {
         let record = self.store.put(&Record::Booked(booked.clone()).to_bytes())?;
         self.index_booking(record, booked);
@@ -133,7 +206,8 @@ impl Spool {
     }
 
     pub fn unbook(&mut self, ticket: Ticket) {
-        if let Some((record, _)) = self.held.get_mut(&ticket).and_then(|held| held.booked.take()) {
+        if let Some((record, booked)) = self.held.get_mut(&ticket).and_then(|held| held.booked.take()) {
+            booked_id(&booked).and_then(|id| self.booked_ids.remove(&id));
             self.store.remove(record);
             self.dirty = true;
         }
@@ -141,31 +215,46 @@ impl Spool {
 
     pub fn remove(&mut self, ticket: Ticket) {
         self.unbook(ticket);
-        let Some(Held { parcel, records, charge_bytes, .. }) = self.held.remove(&ticket) else { return };
+        let Some(Held { parcel, records, charge_bytes, part, is_latecomer, .. }) = self.held.remove(&ticket) else {
+            return;
+        };
+        self.latecomers.entry(parcel.origin).and_modify(|count| *count -= u64::from(is_latecomer));
+        part.map(|part| self.parts.remove(&(part.whole, ticket)));
         records.into_iter().for_each(|record| self.store.remove(record));
         self.held_digests.remove(&parcel.digest);
         self.used_bytes.entry(parcel.origin).and_modify(|used| *used -= charge_bytes);
         self.dirty = true;
     }
 
-    /// Remembers a bundle that was passed on. With the store full it is forgotten, which at worst lets a copy through.
-    pub fn remember(&mut self, seen: Seen) {
-        if let Ok(record) = self.store.put(&Record::Seen(seen.clone()).to_bytes()) {
-            self.seen.insert(record, seen);
-            self.dirty = true;
-        }
+    /// Remembers a bundle that was passed on. If even the reserve is used up, it does so only until the gateway stops.
+    pub fn remember(&mut self, seen: Seen, is_task: bool) {
+        let memory = Memory { number: self.seen.next_number(), is_task, seen };
+        let bytes = Record::Memory(memory.clone()).to_bytes();
+        self.seen.insert(self.store.put(&bytes).ok(), bytes.len() as u64 + RECORD_OVERHEAD, memory);
+        self.dirty = true;
+    }
+
+    pub fn expired_exports(&self) -> u64 {
+        self.expired_exports
+    }
+
+    pub fn count_expired_export(&mut self) {
+        self.expired_exports += 1;
+        replace(&mut *self.store, &mut self.expired_exports_record, &Record::ExpiredExports(self.expired_exports));
     }
 
     /// The bundle that went into the mesh as `message`, if it asked to hear the outcome.
     pub fn take_awaited(&mut self, message: MessageId) -> Option<Seen> {
         let mut bytes = Vec::new();
         self.store.get(self.seen.take_awaited(message)?, &mut bytes).ok()?;
-        let Ok((Record::Seen(seen), _)) = Record::split(&bytes) else { return None };
+        let Ok((Record::Memory(Memory { seen, .. }) | Record::Seen(seen), _)) = Record::split(&bytes) else {
+            return None;
+        };
         Some(seen)
     }
 
     pub fn forget_old(&mut self, clock_ms: u64) {
-        while let Some(record) = self.seen.pop_stale(clock_ms) {
+        for record in self.seen.trim(clock_ms) {
             self.store.remove(record);
             self.dirty = true;
         }
@@ -185,11 +274,7 @@ impl Spool {
 
     pub fn begin_commit(&mut self) -> Commit {
         // With no room the older state stands. That repeats inbox entries after a crash, and loses none.
-        if let Ok(record) = self.store.put(&Record::State(self.state.clone()).to_bytes())
-            && let Some(older) = self.state_record.replace(record)
-        {
-            self.store.remove(older);
-        }
+        replace(&mut *self.store, &mut self.state_record, &Record::State(self.state.clone()));
         self.dirty = false;
         self.store.begin_commit()
     }
@@ -199,7 +284,11 @@ impl Spool {
     }
 
     fn index(&mut self, parcel: Parcel, record: RecordId, len: usize) {
-        self.held.insert(parcel.ticket, Held { parcel, records: Vec::with_capacity(1), charge_bytes: 0, booked: None });
+        let is_latecomer = !self.has_room_for(parcel.origin) && parcel.joins.is_none();
+        *self.latecomers.entry(parcel.origin).or_default() += u64::from(is_latecomer);
+        let records = Vec::with_capacity(1);
+        self.held
+            .insert(parcel.ticket, Held { parcel, records, charge_bytes: 0, booked: None, part: None, is_latecomer });
         self.held_digests.insert(parcel.digest);
         self.next_ticket = self.next_ticket.max(Ticket(parcel.ticket.0 + 1));
         self.extend(parcel.ticket, record, len);
@@ -208,8 +297,19 @@ impl Spool {
     fn index_booking(&mut self, record: RecordId, booked: Booked) {
         self.unbook(booked.ticket);
         match self.held.get_mut(&booked.ticket) {
-            Some(held) => held.booked = Some((record, booked)),
+            Some(held) => {
+                self.booked_ids.extend(booked_id(&booked).map(|id| (id, booked.ticket)));
+                held.booked = Some((record, booked));
+            }
             None => self.store.remove(record),
+        }
+    }
+
+    fn index_part(&mut self, record: RecordId, part: Part) {
+        self.extend(part.ticket, record, 0);
+        if let Some(held) = self.held.get_mut(&part.ticket) {
+            held.part = Some(part);
+            self.parts.insert((part.whole, part.ticket));
         }
     }
 
@@ -220,5 +320,16 @@ impl Spool {
         held.records.push(record);
         held.charge_bytes += charge_bytes;
         *self.used_bytes.entry(held.parcel.origin).or_default() += charge_bytes;
+    }
+}
+
+fn booked_id(booked: &Booked) -> Option<MessageId> {
+    booked.booking.parse().ok().map(|booking: Booking| booking.id())
+}
+
+/// With no room, the older record stands.
+fn replace(store: &mut dyn Store, place: &mut Option<RecordId>, record: &Record) {
+    if let Some(older) = store.put(&record.to_bytes()).ok().and_then(|id| place.replace(id)) {
+        store.remove(older);
     }
 }

@@ -24,6 +24,8 @@ pub enum Error {
     Closed,
     #[error("the peer has stopped answering")]
     Silent,
+    #[error("a long transfer held up an urgent bundle, and will go as fragments")]
+    InTheWay,
 }
 
 impl From<tokio::time::error::Elapsed> for Error {

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{Class, NodeId};
 
+use super::labels::class_of;
 use super::{Agent, Rejection, describe, expired, identity};
 use crate::bp::custody::{CUSTODY_BLOCK, Claim, Signal};
 use crate::bp::status::{Event, Subject};
@@ -24,6 +25,10 @@ pub enum Sender {
 pub(super) enum Arrival {
     New,
     Copy,
+    /// A fragment that waits for the rest.
+    Part {
+        is_new: bool,
+    },
 }
 
 impl Agent {
@@ -34,23 +39,28 @@ impl Agent {
         let (subject, name) = (Subject::of(&bundle), describe(&bundle));
         let asks_about_a_block =
             bundle.extensions.iter().any(|block| is_unknown(block) && block.flags.report_on_failure);
-        let claim = Claim::of(&bundle)?.map(|claim| (claim.counter(&bundle.primary.destination), claim));
+        // A custodian that cuts a bundle itself sends all of it this way. Other fragments may never all come.
+        let is_from_custodian = |claim: &Claim| {
+            self.peer(sender).is_some_and(|peer| claim.custodian.to_node_id().is_ok_and(|node| node == peer.id))
+        };
+        let claim = Claim::of(&bundle)?.filter(|claim| !bundle.primary.flags.is_fragment || is_from_custodian(claim));
+        let claim = claim.map(|claim| (claim.counter(&bundle.primary.destination), claim));
 
         if let Sender::Peer(_) = sender {
             self.witnesses.hear_peer(&bundle, self.now());
         }
-        let outcome = self.admit(sender, bundle);
+        let outcome = self.admit(sender, bundle, claim.is_some());
         match &outcome {
-            Ok(Arrival::New) if asks_about_a_block => self.report(&subject, Event::ReceivedUnknownBlock),
-            Ok(Arrival::New) => self.report(&subject, Event::Received),
-            Ok(Arrival::Copy) => {}
+            Ok(Arrival::Copy | Arrival::Part { is_new: false }) => {}
+            Ok(_) if asks_about_a_block => self.report(&subject, Event::ReceivedUnknownBlock),
+            Ok(_) => self.report(&subject, Event::Received),
             Err(Rejection::Full) => tracing::debug!("no room for {name}"),
             Err(Rejection::Unacceptable(cause)) => {
                 tracing::warn!("refused {name}: {cause}");
                 self.report(&subject, Event::Deleted(cause.reason));
             }
         }
-        if let Some((counter, claim)) = claim {
+        if let Some((counter, claim)) = claim.filter(|_| !matches!(outcome, Ok(Arrival::Part { .. }))) {
             // The signal is spooled after the bundle, so it cannot leave before the bundle is on disk.
             self.unsent_signals.entry(claim.custodian).or_default().add(counter, claim.number, outcome.is_ok());
         }
@@ -62,9 +72,16 @@ impl Agent {
         self.settings.gateways.iter().any(|gateway| gateway.node == node)
     }
 
-    fn admit(&mut self, sender: Sender, bundle: Bundle) -> Result<Arrival, Rejection> {
-        let hop = self.route(sender, &bundle)?;
-        let age = self.age_on_arrival(sender, &bundle);
+    fn admit(&mut self, sender: Sender, bundle: Bundle, is_claimed: bool) -> Result<Arrival, Rejection> {
+        let hop = match (self.route(sender, &bundle), sender) {
+            // The other gateway has let it go, so it waits here for settings that give it a route.
+            (Err(cause), Sender::Gateway { .. }) => {
+                tracing::warn!("{} waits: {cause}", describe(&bundle));
+                None
+            }
+            (hop, _) => Some(hop?),
+        };
+        let age = self.age_on_arrival(sender, hop, &bundle);
         if age >= bundle.primary.lifetime {
             return Err(expired().into());
         }
@@ -72,8 +89,12 @@ impl Agent {
             return Err(Unacceptable::new(ReasonCode::HopLimitExceeded, "it has passed its hop limit").into());
         }
         let has_keys = |peer: Option<&Peer>| peer.is_some_and(|peer| !peer.keys.is_empty());
-        let needs_whole =
-            matches!(hop, Hop::Own | Hop::Application) || has_keys(self.peer(sender)) || has_keys(self.next_peer(hop));
+        let next = hop.and_then(|hop| self.next_peer(hop));
+        let needs_whole = matches!(hop, Some(Hop::Own | Hop::Application))
+            || is_claimed
+            || has_keys(self.peer(sender))
+            || has_keys(next)
+            || (matches!(sender, Sender::Gateway { .. }) && next.is_some_and(|peer| peer.custody));
         bundle.span()?;
         if bundle.primary.flags.is_fragment && needs_whole {
             return self.gather(sender, hop, bundle, age);
@@ -85,7 +106,7 @@ impl Agent {
     pub(super) fn accept(
         &mut self,
         sender: Sender,
-        hop: Hop,
+        hop: Option<Hop>,
         mut bundle: Bundle,
         age: Duration,
         replaces_fragments: bool,
@@ -93,7 +114,7 @@ impl Agent {
         if let Some(peer) = self.peer(sender) {
             bundle = peer.keys.open(bundle)?;
         }
-        if hop == Hop::Own {
+        if hop == Some(Hop::Own) {
             self.consume(sender, &bundle.payload.data)?;
             return Ok(Arrival::New);
         }
@@ -101,7 +122,7 @@ impl Agent {
             return Ok(Arrival::Copy);
         }
         let sealed = |why| Unacceptable::new(ReasonCode::UnexpectedSecurityOperation, why);
-        if hop == Hop::Application && bundle.payload.is_encrypted() {
+        if hop == Some(Hop::Application) && bundle.payload.is_encrypted() {
             return Err(sealed("its payload is encrypted, and the gateway has no key").into());
         }
         if bundle.block(CUSTODY_BLOCK).is_some_and(Block::is_protected) {
@@ -111,12 +132,17 @@ impl Agent {
             |block: &Block| is_unknown(block) && block.flags.delete_block_on_failure && !block.is_protected();
         bundle.extensions.retain(|block| block.kind != CUSTODY_BLOCK && !is_dispensable(block));
         // A peer can keep what is refused now. Another gateway cannot, so its bundle waits here.
-        if let (Sender::Peer(_), Some(next), true) = (sender, self.next_peer(hop), bundle.has_security_blocks()) {
+        let next = hop.and_then(|hop| self.next_peer(hop));
+        if let (Sender::Peer(_), Some(next), true) = (sender, next, bundle.has_security_blocks()) {
             next.keys.protect(bundle.clone(), &self.own)?;
         }
         let origin = self.origin(sender);
+        let class = class_of(origin, &bundle);
+        if hop == Some(Hop::Application) && class == Some(Class::Task) && !self.spool.has_room_to_remember_a_task() {
+            return Err(Rejection::Full);
+        }
         if !replaces_fragments {
-            self.require_room(origin)?;
+            self.require_room(origin, class)?;
         }
         self.hold(origin, &bundle, age, None).map(|()| Arrival::New)
     }
@@ -142,7 +168,12 @@ impl Agent {
                 Err(no_route("its route leads back into the mesh"))
             }
             (Sender::Peer(from), Hop::Application) => match node_and_class(&bundle.primary.destination) {
-                Some((_, class)) if !is_record && self.settings.peers[from].classes.contains(&class) => Ok(hop),
+                Some((_, class)) if !is_record && self.settings.peers[from].classes.contains(&class) => {
+                    match class_of(self.origin(sender), bundle) {
+                        Some(_) => Ok(hop),
+                        None => unavailable(format!("it is larger than any {class} may be")),
+                    }
+                }
                 Some((_, class)) if !is_record => unavailable(format!("{class} is not among this peer's classes")),
                 _ => unavailable("a mesh node takes only application data, on services 1 to 4".into()),
             },
@@ -150,23 +181,28 @@ impl Agent {
         }
     }
 
-    /// The age block is believed before the date, which is wrong when GPS is jammed.
-    fn age_on_arrival(&self, sender: Sender, bundle: &Bundle) -> Duration {
+    /// The age block is believed before the date, which is wrong when GPS is jammed. But a node may leave its time off out
+    /// of the block, so a task must be alive by both.
+    fn age_on_arrival(&self, sender: Sender, hop: Option<Hop>, bundle: &Bundle) -> Duration {
         let transit = if let Sender::Gateway { transit } = sender { transit } else { Duration::ZERO };
-        let by_date = || {
-            let created_ms = bundle.primary.id.timestamp.creation_time()?.millisecs();
-            let now_ms = u64::try_from(self.wall_ms - DTN_EPOCH_UNIX_MS).ok()?;
-            Some(Duration::from_millis(now_ms.saturating_sub(created_ms)))
-        };
-        bundle.age().map(|age| age + transit).or_else(by_date).unwrap_or(transit)
+        let is_task = hop == Some(Hop::Application) && class_of(self.origin(sender), bundle) == Some(Class::Task);
+        let (earliest_ms, latest_ms) = self.witnesses.date_ms(self.now()).into_inner();
+        let now_ms = u64::try_from(if is_task { latest_ms } else { earliest_ms } - DTN_EPOCH_UNIX_MS).ok();
+        let by_date = (bundle.primary.id.timestamp.creation_time().zip(now_ms))
+            .map(|(created, now_ms)| Duration::from_millis(now_ms.saturating_sub(created.millisecs())));
+        let by_block = bundle.age().map(|age| age + transit);
+        let needs_both = is_task && self.witnesses.settle_the_date(self.now());
+        if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit)
     }
 
-    pub(super) fn require_room(&self, origin: Origin) -> Result<(), Rejection> {
-        self.spool.has_room_for(origin).then_some(()).ok_or(Rejection::Full)
+    pub(super) fn require_room(&self, origin: Origin, class: Option<Class>) -> Result<(), Rejection> {
+        let has_room = self.spool.has_room_for(origin)
+            || (class == Some(Class::Alert) && self.spool.has_room_for_an_alert(origin));
+        has_room.then_some(()).ok_or(Rejection::Full)
     }
 
     pub(super) fn origin(&self, sender: Sender) -> Origin {
-        self.peer(sender).map_or(Origin::Mesh, |peer| Origin::Peer(Digest::of(peer.id.to_string().as_bytes())))
+        self.peer(sender).map_or(Origin::Mesh, origin_of)
     }
 
     pub(super) fn peer(&self, sender: Sender) -> Option<&Peer> {
@@ -176,6 +212,10 @@ impl Agent {
     pub(super) fn next_peer(&self, hop: Hop) -> Option<&Peer> {
         if let Hop::Peer(peer) = hop { self.settings.peers.get(peer) } else { None }
     }
+}
+
+pub(super) fn origin_of(peer: &Peer) -> Origin {
+    Origin::Peer(Digest::of(peer.id.to_string().as_bytes()))
 }
 
 fn is_unknown(block: &Block) -> bool {

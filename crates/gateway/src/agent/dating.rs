@@ -5,6 +5,7 @@
 //! out, and is otherwise [left undated](leave_undated) in a way that such peers keep. It waits in the spool under a name
 //! that no clock enters, and is dated as it leaves.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hardy_bpv7::dtn_time::DtnTime;
@@ -15,7 +16,9 @@ use crate::spool::{Moment, Origin, Parcel};
 /// The start of 2025. A clock that reads less has not been set.
 const EARLIEST_UNIX_MS: i64 = 1_735_689_600_000;
 const MINUTE_MS: u64 = 60_000;
-const AGREE_WITHIN_MS: u64 = MINUTE_MS;
+pub const AGREE_WITHIN_MS: u64 = MINUTE_MS;
+/// They are compared in pairs, for each bundle.
+const MOST_NEIGHBOURS: usize = 16;
 const CENTURY: Duration = Duration::from_secs(36_525 * 86_400);
 
 /// What other clocks have said of the date. Each reading is kept less the gateway's running time, so it stays current.
@@ -30,6 +33,7 @@ pub struct Witnesses {
 impl Witnesses {
     pub fn hear_mesh(&mut self, dates_ms: impl Iterator<Item = i64>, now: Moment) {
         let set = dates_ms.filter(|&date| date >= EARLIEST_UNIX_MS).map(|date| date - now.clock_ms as i64);
+        let set = set.take(MOST_NEIGHBOURS);
         self.mesh =
             Some(set.collect()).filter(|set: &Vec<_>| !set.is_empty()).or(self.mesh.take()).or(Some(Vec::new()));
     }
@@ -49,6 +53,28 @@ impl Witnesses {
             Some(peer) if *peer > own => false,
             _ => self.mesh.as_ref().is_none_or(|all| 2 * all.iter().filter(agrees).count() > all.len()),
         }
+    }
+
+    /// The date that most clocks read, the gateway's among them. In a tie, the earliest and the latest of those.
+    pub fn date_ms(&self, now: Moment) -> RangeInclusive<i64> {
+        if self.bear_out(now) {
+            return now.wall_ms..=now.wall_ms;
+        }
+        let own = (now.wall_ms >= EARLIEST_UNIX_MS).then_some(now.wall_ms - now.clock_ms as i64);
+        let clocks: Vec<_> = self.mesh.iter().flatten().copied().chain(own).collect();
+        let votes = |clock: &i64| {
+            clocks.iter().chain(&self.peer).filter(|other| other.abs_diff(*clock) <= AGREE_WITHIN_MS).count()
+        };
+        let most = clocks.iter().map(votes).max();
+        let dates = clocks.iter().filter(|clock| Some(votes(clock)) == most).map(|clock| clock + now.clock_ms as i64);
+        dates.clone().min().unwrap_or(now.wall_ms)..=dates.max().unwrap_or(now.wall_ms)
+    }
+
+    /// Whether another clock has been heard, and no tie leaves the date open.
+    pub fn settle_the_date(&self, now: Moment) -> bool {
+        let date_ms = self.date_ms(now);
+        let has_neighbours = self.mesh.as_ref().is_some_and(|all| !all.is_empty());
+        has_neighbours && date_ms.end().abs_diff(*date_ms.start()) <= AGREE_WITHIN_MS
     }
 }
 

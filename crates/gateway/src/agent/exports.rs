@@ -47,7 +47,7 @@ impl Agent {
         if self.spool.knows(&identity(&bundle)) {
             return Ok(());
         }
-        self.require_room(Origin::Mesh)?;
+        self.require_room(Origin::Mesh, Some(flow.class))?;
         let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
         let age = if stays_undated { dating::leave_undated(&mut bundle, message.age) } else { message.age };
         self.hold(Origin::Mesh, &bundle, age, None)

@@ -3,31 +3,72 @@
 use embermesh_bundle::{Class, Wire};
 use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME};
 
-use crate::bp::{Bundle, Id, millis};
+use crate::bp::{Bundle, Id, Type, millis};
 use crate::routes::{Hop, Routes, node_and_class};
 use crate::spool::{Digest, Lane, Origin, Parcel, Slot};
+
+/// The ranks in a peer's lane. They are odd, and a bundle's parts have the even rank before it.
+const ALERT_RANK: u64 = 1;
+pub const URGENT_RANK: u64 = 3;
+const SMALL_RANK: u64 = 5;
+const LARGE_RANK: u64 = 7;
 
 /// Where a bundle waits. It follows from the settings, so a restart with new ones reroutes the spool.
 pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
     let primary = &bundle.primary;
     let block_bytes: usize = bundle.extensions.iter().chain([&bundle.payload]).map(|block| block.data.len()).sum();
     let small = (block_bytes as u64) < MAX_INLINE_BYTES / 2;
+    let class = class_of(parcel.origin, bundle);
     let (lane, rank) = match (parcel.joins, routes.hop(&primary.destination)) {
         (Some(set), _) => (Lane::Joining(set), bundle.span().map_or(0, |(span, _)| span.start)),
         (_, Some(Hop::Peer(peer))) => {
-            let exported_class = node_and_class(&primary.id.source).filter(|_| primary.report_to.is_null());
-            let urgent = parcel.origin == Origin::Gateway
-                || (parcel.origin == Origin::Mesh && exported_class.is_some_and(|(_, class)| class.is_urgent()));
-            (Lane::Peer(peer), if urgent { 0 } else { 1 + u64::from(!small) })
+            let rank = match class {
+                Some(Class::Alert) => ALERT_RANK,
+                _ if class == Some(Class::Task) || parcel.origin == Origin::Gateway => URGENT_RANK,
+                _ if small => SMALL_RANK,
+                _ => LARGE_RANK,
+            };
+            (Lane::Peer(peer), rank)
         }
+        // What another gateway sent must not go back into the mesh.
+        _ if parcel.origin == Origin::Mesh && !is_export(parcel, bundle) => (Lane::Stranded, 0),
         (_, Some(Hop::Gateway(node))) => (Lane::Mesh(node, if small { Class::Reading } else { Class::Bulk }), 0),
-        (_, Some(Hop::Application)) if !primary.flags.is_fragment && !bundle.payload.is_encrypted() => {
+        (_, Some(Hop::Application))
+            if matches!(parcel.origin, Origin::Peer(_))
+                && !primary.flags.is_fragment
+                && !bundle.payload.is_encrypted() =>
+        {
             (node_and_class(&primary.destination).map_or(Lane::Stranded, |(node, class)| Lane::Mesh(node, class)), 0)
         }
         _ => (Lane::Stranded, 0),
     };
     let left_ms = millis(primary.lifetime).saturating_sub(parcel.age_on_arrival_ms).min(millis(MAX_LIFETIME));
-    Slot { lane, rank, expires_ms: parcel.arrived_ms + left_ms }
+    let is_task = class == Some(Class::Task);
+    let line = (is_task && matches!(lane, Lane::Peer(_) | Lane::Mesh(_, Class::Task)))
+        .then(|| Digest::of(&hardy_cbor::encode::emit(&(&primary.id.source, &primary.destination)).0));
+    Slot { lane, rank, expires_ms: parcel.arrived_ms + left_ms, is_task, line }
+}
+
+/// An export's source names its class, and any other bundle's destination does. What is too large for that has none.
+pub fn class_of(origin: Origin, bundle: &Bundle) -> Option<Class> {
+    let primary = &bundle.primary;
+    let was_message = origin == Origin::Mesh && primary.report_to.is_null();
+    let (_, class) = node_and_class(if was_message { &primary.id.source } else { &primary.destination })?;
+    let (_, len) = bundle.span().ok()?;
+    (!primary.flags.is_admin_record && len <= largest_of(class)).then_some(class)
+}
+
+/// Whether this gateway made it of a message. Another gateway names itself in all that it sends but its own records.
+pub fn is_export(parcel: &Parcel, bundle: &Bundle) -> bool {
+    parcel.origin == Origin::Mesh && !bundle.primary.flags.is_admin_record && bundle.block(Type::PreviousNode).is_none()
+}
+
+fn largest_of(class: Class) -> u64 {
+    match class {
+        Class::Task => MAX_INLINE_BYTES,
+        Class::Alert => embermesh_node::status::PIECE_BYTES as u64,
+        _ => embermesh_node::api::MAX_MESSAGE_BYTES,
+    }
 }
 
 /// Two bundles are the same if their source and timestamp are, and for fragments their offset and length.

@@ -4,59 +4,87 @@ use std::time::Duration;
 
 use embermesh_bundle::Wire;
 
-use super::arrivals::Arrival;
+use super::arrivals::{Arrival, origin_of};
 use super::{Agent, Rejection, Sender, identity};
-use crate::bp::{Bundle, Eid, Id, ReasonCode, Unacceptable, fragments};
+use crate::bp::{Bundle, Eid, Id, ReasonCode, Type, Unacceptable, fragments};
 use crate::routes::Hop;
-use crate::spool::{Digest, Lane};
+use crate::spool::{Digest, Lane, Origin};
 
 impl Agent {
     /// Keeps a fragment, or with the last one accepts the whole bundle.
     pub(super) fn gather(
         &mut self,
         sender: Sender,
-        hop: Hop,
+        hop: Option<Hop>,
         fragment: Bundle,
         age: Duration,
     ) -> Result<Arrival, Rejection> {
         let (span, total) = fragment.span()?;
         let limit = self.settings.max_bundle_bytes;
-        if total > limit {
+        // Another gateway could not keep what is refused.
+        if total > limit && self.peer(sender).is_some() {
             let why = format!("its whole payload is over {limit} bytes");
             return Err(Unacceptable::new(ReasonCode::DepletedStorage, why).into());
         }
-        let Id { source, timestamp, .. } = fragment.primary.id.clone();
-        let empty_whole =
-            Bundle::new(Id { source, timestamp, fragment_info: None }, Eid::Null, Eid::Null, age, Vec::new());
-        let (whole, origin) = (identity(&empty_whole), self.origin(sender));
-        // A peer adds only to a bundle that it could have sent whole: by the same route, and under the same keys.
-        let keyed_origin = self.peer(sender).filter(|peer| !peer.keys.is_empty()).map(|_| origin);
-        let set = Digest::of(&((whole, total), (fragment.primary.destination.to_string(), keyed_origin)).to_bytes());
+        let origin = self.origin(sender);
+        let set = self.set_of(origin, &fragment);
         let mut arrived = self.joining.get(&set).cloned().unwrap_or_default();
-        if self.spool.knows(&whole) || (total > 0 && arrived.covers(span.clone())) {
+        if self.spool.knows(&identity_of_whole(&fragment)) {
             return Ok(Arrival::Copy);
+        } else if total > 0 && arrived.covers(span.clone()) {
+            return Ok(Arrival::Part { is_new: false });
         }
         arrived.insert(span.clone());
         if !arrived.covers(0..total) {
-            self.require_room(origin)?;
+            self.require_room(origin, None).or_else(|full| self.may_overrun(origin, set).then_some(()).ok_or(full))?;
             self.hold(origin, &fragment, age, Some(set))?;
             self.joining.insert(set, arrived);
-            return Ok(Arrival::New);
+            return Ok(Arrival::Part { is_new: true });
         }
 
         let others: Vec<_> = self.queues.ready_in(Lane::Joining(set)).collect();
         let (before, after) = others.split_at(others.partition_point(|&(offset, _)| offset < span.start));
         let stored = |&(_, ticket): &(u64, _)| Some(ticket);
+        // The sender may have signed it under a mended key since the first fragment came.
+        let latest_signature = fragment.payload.is_signed().then(|| fragment.clone());
         let mut last = Some(fragment);
         let in_order = before.iter().map(stored).chain([None]).chain(after.iter().map(stored));
         let joined =
             fragments::join(in_order.filter_map(|it| it.map_or_else(|| last.take(), |it| Some(self.load(it)?.1))));
-        let lost = Unacceptable::new(ReasonCode::DepletedStorage, "some of its fragments have expired or are damaged");
-        let outcome =
-            joined.ok_or(lost.into()).and_then(|whole| self.accept(sender, hop, whole, age, !others.is_empty()));
-        if !matches!(outcome, Err(Rejection::Full)) {
-            others.into_iter().for_each(|(_, ticket)| self.discard(ticket));
-        }
-        outcome
+        let Some(mut whole) = joined else {
+            // The rest can be sent again only if it is known to be missing.
+            let kept = others.into_iter().filter_map(|(_, ticket)| self.load_or_drop(ticket)?.1.span().ok());
+            let kept = kept.map(|(span, _)| span).collect();
+            self.joining.entry(set).and_modify(|arrived| *arrived = kept);
+            let why = "some of its fragments have expired or are damaged";
+            return Err(Unacceptable::new(ReasonCode::DepletedStorage, why).into());
+        };
+        latest_signature.into_iter().for_each(|fragment| whole.take_blocks_of(fragment));
+        // After a refusal the others stay, since their sender has let them go and offers only this one again.
+        let arrival = self.accept(sender, hop, whole, age, !others.is_empty())?;
+        others.into_iter().for_each(|(_, ticket)| self.discard(ticket));
+        Ok(arrival)
     }
+
+    /// A peer adds only to a bundle that it could have sent whole: by the same route, and under the same keys. The
+    /// fragments of two encryptions do not mix.
+    pub(super) fn set_of(&self, origin: Origin, fragment: &Bundle) -> Digest {
+        let is_keyed = self.settings.peers.iter().any(|peer| !peer.keys.is_empty() && origin_of(peer) == origin);
+        let total = fragment.span().map_or(0, |(_, total)| total);
+        let route = (fragment.primary.destination.to_string(), is_keyed.then_some(origin));
+        let mut name = ((identity_of_whole(fragment), total), route).to_bytes();
+        let seals = fragment.extensions.iter().filter(|it| it.kind == Type::BlockSecurity && it.flags.must_replicate);
+        seals.for_each(|seal| name.extend(&seal.data));
+        Digest::of(&name)
+    }
+
+    fn may_overrun(&mut self, origin: Origin, set: Digest) -> bool {
+        self.overrunning.retain(|_, set| self.joining.contains_key(set));
+        self.joining.contains_key(&set) && *self.overrunning.entry(origin).or_insert(set) == set
+    }
+}
+
+fn identity_of_whole(fragment: &Bundle) -> Digest {
+    let id = Id { fragment_info: None, ..fragment.primary.id.clone() };
+    identity(&Bundle::new(id, Eid::Null, Eid::Null, Duration::ZERO, Vec::new()))
 }

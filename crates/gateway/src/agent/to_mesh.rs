@@ -94,11 +94,15 @@ impl Agent {
                 self.queues.release(ticket);
                 self.queues.pause(lane, self.clock_ms + NODE_REST_MS);
             }
-            _ => self.delete(ticket, &Unacceptable::new(ReasonCode::TrafficPared, refusal)),
+            _ => self.set_aside(ticket, refusal),
         }
     }
 
     pub fn handle_report(&mut self, report: &Report) {
+        // The node has accepted it, and a crash has lost its answer.
+        if let Some(ticket) = self.spool.booked_as(report.id) {
+            self.complete(ticket, Some(report.id));
+        }
         let event = match report.outcome {
             // Another gateway is not the bundle's destination, and sends reports of its own.
             Outcome::Delivered if !self.is_gateway(report.id.flow.destination) => Event::Delivered,
@@ -146,12 +150,7 @@ impl Agent {
         to: NodeId,
         class: Class,
     ) -> Result<Submission, Unacceptable> {
-        let mut age = Self::age(parcel, self.now());
-        if class == Class::Task {
-            // A stale task must not run, so for tasks the time that the gateway was off counts too.
-            let by_date_ms = u64::try_from(self.wall_ms - parcel.arrived_wall_ms).unwrap_or(0);
-            age = age.max(Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(by_date_ms)));
-        }
+        let age = self.age(parcel, self.now());
         let left =
             bundle.primary.lifetime.checked_sub(age).filter(|&left| left >= SHORTEST_LIFETIME).ok_or_else(expired)?;
         let booked = self.spool.booked(parcel.ticket);

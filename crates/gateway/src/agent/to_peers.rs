@@ -1,6 +1,7 @@
 //! What goes out to peers.
 
-use super::{Agent, dating, describe, expired};
+use super::labels::{URGENT_RANK, is_export};
+use super::{Agent, dating, expired};
 use crate::bp::custody::CUSTODY_BLOCK;
 use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
 use crate::routes::{Hop, PeerIndex};
@@ -9,73 +10,99 @@ use crate::spool::{Lane, Moment, Parcel, Ticket};
 /// How long a peer is left alone after it refuses for lack of room, and how long the refused bundle waits.
 const PEER_REST_MS: u64 = 1_000;
 const REFUSED_RETRY_MS: u64 = 5_000;
-/// A peer's limit changes only when its operator changes it.
-const UNSUITED_RETRY_MS: u64 = 600_000;
+/// More than an export has beside its payload, with every kind of protection.
+const EXPORT_HEADER_BYTES: usize = 1_000;
 
-/// One bundle, as one transfer or as several fragments.
+/// One transfer.
 pub struct Outgoing {
     pub ticket: Ticket,
-    pub transfers: Vec<Vec<u8>>,
+    pub bytes: Vec<u8>,
+    /// Whether it could go as fragments.
+    pub may_be_cut: bool,
 }
 
-/// How the transfers of an [`Outgoing`] ended.
+/// How an [`Outgoing`] ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Transferred {
     Acknowledged,
-    /// The session ended first.
+    /// The session ended, while an earlier transfer was still unanswered.
     Interrupted,
+    /// The session ended, while this was the oldest that was unanswered.
+    CutShort {
+        len: usize,
+    },
+    /// The gateway ended the session, because something urgent was behind this.
+    InTheWay {
+        len: usize,
+    },
     RefusedForNow,
-    RefusedForGood,
+    /// The peer's settings, or the gateway's, would have to change.
+    NotAcceptable,
 }
 
 impl Agent {
+    /// The peer may have come back with new settings.
+    pub fn handle_new_session(&mut self, peer: PeerIndex) {
+        self.queues.retry(Lane::Peer(peer));
+    }
+
+    pub fn has_urgent_for(&self, peer: PeerIndex) -> bool {
+        let first = self.queues.ready_in(Lane::Peer(peer)).next();
+        first.is_some_and(|(rank, _)| rank <= URGENT_RANK)
+    }
+
     /// The next bundle for a peer that takes transfers of up to `limit_bytes`. Tell [`Self::transferred`] how it went.
+    ///
+    /// There may be more after the next commit.
     pub fn next_for_peer(&mut self, peer: PeerIndex, limit_bytes: usize) -> Option<Outgoing> {
         loop {
             let (parcel, mut bundle) = self.take(Lane::Peer(peer))?;
-            let (ticket, name) = (parcel.ticket, describe(&bundle));
-            if let Err(cause) = self.stamp(&parcel, &mut bundle, self.now()) {
-                self.delete(ticket, &cause);
+            // An export's flag is meant for later nodes, which could not keep custody of fragments.
+            let may_be_cut = !bundle.primary.flags.do_not_fragment || is_export(&parcel, &bundle);
+            if self.spool.part(parcel.ticket).is_some() {
+                bundle.set_age(self.age(&parcel, self.now()));
+            } else if let Err(cause) = self.stamp(&parcel, &mut bundle, self.now()) {
+                self.delete(parcel.ticket, &cause);
                 continue;
             }
-            match self.prepare(peer, ticket, bundle, limit_bytes) {
-                Ok(transfers) => return Some(Outgoing { ticket, transfers }),
-                // The gateway has answered for it, and new settings at either end may yet let it go.
-                Err(why) => {
-                    if self.unsuited.insert(ticket) {
-                        tracing::warn!("{name} waits: {why}");
-                    }
-                    self.queues.release_at(ticket, self.clock_ms + UNSUITED_RETRY_MS);
-                }
+            match self.prepare(peer, &parcel, bundle, may_be_cut, limit_bytes) {
+                Ok(outgoing) => return outgoing,
+                Err(why) => self.set_aside(parcel.ticket, why),
             }
         }
     }
 
     pub fn transferred(&mut self, peer: PeerIndex, ticket: Ticket, how: Transferred) {
-        let custody_retry_ms = self.settings.peers[peer].custody_retry_s * 1000;
         match how {
-            // Only a signal or the end of its lifetime releases custody.
-            Transferred::Acknowledged | Transferred::RefusedForGood if self.custodians[peer].has_claimed(ticket) => {
-                self.queues.release_at(ticket, self.clock_ms + custody_retry_ms);
-            }
-            Transferred::Acknowledged => self.complete(ticket, None),
+            Transferred::Acknowledged => match self.finish_part(ticket) {
+                // Only a signal or the end of its lifetime releases custody.
+                Some(whole) if self.custodians[peer].has_claimed(whole) => {
+                    self.queues.release_at(whole, self.clock_ms + self.settings.peers[peer].custody_retry_s * 1000);
+                    self.queues.leave_line(whole);
+                }
+                Some(whole) => self.complete(whole, None),
+                None => {}
+            },
             Transferred::Interrupted => self.queues.release(ticket),
+            Transferred::CutShort { len } => {
+                self.paces[peer].handle_cut(ticket, len, self.clock_ms);
+                self.queues.release(ticket);
+            }
+            Transferred::InTheWay { len } => {
+                self.paces[peer].shorten(len, self.clock_ms);
+                self.queues.release(ticket);
+            }
             Transferred::RefusedForNow => {
                 self.queues.release_at(ticket, self.clock_ms + REFUSED_RETRY_MS);
                 self.queues.pause(Lane::Peer(peer), self.clock_ms + PEER_REST_MS);
             }
-            Transferred::RefusedForGood => {
-                self.delete(
-                    ticket,
-                    &Unacceptable::new(ReasonCode::TransmissionCanceled, "the peer will never take it"),
-                );
-            }
+            Transferred::NotAcceptable => self.set_aside(ticket, "the peer refuses it"),
         }
     }
 
     /// Brings up to date the blocks that change with every hop.
     pub(super) fn stamp(&self, parcel: &Parcel, bundle: &mut Bundle, at: Moment) -> Result<(), Unacceptable> {
-        let mut age = Self::age(parcel, at);
+        let mut age = self.age(parcel, at);
         if age >= bundle.primary.lifetime {
             return Err(expired());
         }
@@ -86,7 +113,8 @@ impl Agent {
             bundle.set(Type::HopCount, &HopInfo { limit, count: count + 1 });
         }
         if dating::is_undated(parcel, bundle) {
-            let wall_ms = self.witnesses.bear_out(at).then_some(at.wall_ms);
+            // A task under a new date would be another task.
+            let wall_ms = (self.witnesses.bear_out(at) && !self.is_task(parcel.ticket)).then_some(at.wall_ms);
             match dating::created_for(parcel, bundle.primary.lifetime, age, wall_ms) {
                 None => age = dating::leave_undated(bundle, age),
                 created => bundle.primary.set_creation_time(created),
@@ -102,27 +130,43 @@ impl Agent {
         Ok(())
     }
 
+    /// `None` if the bundle has been cut, and its parts wait for the disk.
     fn prepare(
         &mut self,
         index: PeerIndex,
-        ticket: Ticket,
+        parcel: &Parcel,
         mut bundle: Bundle,
+        may_be_cut: bool,
         limit_bytes: usize,
-    ) -> Result<Vec<Vec<u8>>, String> {
-        let peer = &self.settings.peers[index];
-        let flags = &bundle.primary.flags;
-        // A signal under custody would need a signal in turn.
+    ) -> Result<Option<Outgoing>, String> {
+        let (settings, ticket, whole) = (self.settings.clone(), parcel.ticket, self.whole_of(parcel.ticket));
+        let (peer, flags) = (&settings.peers[index], &bundle.primary.flags);
+        // A signal under custody would need a signal in turn. A part carries the claim of its whole.
         let with_custody = peer.custody && !flags.is_fragment && !flags.is_admin_record;
-        if with_custody {
-            bundle.set(CUSTODY_BLOCK, &self.custodians[index].claim(ticket, self.own.clone()));
+        if with_custody || bundle.block(CUSTODY_BLOCK).is_some() {
+            bundle.set(CUSTODY_BLOCK, &self.custodians[index].claim(whole, self.own.clone()));
         }
-        let bundle = peer.keys.protect(bundle, &self.own).map_err(|cause| cause.why)?;
-        let whole = bundle.encode();
-        if whole.len() <= limit_bytes {
-            return Ok(vec![whole]);
+        let wanted_bytes = limit_bytes.min(self.paces[index].limit_bytes(self.clock_ms));
+        if may_be_cut && bundle.payload.data.len() + EXPORT_HEADER_BYTES > wanted_bytes {
+            bundle.primary.flags.do_not_fragment = false;
         }
-        drop(whole);
-        let fragments = if with_custody { None } else { bundle.encode_fragments(limit_bytes) };
-        fragments.ok_or_else(|| format!("it is over its peer's {limit_bytes} bytes, and cannot be fragmented"))
+        if whole == ticket {
+            bundle = peer.keys.protect(bundle, &self.own).map_err(|cause| cause.why)?;
+        }
+        let bytes = bundle.encode();
+        let mut why = "it cannot be fragmented";
+        if bytes.len() > wanted_bytes {
+            let age = bundle.age().unwrap_or_else(|| self.age(parcel, self.now()));
+            if let Some(fragments) = bundle.encode_fragments(wanted_bytes) {
+                if self.has_room_to_cut(ticket) && self.cut(index, ticket, age, fragments).is_ok() {
+                    return Ok(None);
+                }
+                why = "the spool has no room for its fragments";
+            }
+        }
+        if bytes.len() > limit_bytes {
+            return Err(format!("it is over its peer's {limit_bytes} bytes, and {why}"));
+        }
+        Ok(Some(Outgoing { ticket, bytes, may_be_cut }))
     }
 }

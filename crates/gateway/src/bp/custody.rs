@@ -29,10 +29,9 @@ impl ToCbor for Claim {
 }
 
 impl Claim {
-    /// A fragment has no claim, because the block speaks of the whole bundle.
+    /// On a fragment, it speaks of the whole bundle.
     pub fn of(bundle: &Bundle) -> Result<Option<Self>, Unacceptable> {
-        let readable =
-            bundle.block(CUSTODY_BLOCK).filter(|block| !block.encrypted && !bundle.primary.flags.is_fragment);
+        let readable = bundle.block(CUSTODY_BLOCK).filter(|block| !block.encrypted);
         readable.map(|block| Self::decode(&block.data)).transpose()
     }
 

@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
-use super::{Bundle, FragmentInfo, Unacceptable};
+use super::custody::CUSTODY_BLOCK;
+use super::{Bundle, FragmentInfo, Type, Unacceptable};
 
 /// What a fragment's offset, total length and payload length can add to its blocks.
 const MOST_GROWTH_BYTES: usize = 3 * 9;
+/// Room for the age and the custody claim, which change from one sending to the next.
+const MOST_CHANGING_BYTES: usize = 64;
 
 impl Bundle {
     /// The part of the whole payload that this bundle carries, and the length of the whole.
@@ -24,7 +27,11 @@ impl Bundle {
     pub fn encode_fragments(mut self, limit_bytes: usize) -> Option<Vec<Vec<u8>>> {
         let (span, total_adu_length) = self.span().ok().filter(|_| !self.primary.flags.do_not_fragment)?;
         let payload = std::mem::take(&mut self.payload.data);
-        let header_bytes = self.encode().len() + MOST_GROWTH_BYTES;
+        // dtn7 names a fragment by its offset alone, so offsets that moved with the age would leave it gaps.
+        let mut header = self.clone();
+        let changing = header.extensions.iter_mut().filter(|it| [Type::BundleAge, CUSTODY_BLOCK].contains(&it.kind));
+        changing.for_each(|block| block.data.clear());
+        let header_bytes = header.encode().len() + MOST_GROWTH_BYTES + MOST_CHANGING_BYTES;
         let room = limit_bytes.checked_sub(header_bytes).filter(|&room| room >= header_bytes)?;
         let encode = |(part, offset): (&[u8], u64)| {
             self.set_fragment(Some(FragmentInfo { offset, total_adu_length }));
@@ -32,6 +39,13 @@ impl Bundle {
             self.encode()
         };
         Some(payload.chunks(room).zip(span.step_by(room)).map(encode).collect())
+    }
+
+    /// Takes the blocks of one of its fragments in place of the first's.
+    pub fn take_blocks_of(&mut self, mut fragment: Self) {
+        fragment.set_fragment(None);
+        fragment.payload.data = std::mem::take(&mut self.payload.data);
+        *self = fragment;
     }
 
     fn set_fragment(&mut self, fragment: Option<FragmentInfo>) {

@@ -8,6 +8,8 @@ use embermesh_bundle::{Class, NodeId};
 use super::{Digest, Ticket};
 use crate::routes::PeerIndex;
 
+const PUT_BACK: u64 = 1 << 63;
+
 /// Bundles in one lane wait for the same thing, so a lane that is stuck holds up no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
@@ -25,6 +27,9 @@ pub struct Slot {
     /// The lowest goes first, and among equals the oldest.
     pub rank: u64,
     pub expires_ms: u64,
+    pub is_task: bool,
+    /// Of the bundles in one line, only the oldest can be taken.
+    pub line: Option<Digest>,
 }
 
 #[derive(Clone, Copy)]
@@ -43,13 +48,15 @@ pub struct Queues {
     ready: BTreeSet<(Lane, u64, Ticket)>,
     waiting: BTreeSet<(u64, Ticket)>,
     expiring: BTreeSet<(u64, Ticket)>,
+    lines: BTreeSet<(Digest, Ticket)>,
     paused_until_ms: HashMap<Lane, u64>,
 }
 
 impl Queues {
-    /// The bundle goes nowhere until it is released.
+    /// The bundle goes nowhere until it is released. Insert those of a line in their order.
     pub fn insert(&mut self, ticket: Ticket, slot: Slot) {
         self.slots.insert(ticket, (slot, Stage::Busy));
+        self.lines.extend(slot.line.map(|line| (line, ticket)));
     }
 
     pub fn slot(&self, ticket: Ticket) -> Option<Slot> {
@@ -64,12 +71,42 @@ impl Queues {
         self.set_stage(ticket, Stage::Waiting { until_ms });
     }
 
+    /// As [`Self::release_at`], and from now on it goes after those that have not been put back.
+    pub fn put_back(&mut self, ticket: Ticket, until_ms: u64) {
+        self.release_at(ticket, until_ms);
+        self.slots.entry(ticket).and_modify(|(slot, _)| slot.rank |= PUT_BACK);
+    }
+
+    /// Ends the waits of the lane's bundles that were put back.
+    pub fn retry(&mut self, lane: Lane) {
+        let waiting = self.waiting.iter().take_while(|&&(until_ms, _)| until_ms < u64::MAX).map(|&(_, ticket)| ticket);
+        let is_meant = |&ticket: &Ticket| self.slot(ticket).is_some_and(|it| it.lane == lane && it.rank >= PUT_BACK);
+        waiting.filter(is_meant).collect::<Vec<_>>().into_iter().for_each(|ticket| self.release(ticket));
+    }
+
+    /// The bundles that wait in line behind this one.
+    pub fn behind(&self, ticket: Ticket) -> impl DoubleEndedIterator<Item = Ticket> {
+        let line = self.slot(ticket).and_then(|slot| slot.line).into_iter();
+        line.flat_map(move |line| self.in_line(line, Ticket(ticket.0 + 1)))
+    }
+
+    /// Lets the next in its line go.
+    pub fn leave_line(&mut self, ticket: Ticket) {
+        let Some(line) = self.slots.get_mut(&ticket).and_then(|(slot, _)| slot.line.take()) else { return };
+        self.lines.remove(&(line, ticket));
+        let next = self.in_line(line, Ticket(0)).next();
+        if let Some(next) = next.filter(|next| matches!(self.slots[next], (_, Stage::Ready))) {
+            self.release(next);
+        }
+    }
+
     pub fn pause(&mut self, lane: Lane, until_ms: u64) {
         self.paused_until_ms.insert(lane, until_ms);
     }
 
     pub fn remove(&mut self, ticket: Ticket) {
         self.set_stage(ticket, Stage::Busy);
+        self.leave_line(ticket);
         self.slots.remove(&ticket);
     }
 
@@ -108,7 +145,13 @@ impl Queues {
         self.expiring.first().filter(|(expires_ms, _)| *expires_ms <= clock_ms).map(|&(_, ticket)| ticket)
     }
 
+    fn in_line(&self, line: Digest, from: Ticket) -> impl DoubleEndedIterator<Item = Ticket> {
+        self.lines.range((line, from)..=(line, Ticket(u64::MAX))).map(|&(_, ticket)| ticket)
+    }
+
     fn set_stage(&mut self, ticket: Ticket, new: Stage) {
+        let line = self.slot(ticket).and_then(|slot| slot.line);
+        let is_first = line.is_none_or(|line| self.in_line(line, Ticket(0)).next() == Some(ticket));
         let Some((slot, stage)) = self.slots.get_mut(&ticket) else { return };
         let (place, end) = ((slot.lane, slot.rank, ticket), (slot.expires_ms, ticket));
         match std::mem::replace(stage, new) {
@@ -117,7 +160,7 @@ impl Queues {
             Stage::Busy => self.expiring.insert(end),
         };
         match new {
-            Stage::Ready => self.ready.insert(place),
+            Stage::Ready => is_first && self.ready.insert(place),
             Stage::Waiting { until_ms } => self.waiting.insert((until_ms, ticket)),
             Stage::Busy => self.expiring.remove(&end),
         };

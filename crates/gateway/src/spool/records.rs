@@ -32,8 +32,10 @@ pub enum Origin {
     Peer(Digest),
     Mesh,
     Gateway,
+    /// Fragments that the gateway has cut from another bundle in the spool.
+    Parts,
 }
-wire_enum!(Origin { 0 => Peer(id), 1 => Mesh, 2 => Gateway });
+wire_enum!(Origin { 0 => Peer(id), 1 => Mesh, 2 => Gateway, 3 => Parts });
 
 /// What goes before a bundle's bytes.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +61,25 @@ pub struct Seen {
     pub awaits: Option<(MessageId, Subject)>,
 }
 wire_struct!(Seen { digest, until_ms, awaits });
+
+#[derive(Clone, Debug)]
+pub struct Memory {
+    /// Numbers go up in the order in which bundles were passed on.
+    pub number: u64,
+    pub is_task: bool,
+    pub seen: Seen,
+}
+wire_struct!(Memory { number, is_task, seen });
+
+/// Says that one bundle in the spool is a fragment of another.
+#[derive(Clone, Copy, Debug)]
+pub struct Part {
+    pub ticket: Ticket,
+    pub whole: Ticket,
+    /// Stands for the peer and the keys that it was cut for.
+    pub terms: Digest,
+}
+wire_struct!(Part { ticket, whole, terms });
 
 #[derive(Clone, Debug, Default)]
 pub struct State {
@@ -95,10 +116,18 @@ pub enum Record {
         ticket: Ticket,
         index: u32,
     },
+    /// As releases before 0.4.0 wrote a memory.
     Seen(Seen),
     Booked(Booked),
+    Memory(Memory),
+    Part(Part),
+    /// How many exports have expired in the spool.
+    ExpiredExports(u64),
 }
-wire_enum!(Record { 0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked) });
+wire_enum!(Record {
+    0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
+    5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count)
+});
 
 impl Record {
     /// The record, and the bytes of a bundle that follow it.

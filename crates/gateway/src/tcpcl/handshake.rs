@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
 use hardy_bpv7::eid;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -42,6 +43,8 @@ pub struct Terms {
 pub async fn handshake(gateway: &Gateway, mut stream: TcpStream, role: Role) -> Result<(Connection, Terms), Error> {
     let settings = gateway.settings();
     stream.set_nodelay(true)?;
+    // On a slow link, answers would wait for minutes behind a full buffer.
+    SockRef::from(&stream).set_tcp_notsent_lowat(MAX_SEGMENT_BYTES as u32)?;
     let candidates: Vec<_> = match role {
         Role::Active(peer) => vec![(peer, &settings.peers[peer])],
         Role::Passive => settings.peers_at(stream.peer_addr()?.ip()).collect(),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::codec::{FramedRead, FramedWrite};
 
 use self::window::Window;
@@ -17,7 +17,6 @@ use super::Error;
 use super::handshake::{Connection, Terms};
 use super::message::{Codec, Message};
 use crate::Gateway;
-use crate::agent::Transferred;
 
 /// Answers that wait for the disk or the socket. When they are this many, reading stops.
 const MOST_UNSENT_ANSWERS: usize = 1024;
@@ -25,6 +24,7 @@ const MOST_UNSENT_ANSWERS: usize = 1024;
 const FAREWELL: Duration = Duration::from_secs(1);
 /// How long a peer may leave transfers unanswered, or the socket full.
 const PATIENCE: Duration = Duration::from_secs(120);
+const LOOK_FOR_URGENT_EVERY: Duration = Duration::from_secs(1);
 
 /// A message that may be sent once this many commits have ended.
 struct Answer {
@@ -46,6 +46,7 @@ pub async fn run(gateway: &Gateway, connection: Connection, terms: Terms) -> Res
     // What came in behind the handshake is still to be decoded.
     let input = parts.read_buf[..].chain(input);
     let session = Session { gateway, terms, window: Mutex::default(), window_opened: Notify::new() };
+    gateway.with(|agent| agent.handle_new_session(session.terms.peer));
     let (answers, unsent) = mpsc::channel(MOST_UNSENT_ANSWERS);
     let reading = session.read(FramedRead::new(input, Codec), answers);
     let writing = session.write(FramedWrite::new(output, Codec), unsent);
@@ -53,10 +54,21 @@ pub async fn run(gateway: &Gateway, connection: Connection, terms: Terms) -> Res
     tokio::select! {
         outcome = &mut reading => timeout(FAREWELL, writing).await.ok().and_then(Result::err).map_or(outcome, Err),
         outcome = &mut writing => timeout(FAREWELL, reading).await.unwrap_or(outcome),
+        () = session.must_give_way() => Err(Error::InTheWay),
     }
 }
 
 impl Session<'_> {
+    /// Only the end of a session can stop a transfer.
+    async fn must_give_way(&self) {
+        loop {
+            sleep(LOOK_FOR_URGENT_EVERY).await;
+            if self.gateway.with(|agent| agent.has_urgent_for(self.terms.peer)) && self.window(Window::gives_way) {
+                return;
+            }
+        }
+    }
+
     fn window<T>(&self, change: impl FnOnce(&mut Window) -> T) -> T {
         change(&mut self.window.lock().expect("no holder of the lock panics"))
     }
@@ -65,8 +77,8 @@ impl Session<'_> {
 /// However the session ends, what the peer has not answered goes back in the queue.
 impl Drop for Session<'_> {
     fn drop(&mut self) {
-        for ticket in self.window(Window::abandon) {
-            self.gateway.with(|agent| agent.transferred(self.terms.peer, ticket, Transferred::Interrupted));
+        for (ticket, how) in self.window(Window::abandon) {
+            self.gateway.with(|agent| agent.transferred(self.terms.peer, ticket, how));
         }
     }
 }

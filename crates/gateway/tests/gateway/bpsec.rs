@@ -16,8 +16,8 @@ pub const VECTORS: [&[u8]; 4] = [
     include_bytes!("../vectors/rfc9173-a4.cbor"),
 ];
 const PLAINTEXT: &[u8] = b"Ready to generate a 32-byte payload";
-const HS256: &str = r#"{"kty": "oct", "alg": "HS256", "k": "GisaKxorGisaKxorGisaKw"}"#;
-const A256GCM: &str = r#"{"kty": "oct", "enc": "A256GCM", "k": "cXdlcnR5dWlvcGFzZGZnaHF3ZXJ0eXVpb3Bhc2RmZ2g"}"#;
+pub const HS256: &str = r#"{"kty": "oct", "alg": "HS256", "k": "GisaKxorGisaKxorGisaKw"}"#;
+pub const A256GCM: &str = r#"{"kty": "oct", "enc": "A256GCM", "k": "cXdlcnR5dWlvcGFzZGZnaHF3ZXJ0eXVpb3Bhc2RmZ2g"}"#;
 const BOTH_KEYS: &str = "integrity_key = 'sign.jwk'\nconfidentiality_key = 'seal.jwk'";
 
 fn keys(integrity: Option<&str>, confidentiality: Option<&str>) -> Keys {
@@ -109,7 +109,7 @@ fn without_keys_security_passes_through_intact_but_no_ciphertext_reaches_an_appl
     rig.receive(0, &sealed).unwrap_err();
 }
 
-const OTHER_HS256: &str = r#"{"kty": "oct", "alg": "HS256", "k": "AAAAAAAAAAAAAAAAAAAAAA"}"#;
+pub const OTHER_HS256: &str = r#"{"kty": "oct", "alg": "HS256", "k": "AAAAAAAAAAAAAAAAAAAAAA"}"#;
 
 fn rig_with(first_peer: &str, second_peer: &str) -> Rig {
     let files = [("sign.jwk", HS256), ("seal.jwk", A256GCM)];

@@ -84,9 +84,11 @@ fn only_the_peers_own_acceptance_of_this_starts_claim_releases_custody() {
 }
 
 #[test]
-fn a_bundle_under_custody_waits_for_a_peer_that_can_take_it_whole() {
+fn a_bundle_that_forbids_fragments_waits_for_a_peer_that_can_take_it_whole() {
     let mut rig = Rig::new("", "", "custody = true");
-    rig.receive(0, &claimed("ipn:200.1", 1, 5000)).unwrap();
+    let mut whole = claimed("ipn:200.1", 1, 5000);
+    whole.primary.flags.do_not_fragment = true;
+    rig.receive(0, &whole).unwrap();
     assert_eq!(rig.sent_within(1, 2000), []);
     rig.wait(10 * RETRY);
     assert_eq!(Claim::of(&rig.sent_within(1, 6000)[0]).unwrap().unwrap().custodian, eid("ipn:9.0"));

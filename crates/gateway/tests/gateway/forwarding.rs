@@ -1,16 +1,10 @@
-use std::time::Duration;
-
 use embermesh_bundle::{Class, NodeId};
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
-use embermesh_gateway::bp::{
-    Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, HopInfo, Id, ReasonCode, Type, fragments,
-};
+use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, HopInfo, Id, ReasonCode, Type};
 use embermesh_node::api::{Outcome, Refusal, Report};
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::rig::*;
-
-const SECOND: Duration = Duration::from_secs(1);
 
 fn reason(outcome: Result<(), Rejection>) -> ReasonCode {
     match outcome {
@@ -95,9 +89,7 @@ fn a_peer_reaches_only_what_the_settings_allow() {
         assert_eq!(reason(send(0, to)), ReasonCode::NoKnownRouteToDestinationFromHere, "{to}");
     }
     send(1, "ipn:41.1").unwrap();
-    let from_the_mesh =
-        rig.agent.receive(Sender::Gateway { transit: SECOND }, &bundle("ipn:300.1", "ipn:41.1", 2, b"x").encode());
-    assert_eq!(reason(from_the_mesh), ReasonCode::NoKnownRouteToDestinationFromHere);
+    rig.agent.receive(Sender::Gateway { transit: SECOND }, &bundle("ipn:300.1", "ipn:41.1", 2, b"x").encode()).unwrap();
     assert_eq!(rig.sent_to_mesh().len(), 1);
 }
 
@@ -182,6 +174,8 @@ fn a_full_node_delays_one_lane_and_keeps_its_order() {
     assert_eq!(rig.bodies_sent_to_mesh(), [[4]], "only the first refusal in a lane is about its message");
     rig.wait(SECOND);
     assert_eq!(rig.bodies_sent_to_mesh(), [[1], [2]]);
+    rig.wait(SECOND);
+    assert_eq!(rig.bodies_sent_to_mesh(), [[3]]);
 }
 
 #[test]
@@ -198,16 +192,16 @@ fn a_peer_that_fills_its_share_is_refused_and_takes_no_room_from_others() {
 }
 
 #[test]
-fn a_bundle_is_sent_again_after_a_cut_or_a_refusal_for_room() {
+fn a_bundle_is_sent_again_after_a_cut_or_a_refusal() {
     let mut rig = Rig::new("", "", "");
     rig.receive(0, &bundle("ipn:100.1", "ipn:200.1", 1, b"x")).unwrap();
-    for how in [Transferred::Interrupted, Transferred::RefusedForNow, Transferred::RefusedForGood] {
+    for how in [Transferred::Interrupted, Transferred::RefusedForNow, Transferred::NotAcceptable] {
         rig.wait(5 * SECOND);
         let ticket = rig.agent.next_for_peer(1, usize::MAX).unwrap().ticket;
         rig.agent.transferred(1, ticket, how);
     }
     rig.wait(600 * SECOND);
-    assert_eq!(rig.sent_to(1), []);
+    assert_eq!(rig.sent_to(1).len(), 1);
 }
 
 #[test]
@@ -239,9 +233,7 @@ fn a_file_is_cut_to_fit_both_the_gateways_limit_and_the_peers() {
     for (part, offset) in file.chunks(step).zip((0..).step_by(step)) {
         rig.agent.export(&message, offset, part.to_vec()).unwrap();
     }
-    let mut sent = rig.sent_within(0, 9000);
-    sent.sort_by_key(|fragment| fragment.span().unwrap().0.start);
-    assert_eq!(fragments::join(sent.into_iter()).unwrap().payload.data, file);
+    assert_eq!(joined(rig.sent_within(0, 9000)), file);
 }
 
 #[test]
@@ -309,7 +301,7 @@ fn an_export_is_dated_and_keeps_its_identity_when_it_is_sent_again() {
     let accepted_ms = rig.now.wall_ms - 5000;
     rig.agent.export(&delivery(Class::Reading, 7, 4), 0, b"wind".to_vec()).unwrap();
     rig.wait(SECOND);
-    let first = Bundle::decode(&rig.agent.next_for_peer(0, usize::MAX).unwrap().transfers[0]).unwrap();
+    let first = Bundle::decode(&rig.agent.next_for_peer(0, usize::MAX).unwrap().bytes).unwrap();
     assert_eq!(created_unix_ms(&first), Some(accepted_ms));
     rig.now.wall_ms += 3_600_000;
     rig.lose_power();
@@ -375,8 +367,7 @@ fn the_fragments_of_an_export_share_a_date_even_across_a_crash() {
     let mut sent = rig.sent_to(0);
     let last = created_unix_ms(sent.last().unwrap());
     sent.retain(|fragment| last.is_some() && created_unix_ms(fragment) == last);
-    sent.sort_by_key(|fragment| fragment.span().unwrap().0.start);
-    assert_eq!(fragments::join(sent.into_iter()).unwrap().payload.data, file);
+    assert_eq!(joined(sent), file);
 }
 
 #[test]

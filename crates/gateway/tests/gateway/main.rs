@@ -1,8 +1,11 @@
 mod bpsec;
 mod custody;
 mod forwarding;
+mod keeping;
 mod parsers;
 mod rig;
 mod sessions;
 mod settings;
+mod tasks;
+mod transfers;
 mod upgrade;

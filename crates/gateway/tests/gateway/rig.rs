@@ -15,6 +15,7 @@ use embermesh_store::{LogStore, SimDisk, Store};
 use hardy_bpv7::status_report::{AdministrativeRecord, BundleStatusReport};
 
 pub const NODE: NodeId = NodeId(9);
+pub const SECOND: Duration = Duration::from_secs(1);
 pub const HOUR: Duration = Duration::from_secs(3600);
 
 /// Node 9 has the peers 100 and 200, and another gateway on node 20 reaches 300.
@@ -87,6 +88,11 @@ pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
     }
 }
 
+pub fn joined(mut fragments: Vec<Bundle>) -> Vec<u8> {
+    fragments.sort_by_key(|fragment| fragment.span().unwrap().0.start);
+    embermesh_gateway::bp::fragments::join(fragments.into_iter()).unwrap().payload.data
+}
+
 pub fn status_report(bundle: &Bundle) -> BundleStatusReport {
     assert!(bundle.primary.flags.is_admin_record);
     let AdministrativeRecord::BundleStatusReport(report) = hardy_cbor::decode::parse(&bundle.payload.data).unwrap();
@@ -96,6 +102,7 @@ pub fn status_report(bundle: &Bundle) -> BundleStatusReport {
 pub struct Rig {
     pub agent: Agent,
     pub now: Now,
+    node: NodeId,
     settings: Arc<Settings>,
     disk: SimDisk,
     starts: u64,
@@ -108,10 +115,14 @@ impl Rig {
     }
 
     pub fn with(settings: Settings) -> Self {
+        Self::at(NODE, settings)
+    }
+
+    pub fn at(node: NodeId, settings: Settings) -> Self {
         let (settings, disk) = (Arc::new(settings), SimDisk::new());
         let now = Now { mono: Instant::ZERO, wall_ms: 1_800_000_000_000 };
-        let agent = Agent::open(settings.clone(), NODE, store(&disk, &settings), now, 0);
-        Self { agent, now, settings, disk, starts: 0, submitted: 0 }
+        let agent = Agent::open(settings.clone(), node, store(&disk, &settings), now, 0);
+        Self { agent, now, node, settings, disk, starts: 0, submitted: 0 }
     }
 
     pub fn restart_with(&mut self, settings: Settings) {
@@ -122,8 +133,18 @@ impl Rig {
     pub fn lose_power(&mut self) {
         self.starts += 1;
         self.disk.power_loss(self.starts);
-        self.agent =
-            Agent::open(self.settings.clone(), NODE, store(&self.disk, &self.settings), self.now, self.starts << 40);
+        self.agent = Agent::open(
+            self.settings.clone(),
+            self.node,
+            store(&self.disk, &self.settings),
+            self.now,
+            self.starts << 40,
+        );
+    }
+
+    pub fn stay_off(&mut self, span: Duration) {
+        self.now.wall_ms += span.as_millis() as i64;
+        self.lose_power();
     }
 
     /// Lets time pass, then commits.
@@ -148,13 +169,21 @@ impl Rig {
 
     pub fn sent_within(&mut self, peer: usize, limit_bytes: usize) -> Vec<Bundle> {
         self.wait(Duration::ZERO);
-        let mut sent = Vec::new();
-        while let Some(outgoing) = self.agent.next_for_peer(peer, limit_bytes) {
-            assert!(outgoing.transfers.iter().all(|bytes| bytes.len() <= limit_bytes));
-            sent.extend(outgoing.transfers.iter().map(|bytes| Bundle::decode(bytes).unwrap()));
-            self.agent.transferred(peer, outgoing.ticket, Transferred::Acknowledged);
-        }
-        sent
+        std::iter::from_fn(|| self.offer(peer, limit_bytes, Transferred::Acknowledged)).collect()
+    }
+
+    /// Commits, and plays a peer that answers the next transfer so.
+    pub fn offer(&mut self, peer: usize, limit_bytes: usize, how: Transferred) -> Option<Bundle> {
+        // A bundle's parts wait for the disk.
+        let outgoing = self.agent.next_for_peer(peer, limit_bytes).or_else(|| {
+            (0..3).find_map(|_| {
+                self.wait(Duration::ZERO);
+                self.agent.next_for_peer(peer, limit_bytes)
+            })
+        })?;
+        assert!(outgoing.bytes.len() <= limit_bytes);
+        self.agent.transferred(peer, outgoing.ticket, how);
+        Some(Bundle::decode(&outgoing.bytes).unwrap())
     }
 
     /// Commits, and plays a node that accepts every message.

@@ -30,11 +30,11 @@ async fn start(settings: Settings, node: u32, disk: &SimDisk) -> SocketAddr {
     address
 }
 
-async fn start_plain(top: &str) -> SocketAddr {
+pub async fn start_plain(top: &str) -> SocketAddr {
     start(load(&settings_text(top, "", ""), &[]).unwrap(), NODE.0, &SimDisk::new()).await
 }
 
-struct Peer(Framed<TcpStream, Codec>);
+pub struct Peer(pub Framed<TcpStream, Codec>);
 
 impl Peer {
     /// `None` if the gateway hangs up without a word.
@@ -59,13 +59,13 @@ impl Peer {
         (peer, answer)
     }
 
-    async fn join(address: SocketAddr, id: &str) -> Self {
+    pub async fn join(address: SocketAddr, id: &str) -> Self {
         let (peer, answer) = Self::introduce(address, id).await;
         assert!(matches!(answer, Some(Message::Init(_))), "{answer:?}");
         peer
     }
 
-    async fn next(&mut self) -> Option<Message> {
+    pub async fn next(&mut self) -> Option<Message> {
         timeout(DEADLINE, self.0.next()).await.unwrap()?.ok()
     }
 
@@ -76,7 +76,7 @@ impl Peer {
         self.next().await
     }
 
-    async fn hand_over(&mut self, bundle: &Bundle) {
+    pub async fn hand_over(&mut self, bundle: &Bundle) {
         let bytes = bundle.encode();
         for (index, part) in bytes.chunks(50_000).enumerate() {
             let len = index * 50_000 + part.len();
@@ -86,7 +86,7 @@ impl Peer {
     }
 
     /// Acknowledges as dtn7 does, with no flags.
-    async fn collect(&mut self) -> Bundle {
+    pub async fn collect(&mut self) -> Bundle {
         let mut bytes = Vec::new();
         loop {
             let Some(Message::Segment(Segment { flags, transfer, data, .. })) = self.next().await else {

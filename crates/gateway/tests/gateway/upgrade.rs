@@ -23,7 +23,7 @@ fn what_was_in_the_spool_before_the_upgrade_is_sent_after_it() {
     let mut agent = Agent::open(settings, NodeId(5), Box::new(store), now, 0);
     let mut sent = Vec::new();
     while let Some(outgoing) = agent.next_for_peer(0, usize::MAX) {
-        sent.extend(outgoing.transfers.iter().map(|bytes| Bundle::decode(bytes).unwrap().payload.data.to_vec()));
+        sent.push(Bundle::decode(&outgoing.bytes).unwrap().payload.data);
         agent.transferred(0, outgoing.ticket, Transferred::Acknowledged);
     }
     sent.sort();

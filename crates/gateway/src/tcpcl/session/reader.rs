@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::codec::FramedRead;
 
+use super::window::Window;
 use super::{Answer, Session};
 use crate::agent::{Rejection, Sender, Transferred};
 use crate::tcpcl::Error;
@@ -75,20 +76,23 @@ impl Session<'_> {
 
     fn handle(&self, message: Message, incoming: &mut Incoming) -> Result<Option<Answer>, Error> {
         let (ticket, how) = match message {
-            Message::Segment(segment) => return self.receive(segment, incoming).map(Some),
+            Message::Segment(segment) => {
+                self.window(Window::handle_progress);
+                return self.receive(segment, incoming).map(Some);
+            }
             Message::Ack { transfer, len, .. } => {
                 (self.window(|it| it.acknowledge(transfer, len)), Transferred::Acknowledged)
             }
             Message::Refuse { transfer, reason: refusal::COMPLETED } => {
-                (self.window(|it| it.acknowledge(transfer, u64::MAX)), Transferred::Acknowledged)
+                (self.window(|it| it.end(transfer)), Transferred::Acknowledged)
             }
             Message::Refuse { transfer, reason } => {
                 let how = if reason == refusal::NOT_ACCEPTABLE {
-                    Transferred::RefusedForGood
+                    Transferred::NotAcceptable
                 } else {
                     Transferred::RefusedForNow
                 };
-                (self.window(|it| it.refuse(transfer)), how)
+                (self.window(|it| it.end(transfer)), how)
             }
             Message::Keepalive => return Ok(None),
             Message::Terminate { reason, .. } => return Err(Error::Terminated(reason)),

@@ -6,16 +6,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::agent::{Outgoing, Ticket};
+use crate::agent::{Outgoing, SHORT_TRANSFER_BYTES, Ticket, Transferred};
 use crate::tcpcl::message::{END, START, Segment};
 
-/// Enough to keep a slow link with a long delay busy, and little enough for a task to wait behind.
 const MOST_TRANSFERS: usize = 128;
+/// Between these bounds, the window is what the peer has acknowledged in the last [`BACKLOG`]. That keeps a link with a
+/// long delay busy, and is all that an alert waits behind on a slow one.
+const LEAST_BYTES: u64 = 16 << 10;
 const MOST_BYTES: u64 = 1 << 20;
+const BACKLOG: Duration = Duration::from_secs(4);
 
 struct Unanswered {
     ticket: Ticket,
     len: u64,
+    acknowledged: u64,
+    may_be_cut: bool,
+    began: Instant,
 }
 
 struct Unsent {
@@ -27,14 +33,39 @@ struct Unsent {
 #[derive(Default)]
 pub struct Window {
     unanswered: BTreeMap<u64, Unanswered>,
-    unsent: VecDeque<Unsent>,
+    unsent: Option<Unsent>,
     next_transfer: u64,
     last_progress: Option<Instant>,
+    lately: VecDeque<(Instant, u64)>,
+    lately_bytes: u64,
+    in_the_way: Option<Ticket>,
 }
 
 impl Window {
-    pub fn is_open(&self) -> bool {
-        self.unanswered.len() < MOST_TRANSFERS && self.unanswered.values().map(|it| it.len).sum::<u64>() < MOST_BYTES
+    pub fn is_open(&mut self) -> bool {
+        let bytes: u64 = self.unanswered.values().map(|it| it.len - it.acknowledged).sum();
+        self.unanswered.len() < MOST_TRANSFERS && bytes < self.backlog_bytes().clamp(LEAST_BYTES, MOST_BYTES)
+    }
+
+    /// Looks for a transfer that will take much longer yet, and could go as fragments. If there is one, the caller
+    /// ends the session.
+    pub fn gives_way(&mut self) -> bool {
+        let most_bytes = (2 * self.backlog_bytes()).max(SHORT_TRANSFER_BYTES as u64);
+        let is_long = |it: &&Unanswered| it.len - it.acknowledged > most_bytes && it.began.elapsed() > BACKLOG;
+        self.in_the_way = self.unanswered.values().filter(|it| it.may_be_cut).find(is_long).map(|it| it.ticket);
+        self.in_the_way.is_some()
+    }
+
+    fn backlog_bytes(&mut self) -> u64 {
+        while let Some((_, bytes)) = self.lately.pop_front_if(|(at, _)| at.elapsed() > BACKLOG) {
+            self.lately_bytes -= bytes;
+        }
+        self.lately_bytes
+    }
+
+    /// The peer's answers may be behind the data that it is sending.
+    pub fn handle_progress(&mut self) {
+        self.last_progress = Some(Instant::now());
     }
 
     /// For how long the peer has owed an answer and given none.
@@ -42,56 +73,55 @@ impl Window {
         self.last_progress.filter(|_| !self.unanswered.is_empty()).map_or(Duration::ZERO, |then| then.elapsed())
     }
 
-    pub fn add(&mut self, Outgoing { ticket, transfers }: Outgoing) {
+    pub fn add(&mut self, Outgoing { ticket, bytes, may_be_cut }: Outgoing) {
         if self.unanswered.is_empty() {
-            self.last_progress = Some(Instant::now());
+            self.handle_progress();
         }
-        for bytes in transfers {
-            self.next_transfer += 1;
-            self.unanswered.insert(self.next_transfer, Unanswered { ticket, len: bytes.len() as u64 });
-            self.unsent.push_back(Unsent { transfer: self.next_transfer, rest: bytes.into(), started: false });
-        }
+        self.next_transfer += 1;
+        let (len, began) = (bytes.len() as u64, Instant::now());
+        self.unanswered.insert(self.next_transfer, Unanswered { ticket, len, acknowledged: 0, may_be_cut, began });
+        self.unsent = Some(Unsent { transfer: self.next_transfer, rest: bytes.into(), started: false });
     }
 
     pub fn next_segment(&mut self, most_bytes: usize) -> Option<Segment> {
-        let next = self.unsent.front_mut()?;
+        let next = self.unsent.as_mut()?;
         let data = next.rest.split_to(most_bytes.min(next.rest.len()));
         let flags = if next.started { 0 } else { START } | if next.rest.is_empty() { END } else { 0 };
         let segment = Segment { flags, transfer: next.transfer, data, needs_extension: false, announced_len: None };
         next.started = true;
         if next.rest.is_empty() {
-            self.unsent.pop_front();
+            self.unsent = None;
         }
         Some(segment)
     }
 
     /// Returns the bundle that this completes. It goes by length, because some nodes send no flags in an ack.
     pub fn acknowledge(&mut self, transfer: u64, len: u64) -> Option<Ticket> {
-        let &Unanswered { ticket, len: whole } = self.unanswered.get(&transfer)?;
-        self.last_progress = Some(Instant::now());
-        if len < whole {
-            return None;
-        }
-        self.unanswered.remove(&transfer);
-        self.unsent.pop_front_if(|next| next.transfer == transfer);
-        // A bundle's fragments have consecutive numbers.
-        let neighbours = [self.unanswered.range(..transfer).next_back(), self.unanswered.range(transfer..).next()];
-        neighbours.into_iter().flatten().all(|(_, other)| other.ticket != ticket).then_some(ticket)
+        let it = self.unanswered.get_mut(&transfer)?;
+        let news = len.min(it.len).saturating_sub(it.acknowledged);
+        it.acknowledged += news;
+        let is_whole = it.acknowledged == it.len;
+        self.lately.push_back((Instant::now(), news));
+        self.lately_bytes += news;
+        self.handle_progress();
+        is_whole.then(|| self.end(transfer))?
     }
 
-    /// Gives up the whole bundle that the transfer belongs to, and returns it.
-    pub fn refuse(&mut self, transfer: u64) -> Option<Ticket> {
-        let ticket = self.unanswered.get(&transfer)?.ticket;
-        self.last_progress = Some(Instant::now());
-        self.unanswered.retain(|_, other| other.ticket != ticket);
-        // Another of its fragments may be under way, and only the peer can cut a transfer short.
-        self.unsent.retain(|it| self.unanswered.contains_key(&it.transfer) || (it.started && it.transfer != transfer));
+    /// The peer has answered the transfer, and wants no more of it.
+    pub fn end(&mut self, transfer: u64) -> Option<Ticket> {
+        let ticket = self.unanswered.remove(&transfer)?.ticket;
+        self.handle_progress();
+        self.unsent.take_if(|unsent| unsent.transfer == transfer);
         Some(ticket)
     }
 
-    pub fn abandon(&mut self) -> Vec<Ticket> {
-        let mut tickets: Vec<_> = std::mem::take(self).unanswered.into_values().map(|it| it.ticket).collect();
-        tickets.dedup();
-        tickets
+    pub fn abandon(&mut self) -> Vec<(Ticket, Transferred)> {
+        let Self { unanswered, in_the_way, .. } = std::mem::take(self);
+        let outcome = |(index, it): (usize, Unanswered)| match in_the_way {
+            Some(ticket) if ticket == it.ticket => (ticket, Transferred::InTheWay { len: it.len as usize }),
+            None if index == 0 => (it.ticket, Transferred::CutShort { len: it.len as usize }),
+            _ => (it.ticket, Transferred::Interrupted),
+        };
+        unanswered.into_values().enumerate().map(outcome).collect()
     }
 }

@@ -1,0 +1,95 @@
+//! A task crosses the gateway in order and within its lifetime, whatever the clocks say.
+
+use embermesh_gateway::agent::Transferred;
+use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id};
+use hardy_bpv7::dtn_time::DtnTime;
+
+use crate::rig::*;
+
+const TASKS: &str = r#"classes = ["task", "reading"]"#;
+const HOUR_MS: i64 = 3_600_000;
+
+/// As dtn7 makes them, with no age block.
+fn dated(to: &str, number: u64, unix_ms: i64) -> Bundle {
+    let timestamp = CreationTimestamp::from_parts(Some(DtnTime::new((unix_ms - DTN_EPOCH_UNIX_MS) as u64)), number);
+    Bundle::new(Id { source: eid("ipn:100.1"), timestamp, fragment_info: None }, eid(to), Eid::Null, HOUR, Vec::new())
+}
+
+fn numbers(sent: Vec<Bundle>) -> Vec<u64> {
+    sent.iter().map(|it| it.primary.id.timestamp.sequence_number()).collect()
+}
+
+#[test]
+fn a_forwarded_task_ages_while_the_gateway_is_off() {
+    for (off, expected_age) in [(HOUR / 2, Some(HOUR / 2)), (2 * HOUR, None)] {
+        let mut rig = Rig::new("", "", "");
+        rig.receive(0, &bundle("ipn:100.1", "ipn:200.1", 1, b"drop")).unwrap();
+        rig.wait(std::time::Duration::ZERO);
+        rig.stay_off(off);
+        assert_eq!(rig.sent_to(1).first().and_then(Bundle::age), expected_age);
+        rig.receive(0, &bundle("ipn:100.1", "ipn:200.1", 2, b"land")).unwrap();
+        rig.wait(SECOND);
+        assert_eq!(numbers(rig.sent_to(1)), [2]);
+    }
+}
+
+#[test]
+fn a_wrong_date_holds_a_task_back_until_the_neighbours_correct_it() {
+    for wrong_by_ms in [5 * HOUR_MS, -5 * HOUR_MS] {
+        let mut rig = Rig::new("", TASKS, "");
+        let right_ms = rig.now.wall_ms;
+        rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 1, b"land")).unwrap();
+        rig.wait(SECOND);
+        rig.now.wall_ms += wrong_by_ms;
+        rig.lose_power();
+        assert!(rig.sent_to_mesh().is_empty());
+        rig.agent.hear_clocks([right_ms + 1000; 2].into_iter());
+        rig.wait(SECOND);
+        assert_eq!(rig.bodies_sent_to_mesh(), [b"land"]);
+    }
+}
+
+#[test]
+fn a_step_of_the_clock_while_the_gateway_runs_deletes_no_task() {
+    let mut rig = Rig::new("", TASKS, "");
+    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 1, b"land")).unwrap();
+    rig.now.wall_ms += 5 * HOUR_MS;
+    assert_eq!(rig.bodies_sent_to_mesh(), [b"land"]);
+}
+
+#[test]
+fn a_dated_bundle_is_judged_by_the_date_that_most_clocks_read() {
+    for wrong_by_ms in [2 * HOUR_MS, -3 * HOUR_MS] {
+        let mut rig = Rig::new("", TASKS, "");
+        let right_ms = rig.now.wall_ms - wrong_by_ms;
+        rig.agent.hear_clocks([right_ms].into_iter());
+        rig.receive(0, &dated("ipn:41.3", 1, right_ms - HOUR_MS / 2)).unwrap();
+        rig.receive(0, &dated("ipn:41.1", 2, right_ms)).unwrap();
+        rig.receive(0, &dated("ipn:41.1", 3, right_ms - 3 * HOUR_MS / 2)).unwrap_err();
+    }
+}
+
+#[test]
+fn a_task_is_refused_if_its_date_shows_that_its_age_block_is_too_low() {
+    let mut rig = Rig::new("", TASKS, "");
+    rig.agent.hear_clocks([rig.now.wall_ms].into_iter());
+    for (number, to, is_taken) in [(1, "ipn:41.1", false), (2, "ipn:41.3", true)] {
+        let mut stale = dated(to, number, rig.now.wall_ms - 2 * HOUR_MS);
+        stale.set_age(SECOND);
+        assert_eq!(rig.receive(0, &stale).is_ok(), is_taken);
+    }
+}
+
+#[test]
+fn no_task_passes_an_earlier_one_that_is_larger_or_was_refused() {
+    let mut rig = Rig::new("", "", "");
+    for (number, len) in [(1, 60_000), (2, 1), (3, 1)] {
+        rig.receive(0, &bundle("ipn:100.1", "ipn:200.1", number, &payload(len))).unwrap();
+    }
+    rig.receive(0, &bundle("ipn:100.1", "ipn:200.3", 4, b"reading")).unwrap();
+    rig.offer(1, usize::MAX, Transferred::RefusedForNow).unwrap();
+    rig.wait(SECOND);
+    assert_eq!(numbers(rig.sent_to(1)), [4]);
+    rig.wait(5 * SECOND);
+    assert_eq!(numbers(rig.sent_within(1, 40_000)), [1, 1, 2, 3]);
+}
