@@ -1,15 +1,26 @@
 //! `embermesh check`
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use embermesh_daemon::Daemon;
 
 use crate::node::AllSettings;
-pub use crate::node::Args;
 use crate::words::list;
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let AllSettings { settings, post } = AllSettings::read(&args.settings)?;
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    node: crate::node::Args,
+    /// Try these credentials in place of the node's own
+    #[arg(long, value_name = "PATH")]
+    credentials: Option<PathBuf>,
+}
+
+pub fn run(Args { node: args, credentials }: Args) -> anyhow::Result<ExitCode> {
+    let AllSettings { mut settings, post } = AllSettings::read(&args.settings)?;
+    settings.credentials = credentials.unwrap_or(settings.credentials);
     let credentials = Daemon::check(&settings)?;
     Daemon::check_store(&settings, &credentials)?;
     post.iter().try_for_each(|post| post.check(&settings))?;

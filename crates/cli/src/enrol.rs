@@ -49,12 +49,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         AllSettings::read(path)?;
         fleet.give_new_nodes_these_settings(fs::read_to_string(path)?);
     }
-    let changes = if let Some(node) = args.replace.map(NodeId) {
-        fleet.replace(node)?;
-        Changes { enrolled: vec![node], ..Changes::default() }
-    } else {
-        fleet.enrol(&wanted(&args)?)?
-    };
+    let changes =
+        if let Some(node) = args.replace.map(NodeId) { fleet.replace(node)? } else { fleet.enrol(&wanted(&args)?)? };
     report(&changes, &fleet);
     Ok(ExitCode::SUCCESS)
 }
@@ -88,11 +84,17 @@ fn report(Changes { enrolled, updated, announcements }: &Changes, fleet: &Fleet)
     if !updated.is_empty() {
         println!("updated {}", name(updated));
         println!("  If one is deployed, copy its credentials (and a post's members.csv) to it and restart it.");
-        if let Some(first) = announcements.first() {
-            println!("  Or announce each newcomer at any node: embermesh publish {}", first.display());
-        }
+    }
+    if let Some(first) = announcements.first() {
+        println!("Announce each newcomer at any node: embermesh publish {}", first.display());
     }
     if enrolled.is_empty() && updated.is_empty() {
         println!("already enrolled; for the successor of a lost node, use --replace");
+    } else {
+        ask_for_backup(fleet);
     }
+}
+
+pub fn ask_for_backup(fleet: &Fleet) {
+    println!("Back up {} again: only it says who has which keys.", fleet.members_file().display());
 }

@@ -14,6 +14,8 @@ pub struct Args {
 pub fn run(Args { fleet }: Args) -> anyhow::Result<ExitCode> {
     Fleet::create(&fleet)?;
     println!("created a fleet in {}", fleet.display());
-    println!("Back up `authority` and keep it off the mesh: whoever has it can pass for any node.");
+    println!(
+        "Back up `authority` and `members.csv`, and keep them off the mesh: whoever has the first can pass for any node."
+    );
     Ok(ExitCode::SUCCESS)
 }

@@ -65,7 +65,7 @@ enum Command {
     /// Give a node new keys
     Rotate(rekey::Args),
     /// Sign the decree that shuts a lost or captured node out
-    Revoke(rekey::Args),
+    Revoke(rekey::RevokeArgs),
     /// Hand decrees to a running node, which spreads them through the mesh
     Publish(publish::Args),
     /// Check a node's settings, credentials and data folder

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use embermesh_client::json::Done;
 use embermesh_trust::{Decree, Ruling};
 
 use crate::target::Target;
@@ -22,10 +21,11 @@ pub fn run(Args { decrees: paths, target }: Args) -> anyhow::Result<ExitCode> {
     let decrees: Vec<Decree> = paths.iter().map(|path| Decree::load(path)).collect::<Result<_, _>>()?;
     target.run(async |client| {
         for (path, decree) in paths.iter().zip(&decrees) {
-            client.publish(decree).await.with_context(|| path.display().to_string())?;
-            target.print(&Done {}, || match &decree.ruling {
+            let published = client.publish(decree).await.with_context(|| path.display().to_string())?;
+            target.print(&published, || match &decree.ruling {
                 Ruling::Revoke { node, up_to_generation } => {
-                    format!("published: node {node} is revoked, up to generation {up_to_generation}")
+                    let later = if published.has_later_keys { "; it has later ones, and is not shut out" } else { "" };
+                    format!("published: node {node}'s keys up to generation {up_to_generation} are revoked{later}")
                 }
                 Ruling::Announce(new) => {
                     format!("published: node {} has keys of generation {}", new.node, new.generation)

@@ -1,11 +1,13 @@
-//! `embermesh rotate` and `embermesh revoke`. They do the same to the fleet, and differ in what is to be done next.
+//! `embermesh rotate` and `embermesh revoke`
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use embermesh_bundle::NodeId;
-use embermesh_daemon::fleet::Fleet;
+use embermesh_daemon::fleet::{Fleet, NewKeys};
+
+use crate::enrol::ask_for_backup;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,38 +17,32 @@ pub struct Args {
     node: u32,
 }
 
-struct NewKeys {
-    node: NodeId,
-    credentials: PathBuf,
-    announcements: Vec<PathBuf>,
-    revocation: PathBuf,
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    #[command(flatten)]
+    member: Args,
+    /// Revoke at least up to this generation of keys, if the fleet's folder is from an old backup
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
+    generation: u16,
 }
 
 pub fn rotate(args: Args) -> Result<ExitCode> {
-    let NewKeys { node, credentials, announcements, revocation } = rekey(args)?;
-    println!("node {node} has new keys");
-    println!("  1. Copy {} to it, and restart it.", credentials.display());
-    for announcement in announcements {
-        println!("  2. At any node: embermesh publish {}", announcement.display());
-    }
-    println!("  3. To end the old keys: embermesh publish {}", revocation.display());
-    Ok(ExitCode::SUCCESS)
-}
-
-/// The number moves on to new keys, so that a successor is not born revoked.
-pub fn revoke(args: Args) -> Result<ExitCode> {
-    let NewKeys { node, announcements, revocation, .. } = rekey(args)?;
-    println!("node {node} is shut out once this is run at any other node:");
-    println!("  embermesh publish {}", revocation.display());
-    for announcement in announcements {
-        println!("A successor (`enrol --replace {node}`) also needs {} published.", announcement.display());
-    }
-    Ok(ExitCode::SUCCESS)
-}
-
-fn rekey(args: Args) -> Result<NewKeys> {
     let (mut fleet, node) = (Fleet::open(&args.fleet)?, NodeId(args.node));
-    let announcements = fleet.rotate_keys(node)?.announcements;
-    let revocation = fleet.revoke_earlier_keys(node)?;
-    Ok(NewKeys { node, credentials: fleet.folder_of(node).join("credentials"), announcements, revocation })
+    let NewKeys { announcement, revocation } = fleet.rotate_keys(node)?;
+    println!("node {node} has new keys");
+    println!("  1. Copy {} to it, and restart it.", fleet.folder_of(node).join("credentials").display());
+    println!("  2. At any node: embermesh publish {}", announcement.display());
+    println!("  3. To end the old keys: embermesh publish {}", revocation.display());
+    ask_for_backup(&fleet);
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn revoke(RevokeArgs { member, generation }: RevokeArgs) -> Result<ExitCode> {
+    let (mut fleet, node) = (Fleet::open(&member.fleet)?, NodeId(member.node));
+    let NewKeys { announcement, revocation } = fleet.revoke(node, generation)?;
+    println!("to end node {node}'s keys up to generation {}, run this at a post:", fleet.member(node)?.generation);
+    println!("  embermesh publish {}", revocation.display());
+    println!("A successor (`enrol --replace {node}`) also needs {} published.", announcement.display());
+    ask_for_backup(&fleet);
+    Ok(ExitCode::SUCCESS)
 }

@@ -94,8 +94,14 @@ impl Client {
     }
 
     /// Returns once the node has synced the decree. It then spreads through the mesh.
-    pub async fn publish(&self, decree: &Decree) -> Result<(), Error> {
-        self.post_for_done("/v1/decrees", &json::Publication { decree_base64: json::Base64(decree.to_bytes()) }).await
+    pub async fn publish(&self, decree: &Decree) -> Result<json::Published, Error> {
+        self.0
+            .send(
+                hyper::Method::POST,
+                "/v1/decrees",
+                &json::Publication { decree_base64: json::Base64(decree.to_bytes()) },
+            )
+            .await
     }
 
     pub async fn trace(&self, id: MessageId) -> Result<Trace, Error> {
@@ -173,7 +179,7 @@ impl Client {
             Request::ListInDoubt { max_entries } => self.in_doubt(max_entries).await.map(Reply::InDoubt),
             Request::SettleDoubt { had, lacks } => self.settle_doubt(had, lacks).await.map(|()| Reply::Done),
             Request::PresentRecord(record) => self.present_record(&record).await.map(|()| Reply::Done),
-            Request::Publish(decree) => self.publish(&decree).await.map(|()| Reply::Done),
+            Request::Publish(decree) => self.publish(&decree).await.map(|_| Reply::Done),
             Request::Plan { carrier, visits } => self.plan(carrier, visits).await.map(|()| Reply::Done),
             Request::Trace(id) => self.trace(id).await.map(Reply::Trace),
             Request::SetGauges(gauges) => self.set_health(&gauges).await.map(|()| Reply::Done),

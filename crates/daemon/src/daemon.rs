@@ -57,9 +57,9 @@ impl Daemon {
         Ok(credentials)
     }
 
-    /// Checks that this release can read the store, which takes as long as a start. It is safe beside a running node.
+    /// Checks that the node would open the store, which takes as long as a start. It is safe beside a running node.
     pub fn check_store(settings: &Settings, credentials: &Credentials) -> Result<()> {
-        DataFolder::new(settings, credentials)?.check_format()
+        DataFolder::new(settings, credentials)?.check()
     }
 
     /// Recovers the store and binds every socket. Call it within the [runtime](Self::runtime).
@@ -165,13 +165,16 @@ impl Daemon {
 /// Only a fresh recovery can tell what a failed commit left on the disk. Until then, all that the node can do is to
 /// give its `last` status.
 async fn await_disk(data: &mut DataFolder, world: &mut Surroundings, mut last: Status) -> Node {
-    let (closed_at, uptime_s) = (world.clock.now().mono, last.uptime_s);
+    let (closed_at, uptime_s, oldest_owed_s) = (world.clock.now().mono, last.uptime_s, last.oldest_owed_s);
     (last.store_free_bytes, last.neighbours, last.reachable_posts) = Default::default();
+    last.radios.iter_mut().zip(&world.radio_names).for_each(|(radio, name)| radio.name.clone_from(name));
     loop {
         let answering = async {
             while let Some(Call { request, reply }) = world.calls.recv().await {
+                last.counters.submissions_refused += messages_in(&request);
                 if matches!(request, Request::Status) {
-                    last.uptime_s = uptime_s + (world.clock.now().mono - closed_at).as_secs_f64();
+                    let closed_s = (world.clock.now().mono - closed_at).as_secs_f64();
+                    (last.uptime_s, last.oldest_owed_s) = (uptime_s + closed_s, oldest_owed_s.map(|s| s + closed_s));
                     let _ = reply.send(Reply::Status(Box::new(Status { faults: world.faults(), ..last.clone() })));
                 }
             }
@@ -181,6 +184,15 @@ async fn await_disk(data: &mut DataFolder, world: &mut Surroundings, mut last: S
             Ok(node) => return node,
             Err(failure) => world.disk.fail(failure),
         }
+    }
+}
+
+fn messages_in(request: &Request) -> u64 {
+    match request {
+        Request::Submit(batch) => batch.len() as u64,
+        Request::Book(intents) => intents.len() as u64,
+        Request::BeginUpload { .. } => 1,
+        _ => 0,
     }
 }
 

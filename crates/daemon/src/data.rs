@@ -60,10 +60,11 @@ impl DataFolder {
     }
 
     /// Reads every record, takes no lock and changes nothing.
-    pub fn check_format(&self) -> Result<()> {
-        let check = || {
+    pub fn check(&mut self) -> Result<()> {
+        let mut check = || {
+            self.site.check()?;
             let mut store = LogStore::open(PeekDisk::open(&self.settings.data)?, self.settings.storage_bytes)?;
-            anyhow::Ok(embermesh_node::check_format(&mut store)?)
+            anyhow::Ok(embermesh_node::check_store(&mut store, self.config.credentials.certificate().node)?)
         };
         check().with_context(|| format!("cannot use the data folder {}", self.settings.data.display()))
     }

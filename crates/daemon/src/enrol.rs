@@ -1,6 +1,6 @@
 //! Prepares a data folder for its node.
 
-use std::fs::{DirBuilder, File};
+use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -10,8 +10,7 @@ use embermesh_store::{FolderDisk, LOST_NAME, LogStore, MIN_CAP_BYTES};
 
 /// Creates the data folder of a node whose disk is lost.
 pub fn create_data_folder(path: &Path) -> Result<()> {
-    create_empty_folder(path)?;
-    File::create(path.join(LOST_NAME)).map(drop).with_context(|| path.display().to_string())
+    create_whole(path, |draft| Ok(File::create(draft.join(LOST_NAME)).and_then(|_| File::open(draft)?.sync_all())?))
 }
 
 pub fn create_empty_folder(path: &Path) -> Result<()> {
@@ -20,7 +19,20 @@ pub fn create_empty_folder(path: &Path) -> Result<()> {
 
 /// Creates a data folder, marked as that of a node which has never run and so can have delivered nothing.
 pub fn mark_data_folder(path: &Path) -> Result<()> {
-    create_empty_folder(path)?;
-    let mark = || anyhow::Ok(Node::enrol(&mut LogStore::open(FolderDisk::open(path)?, MIN_CAP_BYTES)?)?);
-    mark().with_context(|| path.display().to_string())
+    create_whole(path, |draft| Ok(Node::enrol(&mut LogStore::open(FolderDisk::open(draft)?, MIN_CAP_BYTES)?)?))
+}
+
+/// The folder gets its name only once it is filled, since an empty one would be taken for a lost disk.
+fn create_whole(path: &Path, fill: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    let draft = path.with_extension("unfinished");
+    let create = || {
+        if draft.exists() {
+            fs::remove_dir_all(&draft)?;
+        }
+        create_empty_folder(&draft)?;
+        fill(&draft)?;
+        fs::rename(&draft, path)?;
+        anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
+    };
+    create().with_context(|| path.display().to_string())
 }

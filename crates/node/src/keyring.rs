@@ -152,7 +152,7 @@ impl Keyring {
             return self.keys_of_tag(flow.destination, piece).next().is_some();
         }
         let (digest, signature) = (blake3::hash(&self.scratch), Signature::from_bytes(piece.seal()));
-        signature.is_ok_and(|signature| self.credentials.has_signed(digest.as_bytes(), &signature))
+        signature.is_ok_and(|signature| self.has_signed(digest.as_bytes(), &signature))
     }
 
     /// For what only this node will check, perhaps on another disk.
@@ -161,7 +161,7 @@ impl Keyring {
     }
 
     pub fn has_signed(&self, digest: &[u8; 32], signature: &Signature) -> bool {
-        self.credentials.has_signed(digest, signature)
+        self.credentials.signing_generation(digest, signature).is_some()
     }
 
     /// The tasks in doubt below `end` are [given up](Notice::given_up).

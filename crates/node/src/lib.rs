@@ -54,6 +54,6 @@ pub use embermesh_link::{RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 pub use invariants::Broken;
 pub use node::Node;
-pub use notes::version::check_format;
+pub use notes::version::check_store;
 pub use recover::{OpenError, holdings_on, served_on};
 pub use wire::RecordKind;

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use embermesh_bundle::NodeId;
 use embermesh_daemon::http::Failure;
 use embermesh_daemon::{Daemon, Handle};
-use embermesh_store::Site;
+use embermesh_store::{Away, Site};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -56,6 +56,10 @@ impl Post {
         let roles = daemon.credentials().roster().iter().map(|certificate| (certificate.node, certificate.role));
         let mut site = Site::new(&folder, &daemon.settings().credentials)?;
         let open = || {
+            // The wait for a late disk is counted in memory, so a restart would only begin it again.
+            while matches!(site.look_or_begin(), Err(Away::Empty)) {
+                std::thread::sleep(Duration::from_secs(1));
+            }
             site.look_or_begin()?;
             let (shelf, saved) = Shelf::open(&folder)?;
             remember(&mut site);

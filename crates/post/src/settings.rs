@@ -9,6 +9,7 @@ use embermesh_client::json::Seconds;
 use embermesh_client::tls::{self, Authorities, Identity};
 use embermesh_daemon::fleet::{Member, read_members};
 use embermesh_daemon::settings::{Settings as NodeSettings, SettingsError, SettingsFile};
+use embermesh_store::Site;
 use rumqttc::v5::mqttbytes::v5::Login;
 use serde::{Deserialize, Deserializer, de};
 use tokio_rustls::TlsConnector;
@@ -101,6 +102,9 @@ impl Settings {
     pub fn check(&self, node: &NodeSettings) -> Result<()> {
         ensure!(!self.folder(node).starts_with(&node.data), "`post.folder` must be outside the data folder");
         members(&node.members)?;
+        let folder = self.folder(node);
+        let found = Site::new(&folder, &node.credentials)?.check();
+        found.with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         self.mqtt.iter().try_for_each(|mqtt| mqtt.login().and(mqtt.tls()).map(drop))
     }
 

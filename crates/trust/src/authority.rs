@@ -34,14 +34,15 @@ impl Authority {
     /// If the roster already lists the node in this form, no curve arithmetic is needed.
     pub fn enrol(&self, node: NodeId, role: Role, issuer: bool, generation: u16, roster: &Roster) -> Credentials {
         let listed = roster.get(node).filter(|it| (it.role, it.issuer, it.generation) == (role, issuer, generation));
-        Credentials::new(Issued {
+        let issued = Issued {
             certificate: listed.cloned().unwrap_or_else(|| self.certify(node, role, issuer, generation)),
             secret: self.node_secret(node, generation),
             earlier_secrets: (0..generation).rev().map(|earlier| self.node_secret(node, earlier)).collect(),
             authority: self.keys.public(),
             fleet_key: Secret(derive("embermesh 1 fleet key", &self.seed.0)),
             roster: if role == Role::Post { roster.clone() } else { roster.only_posts() },
-        })
+        };
+        Credentials::new(issued, Vec::new())
     }
 
     pub fn decree(&self, ruling: Ruling) -> Decree {

@@ -4,12 +4,13 @@ use std::fmt;
 use std::iter;
 use std::sync::{Arc, OnceLock};
 
-use embermesh_bundle::{NodeId, Role, wire_struct};
+use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire, wire_struct};
 
 use crate::keys::{KeyPair, PairKey, PublicKey, Secret, Signature};
 use crate::{Certificate, Decree, Roster};
 
 /// What the authority hands over. It is private, so that no caller can put secrets on the air by encoding them.
+#[derive(Clone)]
 pub(crate) struct Issued {
     pub certificate: Certificate,
     pub secret: Secret,
@@ -21,19 +22,45 @@ pub(crate) struct Issued {
 }
 wire_struct!(Issued { certificate, secret, earlier_secrets, authority, fleet_key, roster });
 
+/// Credentials as their file has them. Decrees come last, and only if there are any.
+pub(crate) struct Filed(pub Credentials);
+
+impl Wire for Filed {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.issued().encode(out);
+        self.0.decrees().iter().for_each(|decree| decree.encode(out));
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let issued = input.get()?;
+        let decrees = iter::from_fn(|| (!input.is_empty()).then(|| input.get())).collect::<Result<_, _>>()?;
+        Ok(Self(Credentials::new(issued, decrees)))
+    }
+}
+
 /// A node's secrets and what it knows of the fleet. Clones share their memory.
 #[derive(Clone)]
 pub struct Credentials(Arc<Shared>);
 
 struct Shared {
     issued: Issued,
+    decrees: Vec<Decree>,
     /// Expanded on first use, so that enrolling a whole fleet is only hashing.
     keys: OnceLock<KeyPair>,
 }
 
 impl Credentials {
-    pub(crate) fn new(issued: Issued) -> Self {
-        Self(Arc::new(Shared { issued, keys: OnceLock::new() }))
+    pub(crate) fn new(issued: Issued, decrees: Vec<Decree>) -> Self {
+        Self(Arc::new(Shared { issued, decrees, keys: OnceLock::new() }))
+    }
+
+    /// The same, for a node that is to obey `decrees` from its first start.
+    pub fn with_decrees(&self, decrees: Vec<Decree>) -> Self {
+        Self::new(self.issued().clone(), decrees)
+    }
+
+    pub fn decrees(&self) -> &[Decree] {
+        &self.0.decrees
     }
 
     pub fn certificate(&self) -> &Certificate {
@@ -61,8 +88,13 @@ impl Credentials {
     }
 
     /// Tells this fleet from any other, by its authority's public key.
+    pub fn fleet_id(&self) -> [u8; 8] {
+        let hash = blake3::hash(&self.issued().authority.0);
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
     pub fn fleet_name(&self) -> String {
-        blake3::hash(&self.issued().authority.0).to_hex()[..16].into()
+        format!("{:016x}", u64::from_be_bytes(self.fleet_id()))
     }
 
     /// Whether our authority signed `other`. It says nothing of revocation.
@@ -80,10 +112,11 @@ impl Credentials {
         self.keys().sign(digest)
     }
 
-    /// Whether this node signed `digest`, under any of its generations.
-    pub fn has_signed(&self, digest: &[u8; 32], signature: &Signature) -> bool {
+    /// The generation under which this node signed `digest`, if it did.
+    pub fn signing_generation(&self, digest: &[u8; 32], signature: &Signature) -> Option<u16> {
         let earlier = self.issued().earlier_secrets.iter().map(|secret| KeyPair::new(secret).public());
-        iter::once(self.certificate().key).chain(earlier).any(|key| key.verifies(digest, signature))
+        let mut keys = iter::once(self.certificate().key).chain(earlier).zip((0..=self.certificate().generation).rev());
+        keys.find(|(key, _)| key.verifies(digest, signature)).map(|(_, generation)| generation)
     }
 
     /// The key shared with `other`. It costs a curve multiplication, so keep it.

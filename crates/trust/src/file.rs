@@ -11,10 +11,12 @@ use std::path::{Path, PathBuf};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use embermesh_bundle::Wire;
 
+use crate::credentials::Filed;
 use crate::keys::{Secret, derive};
 use crate::{Authority, Credentials, Decree, Draft};
 
-const VERSION: &str = "1";
+/// Format 2 is that of credentials with decrees. All else is written in format 1, which every release reads.
+const VERSION: u32 = 2;
 const CHECKSUM_BYTES: usize = 8;
 /// Encodes to lines of 76 characters.
 const BYTES_PER_LINE: usize = 57;
@@ -32,7 +34,7 @@ pub enum FileProblem {
     Io(#[from] io::Error),
     #[error("line 1 should begin \"embermesh {0}\"; this is some other kind of file")]
     WrongKind(&'static str),
-    #[error("line 1 gives format {0}, but this program reads format {VERSION}; use a newer embermesh")]
+    #[error("line 1 gives format {0}, but this program reads formats up to {VERSION}; use a newer embermesh")]
     UnknownVersion(u32),
     #[error("the content is damaged or cut short; copy the file again")]
     Damaged,
@@ -62,13 +64,14 @@ pub fn ensure_private(path: &Path) -> Result<(), FileError> {
 #[derive(Clone, Copy)]
 struct Kind {
     name: &'static str,
+    version: u32,
     mode: u32,
     replaceable: bool,
 }
 
-const AUTHORITY: Kind = Kind { name: "authority", mode: 0o600, replaceable: false };
-const CREDENTIALS: Kind = Kind { name: "credentials", mode: 0o600, replaceable: true };
-const DECREE: Kind = Kind { name: "decree", mode: 0o644, replaceable: true };
+const AUTHORITY: Kind = Kind { name: "authority", version: 1, mode: 0o600, replaceable: false };
+const CREDENTIALS: Kind = Kind { name: "credentials", version: 1, mode: 0o600, replaceable: true };
+const DECREE: Kind = Kind { name: "decree", version: 1, mode: 0o644, replaceable: true };
 
 impl Authority {
     /// Refuses to replace a file, because a lost authority means enrolling the whole fleet again.
@@ -83,11 +86,12 @@ impl Authority {
 
 impl Credentials {
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        CREDENTIALS.save(path, self.issued())
+        let version = if self.decrees().is_empty() { CREDENTIALS.version } else { VERSION };
+        Kind { version, ..CREDENTIALS }.save(path, &Filed(self.clone()))
     }
 
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        CREDENTIALS.load(path).map(Self::new)
+        CREDENTIALS.load(path).map(|Filed(credentials)| credentials)
     }
 }
 
@@ -117,7 +121,7 @@ impl Kind {
         let mut bytes = value.to_bytes();
         bytes.extend(checksum(&bytes));
         let body: String = bytes.chunks(BYTES_PER_LINE).map(|line| BASE64_STANDARD.encode(line) + "\n").collect();
-        format!("embermesh {} {VERSION}\n{body}", self.name)
+        format!("embermesh {} {}\n{body}", self.name, self.version)
     }
 
     fn parse<T: Wire>(self, text: &str) -> Result<T, FileProblem> {
@@ -125,9 +129,9 @@ impl Kind {
         if (words.next(), words.next()) != (Some("embermesh"), Some(self.name)) {
             return Err(FileProblem::WrongKind(self.name));
         }
-        let version = words.next().unwrap_or_default();
-        if version != VERSION {
-            return Err(version.parse().map_or(FileProblem::Damaged, FileProblem::UnknownVersion));
+        let version = words.next().and_then(|word| word.parse().ok()).ok_or(FileProblem::Damaged)?;
+        if !(1..=VERSION).contains(&version) {
+            return Err(FileProblem::UnknownVersion(version));
         }
         let bytes = BASE64_STANDARD.decode(words.collect::<String>()).map_err(|_| FileProblem::Damaged)?;
         let intact = bytes.split_last_chunk().filter(|(content, sum)| checksum(content) == **sum);

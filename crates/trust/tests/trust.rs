@@ -117,7 +117,7 @@ fn a_file_survives_an_editor_and_says_what_else_is_wrong() {
         Credentials::load(&path).map_err(|error| error.problem)
     };
     assert!(load(format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))).is_ok());
-    assert!(matches!(load(text.replace("credentials 1", "credentials 2")), Err(FileProblem::UnknownVersion(2))));
+    assert!(matches!(load(text.replace("credentials 1", "credentials 3")), Err(FileProblem::UnknownVersion(3))));
     assert!(matches!(load(text.replace("credentials", "roster")), Err(FileProblem::WrongKind(_))));
     assert!(matches!(load(text[..text.len() - 9].to_owned()), Err(FileProblem::Damaged)));
 }

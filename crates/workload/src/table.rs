@@ -31,6 +31,8 @@ pub struct Table {
     required: Vec<usize>,
     columns: Vec<String>,
     body_offset: usize,
+    /// Whether a `#` before a required cell makes a comment of a row.
+    may_leave_out_rows: bool,
 }
 
 /// One row of a [`Table`]. Its errors name the file, the line and the column.
@@ -65,7 +67,15 @@ impl Table {
                     let body_offset = rows.position().byte() as usize;
                     let required = (0..columns.len()).filter(|&at| required.contains(&columns[at].as_str())).collect();
                     let decimal_mark = OnceCell::new();
-                    return Ok(Self { source, separator, decimal_mark, required, columns, body_offset });
+                    return Ok(Self {
+                        source,
+                        separator,
+                        decimal_mark,
+                        required,
+                        columns,
+                        body_offset,
+                        may_leave_out_rows: true,
+                    });
                 }
                 if missing.len() < nearest.0.len() {
                     nearest = (missing, offset);
@@ -74,6 +84,18 @@ impl Table {
         }
         let cause = format!("the header lacks `{}`; it should be {}", nearest.0.join("`, `"), required.join(","));
         Err(error_in_row(&source, nearest.1, cause))
+    }
+
+    /// For a list in which `#7` may as well be a number as a row that is commented out. Such a row is then an error.
+    pub fn with_no_row_left_out(self) -> Self {
+        Self { may_leave_out_rows: false, ..self }
+    }
+
+    /// Whether a line of text reads as a row that has a number in a required column, and nothing missing.
+    fn is_like_a_row(&self, line: &str) -> bool {
+        let cells: Vec<&str> = line.split(char::from(self.separator)).map(str::trim).collect();
+        let required: Option<Vec<_>> = self.required.iter().map(|&at| cells.get(at)).collect();
+        required.is_some_and(|cells| cells.iter().any(|cell| cell.parse::<u64>().is_ok()))
     }
 
     fn decimal_mark(&self) -> Option<char> {
@@ -92,6 +114,9 @@ impl Table {
                 return Ok(converted);
             }
             let row = Row { table: self, cells: &cells, offset };
+            if cells.iter().flat_map(|cell| cell.lines().skip(1)).any(|line| self.is_like_a_row(line)) {
+                return Err(row.error("a cell runs on into the next rows; is a `\"` not closed?"));
+            }
             if row.is_filler() {
                 continue;
             }
@@ -195,7 +220,13 @@ impl Row<'_> {
         let is_comment = first
             .strip_prefix('#')
             .is_some_and(|rest| rest.chars().next().is_none_or(|c| c == ' ' || c.is_ascii_digit()));
-        is_comment || (!first.starts_with(|c: char| c.is_ascii_digit()) && repeats_header())
+        // A name such as `#1 Ridge` may stand before the cells that make a row.
+        let required = || self.table.required.iter().map(|&at| self.cells.get(at).unwrap_or_default().trim());
+        let is_whole = required().all(|cell| !cell.is_empty())
+            && required().any(|cell| cell.trim_start_matches(['#', ' ']).parse::<u64>().is_ok());
+        let is_left_out = self.table.may_leave_out_rows && required().any(|cell| cell == first);
+        (is_comment && (!is_whole || is_left_out))
+            || (!first.starts_with(|c: char| c.is_ascii_digit()) && repeats_header())
     }
 }
 
@@ -218,7 +249,7 @@ fn shown_mark(mut rows: csv::Reader<&[u8]>, columns: &[usize]) -> Option<char> {
 }
 
 fn column_name(cell: &str) -> String {
-    let name = cell.trim().to_lowercase().replace([' ', '-'], "_");
+    let name = cell.trim().trim_end_matches(['?', ':', '*', ' ']).to_lowercase().replace([' ', '-'], "_");
     // As in `Latitude (°N)` or `lon_deg`. Any other unit stays in the name, so that it is never misread.
     let is_degrees = |word: &str| ["", "°", "°n", "°e", "deg", "degrees", "decimal", "dd", "wgs84"].contains(&word);
     match name.split_once(['_', '(', '[']) {

@@ -10,6 +10,7 @@ mod namespace;
 mod plain_udp;
 mod plans;
 mod post;
+mod procedures;
 mod radios;
 mod readers;
 mod record;

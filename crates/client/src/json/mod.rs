@@ -24,3 +24,11 @@ pub use watching::*;
 /// The reply of a call that has nothing to return.
 #[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 pub struct Done {}
+
+/// A decree is on the node's disk.
+#[derive(Debug, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+pub struct Published {
+    /// Some keys of the node that it names are revoked, and later ones are known to be valid. A post knows best.
+    #[serde(default)]
+    pub has_later_keys: bool,
+}

@@ -16,6 +16,8 @@ pub struct Member {
     pub issuer: bool,
     /// How many times its keys have been changed.
     pub generation: u16,
+    /// The last generation that `embermesh revoke` ended.
+    pub revoked: Option<u16>,
     pub position: Option<Position>,
     /// What people call it.
     pub name: Option<String>,
@@ -24,7 +26,12 @@ pub struct Member {
 impl Member {
     /// Posts issue tasks, and other nodes do not, unless they are enrolled otherwise.
     pub fn new(node: NodeId, role: Role) -> Self {
-        Self { node, role, issuer: role == Role::Post, generation: 0, position: None, name: None }
+        Self { node, role, issuer: role == Role::Post, generation: 0, revoked: None, position: None, name: None }
+    }
+
+    /// Whether it is revoked, and has no successor.
+    pub fn is_vacant(&self) -> bool {
+        self.revoked >= Some(self.generation)
     }
 }
 
@@ -45,22 +52,23 @@ impl FromStr for Position {
 
 /// Reads an operator's list. A column `generation` there is of hardware, if anything, and not of keys.
 pub fn read_list(path: &Path) -> Result<Vec<Member>, Error> {
-    read(path, |_| Ok(0))
+    read(path, |_, _| Ok(None))
 }
 
 /// Reads the fleet's own record.
 pub fn read_members(path: &Path) -> Result<Vec<Member>, Error> {
-    read(path, |row| row.optional("generation").map_or(Ok(0), |_| row.parse("generation")))
+    read(path, |row, column| row.optional(column).map(|_| row.parse(column)).transpose())
 }
 
-fn read(path: &Path, generation: impl Fn(&Row) -> Result<u16, Error>) -> Result<Vec<Member>, Error> {
+fn read(path: &Path, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, Error>) -> Result<Vec<Member>, Error> {
     let mut seen = BTreeSet::new();
-    Table::open(path, &["node", "role"])?.rows(|row| {
+    Table::open(path, &["node", "role"])?.with_no_row_left_out().rows(|row| {
         let (node, role) = (row.node("node")?, row.parse("role")?);
         if !seen.insert(node) {
             return Err(row.error(format!("node {node} is listed twice")));
         }
-        let mut member = Member { position: position(row)?, generation: generation(row)?, ..Member::new(node, role) };
+        let (generation, revoked) = (generation_in(row, "generation")?.unwrap_or(0), generation_in(row, "revoked")?);
+        let mut member = Member { position: position(row)?, generation, revoked, ..Member::new(node, role) };
         member.name = row.optional("name").map(Into::into);
         if row.optional("issuer").is_some() {
             member.issuer = row.flag("issuer")?;
@@ -85,8 +93,8 @@ fn position(row: &Row) -> Result<Option<Position>, Error> {
 
 pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::Result<Vec<u8>> {
     let mut table = csv::Writer::from_writer(Vec::new());
-    table.write_record(["node", "role", "issuer", "generation", "latitude", "longitude", "name"])?;
-    for Member { node, role, issuer, generation, position, name } in members {
+    table.write_record(["node", "role", "issuer", "generation", "latitude", "longitude", "name", "revoked"])?;
+    for Member { node, role, issuer, generation, revoked, position, name } in members {
         table.serialize((
             node,
             role,
@@ -95,6 +103,7 @@ pub(super) fn to_csv<'a>(members: impl Iterator<Item = &'a Member>) -> anyhow::R
             position.map(|at| at.latitude),
             position.map(|at| at.longitude),
             name,
+            revoked,
         ))?;
     }
     Ok(table.into_inner()?)

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! authority      the secret from which every key derives
-//! members.csv    who is enrolled
+//! members.csv    who is enrolled, with which keys
 //! decrees/       changes to the fleet, signed, for `embermesh publish`
 //! nodes/41/      what to move onto node 41: credentials, node.toml, data/ and, for a post, members.csv
 //! ```
@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{NodeId, Role};
-use embermesh_trust::{Authority, Certificate, Draft, Roster, Ruling};
+use embermesh_trust::{Authority, Certificate, Decree, Draft, Roster, Ruling, ensure_private};
 pub use member::{Member, Position, read_list, read_members};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
@@ -48,6 +48,19 @@ pub struct Changes {
     pub announcements: Vec<PathBuf>,
 }
 
+/// What a change of keys leaves to be published.
+pub struct NewKeys {
+    pub announcement: PathBuf,
+    pub revocation: PathBuf,
+}
+
+/// What goes into every node's folder.
+struct Register {
+    roster: Roster,
+    revocations: Vec<Decree>,
+    list: Vec<u8>,
+}
+
 impl Fleet {
     pub fn create(folder: &Path) -> Result<Self> {
         let exists = folder.join(AUTHORITY).exists() || folder.join(MEMBERS).exists();
@@ -62,6 +75,7 @@ impl Fleet {
     pub fn open(folder: &Path) -> Result<Self> {
         let path = folder.join(AUTHORITY);
         ensure!(path.exists(), "{0} holds no fleet; create one with `embermesh init {0}`", folder.display());
+        ensure_private(&path)?;
         let authority = Authority::load(&path)?;
         let lock = File::open(&path)?;
         lock.lock()?;
@@ -80,6 +94,10 @@ impl Fleet {
 
     pub fn folder_of(&self, node: NodeId) -> PathBuf {
         self.folder.join("nodes").join(node.to_string())
+    }
+
+    pub fn members_file(&self) -> PathBuf {
+        self.folder.join(MEMBERS)
     }
 
     pub fn give_new_nodes_these_settings(&mut self, text: String) {
@@ -103,28 +121,52 @@ impl Fleet {
 
     /// Makes a folder for the successor of a lost node. Its data folder has no mark, so the successor knows that
     /// messages may have been delivered before it.
-    pub fn replace(&mut self, node: NodeId) -> Result<()> {
+    pub fn replace(&mut self, node: NodeId) -> Result<Changes> {
         let member = self.member(node)?;
         let data = self.folder_of(node).join(Settings::default().data);
         ensure!(!data.exists(), "{} is in the way; move it aside, since it may hold messages", data.display());
-        self.write_identity(&member, &self.roster(&self.members), &member::to_csv(self.members.values())?)?;
+        let mut changes = match member.is_vacant() {
+            true => self.save_member(Member { generation: next_generation(&member)?, ..member })?,
+            false => Changes::default(),
+        };
+        self.write_identity(&self.member(node)?, &self.register(&self.members)?)?;
         self.write_settings(node)?;
-        create_data_folder(&data)
+        create_data_folder(&data)?;
+        changes.updated.retain(|&other| other != node);
+        Ok(Changes { enrolled: vec![node], ..changes })
     }
 
     /// Gives a node the next generation of keys. Its data folder stays as it is.
-    pub fn rotate_keys(&mut self, node: NodeId) -> Result<Changes> {
+    pub fn rotate_keys(&mut self, node: NodeId) -> Result<NewKeys> {
         let member = self.member(node)?;
-        let generation = member.generation.checked_add(1).context("its keys cannot be changed any more times")?;
-        let mut members = self.members.clone();
-        members.insert(node, Member { generation, ..member });
-        self.save(members)
+        ensure!(!member.is_vacant(), "node {node} is revoked; for a successor, use `embermesh enrol --replace {node}`");
+        let decrees = self.write_key_decrees(&member)?;
+        self.save_member(Member { generation: next_generation(&member)?, ..member })?;
+        Ok(decrees)
     }
 
-    /// Writes the decree that revokes every key that a node had before its present one.
-    pub fn revoke_earlier_keys(&self, node: NodeId) -> Result<PathBuf> {
-        let up_to_generation = self.member(node)?.generation.checked_sub(1).context("it has had no other keys")?;
-        self.write_decree(Ruling::Revoke { node, up_to_generation })
+    /// Ends all of a node's keys, and those up to `generation` if the list is behind. Its number then stands empty.
+    pub fn revoke(&mut self, node: NodeId, generation: u16) -> Result<NewKeys> {
+        let member = self.member(node)?;
+        let generation = generation.max(member.generation);
+        let member = Member { generation, revoked: Some(generation), ..member };
+        let decrees = self.write_key_decrees(&member)?;
+        self.save_member(member)?;
+        Ok(decrees)
+    }
+
+    /// Writes the decrees that end a member's keys and announce its next.
+    fn write_key_decrees(&self, member: &Member) -> Result<NewKeys> {
+        Ok(NewKeys {
+            announcement: self.write_decree(Ruling::Announce(self.certify(member, next_generation(member)?)))?,
+            revocation: self.write_decree(Ruling::Revoke { node: member.node, up_to_generation: member.generation })?,
+        })
+    }
+
+    fn save_member(&mut self, member: Member) -> Result<Changes> {
+        let mut members = self.members.clone();
+        members.insert(member.node, member);
+        self.save(members)
     }
 
     /// The list is written last, so an interrupted enrolment is finished by repeating it.
@@ -133,15 +175,16 @@ impl Fleet {
         if members == self.members {
             return Ok(changes);
         }
-        let (roster, list) = (self.roster(&members), member::to_csv(members.values())?);
+        let register = self.register(&members)?;
         let has_new_keys =
             |member: &Member| self.members.get(&member.node).is_none_or(|old| old.generation != member.generation);
         // Every node holds the posts' certificates, and posts hold everyone's.
         let posts_changed = members.values().any(|member| member.role == Role::Post && has_new_keys(member));
-        let concerned: Vec<&Member> =
-            members.values().filter(|it| posts_changed || it.role == Role::Post || has_new_keys(it)).collect();
+        let is_concerned =
+            |it: &&Member| !it.is_vacant() && (posts_changed || it.role == Role::Post || has_new_keys(it));
+        let concerned: Vec<&Member> = members.values().filter(is_concerned).collect();
         let writers = ThreadPoolBuilder::new().num_threads(WRITERS).build()?;
-        writers.install(|| concerned.par_iter().try_for_each(|member| self.write_folder(member, &roster, &list)))?;
+        writers.install(|| concerned.par_iter().try_for_each(|member| self.write_folder(member, &register)))?;
         for member in concerned {
             if has_new_keys(member) && !self.members.is_empty() {
                 let certificate = self.certify(member, member.generation);
@@ -150,13 +193,22 @@ impl Fleet {
             let was_enrolled = self.members.contains_key(&member.node);
             if was_enrolled { &mut changes.updated } else { &mut changes.enrolled }.push(member.node);
         }
-        replace_file(&self.folder.join(MEMBERS), &list)?;
+        replace_file(&self.members_file(), &register.list)?;
         self.members = members;
         Ok(changes)
     }
 
-    fn roster(&self, members: &BTreeMap<NodeId, Member>) -> Roster {
-        members.values().flat_map(|it| (0..=it.generation).map(|generation| self.certify(it, generation))).collect()
+    /// A rotation's revocation is left out, since it must not come before the node has its new keys.
+    fn register(&self, members: &BTreeMap<NodeId, Member>) -> Result<Register> {
+        let certificates =
+            members.values().flat_map(|it| (0..=it.generation).map(|generation| self.certify(it, generation)));
+        let revocation =
+            |it: &Member| Some(self.authority.decree(Ruling::Revoke { node: it.node, up_to_generation: it.revoked? }));
+        Ok(Register {
+            roster: certificates.collect(),
+            revocations: members.values().filter_map(revocation).collect(),
+            list: member::to_csv(members.values())?,
+        })
     }
 
     fn certify(&self, member: &Member, generation: u16) -> Certificate {
@@ -174,8 +226,8 @@ impl Fleet {
         Ok(path)
     }
 
-    fn write_folder(&self, member: &Member, roster: &Roster, list: &[u8]) -> Result<()> {
-        self.write_identity(member, roster, list)?;
+    fn write_folder(&self, member: &Member, register: &Register) -> Result<()> {
+        self.write_identity(member, register)?;
         if self.members.contains_key(&member.node) {
             return Ok(());
         }
@@ -184,11 +236,11 @@ impl Fleet {
         if data.exists() { Ok(()) } else { mark_data_folder(&data) }
     }
 
-    fn write_identity(&self, member: &Member, roster: &Roster, list: &[u8]) -> Result<()> {
+    fn write_identity(&self, member: &Member, Register { roster, revocations, list }: &Register) -> Result<()> {
         let (folder, names) = (self.folder_of(member.node), Settings::default());
         fs::create_dir_all(&folder).with_context(|| folder.display().to_string())?;
         let credentials = self.authority.enrol(member.node, member.role, member.issuer, member.generation, roster);
-        credentials.save(&folder.join(names.credentials))?;
+        credentials.with_decrees(revocations.clone()).save(&folder.join(names.credentials))?;
         if member.role == Role::Post {
             replace_file(&folder.join(names.members), list)?;
         }
@@ -199,6 +251,10 @@ impl Fleet {
         let path = self.folder_of(node).join(SETTINGS);
         if path.exists() { Ok(()) } else { replace_file(&path, self.settings_for_new_nodes.as_bytes()) }
     }
+}
+
+fn next_generation(member: &Member) -> Result<u16> {
+    member.generation.checked_add(1).context("its keys cannot be changed any more times")
 }
 
 fn replace_file(path: &Path, content: &[u8]) -> Result<()> {

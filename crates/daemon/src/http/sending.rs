@@ -5,10 +5,11 @@ use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
 use embermesh_client::json::{
     Accepted, Alert, AlertResults, Batch, BatchResults, BookingResults, Done, Intents, Message, Plan, Publication,
-    TaskResult,
+    Published, TaskResult,
 };
 use embermesh_node::api::{self, Refusal, Reply, Request};
 use embermesh_node::status::PIECE_BYTES;
+use embermesh_trust::Decree;
 
 use super::{Failure, Json, Path, state};
 use crate::Handle;
@@ -98,10 +99,17 @@ pub async fn finish(
 /// Spread a decree of the fleet's authority
 ///
 /// The reply comes once the decree is synced to this node's disk. Publishing one again does no harm.
-#[utoipa::path(post, path = "/v1/decrees", request_body = Publication, responses((status = 200, body = Done), Failure))]
-pub async fn publish(State(node): State<Handle>, Json(publication): Json<Publication>) -> Result<Json<Done>, Failure> {
-    let decree = Wire::from_bytes(&publication.decree_base64.0).map_err(Failure::bad_request)?;
-    done(node.call(Request::Publish(decree)).await?)
+#[utoipa::path(post, path = "/v1/decrees", request_body = Publication, responses((status = 200, body = Published), Failure))]
+pub async fn publish(
+    State(node): State<Handle>,
+    Json(publication): Json<Publication>,
+) -> Result<Json<Published>, Failure> {
+    let decree: Box<Decree> = Wire::from_bytes(&publication.decree_base64.0).map_err(Failure::bad_request)?;
+    let named = decree.ruling.node();
+    _ = done(node.call(Request::Publish(decree)).await?)?;
+    let has_later_keys = matches!(node.call(Request::ListRevoked).await?, Reply::Revoked(all)
+        if all.iter().any(|one| one.node == named && one.has_successor));
+    Ok(Json(Published { has_later_keys }))
 }
 
 /// Send a carrier its flight plan

@@ -62,7 +62,12 @@ impl Server {
     pub fn check(api: &Api) -> Result<()> {
         let too_long = || format!("{}: a socket's path may have 107 bytes; set `api.socket`", api.socket.display());
         SockAddr::unix(&api.socket).with_context(too_long)?;
-        api.tcp.iter().try_for_each(|tcp| read_secrets(tcp).map(drop))
+        let Some(tcp) = &api.tcp else { return Ok(()) };
+        anyhow::ensure!(
+            tcp.tls.is_some() || tcp.plaintext || tcp.listen.ip().to_canonical().is_loopback(),
+            "`api.tcp` has no `tls`, so its token could be read on that network; set `tls`, or `plaintext = true`"
+        );
+        read_secrets(tcp).map(drop)
     }
 
     pub fn bind(api: &Api, node: Handle) -> Result<Self> {

@@ -66,6 +66,9 @@ pub struct Tcp {
     pub listen: SocketAddr,
     pub token_file: PathBuf,
     pub tls: Option<Tls>,
+    /// Allows an address beyond loopback with no `tls`.
+    #[serde(default)]
+    pub plaintext: bool,
 }
 
 /// PEM files.
@@ -99,9 +102,6 @@ impl Settings {
             mute.map(|(name, _)| format!("radio `{name}` has no `broadcast` or `peers`, so it only answers")).collect();
         if self.radios.is_empty() {
             warnings.push("there is no radio, so this node will meet no neighbour".into());
-        }
-        if self.api.tcp.as_ref().is_some_and(|tcp| tcp.tls.is_none() && !tcp.listen.ip().is_loopback()) {
-            warnings.push("`api.tcp` has no `tls`, so its token can be read on that network".into());
         }
         warnings
     }

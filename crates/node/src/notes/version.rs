@@ -1,9 +1,9 @@
 //! Whether this release can read a store.
 
-use embermesh_bundle::{Malformed, Reader};
+use embermesh_bundle::{Malformed, NodeId, Reader};
 use embermesh_store::Store;
 
-use super::{FORMAT_VERSION, StoredPiece, v1};
+use super::{FORMAT_VERSION, Note, StoredPiece, v1};
 use crate::OpenError;
 
 /// Every version's enrolment mark begins with this tag, and then the version.
@@ -37,12 +37,16 @@ impl Survey {
     }
 }
 
-/// Fails as opening a node would on records that it cannot read, and changes nothing.
-pub fn check_format(store: &mut dyn Store) -> Result<(), OpenError> {
-    let mut survey = Survey::default();
+/// Fails as opening the node `me` would on a store that it cannot read or that is another's, and changes nothing.
+pub fn check_store(store: &mut dyn Store, me: NodeId) -> Result<(), OpenError> {
+    let (mut survey, mut stranger) = (Survey::default(), None);
     store.scan(&mut |_, bytes| {
-        let is_piece = StoredPiece::is_one(bytes);
-        survey.note(bytes, if is_piece { StoredPiece::decode(bytes).map(drop) } else { v1::read(bytes).map(drop) });
+        if StoredPiece::is_one(bytes) {
+            survey.note(bytes, StoredPiece::decode(bytes));
+        } else if let Some(Note::Owner(owner)) = survey.note(bytes, v1::read(bytes)) {
+            stranger = stranger.or(Some(owner).filter(|&owner| owner != me));
+        }
     });
-    survey.verdict().map(drop)
+    survey.verdict()?;
+    stranger.map_or(Ok(()), |owner| Err(OpenError::WrongOwner { owner }))
 }

@@ -36,7 +36,7 @@ impl Console {
     pub(crate) fn install(&self, workload: &Workload, home: &Path, mut settings: Settings) -> Result<String> {
         let token_file = home.join("token");
         File::options().write(true).create_new(true).mode(0o600).open(&token_file)?.write_all(self.token.as_bytes())?;
-        settings.api.tcp = Some(Tcp { listen: self.address, token_file, tls: None });
+        settings.api.tcp = Some(Tcp { listen: self.address, token_file, tls: None, plaintext: false });
         fs::write(home.join(&settings.members), members(workload)?)?;
         // The checker would take a task sent or cancelled by hand for a broken promise.
         Ok(settings.to_toml()? + "\n[post]\nhide_controls = true\n")

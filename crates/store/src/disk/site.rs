@@ -93,7 +93,10 @@ impl Site {
         let has_moved = self.last_seen.as_ref().is_some_and(|seen| seen.mount != mount_of(&folder));
         self.is_tagged &= is_own && !has_moved;
         self.empty_since.take_if(|_| has_store || is_own);
-        if folder.join(LOST_NAME).exists() {
+        // One from before the last opening lay hidden under a mount, and says nothing of the store that was opened.
+        let written_at = |path: &Path| path.metadata().and_then(|facts| facts.modified()).ok();
+        let (lost_at, opened_at) = (written_at(&folder.join(LOST_NAME)), written_at(&self.record));
+        if lost_at.is_some() && lost_at >= opened_at {
             return Ok(());
         }
         let mut expected: Vec<_> = self.last_seen.iter().map(|seen| (seen.mount.clone(), &self.record)).collect();
@@ -107,6 +110,8 @@ impl Site {
         }
         match self.fate() {
             _ if is_own => Ok(()),
+            // The clock has gone back, so no new file would be newer than the record.
+            _ if lost_at.is_some_and(|at| at <= SystemTime::now()) && opened_at > Some(SystemTime::now()) => Ok(()),
             Fate::Exists if has_store || is_mount(&folder) => Err(Away::Displaced),
             Fate::Unknown if has_moved && (has_store || is_mount(&folder)) => Err(Away::Displaced),
             // An old disk, or a blank one, has taken its place.
@@ -125,6 +130,14 @@ impl Site {
     pub fn look_or_begin(&mut self) -> Result<(), Away> {
         match self.look() {
             Err(Away::Empty) if self.last_seen.is_none() => Ok(()),
+            found => found,
+        }
+    }
+
+    /// Fails as [`Site::look`] would after any wait.
+    pub fn check(&mut self) -> Result<(), Away> {
+        match self.look() {
+            Err(Away::Empty) => Ok(()),
             found => found,
         }
     }
@@ -241,5 +254,29 @@ mod tests {
         site.look().unwrap();
         fs::write(&fstab, line).unwrap();
         assert!(matches!(site.look(), Err(Away::Unmounted { mount, .. }) if mount == folder));
+    }
+
+    #[test]
+    fn only_a_file_lost_from_after_the_last_opening_gives_the_store_up() {
+        let root = tempfile::tempdir().unwrap();
+        let (folder, hour) = (root.path().join("data"), Duration::from_secs(3600));
+        FolderDisk::open(&folder).unwrap().create(1).unwrap();
+        let mut site = Site::new(&folder, &root.path().join("credentials")).unwrap();
+        site.remember().unwrap();
+        // As when a card is not mounted, and what lay under it shows.
+        fs::rename(&folder, root.path().join("card")).unwrap();
+        fs::create_dir(&folder).unwrap();
+        let (lost, record) = (File::create(folder.join(LOST_NAME)).unwrap(), File::open(&site.record).unwrap());
+        let now = SystemTime::now();
+        for (lost_at, opened_at, is_given_up) in [
+            (now - 2 * hour, now - hour, false),
+            (now + hour, now + 2 * hour, false),
+            (now - hour, now - 2 * hour, true),
+            (now - hour, now + hour, true),
+        ] {
+            lost.set_modified(lost_at).unwrap();
+            record.set_modified(opened_at).unwrap();
+            assert_eq!(site.look().is_ok(), is_given_up);
+        }
     }
 }

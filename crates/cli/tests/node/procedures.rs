@@ -1,0 +1,175 @@
+//! An operator's procedures, when they are interrupted, repeated or given the wrong files.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use embermesh_bundle::Role::{Post, Sensor};
+
+use crate::namespace::{is_inside, sh};
+use crate::rig::{BINARY, Rig, eventually, reading};
+use crate::shell::{fails, run};
+
+const CHECK: &str = "check --settings node.toml";
+const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
+
+#[test]
+fn an_enrolment_that_could_not_write_a_mark_leaves_no_unmarked_folder() {
+    if !is_inside("procedures::an_enrolment_that_could_not_write_a_mark_leaves_no_unmarked_folder") {
+        return;
+    }
+    let rig = Rig::empty();
+    // Each file that the disk has room for lets the enrolment get one step further.
+    let script = format!(
+        "for inodes in 4 5 6 7 8 9 10; do
+            mount -t tmpfs -o nr_inodes=100 disk .; cd $PWD
+            {BINARY} init .; mount -o remount,nr_inodes=$inodes .
+            {BINARY} enrol . --node 2 --role sensor || true
+            mount -o remount,nr_inodes=100 .; {BINARY} enrol . --node 2 --role sensor
+            [ -n \"$(cat nodes/2/data/*.log | tr -d '\\0')\" ]; [ \"$(ls nodes/2 | xargs)\" = 'credentials data node.toml' ]
+            umount --lazy $PWD; cd $PWD
+        done"
+    );
+    sh(rig.root(), &script);
+}
+
+#[tokio::test]
+async fn a_revocation_from_an_old_backup_does_not_pass_for_a_shutting_out() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let backup = fs::read(rig.root().join("members.csv")).unwrap();
+    assert!(run(rig.root(), "rotate . 2").contains("Back up ./members.csv"));
+    let (_post, home) = (rig.start(1, "").await, rig.path(1, ""));
+    fs::write(rig.root().join("members.csv"), backup).unwrap();
+
+    assert!(!run(rig.root(), "revoke . 2").contains("shut out"));
+    assert!(run(&home, "publish ../../decrees/revoke-2-0").contains("is not shut out"));
+    run(rig.root(), "revoke . 2 --generation 5");
+    assert!(run(&home, "publish ../../decrees/revoke-2-5").ends_with("are revoked"));
+}
+
+#[test]
+fn a_node_list_loses_no_row_in_silence() {
+    let rig = Rig::new(&[]);
+    let list = |text| fs::write(rig.root().join("list.csv"), text).unwrap();
+    list("node,role\n1,post\n#2,sensor\n");
+    fails(rig.root(), "enrol . --list list.csv", "list.csv:3: `node`");
+    list("node,role,name\n1,post,\"North\n2,sensor,Ridge\n");
+    fails(rig.root(), "enrol . --list list.csv", "list.csv:2: a cell runs on");
+    list(
+        "name,node,role,Issuer?\nHQ,1,post,no\n# the ridge, from north, to south\n#1 Ridge,2,sensor\n\"# 2\",3,sensor\n",
+    );
+    assert!(run(rig.root(), "enrol . --list list.csv").starts_with("enrolled nodes 1, 2, 3\n"));
+    assert!(run(&rig.path(1, ""), CHECK).contains("may not issue tasks"));
+}
+
+#[test]
+fn an_authority_that_every_user_can_read_is_refused() {
+    let rig = Rig::new(&[Post]);
+    fs::set_permissions(rig.root().join("authority"), Permissions::from_mode(0o644)).unwrap();
+    fails(rig.root(), "rotate . 1", "chmod 600");
+}
+
+#[test]
+fn plain_text_beyond_loopback_must_be_asked_for() {
+    let (rig, tcp) = (Rig::new(&[Post]), "[api.tcp]\nlisten = \"0.0.0.0:7400\"\ntoken_file = \"token\"\n");
+    let home = rig.path(1, "");
+    sh(&home, "umask 077; echo 0123456789abcdef0123456789abcdef >token");
+    fs::write(home.join("node.toml"), tcp).unwrap();
+    fails(&home, CHECK, "set `tls`, or `plaintext = true`");
+    fs::write(home.join("node.toml"), format!("{tcp}plaintext = true")).unwrap();
+    run(&home, CHECK);
+}
+
+#[tokio::test]
+async fn check_fails_another_nodes_folder_and_one_that_is_away() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let (_post, home) = (rig.start(1, "[post]").await, rig.path(1, ""));
+    run(&home, CHECK);
+    fails(&home, &format!("{CHECK} --credentials ../2/credentials"), "belongs to node 1");
+    for folder in ["post", "data"] {
+        sh(&home, &format!("mv {folder} {folder}-card; mkdir {folder}"));
+        fails(&home, CHECK, &format!("{folder}: it holds no store"));
+    }
+}
+
+#[tokio::test]
+async fn a_post_with_a_console_starts_on_a_blank_card() {
+    if !is_inside("procedures::a_post_with_a_console_starts_on_a_blank_card") {
+        return;
+    }
+    let (rig, settings) = (Rig::new(&[Post]), "data = \"card/data\"\n[post]");
+    let home = rig.path(1, "");
+    sh(&home, "mkdir card; mount -t tmpfs card card; mv data card");
+    drop(rig.start(1, settings).await);
+    sh(&home, "umount card; mount -t tmpfs blank card; mkdir card/data");
+    let post = rig.start(1, settings).await;
+    eventually(async || post.client.submit(reading(2, b"back")).await.is_ok()).await;
+    sh(&home, "umount --lazy card");
+}
+
+#[tokio::test]
+async fn the_status_goes_on_counting_while_the_disk_is_away() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let sensor = rig.start(2, &rig.radio(2, 1_000_000, &[1])).await;
+    let submit = async || sensor.client.submit(reading(1, b"smoke")).await;
+    submit().await.unwrap();
+    fs::rename(rig.path(2, "data"), rig.path(2, "away")).unwrap();
+    eventually(async || submit().await.is_err()).await;
+    let before = sensor.client.status().await.unwrap();
+    submit().await.unwrap_err();
+    eventually(async || sensor.client.status().await.unwrap().oldest_owed_s > before.oldest_owed_s).await;
+    let after = sensor.client.status().await.unwrap();
+    assert_eq!(after.counters.submissions_refused, before.counters.submissions_refused + 1);
+    assert_eq!(after.radios[0].name, "field");
+}
+
+/// Runs `script` on a machine of its own that has the package's settings and user.
+fn on_a_machine(folder: &Path, script: &str) {
+    let setup = format!(
+        "ln -s {BINARY} embermesh; export PATH=$PWD:{PACKAGING}:$PATH
+        mount -t tmpfs etc /etc; mount -t tmpfs lib /var/lib
+        echo embermesh:x:0:0::/: >/etc/passwd; echo embermesh:x:0: >/etc/group
+        mkdir /etc/embermesh; cp {PACKAGING}/node.toml /etc/embermesh"
+    );
+    sh(folder, &format!("{setup}\n{script}"));
+}
+
+#[tokio::test]
+async fn adopting_the_wrong_folder_leaves_the_credentials_alone() {
+    if !is_inside("procedures::adopting_the_wrong_folder_leaves_the_credentials_alone") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    drop(rig.start(1, "").await);
+    let script = "sed -i 's,/var/lib/embermesh/data,/var/lib/card,' /etc/embermesh/node.toml
+        cp nodes/1/credentials own; embermesh-adopt nodes/1; ls /var/lib/card/*.log
+        rm -r nodes/2/data
+        for folder in /etc/embermesh nodes/2; do
+            embermesh-adopt $folder && exit 1
+            cmp own /etc/embermesh/credentials
+        done
+        [ -e nodes/2/credentials ]";
+    on_a_machine(rig.root(), script);
+}
+
+#[test]
+fn a_purge_leaves_the_settings_that_an_earlier_package_listed_as_its_own() {
+    if !is_inside("procedures::a_purge_leaves_the_settings_that_an_earlier_package_listed_as_its_own") {
+        return;
+    }
+    let rig = Rig::empty();
+    let script = format!(
+        "mkdir -p /var/lib/dpkg/info /var/lib/dpkg/updates; touch /var/lib/dpkg/status; mount -t tmpfs run /run
+        echo root:x:0:0::/: >>/etc/passwd; echo root:x:0: >>/etc/group; ln -s /bin/true adduser
+        for version in 1 2; do
+            mkdir -p $version/DEBIAN $version/etc/embermesh
+            printf 'Package: embermesh\\nVersion: %s\\nArchitecture: all\\n' $version >$version/DEBIAN/control
+        done
+        mv /etc/embermesh/node.toml 1/etc/embermesh; echo /etc/embermesh/node.toml >1/DEBIAN/conffiles
+        install {PACKAGING}/debian/* 2/DEBIAN
+        dpkg-deb --build 1; dpkg-deb --build 2
+        dpkg -i 1.deb; echo '# my radio' >>/etc/embermesh/node.toml
+        dpkg -i 2.deb; dpkg --purge embermesh; grep 'my radio' /etc/embermesh/node.toml"
+    );
+    on_a_machine(rig.root(), &script);
+}
