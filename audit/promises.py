@@ -17,6 +17,7 @@ TEMPORARY_CAUSES = FULL_CAUSES | {
     "too_many_unsettled",
     "rate_limited",
     "finding_post",
+    "upload_interrupted",
 }
 
 

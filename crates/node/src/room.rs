@@ -133,7 +133,7 @@ impl Room<'_> {
             // Only a store that refuses even urgent pieces uses the buffer here. Until then the inbox places each
             // message whole.
             let is_full = self.fits(URGENT, bytes.min(piece_bytes)).is_err() && !self.inbox.is_arriving(id, first);
-            is_full && self.inbox.log().waiter.is_some()
+            is_full && self.is_taken_out_at_once(id)
         } else if matches!(id.class, Class::Task | Class::Bulk) {
             // A full destination takes a task or file into its own buffer, and signals no custody until it is whole. So
             // the last relay must be able to hold all of it.
@@ -154,15 +154,32 @@ impl Room<'_> {
         can_move_on
             && id.source != self.me
             && !flow.is_some_and(|flow| flow.held().contains(first))
-            && self.vault.can_note(ENTRY_NOTE_BYTES)
+            && self.has_room_for_placeholder(id)
             && ((escape_buffer.has_room_for_front(bytes) && is_the_front())
                 || (escape_buffer.has_room_for_followers(bytes) && may_follow()))
+    }
+
+    /// The node itself reads its control messages. Any other needs a reader that is waiting.
+    fn is_taken_out_at_once(&self, id: FlowId) -> bool {
+        id.class == Class::Control || self.inbox.log().waiter.is_some()
+    }
+
+    /// A control message for this node may be the answer that empties it.
+    fn has_room_for_placeholder(&self, id: FlowId) -> bool {
+        match (id.class, id.destination == self.me) {
+            (Class::Control, true) => self.vault.can_settle(ENTRY_NOTE_BYTES),
+            _ => self.vault.can_note(ENTRY_NOTE_BYTES),
+        }
     }
 
     fn admit_to_store(&self, id: FlowId, purpose: Purpose, first: u64, bytes: u64) -> Result<(), Full> {
         let ends_here = id.destination == self.me;
         if ends_here && self.vault.escape_buffer.pieces_of(id).contains(first) {
-            return if self.vault.can_note(0) { Ok(()) } else { Err(self.vault.store().limit()) };
+            return if self.vault.can_note(0) || self.has_room_for_placeholder(id) {
+                Ok(())
+            } else {
+                Err(self.vault.store().limit())
+            };
         }
         if ends_here && self.inbox.is_arriving(id, first) {
             return self.admit_rest(bytes);

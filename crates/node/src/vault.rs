@@ -189,7 +189,7 @@ impl Vault {
 
     /// The same, for a step that frees room or leads to one that does. Other bookkeeping leaves room for these.
     pub fn can_settle(&self, extra_bytes: usize) -> bool {
-        self.has_room_for(STEP_BYTES / 2 + extra_bytes)
+        fits(&*self.store, Reserve::Settling, STEP_BYTES / 2 + extra_bytes)
     }
 
     /// Checks that one step of bookkeeping fits.
@@ -197,9 +197,9 @@ impl Vault {
         if self.can_note(extra_bytes) { Ok(()) } else { Err(self.store().limit().into()) }
     }
 
-    /// Checks that an acknowledgement fits. It asks for less than any other step leaves, since it is what frees room.
-    pub fn room_to_acknowledge(&self, bytes: usize) -> Result<(), Refusal> {
-        if self.has_room_for(bytes) { Ok(()) } else { Err(self.store().limit().into()) }
+    /// Checks that an acknowledgement fits. It only rewrites a log's marks, so any room at all will do.
+    pub fn room_to_acknowledge(&self) -> Result<(), Refusal> {
+        if self.has_room_for(0) { Ok(()) } else { Err(self.store().limit().into()) }
     }
 
     /// Whether a note fits in the very last of the room.
@@ -253,7 +253,7 @@ fn fits(store: &dyn Store, reserve: Reserve, note_bytes: usize) -> bool {
 /// A question or its answer is how a full store empties, so one that has been admitted may draw on the reserve.
 fn put(store: &mut dyn Store, class: Class, record: &[u8]) -> Result<RecordId, Full> {
     store.put(record).or_else(|full| {
-        let is_freeing = class == Class::Control && fits(store, Reserve::Freeing, (STEP_BYTES + record.len()) / 2);
+        let is_freeing = class == Class::Control && fits(store, Reserve::Settling, (STEP_BYTES + record.len()) / 2);
         if is_freeing { Ok(store.put_reserved(record)) } else { Err(full) }
     })
 }

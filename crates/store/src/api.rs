@@ -35,7 +35,9 @@ pub enum Full {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reserve {
     Bookkeeping,
-    /// For a step that lets records be removed. It has room when all else is refused.
+    /// For a step that leads to the removal of records.
+    Settling,
+    /// For a step that removes them. It has room when all else is refused.
     Freeing,
 }
 

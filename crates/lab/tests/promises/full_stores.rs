@@ -1,6 +1,7 @@
 //! A full node refuses, goes on working, and recovers by itself.
 
 mod draining;
+mod histories;
 mod passing_over;
 
 use std::collections::BTreeMap;

@@ -11,7 +11,6 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::RECORDED;
-use super::served::SERVED_BYTES;
 use crate::api::{Delivery, Entry, Health, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
 use crate::context::Destination;
 use crate::core::flows_to;
@@ -43,7 +42,7 @@ impl Destination<'_> {
     pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
         let now = self.now();
         self.inbox.log.admit(reader, read, now, self.vault)?;
-        self.vault.room_to_acknowledge(2 * self.inbox.log.marks_bytes() + SERVED_BYTES)?;
+        self.vault.room_to_acknowledge()?;
         let was_open = self.inbox.log.is_open();
         if read.from.is_some_and(|position| self.inbox.log.is_foreign(position)) {
             // The application is ahead of this disk, so it may have had any entry that is still here.
@@ -288,7 +287,7 @@ impl Destination<'_> {
                 return Err(self.vault.store().limit().into());
             }
         }
-        self.vault.room_to_acknowledge(2 * self.inbox.log.marks_bytes())?;
+        self.vault.room_to_acknowledge()?;
         if index > self.inbox.log.acknowledged() {
             self.inbox.log.acknowledge(index, self.vault);
             // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.

@@ -225,7 +225,9 @@ impl Source<'_> {
         let extra =
             order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64 + OUTLINE_BYTES);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
-        self.vault.room_to_note(self.outbox.keys.note_bytes())?;
+        if class != Class::Control {
+            self.vault.room_to_note(self.outbox.keys.note_bytes())?;
+        }
         // Only the start that numbered a flow knows which of its ids may still be used.
         let (floor, now) = (if retry.is_some() { 0 } else { self.floor_of(flow) }, self.now());
         if retry.is_none() {

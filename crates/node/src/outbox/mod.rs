@@ -1,6 +1,7 @@
 //! The source's promises: a message is accepted once, kept until its outcome is known, and truthfully reported.
 
 mod accept;
+mod alike;
 mod awaited;
 mod booking;
 mod cancel;
@@ -104,6 +105,8 @@ pub struct Outbox {
     doubted: BTreeMap<FlowId, (Ranges, NoteSlot)>,
     /// Destinations with no route, for which a message was refused for want of room. They are sought until then.
     refused_until: BTreeMap<NodeId, Instant>,
+    /// The control messages that were let into a full store.
+    pub beyond_levels: Vec<MessageId>,
     alert_limit: AlertLimit,
     pulse: Pulse,
     checkups: Checkups,
@@ -135,6 +138,7 @@ impl Outbox {
             warned: BTreeMap::new(),
             doubted: BTreeMap::new(),
             refused_until: BTreeMap::new(),
+            beyond_levels: Vec::new(),
             alert_limit: AlertLimit::default(),
             pulse: Pulse::default(),
             checkups: Checkups::default(),

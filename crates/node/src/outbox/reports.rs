@@ -48,7 +48,7 @@ impl Source<'_> {
         if reports.is_empty() {
             return true;
         }
-        let fits = self.vault.can_note(reports.to_bytes().len() + MARKS_BYTES);
+        let fits = self.vault.can_settle(reports.to_bytes().len());
         if fits {
             self.outbox.reports.append(reports.clone(), self.vault);
             self.outbox.safekeeping.handle_unread(self.clock.now());
@@ -85,7 +85,7 @@ impl Source<'_> {
 
     pub fn read_reports(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
         self.outbox.reports.admit(reader, read, self.clock.now(), self.vault)?;
-        self.vault.room_to_acknowledge(2 * self.outbox.reports.marks_bytes())?;
+        self.vault.room_to_acknowledge()?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
             if !self.outbox.reports.is_new_to(position.place) {
                 self.note_outdated(position.place.epoch);
@@ -175,7 +175,7 @@ impl Source<'_> {
     fn drop_withheld(&mut self) -> Option<()> {
         let (_, after) =
             self.readable_reports()?.take_while(|&(_, after)| self.outbox.withheld.contains(after - 1)).last()?;
-        self.vault.room_to_acknowledge(2 * self.outbox.reports.marks_bytes()).ok()?;
+        self.vault.room_to_acknowledge().ok()?;
         self.outbox.reports.acknowledge(after, self.vault);
         Some(())
     }

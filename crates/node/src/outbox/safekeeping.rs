@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
+use embermesh_bundle::{Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
 use embermesh_trust::Signature;
 
+use super::alike::{Alike, as_ranges, in_log_order};
 use super::reports::{PER_BATCH, one_by_one};
 use crate::api::{Outcome, Report};
 use crate::context::Source;
@@ -37,41 +38,6 @@ pub struct Lodged {
     signature: Signature,
 }
 wire_struct!(Lodged { epoch, reports, signature });
-
-/// Reports of one outcome in one flow. The numbers of their messages rise with their indexes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Alike {
-    flow: FlowId,
-    outcome: Outcome,
-    indexes: Ranges,
-    seqs: Ranges,
-}
-wire_struct!(Alike { flow, outcome, indexes, seqs });
-
-fn as_ranges(reports: Vec<(u64, Report)>) -> Vec<Alike> {
-    let mut all: Vec<Alike> = Vec::new();
-    for (index, Report { id: MessageId { flow, seq }, outcome }) in reports {
-        match all.iter_mut().find(|one| one.flow == flow && one.outcome == outcome && one.seqs.last() < Some(seq)) {
-            Some(alike) => {
-                alike.indexes.insert_one(index);
-                alike.seqs.insert_one(seq);
-            }
-            None => all.push(Alike { flow, outcome, indexes: (index..index + 1).into(), seqs: (seq..seq + 1).into() }),
-        }
-    }
-    all
-}
-
-fn in_log_order(all: &[Alike]) -> Vec<(u64, Report)> {
-    let mut reports = Vec::new();
-    for Alike { flow, outcome, indexes, seqs } in all {
-        let each =
-            seqs.iter().flatten().map(|seq| Report { id: MessageId { flow: *flow, seq }, outcome: outcome.clone() });
-        reports.extend(indexes.iter().flatten().zip(each));
-    }
-    reports.sort_unstable_by_key(|&(index, _)| index);
-    reports
-}
 
 fn digest(epoch: Epoch, reports: &[Alike]) -> [u8; 32] {
     blake3::derive_key("embermesh 2 lodged reports", &(epoch, reports.to_vec()).to_bytes())

@@ -1,6 +1,6 @@
 //! Room for this node's own messages, which stay until their receipts come.
 
-use embermesh_bundle::{Class, FlowId};
+use embermesh_bundle::{Class, FlowId, MessageId};
 use embermesh_store::Full;
 
 use super::Room;
@@ -21,6 +21,7 @@ const QUESTION_BYTES: u64 = 256;
 const NOTES_BYTES: u64 = 4 << 10;
 /// What small tasks leave for the keys of a trickle, which stay for an hour: about 200.
 const KEYS_BYTES: u64 = 10 << 10;
+const MOST_BEYOND_LEVELS: usize = 32;
 const RECENT_MS: u64 = 30_000;
 
 impl Room<'_> {
@@ -69,8 +70,27 @@ impl Source<'_> {
         // Room that is only kept for arrivals, which may never come, does not make a half-empty store refuse.
         fits(self).or_else(|_| self.room().fits_beside(0, HALF_OF_THE_CAP, bytes)).or_else(|_| {
             self.evict_spares(bytes);
-            self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self))
+            let verdict = self.fits_as_own_trickle(id, bytes).or_else(|_| fits(self));
+            if verdict.is_err() && id.class == Class::Control && self.admit_beyond_levels(id, bytes) {
+                return Ok(());
+            }
+            verdict
         })
+    }
+
+    /// A question or an answer may be all that can empty this store or another. So one to each destination passes at any
+    /// level, and one that can leave at once may use the reserve.
+    fn admit_beyond_levels(&mut self, id: FlowId, bytes: u64) -> bool {
+        let mut admitted = std::mem::take(&mut self.outbox.beyond_levels);
+        admitted.retain(|&message| self.is_holding(message));
+        let has_room = match self.router.route(id.destination) {
+            Some(_) => admitted.len() < MOST_BEYOND_LEVELS && self.vault.can_settle(bytes as usize / 2),
+            None => admitted.len() < MOST_BEYOND_LEVELS / 4 && self.vault.can_note(bytes as usize / 2),
+        };
+        let fits = has_room && admitted.iter().all(|message| message.flow.destination != id.destination);
+        admitted.extend(fits.then(|| MessageId { flow: id, seq: self.outbox.next_seq(id) }));
+        self.outbox.beyond_levels = admitted;
+        fits
     }
 
     /// A few bytes of this node's own may go higher if they will soon be gone again. So may the only message in the

@@ -43,12 +43,13 @@ pub struct Batch {
     chunks: Vec<Chunk>,
     /// The segments to delete once the batch is durable.
     pub retired: Vec<u64>,
+    pub retired_bytes: u64,
 }
 
 impl Batch {
     pub fn new(head: Head, split_bytes: u64, expected_bytes: usize) -> Self {
         let (bytes, chunks) = (Vec::with_capacity(expected_bytes), Vec::new());
-        Self { start: head.address, head, split_bytes, bytes, chunks, retired: Vec::new() }
+        Self { start: head.address, head, split_bytes, bytes, chunks, retired: Vec::new(), retired_bytes: 0 }
     }
 
     pub fn head(&self) -> Head {

@@ -170,7 +170,7 @@ impl Store for LogStore {
     }
 
     fn free_bytes_for(&self, reserve: Reserve) -> u64 {
-        let overdraft_bytes = if reserve == Reserve::Freeing { self.budget.overdraft_bytes() } else { 0 };
+        let overdraft_bytes = if reserve == Reserve::Bookkeeping { 0 } else { self.budget.overdraft_bytes() };
         let on_disk = self.free_on_disk(self.disk.available_bytes()).max(self.free_in_reserve(reserve));
         self.free_below(self.budget.capacity_bytes() + overdraft_bytes).min(on_disk)
     }

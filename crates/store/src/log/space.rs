@@ -44,10 +44,14 @@ impl LogStore {
         (available_bytes / 8 * 7).saturating_sub(in_flight + self.pending.entry_bytes + DISK_MARGIN_BYTES)
     }
 
-    /// Half of the reserve stays for tombstones and compaction, which are what win the space back.
+    /// Part of the reserve stays for tombstones and compaction, which are what win the space back.
     pub(super) fn free_in_reserve(&self, reserve: Reserve) -> u64 {
-        let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes());
-        let eighths_kept = if reserve == Reserve::Freeing { 4 } else { 6 };
+        let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes().saturating_sub(batch.retired_bytes));
+        let eighths_kept = match reserve {
+            Reserve::Bookkeeping => 6,
+            Reserve::Settling => 5,
+            Reserve::Freeing => 3,
+        };
         let kept = self.full_reserve_bytes() / 8 * eighths_kept + in_flight + self.pending.entry_bytes;
         self.disk.available_bytes().saturating_add(self.disk.reserve_bytes()).saturating_sub(kept)
     }

@@ -54,6 +54,18 @@ fn a_source_over_a_lowered_cap_takes_its_receipts_and_shrinks() {
 }
 
 #[test]
+fn a_source_over_a_lowered_cap_still_asks_how_its_messages_ended() {
+    let mut mesh = pair();
+    let stranded = mesh.readings(2, 3, 1000);
+    let id = mesh.reading(2, 1, 60.0);
+    lower_cap(&mut mesh, 2, 128_000);
+    mesh.run_for(120.0);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Expired]);
+    assert!(mesh.holds(2, stranded[0]));
+}
+
+#[test]
 fn a_store_full_of_short_readings_that_expire_reports_them_and_takes_more() {
     for bytes in [0, 8] {
         let mut mesh = sensors_apart_from_their_post(128_000, u64::MAX);
@@ -76,6 +88,17 @@ fn a_store_full_of_short_readings_lets_each_be_cancelled() {
     }
     mesh.meet(1, 2, 120.0);
     assert!(all_end_as(&mesh, &ids, Outcome::Expired));
+}
+
+#[test]
+fn readings_that_expire_at_the_limit_of_memory_are_reported_and_make_room() {
+    let mut mesh = sensors_apart_from_their_post(4_000_000, 2_000_000);
+    let ids = fill(&mut mesh, 2, 1, 300, 60.0);
+    assert_eq!(mesh.send(2, 1, Class::Reading, &READING, DAY_S), Err(Refusal::MemoryFull));
+    mesh.run_for(120.0);
+    mesh.meet(1, 2, 60.0);
+    assert!(all_end_as(&mesh, &ids, Outcome::Expired));
+    mesh.reading(2, 1, DAY_S);
 }
 
 #[test]

@@ -1,0 +1,40 @@
+//! Reports as ranges, in which form many take little room.
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, wire_struct};
+
+use crate::api::{Outcome, Report};
+
+/// Reports of one outcome in one flow. The numbers of their messages rise with their indexes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Alike {
+    flow: FlowId,
+    outcome: Outcome,
+    indexes: Ranges,
+    seqs: Ranges,
+}
+wire_struct!(Alike { flow, outcome, indexes, seqs });
+
+pub fn as_ranges(reports: Vec<(u64, Report)>) -> Vec<Alike> {
+    let mut all: Vec<Alike> = Vec::new();
+    for (index, Report { id: MessageId { flow, seq }, outcome }) in reports {
+        match all.iter_mut().find(|one| one.flow == flow && one.outcome == outcome && one.seqs.last() < Some(seq)) {
+            Some(alike) => {
+                alike.indexes.insert_one(index);
+                alike.seqs.insert_one(seq);
+            }
+            None => all.push(Alike { flow, outcome, indexes: (index..index + 1).into(), seqs: (seq..seq + 1).into() }),
+        }
+    }
+    all
+}
+
+pub fn in_log_order(all: &[Alike]) -> Vec<(u64, Report)> {
+    let mut reports = Vec::new();
+    for Alike { flow, outcome, indexes, seqs } in all {
+        let each =
+            seqs.iter().flatten().map(|seq| Report { id: MessageId { flow: *flow, seq }, outcome: outcome.clone() });
+        reports.extend(indexes.iter().flatten().zip(each));
+    }
+    reports.sort_unstable_by_key(|&(index, _)| index);
+    reports
+}
