@@ -1,4 +1,4 @@
-//! Everything that release 0.2.0 stored opens whole. fixtures/README.md says what is in it.
+//! Everything that earlier releases stored opens whole. fixtures/README.md says what is in it.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,8 +11,6 @@ use serde_json::Value;
 
 use crate::rig::{Rig, Running, eventually};
 use crate::shell::{fails, json, run};
-
-const NODES: [u32; 5] = [1, 2, 3, 4, 5];
 
 fn unpack(release: &str) -> Rig {
     let rig = Rig::empty();
@@ -28,14 +26,14 @@ struct Upgraded {
 }
 
 impl Upgraded {
-    async fn start() -> Self {
-        let rig = unpack("0.2.0");
+    async fn start(release: &str, numbers: &[u32]) -> Self {
+        let rig = unpack(release);
         let written_at: i64 = fs::read_to_string(rig.root().join("written-at")).unwrap().trim().parse().unwrap();
         let offset_s = written_at + 60 - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
         fs::write(rig.root().join("offset"), offset_s.to_string()).unwrap();
         let mut nodes = Vec::new();
-        for node in NODES {
-            let peers: Vec<u32> = NODES.into_iter().filter(|&peer| peer != node).collect();
+        for &node in numbers {
+            let peers: Vec<u32> = numbers.iter().copied().filter(|&peer| peer != node).collect();
             let post = if node == 1 { "[post]" } else { "" };
             let more = format!("[faults]\nclock_offset_file = \"../../offset\"\n{post}");
             nodes.push(rig.start(node, &(rig.radio(node, 10_000_000, &peers) + &more)).await);
@@ -55,7 +53,7 @@ impl Upgraded {
     /// Goes on from a saved position until `count` items have come, and returns those and any that follow at once.
     async fn read(&self, node: u32, command: &str, count: usize) -> Vec<Value> {
         let (log, save) = if command == "recv" { ("inbox", " --save .") } else { ("reports", "") };
-        let line = format!("{command} --json --wait 1s --position ../../positions/{node}.{log}{save}");
+        let line = format!("{command} --json --wait 1s --reader app --position ../../positions/{node}.{log}{save}");
         let mut items = Vec::new();
         eventually(async || {
             let before = items.len();
@@ -79,8 +77,27 @@ impl Upgraded {
 }
 
 #[tokio::test]
-async fn all_that_was_accepted_before_the_upgrade_is_delivered_after_it_once_and_in_order() {
-    let fleet = Upgraded::start().await;
+async fn all_that_0_2_0_accepted_is_delivered_after_the_upgrade_once_and_in_order() {
+    deliver_all(&Upgraded::start("0.2.0", &[1, 2, 3, 4, 5]).await, &[]).await;
+}
+
+#[tokio::test]
+async fn all_that_0_3_0_accepted_or_booked_is_delivered_after_the_upgrade_once_and_in_order() {
+    let fleet = Upgraded::start("0.3.0", &[1, 2, 3, 4, 5, 8]).await;
+    for name in ["booked-sent", "booked-unsent"] {
+        let sent = json(&fleet.at(3), &format!("send --to 1 --lifetime 30d --booking {} {name}", fleet.id(name)));
+        assert!(fleet.id(name).starts_with(sent["id"].as_str().unwrap()));
+        assert_eq!(sent["repeat"], name == "booked-sent");
+    }
+    deliver_all(&fleet, &["booked-sent", "booked-unsent"]).await;
+
+    assert_eq!(fleet.receive(8, 0).await, [""; 0]);
+    run(&fleet.at(8), &format!("doubt settle --lacks {}", fleet.id("maybe-ran")));
+    assert_eq!(fleet.receive(8, 2).await, ["maybe-ran", "behind-doubt"]);
+}
+
+/// `booked` is what the post gets besides the messages of every fixture.
+async fn deliver_all(fleet: &Upgraded, booked: &[&str]) {
     let retry = "send --to 1 --lifetime 30d --receipt --key waiting-1 waiting-1";
     assert_eq!(json(&fleet.at(3), retry)["id"], fleet.id("waiting-1"));
     assert_eq!(run(&fleet.at(4), &format!("doubt show {}", fleet.id("doubted"))), "doubted");
@@ -89,14 +106,16 @@ async fn all_that_was_accepted_before_the_upgrade_is_delivered_after_it_once_and
     run(&fleet.at(4), &format!("doubt settle --lacks {}", fleet.id("doubted")));
     assert_eq!(fleet.receive(4, 1).await, ["doubted"]);
     assert_eq!(fleet.receive(3, 1).await, ["carried-3"]);
-    assert_eq!(fleet.receive(5, 0).await, [""; 0]);
-    let mut at_post = fleet.receive(1, 8).await;
+    assert_eq!(run(&fleet.at(5), "recv --take-over --wait 1s"), "");
+    let mut at_post = fleet.receive(1, 8 + booked.len()).await;
     at_post.sort();
     let file = &"a line of the file\n".repeat(6000)[..100_000];
-    assert_eq!(at_post, [file, file, "carried-1", "carried-2", "unread-1", "unread-2", "waiting-1", "waiting-2"]);
+    let others = ["carried-1", "carried-2", "unread-1", "unread-2", "waiting-1", "waiting-2"];
+    assert_eq!(at_post, [&[file, file], booked, &others].concat());
 
     let delivered = |name| (fleet.id(name), "delivered".to_owned());
-    let (at_post, at_sensor) = (fleet.outcomes(1, 5).await, fleet.outcomes(3, 3).await);
+    let (at_post, at_sensor) =
+        (fleet.outcomes(1, 5 + usize::from(!booked.is_empty())).await, fleet.outcomes(3, 3).await);
     assert_eq!(at_post[0], (fleet.id("task-1"), "finished".into()));
     assert!(["task-2", "task-4", "task-6"].iter().all(|name| at_post.contains(&delivered(name))));
     assert!(["unread-1", "waiting-1", "doubted"].iter().all(|name| at_sensor.contains(&delivered(name))));

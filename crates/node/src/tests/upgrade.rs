@@ -1,4 +1,4 @@
-//! A power cut while a store of release 0.2.0 is first opened loses nothing. fixtures/README.md says what is in them.
+//! A power cut while a store of an earlier release is first opened loses nothing. fixtures/README.md says what is in them.
 
 use std::path::Path;
 use std::process::Command;
@@ -73,17 +73,22 @@ fn contents(mut node: Node, now: Now) -> String {
 
 #[test]
 fn a_power_cut_at_any_write_of_the_first_start_loses_nothing() {
+    cut_power_at_every_write("0.2.0", &[1, 2, 3, 4]);
+    cut_power_at_every_write("0.3.0", &[1, 2, 3, 4, 8]);
+}
+
+fn cut_power_at_every_write(release: &str, nodes: &[u32]) {
     let fleet = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.2.0.tar.gz");
+    let archive = &format!("{}/../../fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&fleet).status().unwrap().success());
     let written_at: i64 = fs::read_to_string(fleet.path().join("written-at")).unwrap().trim().parse().unwrap();
     let now = Now { mono: Instant::ZERO, wall_ms: (written_at + 60) * 1000 };
-    for node in 1..=4 {
+    for &node in nodes {
         let folder = fleet.path().join(format!("nodes/{node}"));
         let (old, credentials) =
             (copy_of(&folder.join("data")), Credentials::load(&folder.join("credentials")).unwrap());
         let uncut = open(&old.snapshot(), &credentials, now).unwrap();
-        assert!(!uncut.holdings().is_empty() && uncut.core.inbox.lost_at().is_some() == (node == 4));
+        assert!(!uncut.holdings().is_empty() && uncut.core.inbox.lost_at().is_some() == [4, 8].contains(&node));
         let expected = contents(uncut, now);
         let is_cut_short = |&steps: &u64| {
             let outcomes = (0..16).map(|seed| {
