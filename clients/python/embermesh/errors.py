@@ -18,3 +18,7 @@ class Refused(Error):
 
 class Unreachable(Error):
     """No answer came, so the call may or may not have taken effect. Send the same `Outgoing` again."""
+
+
+class NotSent(Unreachable):
+    """No connection was made, so this call had no effect."""

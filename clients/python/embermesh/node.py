@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import BinaryIO, Literal, TypeVar
@@ -34,6 +35,7 @@ from .transport import Transport
 
 USUAL_SOCKET = "/run/embermesh/api.sock"
 LONG_POLL_S = 30.0
+STALE_PAGE_S = 1.0
 DOWNLOAD_STEP_BYTES = 1 << 20
 
 Item = TypeVar("Item", bound=Message | Skipped | Report)
@@ -85,7 +87,7 @@ class Node:
         posts = sorted(alert.bookings) or self.posts()
         answers = self._sender.send_batch([alert.message_to(post) for post in posts], one_will_do=True)
         if all(isinstance(answer, Refused) for answer in answers):
-            _unless_refused(answers[0])
+            raise max((it for it in answers if isinstance(it, Refused)), key=lambda refusal: refusal.retry)
         return dict(zip(posts, answers, strict=True))
 
     def book_alert(self, alert: Alert) -> Alert:
@@ -289,12 +291,22 @@ def _follow(
 ) -> Iterator[Item]:
     saved = bookmark.load()
     while True:
-        page, handled = read(saved), saved
+        page, handled, read_at = read(saved), saved, time.monotonic()
         try:
             for item in page.items:
+                # A task may have expired while those before it were handled, so it is asked for again.
+                is_task = isinstance(item, Message) and item.class_ == "task"
+                if is_task and handled != saved and time.monotonic() - read_at > STALE_PAGE_S:
+                    break
                 yield item
                 handled = item.next
-            handled = page.next
+            else:
+                handled = page.next
+        except GeneratorExit:
+            # A loop that was left may be closed only after another has moved on.
+            if bookmark.load() != saved:
+                handled = saved
+            raise
         finally:
             # Saved before it is presented, because presenting it is the acknowledgement.
             if handled is not None and handled != saved:

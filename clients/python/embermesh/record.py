@@ -3,10 +3,11 @@
 The file is a line of JSON for each save. The Rust client and `embermesh recv` keep the same file.
 """
 
+import hashlib
 import json
 import os
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .bookmark import write_durably
@@ -15,6 +16,7 @@ from .model import Json
 PIECE_BYTES = 2048
 MOST_RUNS = 16_384  # When the newer half of the record has more runs of ids than this, the older half is forgotten.
 REWRITE_AFTER_BYTES = 256 << 10
+SUM_FIELD = ',"sum":'  # Begins a line's last field, a checksum of all before it. The lines of 0.3.0 have none.
 
 
 class Runs:
@@ -78,6 +80,8 @@ class Recorder:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._path = Path(path)
         self._halves = [Half(), Half()]
+        # The entries from `from` to `next`. They count only once the application shows that it stored `next`.
+        self._last_save = Half()
         # The application has `from` or `next`, since a crash can come between this save and its own.
         self._place: Json = {"from": None, "next": None, "start": "", "uptime_s": 0.0}
         self._served: deque[Json] = deque()
@@ -86,6 +90,11 @@ class Recorder:
 
     def handle_page(self, position: str | None, page: Json) -> Json | None:
         """Takes in the page that followed `position`. Returns the record if the node wants it presented."""
+        if position == self._place["next"]:
+            self._confirm_last_save()
+        else:
+            # The application asks for those entries again, so it does not have them.
+            self._last_save, self._file_bytes_left = Half(), 0
         start, newer = page["next"].split(".")[0], self._halves[1]
         last_uptime_s = self._place["uptime_s"] if start == self._place["start"] else 0.0
         follows_on = page["follows_on"] or (not page["entries"] and position == page["next"])
@@ -108,12 +117,12 @@ class Recorder:
         is_saved = position == self._place["next"] and self._file_bytes_left > 0
         if is_saved or position not in (*positions, self._last_of_page):
             return
-        news = Half(self._halves[1].covers_s)
+        if position != self._place["next"]:
+            self._confirm_last_save()
+            self._place |= {"from": self._place["next"], "next": position}
         for _ in range(positions.index(position) + 1 if position in positions else len(positions)):
-            news.note(self._served.popleft())
-        self._place |= {"from": self._place["next"], "next": position}
-        self._halves[1].merge(news.to_json())
-        line = self._line(1, news)
+            self._last_save.note(self._served.popleft())
+        line = self._line_of_last_save()
         # After a failure the file may end in part of a line.
         bytes_left, self._file_bytes_left = self._file_bytes_left - len(line), 0
         if bytes_left > 0 and self._path.exists():
@@ -129,12 +138,22 @@ class Recorder:
         """Returns how much may be appended to the file."""
         try:
             lines = self._path.read_bytes().splitlines(keepends=True)
-            for line in map(json.loads, lines):
-                self._halves[line["half"]].merge(line["record"])
-                self._place = line["place"]
+            for number, line in enumerate(map(_sound_line, lines)):
+                self._confirm_last_save()
+                if number < 2:
+                    self._halves[line["half"]].merge(line["record"])
+                else:
+                    self._last_save.merge(line["record"])
+                    self._halves[1].covers_s = self._last_save.covers_s
+                if number > 0:  # One half alone reaches no position.
+                    self._place = line["place"]
         except (FileNotFoundError, ValueError, LookupError, TypeError):
             return 0
         return REWRITE_AFTER_BYTES - sum(map(len, lines[2:])) if lines and lines[-1].endswith(b"\n") else 0
+
+    def _confirm_last_save(self) -> None:
+        self._halves[1].merge(self._last_save.to_json() | {"covers_s": self._halves[1].covers_s})
+        self._last_save = Half()
 
     def _whole(self) -> Half:
         whole, (older_s, newer_s) = Half(), (half.covers_s for half in self._halves)
@@ -148,8 +167,25 @@ class Recorder:
         if len(newer.had.to_json()) + len(newer.skipped.to_json()) > MOST_RUNS:
             newer.last_tasks = self._whole().last_tasks
             self._halves = [newer, Half()]
-        write_durably(self._path, "".join(self._line(index, half) for index, half in enumerate(self._halves)))
+        before = self._place | {"next": self._place["from"]}
+        lines = [_line(index, before, half) for index, half in enumerate(self._halves)]
+        write_durably(self._path, "".join(lines) + self._line_of_last_save())
 
-    def _line(self, index: int, half: Half) -> str:
-        line = {"half": index, "place": self._place, "record": half.to_json()}
-        return json.dumps(line, separators=(",", ":")) + "\n"
+    def _line_of_last_save(self) -> str:
+        return _line(1, self._place, replace(self._last_save, covers_s=self._halves[1].covers_s))
+
+
+def _line(index: int, place: Json, half: Half) -> str:
+    return _with_sum(json.dumps({"half": index, "place": place, "record": half.to_json()}, separators=(",", ":"))[:-1])
+
+
+def _with_sum(fields: str) -> str:
+    return f'{fields}{SUM_FIELD}"{hashlib.sha256(fields.encode()).hexdigest()[:8]}"}}\n'
+
+
+def _sound_line(line: bytes) -> Json:
+    text = line.decode()
+    fields, has_sum, _ = text.rpartition(SUM_FIELD)
+    if has_sum and _with_sum(fields) != text:
+        raise ValueError("the line is damaged")
+    return dict(json.loads(text))

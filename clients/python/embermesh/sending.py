@@ -6,7 +6,7 @@ import json
 from collections.abc import Callable, Sequence
 from typing import BinaryIO
 
-from .errors import Refused, Unreachable
+from .errors import NotSent, Refused, Unreachable
 from .model import Accepted, Json, Outgoing, To, encode
 from .transport import Transport
 
@@ -76,6 +76,12 @@ class Sender:
                 break
         if silence:
             raise silence
+        for at in refused(lambda at, it: it.cause != "booking_lapsed" and "is_unanswered" in messages[at].tries):
+            if at not in unsent:
+                del messages[at].tries["is_unanswered"]  # No retry can settle it, so the next call gives the refusal.
+            silence = Unreachable(f"an earlier try may have been accepted, and the last was refused: {answers[at]}")
+        if silence:
+            raise silence
         return [answers[at] for at in range(len(messages))]
 
     def _book_missing(self, unsent: dict[int, tuple[Outgoing, Json]], answers: dict[int, Answer]) -> None:
@@ -98,9 +104,16 @@ class Sender:
         try:
             results: list[Answer] = [_answer(result) for result in submit(tries)] if tries else []
         except Refused as refusal:
-            if len(tries) > 1 and not refusal.retry:
+            if len(tries) > 1 and not refusal.retry and not any("is_unanswered" in it.tries for it, _ in tries):
                 raise
             results = [refusal] * len(tries)
+        except Unreachable as error:
+            for message, envelope in tries:
+                if isinstance(error, NotSent):
+                    message.tries["is_first"] = envelope["first_try"]
+                else:
+                    message.tries["is_unanswered"] = True
+            raise
         for at, (message, envelope), result in zip(messages, tries, results, strict=True):
             answers[at] = result
             if isinstance(result, Refused) and envelope["first_try"]:

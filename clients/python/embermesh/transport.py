@@ -12,7 +12,7 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import BinaryIO
 from urllib.parse import urlencode
 
-from .errors import Error, Refused, Unreachable
+from .errors import Error, NotSent, Refused, Unreachable
 
 REPLY_TIMEOUT_S = 60.0
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.05, 2.0
@@ -55,28 +55,30 @@ class Transport:
         self, method: str, path: str, query: Mapping[str, object], body: bytes | BinaryIO, wait_s: float = 0
     ) -> bytes:
         target = f"{path}?{urlencode({name: value for name, value in query.items() if value is not None})}"
+        size = len(body) if isinstance(body, bytes) else body.seek(0, os.SEEK_END)
         failure: Error | None = None
+        silence: Unreachable | None = None
         for _ in self.attempts():
             try:
-                return self._call_once(method, target, body, wait_s + REPLY_TIMEOUT_S)
+                return self._call_once(method, target, body, size, wait_s + REPLY_TIMEOUT_S)
             except Refused as refusal:
                 if not refusal.retry:
                     raise
                 failure = refusal
-            except PermissionError as error:
-                raise Unreachable(f"{self.address}: {error.strerror}; is this user in the node's group?") from error
-            except ssl.SSLCertVerificationError as error:
-                raise Unreachable(f"{self.address}: {error}") from error
+            except NotSent as error:
+                if isinstance(error.__cause__, PermissionError | ssl.SSLCertVerificationError):
+                    raise silence or error
+                failure = error
             except (OSError, HTTPException) as error:
-                failure = Unreachable(f"{self.address}: {error}")
+                silence = Unreachable(f"{self.address}: {error}")
+        # A later "not now" does not undo a try that may have taken effect.
+        failure = silence or failure
         assert failure, "there is always a first attempt"
         raise failure
 
-    def _call_once(self, method: str, target: str, body: bytes | BinaryIO, timeout_s: float) -> bytes:
-        if isinstance(body, bytes):
-            headers = {"Content-Length": str(len(body))}
-        else:
-            headers = {"Content-Length": str(body.seek(0, os.SEEK_END))}
+    def _call_once(self, method: str, target: str, body: bytes | BinaryIO, size: int, timeout_s: float) -> bytes:
+        headers = {"Content-Length": str(size)}
+        if not isinstance(body, bytes):
             body.seek(0)
         if self.token is None:
             connection: HTTPConnection = UnixConnection(self.address, timeout_s)
@@ -88,6 +90,12 @@ class Transport:
             )
             headers["Authorization"] = f"Bearer {self.token}"
         with closing(connection):
+            try:
+                connection.connect()
+            except PermissionError as error:
+                raise NotSent(f"{self.address}: {error.strerror}; is this user in the node's group?") from error
+            except OSError as error:
+                raise NotSent(f"{self.address}: {error}") from error
             try:
                 connection.request(method, target, body, headers)
             except (BrokenPipeError, ssl.SSLEOFError):

@@ -12,7 +12,7 @@ import threading
 import time
 from pathlib import Path
 
-from embermesh import Alert, FileBookmark, Node, Outgoing, Refused
+from embermesh import Alert, FileBookmark, Node, Outgoing, Refused, Unreachable
 
 
 def measure() -> float:
@@ -23,6 +23,19 @@ def log_reports(node: Node, folder: Path) -> None:
     """They say which posts have an alert, and what was lost. They take room in the store until they are read."""
     for report in node.follow_reports(FileBookmark(folder / "reports.position")):
         print(report.id, report.outcome, file=sys.stderr)
+
+
+def is_done(node: Node, message: Alert | Outgoing) -> bool:
+    """Makes one try, and returns whether another would be of no use."""
+    try:
+        answers = list(node.send_alert(message).values()) if isinstance(message, Alert) else node.send_batch([message])
+    except Unreachable:
+        return False
+    except Refused as refusal:
+        answers = [refusal]
+    for answer in answers:
+        print(answer, file=sys.stderr if isinstance(answer, Refused) else sys.stdout, flush=True)
+    return not any(isinstance(answer, Refused) and answer.retry for answer in answers)
 
 
 def main() -> None:
@@ -36,21 +49,23 @@ def main() -> None:
     args = parser.parse_args()
 
     args.state.mkdir(parents=True, exist_ok=True)
-    # While the node is away or full, the reading in hand waits and no new one is taken.
-    node = Node(args.socket, patience_s=math.inf)
-    threading.Thread(target=log_reports, args=(node, args.state), daemon=True).start()
+    threading.Thread(target=log_reports, args=(Node(args.socket, patience_s=math.inf), args.state), daemon=True).start()
+    # Nothing waits for the node, so that a store full of readings does not stop the watch for fire.
+    node = Node(args.socket, patience_s=0)
     position = {"lat": args.position[0], "lon": args.position[1]} if args.position else {}
-    was_above, alert = False, None
+    was_above, alert, reading = False, None, None
     while True:
         value = measure()
         body = json.dumps({"load": value, **position})
         if value > args.alert_above and not was_above:
             alert = Alert(body)
-        # A full store may refuse it for a post that is out of reach, so it is offered again with each reading.
-        if alert and not any(isinstance(answer, Refused) for answer in node.send_alert(alert).values()):
-            alert = None
         was_above = value > args.alert_above
-        print(node.send(Outgoing(args.post or "best_post", body)), flush=True)
+        # What the node cannot take now is offered again in each round. Meanwhile, newer readings are dropped.
+        if alert and is_done(node, alert):
+            alert = None
+        reading = reading or Outgoing(args.post or "best_post", body)
+        if is_done(node, reading):
+            reading = None
         time.sleep(args.every_s)
 
 

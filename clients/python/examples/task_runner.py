@@ -8,9 +8,11 @@ import argparse
 import math
 import sqlite3
 import subprocess
+import sys
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 
-from embermesh import Message, Node, Recorder, Result
+from embermesh import Message, Node, Recorder, Refused, Result, Unreachable
 
 MAX_RESULT_BYTES = 512
 SCHEMA = """
@@ -29,8 +31,16 @@ def run(command: Sequence[str], task: bytes) -> Result:
 
 
 def tell_results(node: Node, record: sqlite3.Connection) -> None:
+    """A result that the node cannot take now waits here, so that a full store stops no task."""
     for task, succeeded, text in record.execute("SELECT * FROM untold").fetchall():
-        node.finish(task, Result(bool(succeeded), text))
+        try:
+            node.finish(task, Result(bool(succeeded), text))
+        except Unreachable:
+            return
+        except Refused as refusal:
+            if refusal.retry:
+                return
+            print(f"cannot tell the result of {task}: {refusal}", file=sys.stderr)
         with record:
             record.execute("DELETE FROM untold WHERE task = ?", (task,))
 
@@ -46,8 +56,11 @@ def take_one(node: Node, record: sqlite3.Connection, recorder: Recorder, command
         if task:
             record.execute("INSERT INTO untold VALUES (?, 0, 'interrupted; it may have run in part')", (task.id,))
     if task:
-        node.read_inbox(page.next, most=0)  # The issuer gets its receipt now, however long the task takes.
-        result = run(command, task.body or b"")
+        # The issuer gets its receipt however long the task takes, and the task starts however long the node is away.
+        with ThreadPoolExecutor() as pool:
+            running = pool.submit(run, command, task.body or b"")
+            node.read_inbox(page.next, most=0)
+        result = running.result()
         with record:
             record.execute("REPLACE INTO untold VALUES (?, ?, ?)", (task.id, result.succeeded, result.text))
 
@@ -63,7 +76,7 @@ def main() -> None:
     record.executescript(SCHEMA)
     recorder = Recorder(f"{args.record}.ids")
     while True:
-        tell_results(node, record)
+        tell_results(Node(args.socket, patience_s=0), record)
         take_one(node, record, recorder, args.command)
 
 

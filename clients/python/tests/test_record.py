@@ -85,3 +85,18 @@ def test_a_record_stays_small_and_covers_only_what_it_still_has(tmp_path):
     record = presented(path, position)
     assert record["covers_s"] >= 16 and len(json.dumps(record)) < 2 << 20 and len(record["had"]) < 60_000
     assert all(f"1-2-task-0a-{n}" in record["had"] for n in range(2000 * (100 - int(record["covers_s"])), 200_000, 2))
+
+
+def test_a_record_claims_only_what_the_stored_position_passes_and_believes_no_flipped_bit(tmp_path):
+    path, position = tmp_path / "record", None
+    for served in page(5, range(7), 7), page(6, [7, 8], 9):
+        recorder = Recorder(path)
+        recorder.handle_page(position, served)
+        recorder.save(position := served["next"])
+    assert [presented(path, one)["had"] for one in ("a.0.7", "a.0.9")] == [{"1-2-task-0a-0": n} for n in (7, 9)]
+    sound = path.read_bytes()
+    for at in range(len(sound)):
+        for bit in range(8):
+            path.write_bytes(sound[:at] + bytes([sound[at] ^ 1 << bit]) + sound[at + 1 :])
+            record = presented(path, position)
+            assert record["had"] in [{"1-2-task-0a-0": 9}] + [{}, {"1-2-task-0a-0": 7}] * (record["covers_s"] == 0)

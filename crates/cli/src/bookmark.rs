@@ -20,8 +20,8 @@ pub struct Bookmark(PathBuf);
 impl Bookmark {
     pub fn at(path: &Path) -> Result<Self> {
         let find = || {
-            // A folder that cannot be written must show now, not after messages have been printed.
-            Draft::new(path, PRIVATE)?;
+            // A folder that is full or cannot be written must show now, not after messages have been printed.
+            Draft::holding(path, PRIVATE, b"\n")?;
             let name = path.file_name().context("this is not the name of a file")?;
             anyhow::Ok(Self(path.with_file_name(".").canonicalize()?.join(name)))
         };

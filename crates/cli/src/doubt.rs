@@ -8,8 +8,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::{MessageId, Ranges};
 use embermesh_client::Client;
-use embermesh_client::json::Base64;
 use embermesh_client::json::limits::MAX_PAGE_ENTRIES;
+use embermesh_client::json::{Base64, Problem};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -140,8 +140,12 @@ struct Line {
     base64: Option<Base64>,
 }
 
-/// An id, or a line that `embermesh recv` or `mosquitto_sub` printed. `None` for the bridge's other topics.
+/// An id, or a line that `embermesh recv` or `mosquitto_sub` printed. `None` for a failure of `recv --json`, and
+/// for the bridge's other topics.
 fn read_line(line: &str) -> Result<Option<Line>> {
+    if serde_json::from_str::<Problem>(line).is_ok() {
+        return Ok(None);
+    }
     if line.starts_with('{') {
         return Ok(Some(serde_json::from_str(line)?));
     }
@@ -166,6 +170,13 @@ fn read_line(line: &str) -> Result<Option<Line>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_failure_among_the_entries_is_passed_over() {
+        let failure = r#"{"cause":"unreachable","message":"cannot reach a node","retry":true}"#;
+        assert!(read_line(failure).unwrap().is_none());
+        assert!(read_line(r#"{"bytes":3}"#).is_err());
+    }
 
     #[test]
     fn a_skipped_task_is_not_one_that_the_application_has() {

@@ -109,7 +109,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             };
             let order = crate::order::send(&client, new).await?;
             show(&target, &order)?;
-            let Some(problem) = order.members.into_iter().find_map(|member| member.refused) else { return Ok(()) };
+            // It gives the exit status, and a retry helps if it helps any member.
+            let problem = order.members.into_iter().filter_map(|member| member.refused).min_by_key(|it| !it.retry);
+            let Some(problem) = problem else { return Ok(()) };
             Err(embermesh_client::Error::from(problem)).context("some members were refused")
         }),
         Action::State { key, target } => {

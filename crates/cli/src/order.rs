@@ -14,10 +14,15 @@ use embermesh_trust::Draft;
 use crate::bookmark::state_folder;
 
 pub async fn send(client: &Client, mut order: NewOrder) -> Result<OrderView> {
-    let Fingerprint(name) = Fingerprint::of(&serde_json::to_vec(&order)?);
     let folder = state_folder(&client.status().await?);
-    let file = folder.map(|folder| folder.join(format!("orders/{:016x}", u64::from_be_bytes(name))));
-    if let Some((file, saved)) = file.iter().find_map(|file| Some((file, fs::read(file).ok()?))) {
+    let file_for = |identity: &[u8]| {
+        let name = format!("orders/{:016x}", u64::from_be_bytes(Fingerprint::of(identity).0));
+        folder.as_ref().map(|folder| folder.join(name))
+    };
+    // The key and the text make it the same order, however its group or lifetime is typed. 0.3.0 named it by all.
+    let file = file_for(&serde_json::to_vec(&(&order.key, &order.text))?);
+    let older = file_for(&serde_json::to_vec(&order)?);
+    if let Some((file, saved)) = file.iter().chain(&older).find_map(|file| Some((file, fs::read(file).ok()?))) {
         order.bookings = serde_json::from_slice(&saved).with_context(|| file.display().to_string())?;
     }
     loop {

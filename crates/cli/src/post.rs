@@ -1,7 +1,6 @@
 //! `embermesh post`: what the console shows and does, but for [groups](crate::group).
 
 use std::fs;
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -18,7 +17,7 @@ use embermesh_post::picture::Excerpt;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 
-use crate::target::Target;
+use crate::target::{Target, write_out};
 
 pub const NO_BODY: Option<&()> = None;
 
@@ -120,9 +119,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 latest.target.print(file, || format!("{}  {about}{}", file.id, kind.unwrap_or_default()))
             })
         }),
-        Action::Picture { id, target } => at_post(&target, async |client| {
-            Ok(stdout().write_all(&client.bytes(&format!("/v1/post/files/{id}")).await?)?)
-        }),
+        Action::Picture { id, target } => {
+            at_post(&target, async |client| Ok(write_out(&client.bytes(&format!("/v1/post/files/{id}")).await?)?))
+        }
         Action::Health { state, lowest, latest } => at_post(&latest.target, async |client| {
             let mut path = latest.path("health");
             path.extend(state.map(|state| format!("&state={state}")));

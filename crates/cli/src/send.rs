@@ -1,5 +1,6 @@
 //! `embermesh send`
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Seek};
@@ -10,7 +11,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::{Class, NodeId};
-use embermesh_client::{Error, intent_of_file, json};
+use embermesh_client::{Client, Error, intent_of_file, json};
 use embermesh_node::api::{Accepted, Alert, Booking, Envelope, MAX_MESSAGE_BYTES, Outcome, Refusal, Submission};
 use embermesh_node::status::PIECE_BYTES;
 
@@ -101,10 +102,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
                     .await
             }
         };
-        if let (Err(error), Some(booking)) = (&answer, message.envelope.booking)
-            && error.is_unanswered()
+        if let (Err(error), Some(used)) = (&answer, message.envelope.booking)
+            && (error.is_unanswered() || error.may_have_taken_effect() || (booking.is_some() && error.is_temporary()))
         {
-            eprintln!("It may have been accepted. To send it at most once, repeat this with --booking {booking}");
+            advise_retry_under(&[used]);
         }
         let accepted = answer?;
         warn_of_repeat(&accepted);
@@ -121,7 +122,6 @@ fn alert_all_posts(args: Args) -> Result<ExitCode> {
         read.with_context(|| path.display().to_string())?;
     }
     let mut alert = Alert { body, lifetime: *args.lifetime, key: args.key, bookings: args.booking };
-    let listed = |bookings: &[Booking]| bookings.iter().map(Booking::to_string).collect::<Vec<_>>().join(",");
     let unless_refused = |first: Option<(NodeId, Refusal)>| {
         first.map_or(Ok(()), |(post, refusal)| Err(Error::from(refusal)).context(format!("for post {post}")))
     };
@@ -134,11 +134,10 @@ fn alert_all_posts(args: Args) -> Result<ExitCode> {
         let answer = if alert.bookings.is_empty() {
             client.send_alert(&mut alert).await
         } else {
-            client.submit_alert(alert.clone()).await
+            complete_alert(&client, &alert).await
         };
-        if answer.as_ref().is_err_and(Error::is_unanswered) && !alert.bookings.is_empty() {
-            let bookings = listed(&alert.bookings);
-            eprintln!("It may have been accepted. To send it at most once, repeat this with --booking {bookings}");
+        if !alert.bookings.is_empty() && !answer.as_ref().is_ok_and(|results| results.values().all(Result::is_ok)) {
+            advise_retry_under(&alert.bookings);
         }
         let results = answer?;
         for accepted in results.values().flatten() {
@@ -147,10 +146,34 @@ fn alert_all_posts(args: Args) -> Result<ExitCode> {
         if results.values().all(|result| result.as_ref().is_ok_and(|accepted| accepted.is_repeat)) {
             eprintln!("A repeat: this alert was accepted before. Nothing new was sent.");
         }
-        let refusals: Vec<_> = results.into_iter().filter_map(|(post, result)| Some((post, result.err()?))).collect();
+        let mut refusals: Vec<_> = results.into_iter().filter_map(|(post, it)| Some((post, it.err()?))).collect();
+        // The first gives the exit status, and a retry helps if it helps any.
+        refusals.sort_by_key(|(_, refusal)| !refusal.is_temporary());
         refusals.iter().skip(1).for_each(|(post, refusal)| eprintln!("error: for post {post}: {refusal}"));
         unless_refused(refusals.into_iter().next())
     })
+}
+
+/// Submits an alert under its bookings. A post that has none, since booking it was refused, gets the alert under a key
+/// that is made from them, so that the same command stays safe to repeat.
+async fn complete_alert(client: &Client, alert: &Alert) -> Result<BTreeMap<NodeId, Result<Accepted, Refusal>>, Error> {
+    let mut results = client.submit_alert(alert.clone()).await?;
+    let key = alert.key.clone().or_else(|| alert.bookings.first().map(|booking| booking.id().to_string()));
+    let keyed = Alert { key, ..alert.clone() };
+    let unbooked: Vec<_> = client.posts().await?.all.into_iter().filter(|post| !results.contains_key(post)).collect();
+    if !unbooked.is_empty() {
+        let answers = client.submit_batch(unbooked.iter().map(|&post| keyed.message_to(post)).collect()).await?;
+        results.extend(unbooked.into_iter().zip(answers));
+    }
+    Ok(results)
+}
+
+fn listed(bookings: &[Booking]) -> String {
+    bookings.iter().map(Booking::to_string).collect::<Vec<_>>().join(",")
+}
+
+fn advise_retry_under(bookings: &[Booking]) {
+    eprintln!("It may have been accepted. To send it at most once, repeat this with --booking {}", listed(bookings));
 }
 
 fn warn_of_repeat(accepted: &Accepted) {

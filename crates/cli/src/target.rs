@@ -1,7 +1,8 @@
 //! What the commands that talk to a running node have in common.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -55,7 +56,7 @@ impl Target {
     /// Prints the value as JSON or as text, whichever was asked for.
     pub fn print(&self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text() };
-        Ok(writeln!(io::stdout(), "{line}")?)
+        Ok(write_out((line + "\n").as_bytes())?)
     }
 
     fn address(&self) -> Result<Address> {
@@ -75,4 +76,9 @@ impl Target {
             _ => bail!("for TLS, write --tcp https://{host_and_port}"),
         }
     }
+}
+
+/// Unlike `stdout`, this holds nothing back, and fails if the output is not open for writing.
+pub fn write_out(bytes: &[u8]) -> io::Result<()> {
+    File::from(io::stdout().as_fd().try_clone_to_owned()?).write_all(bytes)
 }

@@ -5,12 +5,14 @@ use embermesh_node::api::Refusal;
 
 use crate::json::Problem;
 
+const UNAVAILABLE: &str = "unavailable";
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The node considered the request and said no.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// The interface turned the request away, or the node was reopening its store.
+    /// The interface turned the request away, or, with the cause `unavailable`, the node gave no answer to it.
     #[error("{}", .0.message)]
     Rejected(Problem),
     /// Nothing was sent.
@@ -46,6 +48,15 @@ impl Error {
         self.is_temporary() && !matches!(self, Self::Refused(_))
     }
 
+    /// Whether the node may have done what was asked, in spite of this failure.
+    pub fn may_have_taken_effect(&self) -> bool {
+        match self {
+            Self::Rejected(problem) => problem.cause == UNAVAILABLE,
+            Self::Interrupted(_) | Self::BadReply(_) => true,
+            Self::Refused(_) | Self::Unreachable { .. } | Self::BadRequest(_) | Self::Local(_) => false,
+        }
+    }
+
     /// The same in the form that the node uses, for programs that pass it on.
     pub fn problem(&self) -> Problem {
         let cause = match self {
@@ -58,6 +69,11 @@ impl Error {
             Self::Local(_) => "local_file",
         };
         Problem { cause: cause.into(), message: self.to_string(), retry: self.is_temporary(), detail: None }
+    }
+
+    /// The request went out, and the node's own answer did not come.
+    pub(crate) fn unavailable(message: String) -> Self {
+        Self::Rejected(Problem { cause: UNAVAILABLE.into(), message, retry: true, detail: None })
     }
 
     pub(crate) fn bad_reply(cause: impl ToString) -> Self {

@@ -13,12 +13,15 @@ use embermesh_bundle::Ranges;
 use embermesh_node::api::{Delivery, Entry, Page, Position, Read, Record};
 use embermesh_trust::Draft;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::{Client, Error, json};
 
 /// When the newer half of the record has more runs of ids than this, the older half is forgotten.
 const MOST_RUNS: usize = 16_384;
 const REWRITE_AFTER_BYTES: usize = 256 << 10;
+/// Begins the last field of a line, which is a checksum of all before it. The lines of 0.3.0 have none.
+const SUM_FIELD: &str = ",\"sum\":";
 
 /// Keeps the record in a file, which must not be lost with the node's data folder.
 ///
@@ -28,6 +31,8 @@ pub struct Recorder {
     /// The older and the newer. Each one's `covers` is how long it was being filled with no entry missed, or `None` if
     /// that was since the node's first entry.
     halves: [Record; 2],
+    /// The entries from `place.from` to `place.next`. They count only once the application shows that it stored `next`.
+    last_save: Record,
     place: Place,
     /// What has been served and not yet saved, without the bodies.
     served: VecDeque<(Entry, Position)>,
@@ -68,6 +73,7 @@ impl Recorder {
         let mut recorder = Self {
             path,
             halves,
+            last_save: Record::default(),
             place,
             served,
             last_of_page: None,
@@ -76,10 +82,19 @@ impl Recorder {
         };
         let mut appended_bytes = 0;
         let is_sound = text.split_inclusive(|&byte| byte == b'\n').enumerate().all(|(number, text)| {
-            let Ok(line @ Line { half: 0 | 1, .. }) = serde_json::from_slice(text) else { return false };
-            appended_bytes += if number < 2 { 0 } else { text.len() };
-            merge(&mut recorder.halves[line.half], line.record.into());
-            recorder.place = line.place;
+            let Some(line) = sound_line(text) else { return false };
+            recorder.confirm_last_save();
+            if number < 2 {
+                merge(&mut recorder.halves[line.half], line.record.into());
+            } else {
+                appended_bytes += text.len();
+                recorder.last_save = line.record.into();
+                recorder.halves[1].covers = recorder.last_save.covers;
+            }
+            // One half alone reaches no position.
+            if number > 0 {
+                recorder.place = line.place;
+            }
             text.ends_with(b"\n")
         });
         recorder.file_bytes_left =
@@ -112,6 +127,12 @@ impl Recorder {
     /// For a caller that reads by other means: takes in the page that followed `from`. Returns the record if the node
     /// wants it presented.
     pub fn handle_page(&mut self, from: Option<Position>, page: &Page<Entry>) -> Option<Record> {
+        if from == self.place.next {
+            self.confirm_last_save();
+        } else {
+            // The application asks for those entries again, so it does not have them.
+            (self.last_save, self.file_bytes_left) = (Record::default(), None);
+        }
         let (start, uptime) = (page.next.start().to_string(), page.continuity.uptime);
         let last_uptime = if start == self.place.start { self.place.uptime_s.0 } else { Duration::ZERO };
         let follows_on = page.continuity.follows_on || (page.items.is_empty() && from == Some(page.next));
@@ -144,19 +165,25 @@ impl Recorder {
         let Some(count) = count.filter(|_| self.place.next != Some(position) || self.file_bytes_left.is_none()) else {
             return Ok(());
         };
-        let mut news = Record { covers: self.halves[1].covers, ..Record::default() };
-        self.served.drain(..count).for_each(|(entry, _)| news.note(&entry));
-        (self.place.from, self.place.next) = (self.place.next, Some(position));
-        let line = self.line(1, &news);
-        merge(&mut self.halves[1], news);
+        if self.place.next != Some(position) {
+            self.confirm_last_save();
+            (self.place.from, self.place.next) = (self.place.next, Some(position));
+        }
+        self.served.drain(..count).for_each(|(entry, _)| self.last_save.note(&entry));
+        let line = self.line_of_last_save();
         // After a failure the file may end in part of a line.
         let bytes_left = self.file_bytes_left.take().and_then(|left| left.checked_sub(line.len()));
         match bytes_left.map(|_| File::options().append(true).open(&self.path)) {
-            Some(Ok(mut file)) => file.write_all(&line).and_then(|()| file.sync_data())?,
+            Some(Ok(mut file)) => file.write_all(line.as_bytes()).and_then(|()| file.sync_data())?,
             _ => self.rewrite()?,
         }
         self.file_bytes_left = bytes_left.or(Some(REWRITE_AFTER_BYTES));
         Ok(())
+    }
+
+    fn confirm_last_save(&mut self) {
+        let news = Record { covers: self.halves[1].covers, ..std::mem::take(&mut self.last_save) };
+        merge(&mut self.halves[1], news);
     }
 
     fn record(&self) -> Record {
@@ -174,16 +201,30 @@ impl Recorder {
             let last_tasks = self.record().last_tasks;
             self.halves = [Record { last_tasks, ..std::mem::take(&mut self.halves[1]) }, begun_now()];
         }
-        let text = [self.line(0, &self.halves[0]), self.line(1, &self.halves[1])].concat();
-        Draft::holding(&self.path, 0o600, &text)?.keep()
+        let before = Place { next: self.place.from, ..self.place.clone() };
+        let [older, newer] = [0, 1].map(|half| line(half, &before, &self.halves[half]));
+        Draft::holding(&self.path, 0o600, (older + &newer + &self.line_of_last_save()).as_bytes())?.keep()
     }
 
-    fn line(&self, half: usize, record: &Record) -> Vec<u8> {
-        let line = Line { half, place: self.place.clone(), record: record.into() };
-        let mut text = serde_json::to_vec(&line).expect("its keys are all text");
-        text.push(b'\n');
-        text
+    fn line_of_last_save(&self) -> String {
+        line(1, &self.place, &Record { covers: self.halves[1].covers, ..self.last_save.clone() })
     }
+}
+
+fn line(half: usize, place: &Place, record: &Record) -> String {
+    let line = Line { half, place: place.clone(), record: record.into() };
+    let text = serde_json::to_string(&line).expect("its keys are all text");
+    with_sum(&text[..text.len() - 1])
+}
+
+fn with_sum(fields: &str) -> String {
+    format!("{fields}{SUM_FIELD}\"{:.8x}\"}}\n", Sha256::digest(fields))
+}
+
+fn sound_line(bytes: &[u8]) -> Option<Line> {
+    let text = str::from_utf8(bytes).ok()?;
+    let is_whole = text.rsplit_once(SUM_FIELD).is_none_or(|(fields, _)| with_sum(fields) == text);
+    serde_json::from_str(text).ok().filter(|line: &Line| is_whole && line.half < 2)
 }
 
 fn begun_now() -> Record {

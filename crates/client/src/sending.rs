@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io::SeekFrom;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use embermesh_bundle::NodeId;
 use embermesh_node::api::{Accepted, Alert, Booking, Envelope, Intent, Refusal, Submission};
 use sha2::{Digest, Sha256};
 use tokio::io::AsyncSeekExt;
+use tokio::time::Instant;
 
 use crate::{Client, Error, json};
 
@@ -21,6 +22,7 @@ impl Client {
     /// Books an id for the message, submits it, and tries again for 10 s if no answer comes.
     ///
     /// The booking stays in `submission`. Sending that again yields the same message, even if the node has lost its disk.
+    /// Once a try may have been accepted, a failure is that try's, and never a later refusal.
     pub async fn send(&self, submission: &mut Submission) -> Result<Accepted, Error> {
         let (intent, body) = (submission.intent(), &submission.body);
         let submit = |envelope| self.submit(Submission { envelope, body: body.clone() });
@@ -70,19 +72,24 @@ impl Client {
     pub async fn send_alert(&self, alert: &mut Alert) -> Result<ByPost<Result<Accepted, Refusal>>, Error> {
         let unbooked = self.book_alert(alert).await?;
         let mut results: ByPost<_> = unbooked.into_iter().map(|(post, refusal)| (post, Err(refusal))).collect();
-        let began = Instant::now();
+        let mut tries = Tries::default();
         while !alert.bookings.is_empty() {
-            match self.submit_alert(alert.clone()).await {
-                Err(error) if error.is_unanswered() && began.elapsed() < PATIENCE => tokio::time::sleep(PAUSE).await,
+            let answers = match self.submit_alert(alert.clone()).await {
                 Err(Error::Refused(refusal)) => {
-                    results.extend(alert.bookings.iter().map(|one| (one.id().flow.destination, Err(refusal.clone()))));
-                    break;
+                    alert.bookings.iter().map(|one| (one.id().flow.destination, Err(refusal.clone()))).collect()
                 }
-                answer => {
-                    results.extend(answer?);
-                    break;
+                Err(error) => {
+                    tries.pause_after(error).await?;
+                    continue;
                 }
+                Ok(answers) => answers,
+            };
+            let is_refused = |answer: &Result<_, _>| answer.as_ref().is_err_and(|why| *why != Refusal::BookingLapsed);
+            if let Some(silence) = tries.silence.filter(|_| answers.values().any(is_refused)) {
+                return Err(silence);
             }
+            results.extend(answers);
+            break;
         }
         alert
             .bookings
@@ -116,23 +123,48 @@ impl Client {
         intent: Intent,
         submit: impl Fn(Envelope) -> F,
     ) -> Result<Accepted, Error> {
-        let mut first_failure = None;
+        let mut tries = Tries::default();
         loop {
             if envelope.booking.is_none() {
                 envelope.booking = Some(self.book_one(intent.clone()).await?.for_first_try(true));
             }
-            let this_try = envelope.clone();
-            envelope.booking = envelope.booking.map(|booking| booking.for_first_try(false));
+            let (this_try, booking) = (envelope.clone(), envelope.booking);
+            envelope.booking = booking.map(|booking| booking.for_first_try(false));
             match submit(this_try).await {
-                Err(Error::Refused(Refusal::BookingLapsed)) => envelope.booking = None,
-                Err(error)
-                    if error.is_unanswered() && first_failure.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
-                {
-                    tokio::time::sleep(PAUSE).await;
+                Ok(accepted) => return Ok(accepted),
+                // This refusal alone says that no try was accepted.
+                Err(Error::Refused(Refusal::BookingLapsed)) => (envelope.booking, tries.silence) = (None, None),
+                Err(error) => {
+                    if !error.may_have_taken_effect() {
+                        envelope.booking = booking;
+                    }
+                    tries.pause_after(error).await?;
                 }
-                answer => return answer,
             }
         }
+    }
+}
+
+/// The failed tries of one submission.
+#[derive(Default)]
+struct Tries {
+    first_failure: Option<Instant>,
+    /// The failure of a try that may have been accepted.
+    silence: Option<Error>,
+}
+
+impl Tries {
+    /// Returns when it is time for another try, or gives the failure to report.
+    async fn pause_after(&mut self, error: Error) -> Result<(), Error> {
+        let is_open = error.is_unanswered() || (self.silence.is_some() && error.is_temporary());
+        if !is_open || self.first_failure.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
+            return Err(self.silence.take().unwrap_or(error));
+        }
+        if error.may_have_taken_effect() {
+            self.silence = Some(error);
+        }
+        tokio::time::sleep(PAUSE).await;
+        Ok(())
     }
 }
 

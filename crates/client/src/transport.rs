@@ -1,7 +1,7 @@
 //! HTTP/1.1 over a Unix socket or TCP, with connections kept for reuse.
 
 use std::path::PathBuf;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
@@ -11,19 +11,24 @@ use hyper::body::{Bytes, Incoming};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, Request, header, http};
 use hyper_util::rt::TokioIo;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::Notify;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_util::io::{InspectReader, InspectWriter};
 
 use crate::Error;
-use crate::json::Problem;
-use crate::json::limits::IDLE_CONNECTION;
+use crate::json::limits::{IDLE_CONNECTION, MAX_WAIT};
+use crate::json::{Problem, Seconds};
 
 /// Well inside the node's own limit, so that it never closes a connection just as we reuse it.
 const REUSE_WITHIN: Duration = Duration::from_secs(IDLE_CONNECTION.as_secs() / 2);
+/// A machine that loses power closes no connection, so this long with no byte moving, beyond a read's wait, ends a call.
+const SILENCE: Duration = Duration::from_secs(60);
 
 pub(crate) type Body = UnsyncBoxBody<Bytes, io::Error>;
 
@@ -51,9 +56,19 @@ impl fmt::Display for Address {
     }
 }
 
+struct Connection {
+    requests: SendRequest<Body>,
+    bytes_moved: Arc<Notify>,
+}
+
+#[derive(Default, Deserialize)]
+struct Wait {
+    wait_s: Seconds,
+}
+
 pub(crate) struct Transport {
     address: Address,
-    idle: Mutex<Vec<(SendRequest<Body>, Instant)>>,
+    idle: Mutex<Vec<(Connection, Instant)>>,
 }
 
 impl Transport {
@@ -108,23 +123,41 @@ impl Transport {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let mut connection = self.connection().await?;
-        let reply = connection.send_request(request).await?;
-        if !reply.status().is_success() {
-            return Err(read_json::<Problem>(reply.into_body()).await?.into());
-        }
-        let value = read(reply.into_body()).await?;
+        let Wait { wait_s } = serde_urlencoded::from_str(request.uri().query().unwrap_or_default()).unwrap_or_default();
+        let patience = wait_s.0.min(MAX_WAIT) + SILENCE;
+        let connection = timeout(SILENCE, self.connection()).await;
+        let mut connection = connection.map_err(|late| self.unreachable(late.into()))??;
+        let answer = async {
+            let reply = connection.requests.send_request(request).await?;
+            let status = reply.status();
+            if status.is_success() {
+                return read(reply.into_body()).await;
+            }
+            Err(match read_json::<Problem>(reply.into_body()).await {
+                Err(_) if status.is_server_error() => Error::unavailable(format!("a proxy answered {status}")),
+                problem => problem?.into(),
+            })
+        };
+        let silence = async { while timeout(patience, connection.bytes_moved.notified()).await.is_ok() {} };
+        let value = tokio::select! {
+            answer = answer => answer?,
+            () = silence => return Err(Error::unavailable(format!("{} has stopped answering", self.address))),
+        };
         self.idle().push((connection, Instant::now()));
         Ok(value)
     }
 
-    async fn connection(&self) -> Result<SendRequest<Body>, Error> {
+    fn unreachable(&self, source: io::Error) -> Error {
+        Error::Unreachable { address: self.address.to_string(), source }
+    }
+
+    async fn connection(&self) -> Result<Connection, Error> {
         while let Some((mut connection, last_used)) = self.take_idle() {
-            if last_used.elapsed() < REUSE_WITHIN && connection.ready().await.is_ok() {
+            if last_used.elapsed() < REUSE_WITHIN && connection.requests.ready().await.is_ok() {
                 return Ok(connection);
             }
         }
-        let unreachable = |source| Error::Unreachable { address: self.address.to_string(), source };
+        let unreachable = |source| self.unreachable(source);
         match &self.address {
             Address::Unix(path) => speak_http(UnixStream::connect(path).await.map_err(unreachable)?).await,
             Address::Tcp { host_and_port, .. } => speak_http(dial(host_and_port).await.map_err(unreachable)?).await,
@@ -137,11 +170,11 @@ impl Transport {
         }
     }
 
-    fn take_idle(&self) -> Option<(SendRequest<Body>, Instant)> {
+    fn take_idle(&self) -> Option<(Connection, Instant)> {
         self.idle().pop()
     }
 
-    fn idle(&self) -> MutexGuard<'_, Vec<(SendRequest<Body>, Instant)>> {
+    fn idle(&self) -> MutexGuard<'_, Vec<(Connection, Instant)>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -151,10 +184,13 @@ async fn dial(host_and_port: &str) -> io::Result<TcpStream> {
     stream.set_nodelay(true).map(|()| stream)
 }
 
-async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<SendRequest<Body>, Error> {
+async fn speak_http(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Result<Connection, Error> {
+    let bytes_moved = Arc::new(Notify::new());
+    let [on_read, on_write] = [0; 2].map(|_| Arc::clone(&bytes_moved)).map(|moved| move |_: &[u8]| moved.notify_one());
+    let stream = InspectReader::new(InspectWriter::new(stream, on_write), on_read);
     let (requests, connection) = http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    Ok(requests)
+    Ok(Connection { requests, bytes_moved })
 }
 
 pub(crate) async fn read_json<T: DeserializeOwned>(body: Incoming) -> Result<T, Error> {

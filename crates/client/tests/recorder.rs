@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use embermesh_bundle::MessageId;
@@ -57,11 +58,47 @@ fn a_record_that_began_with_the_first_entry_covers_everything_through_a_crash_be
     let (_folder, path) = scratch();
     let first = take(&path, None, &page(1, 5, 0..2, 2));
     let second = take(&path, first, &page(2, 5, 2..3, 3));
-    for from in [first, second] {
+    // An application that stores its position with the effects has only what that position passes.
+    for (from, had) in [(first, 2), (second, 3)] {
         let record = presented(Recorder::open(&path).unwrap(), from);
-        assert_eq!((record.covers, &record.had[&id(0).flow]), (None, &(0..3).into()));
-        assert_eq!(record.last_tasks.into_values().collect::<Vec<_>>(), [id(2)]);
+        assert_eq!((record.covers, &record.had[&id(0).flow]), (None, &(0..had).into()));
+        assert_eq!(record.last_tasks.into_values().collect::<Vec<_>>(), [id(had - 1)]);
     }
+}
+
+#[test]
+fn no_flipped_bit_makes_a_record_claim_anything_false() {
+    let (_folder, path) = scratch();
+    // The second save appends, unless the file must be written afresh.
+    for is_rewritten in [false, true] {
+        _ = fs::remove_file(&path);
+        let first = take(&path, None, &page(1, 5, 0..7, 7));
+        if is_rewritten {
+            take(&path, first, &page(1, 6, 7..8, 8));
+        }
+        let from = take(&path, first, &page(1, 6, 7..9, 9));
+        let sound = fs::read(&path).unwrap();
+        for bit in 0..8 * sound.len() {
+            let mut damaged = sound.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, damaged).unwrap();
+            let record = presented(Recorder::open(&path).unwrap(), from);
+            let claimed: Vec<_> =
+                record.had.iter().flat_map(|(&flow, had)| had.iter().map(move |run| (flow, run))).collect();
+            assert!(claimed.iter().all(|(flow, run)| *flow == id(0).flow && run.end <= 9), "bit {bit}");
+            assert!(record.covers == Some(Duration::ZERO) || record.had[&id(0).flow] == (0..9).into(), "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn the_record_of_an_earlier_release_is_believed() {
+    let (folder, _) = scratch();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.3.0.tar.gz");
+    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&folder).status().unwrap().success());
+    let from = fs::read_to_string(folder.path().join("positions/1.inbox")).unwrap().trim().parse().ok();
+    let record = presented(Recorder::open(folder.path().join("positions/1.inbox.record")).unwrap(), from);
+    assert_eq!((record.covers, record.had.values().map(|had| had.count()).sum()), (None, 2));
 }
 
 #[test]

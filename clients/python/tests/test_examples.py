@@ -1,0 +1,74 @@
+"""The examples, and the loop of the manual, when the node is full, slow or away."""
+
+import importlib.util
+import sqlite3
+import subprocess
+import sys
+import threading
+import time
+
+from rig import eventually
+from test_client import PACKAGE
+
+from embermesh import FileBookmark, Message, Node, Outgoing, Recorder, Refused, Skipped
+
+
+def test_the_sensor_still_raises_an_alert_once_its_readings_are_refused(rig):
+    sensor = rig.enrol().start(2, "storage_bytes = 131072")
+    hasty = Node(rig.home(2) / "api.sock", patience_s=0)
+    for size in 2000, 100, 1:
+        eventually(lambda size=size: isinstance(hasty.send_batch([Outgoing(1, bytes(size))])[0], Refused))
+    program = "import os, sensor; sensor.measure = lambda: 9.0 * os.path.exists('fire'); sensor.main()"
+    options = ["--socket", rig.home(2) / "api.sock", "--state=state", "--every-s=0.05", "--alert-above=8"]
+    refused = sensor.status()["counters"]["submissions_refused"]
+    paths = {"PYTHONPATH": f"{PACKAGE}:{PACKAGE / 'examples'}"}
+    rig.spawn([sys.executable, "-Bc", program, *options], env=paths, cwd=rig.folder, stderr=subprocess.DEVNULL)
+    eventually(lambda: sensor.status()["counters"]["submissions_refused"] > refused + 3)
+    (rig.folder / "fire").touch()
+    eventually(lambda: any(backlog["class"] == "alert" for backlog in sensor.status()["owed"]))
+
+
+def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
+    spec = importlib.util.spec_from_file_location("task_runner", PACKAGE / "examples/task_runner.py")
+    spec.loader.exec_module(runner := importlib.util.module_from_spec(spec))
+    post, _ = rig.enrol().start(1), rig.start(3)
+    post.send(Outgoing(3, "drop", "task"))
+    has_started = threading.Event()
+
+    class Vanishing(Node):
+        def read_inbox(self, position, **options):
+            if options["most"] == 0:
+                eventually((rig.folder / "started").exists)
+                has_started.set()
+            return super().read_inbox(position, **options)
+
+    record, recorder = sqlite3.connect(":memory:"), Recorder(rig.folder / "ids")
+    record.executescript(runner.SCHEMA)
+    node, program = Vanishing(rig.home(3) / "api.sock"), ["touch", str(rig.folder / "started")]
+    eventually(lambda: runner.take_one(node, record, recorder, program) or has_started.is_set())
+
+
+def test_following_starts_no_task_that_expired_while_an_earlier_one_ran(rig):
+    post, drone = rig.enrol().start(1), rig.start(3)
+    post.send_batch([Outgoing(3, "climb", "task"), Outgoing(3, "drop", "task", lifetime_s=5)])
+    eventually(lambda: len(drone.read_inbox(None).items) == 2)
+    entries = drone.follow_inbox(FileBookmark(rig.folder / "position"))
+    assert isinstance(next(entries), Message)
+    eventually(lambda: isinstance(drone.read_inbox(None).items[-1], Skipped))
+    time.sleep(1.1)
+    assert isinstance(next(entries), Skipped)
+
+
+def test_a_loop_that_is_closed_late_does_not_move_the_position_back(rig):
+    post, sensor = rig.enrol().start(1), rig.start(2)
+    sensor.send_batch([Outgoing(1, str(number)) for number in range(5)])
+    eventually(lambda: len(post.read_inbox(None).items) == 5)
+    bookmark = FileBookmark(rig.folder / "position")
+    left, later = post.follow_inbox(bookmark), post.follow_inbox(bookmark)
+    for entries, count in (left, 2), (later, 5):
+        for _ in range(count):
+            next(entries)
+    later.close()
+    position = bookmark.load()
+    left.close()
+    assert bookmark.load() == position
