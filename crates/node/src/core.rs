@@ -15,6 +15,7 @@ use embermesh_store::{Committed, Failed};
 use crate::api::{Reader, Refusal, Reply, Request, RequestId};
 use crate::clock::{Clock, Stamp};
 use crate::config::Tuning;
+use crate::decrees::Decrees;
 use crate::flow::{Flow, Flows};
 use crate::inbox::Inbox;
 use crate::keyring::Keyring;
@@ -54,6 +55,7 @@ pub struct Core {
     pub clock: Clock,
     pub calendar_slot: NoteSlot,
     pub keyring: Keyring,
+    pub decrees: Decrees,
     pub vault: Vault,
     pub router: Router,
     pub scheme: Box<dyn Scheme>,
@@ -146,7 +148,7 @@ impl Core {
             Request::Trace(message) => at_once(Reply::Trace(self.trace(message))),
             Request::SetGauges(gauges) => self.source().set_gauges(gauges).map(|()| Some(Reply::Done)),
             Request::TakeHealth => at_once(Reply::Health(self.source().take_health_reports())),
-            Request::ListRevoked => at_once(Reply::Revoked(self.revocations())),
+            Request::ListRevoked => at_once(Reply::Revoked(self.keyring.revocations())),
             Request::Posts => self.source().posts().map(|posts| Some(Reply::Posts(posts))),
             Request::Status => at_once(Reply::Status(Box::new(self.status()))),
         };
@@ -169,6 +171,7 @@ impl Core {
             }
         }
         self.send_custody_signals();
+        self.save_decrees();
         self.destination().show_inbox();
         self.source().show_reports();
         self.shared().evict_spares(0);

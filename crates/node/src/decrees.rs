@@ -1,79 +1,142 @@
 //! The authority's decrees enter at any one node, and each node passes them on to every neighbour that it meets.
 
-use std::collections::BTreeMap;
+mod exchange;
+mod revocation;
+mod storage;
 
-use embermesh_bundle::{Malformed, Role};
-use embermesh_link::Lane;
+use std::collections::{BTreeMap, VecDeque};
+
+use embermesh_bundle::{Malformed, NodeId, Wire};
 use embermesh_trust::{Decree, Ruling};
 
-use crate::api::{Refusal, Revocation};
+use crate::api::Refusal;
 use crate::core::{Core, LinkCall};
-use crate::notes::Note;
-use crate::wire::Record;
+use crate::vault::NoteSlot;
+pub use exchange::{DecreeQueue, DecreeSums};
+pub use storage::RevokedKeys;
+use storage::Storage;
 
-/// A decree is kept for ever. Those that a node only carries to the posts may take about a twentieth of its store.
-const STORE_BYTES_PER_DECREE: u64 = 8 << 10;
+/// Keys are hashes of this many bits. Those of revocations are the lower half, so that they are sent first.
+const KEY_BITS: u32 = 60;
+const MOST_RECENT: usize = 4;
 
-impl Core {
-    pub fn revocations(&self) -> Vec<Revocation> {
-        let mut highest = BTreeMap::new();
-        for decree in self.keyring.decrees() {
-            if let Ruling::Revoke { node, up_to_generation } = decree.ruling {
-                let known = highest.entry(node).or_insert(0);
-                *known = up_to_generation.max(*known);
-            }
-        }
-        let of = |(node, up_to_generation)| Revocation {
-            node,
-            up_to_generation,
-            has_successor: self.keyring.check_device(node).is_ok(),
-        };
-        highest.into_iter().map(of).collect()
+/// The decrees that a node can pass on.
+#[derive(Default)]
+pub struct Decrees {
+    by_key: BTreeMap<u64, Decree>,
+    /// Of them all, as hellos give it.
+    digest: u64,
+    /// The keys of the revocations that were heard of last.
+    recent: VecDeque<u64>,
+    storage: Storage,
+}
+
+impl Decrees {
+    pub fn digest(&self) -> u64 {
+        self.digest
     }
 
+    fn has(&self, decree: &Decree) -> bool {
+        self.by_key.contains_key(&key_of(&decree.ruling))
+    }
+}
+
+fn hash_of(ruling: &Ruling) -> u64 {
+    let hash = blake3::hash(&ruling.to_bytes());
+    u64::from_be_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}
+
+fn key_of(ruling: &Ruling) -> u64 {
+    u64::from(matches!(ruling, Ruling::Announce(_))) << (KEY_BITS - 1) | hash_of(ruling) >> (65 - KEY_BITS)
+}
+
+impl Core {
     pub fn publish_decree(&mut self, decree: Decree) -> Result<(), Refusal> {
         if !self.keyring.is_genuine_decree(&decree) {
             return Err(Refusal::ForeignDecree);
         }
-        if self.keyring.has_stored(&decree) != Some(true) {
-            self.vault.room_to_note(0)?;
-            self.spread(decree, true);
+        // It is obeyed even if there is no room to store it, but the operator must not take it for durable.
+        let (key, room) = (key_of(&decree.ruling), self.vault.room_to_note(0));
+        if !self.decrees.has(&decree) {
+            self.spread(decree, self.me);
         }
+        room?;
+        self.store_published(key);
         Ok(())
     }
 
-    pub fn hear_decree(&mut self, decree: Decree) -> Result<(), Malformed> {
-        if self.keyring.has_stored(&decree).is_some() {
+    pub fn hear_decree(&mut self, from: NodeId, decree: Decree) -> Result<(), Malformed> {
+        self.note_neighbour_has(from, key_of(&decree.ruling));
+        if self.decrees.has(&decree) {
             return Ok(());
         }
         if !self.keyring.is_genuine_decree(&decree) {
             return Err(Malformed("a decree that the authority did not sign"));
         }
-        let is_only_carried = self.role != Role::Post
-            && matches!(&decree.ruling, Ruling::Announce(certificate) if certificate.role != Role::Post);
-        let share = self.vault.store().capacity_bytes() / STORE_BYTES_PER_DECREE;
-        let is_worth_room = !is_only_carried || (self.keyring.decrees().len() as u64) < share;
-        // One that is not stored is still obeyed, and a neighbour supplies it again after a restart.
-        self.spread(decree, is_worth_room && self.vault.can_note(0));
+        self.spread(decree, from);
         Ok(())
     }
 
-    pub fn obey(&mut self, decree: Decree, is_stored: bool) {
-        if let Ruling::Revoke { node, up_to_generation } = decree.ruling {
-            self.link_calls.push(LinkCall::Ban(node, up_to_generation));
+    /// A data folder that has moved to a new fleet brings the old fleet's decrees.
+    pub fn recover_decree(&mut self, decree: Decree, slot: NoteSlot) {
+        if self.keyring.is_genuine_decree(&decree) && !self.decrees.has(&decree) {
+            let key = self.obey(decree);
+            self.decrees.storage.recover_decree(key, slot);
+        } else {
+            self.vault.erase(slot);
         }
-        self.keyring.obey(decree, is_stored);
     }
 
-    fn spread(&mut self, decree: Decree, stores: bool) {
+    /// Call it once all else is recovered.
+    pub fn finish_recovering_decrees(&mut self) {
+        for decree in self.keyring.decrees_at_enrolment().to_vec() {
+            if !self.decrees.has(&decree) {
+                self.learn(decree);
+            }
+        }
+        self.save_decrees();
+        self.flows.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.drop_revoked_pieces(id));
+    }
+
+    fn spread(&mut self, decree: Decree, from: NodeId) {
+        let (node, had) = (decree.ruling.node(), self.keyring.revoked_up_to(decree.ruling.node()));
+        let is_revocation = matches!(decree.ruling, Ruling::Revoke { .. });
+        let key = self.learn(decree);
+        self.queue_decree(key, from);
+        // A small node hears the same decrees again after each start.
+        if self.keyring.revoked_up_to(node) > had {
+            self.decrees.recent.push_front(key);
+            self.decrees.recent.truncate(MOST_RECENT);
+            self.handle_revocation(node);
+        } else if !is_revocation && had.is_some() {
+            self.handle_successor(node);
+        }
+        self.save_decrees();
+    }
+
+    fn learn(&mut self, decree: Decree) -> u64 {
         tracing::info!(ruling = ?decree.ruling, "obeying a decree");
-        if stores {
-            self.vault.write(&Note::Decree(Box::new(decree.clone())));
-            self.vault.sync();
+        let key = self.obey(decree);
+        self.decrees.storage.handle_new(key);
+        key
+    }
+
+    fn obey(&mut self, decree: Decree) -> u64 {
+        match &decree.ruling {
+            &Ruling::Revoke { node, up_to_generation } => {
+                self.revoke(node, up_to_generation);
+                self.decrees.storage.handle_revoked(node);
+            }
+            Ruling::Announce(certificate) => self.keyring.announce(certificate.clone()),
         }
-        for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
-            self.tell(peer, Lane::Urgent, Record::Decree(Box::new(decree.clone())));
-        }
-        self.obey(decree, stores);
+        let key = key_of(&decree.ruling);
+        self.decrees.digest ^= hash_of(&decree.ruling);
+        self.decrees.by_key.insert(key, decree);
+        key
+    }
+
+    fn revoke(&mut self, node: NodeId, up_to_generation: u16) {
+        self.link_calls.push(LinkCall::Ban(node, up_to_generation));
+        self.keyring.revoke(node, up_to_generation);
     }
 }

@@ -124,6 +124,8 @@ pub struct Flow {
     pub put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
     pub reseals: bool,
+    /// Their seals were refused at that time, and a revocation may be why. They rest, and a neighbour may replace them.
+    pub disowned: DatedRanges,
     pub exchanges: Vec<Exchange>,
     pub absences: Vec<Absence>,
     pub keeping: NoteSlot,
@@ -187,6 +189,7 @@ impl Flow {
             &mut self.at_destination,
             &mut self.spent.pieces,
             &mut self.no_share,
+            &mut self.disowned.pieces,
         ];
         marks.into_iter().chain(hints).for_each(|set| set.subtract(&removed));
         for exchange in &mut self.exchanges {
@@ -220,6 +223,7 @@ impl Flow {
             ("cached", &self.cached),
             ("in_doubt", &self.in_doubt),
             ("at_destination", &self.at_destination),
+            ("disowned", &self.disowned.pieces),
             spent,
         ];
         of_held.into_iter().try_for_each(|set| require_within(set, held))?;
@@ -256,7 +260,12 @@ impl Flow {
     }
 
     pub fn sendable(&self) -> Ranges {
-        self.held().without(self.embargoed()).without(&self.in_doubt).without(self.damaged())
+        self.sound().without(self.embargoed()).without(&self.in_doubt)
+    }
+
+    /// The pieces of which no better copy is wanted.
+    pub fn sound(&self) -> Ranges {
+        self.held().without(self.damaged()).without(&self.disowned.pieces)
     }
 
     /// The pieces that no neighbour in earshot is known to have.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
-use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Ruling, Signature, Tag};
+use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Signature, Tag};
 
-use crate::api::Refusal;
+use crate::api::{Refusal, Revocation};
 use crate::piece::{Head, Piece, SealKind};
 use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
@@ -38,8 +38,8 @@ impl Verified {
 
 struct SharedKey {
     key: PairKey,
-    /// One end's generation is revoked, and either end's secret can make the tags.
-    is_revoked: bool,
+    own_generation: u16,
+    peers_generation: u16,
 }
 
 pub struct Keyring {
@@ -48,9 +48,6 @@ pub struct Keyring {
     pair_keys: BTreeMap<NodeId, Vec<SharedKey>>,
     announced: Roster,
     revoked: BTreeMap<NodeId, u16>,
-    /// By their encoded rulings, each with whether it is on disk.
-    decrees: BTreeMap<Vec<u8>, (Decree, bool)>,
-    decrees_digest: u64,
     scratch: Vec<u8>,
 }
 
@@ -61,14 +58,16 @@ impl Keyring {
             pair_keys: BTreeMap::new(),
             announced: Roster::default(),
             revoked: BTreeMap::new(),
-            decrees: BTreeMap::new(),
-            decrees_digest: 0,
             scratch: Vec::new(),
         }
     }
 
     pub fn fleet_name(&self) -> String {
         self.credentials.fleet_name()
+    }
+
+    pub fn fleet_id(&self) -> [u8; 8] {
+        self.credentials.fleet_id()
     }
 
     pub fn me(&self) -> &Certificate {
@@ -86,8 +85,7 @@ impl Keyring {
     pub fn other_posts(&self) -> Vec<NodeId> {
         let announced = self.announced.iter().filter(|one| one.role == Role::Post).map(|one| one.node);
         let mut posts: Vec<NodeId> = self.credentials.posts().chain(announced).collect();
-        let is_valid = |post| self.certificates(post).any(|one| !self.is_revoked(post, one.generation));
-        posts.retain(|&post| post != self.me().node && self.is_post(post) && is_valid(post));
+        posts.retain(|&post| post != self.me().node && self.is_post(post) && self.has_valid_keys(post));
         posts.sort_unstable();
         posts.dedup();
         posts
@@ -135,7 +133,13 @@ impl Keyring {
         self.describe(flow, piece.seq, &piece.head, piece.body());
         let is_task = flow.class == Class::Task;
         match &piece.head.seal {
-            SealKind::Tag => !is_task && self.keys_of_tag(flow.source, piece).any(|shared| !shared.is_revoked),
+            // Either end's secret can make a tag.
+            SealKind::Tag => {
+                !is_task
+                    && self.generations_of_tag(flow.source, piece).is_some_and(|(own, peers)| {
+                        !self.is_revoked(self.me().node, own) && !self.is_revoked(flow.source, peers)
+                    })
+            }
             SealKind::Signature(enclosed) => {
                 let Ok(signature) = Signature::from_bytes(piece.seal()) else { return false };
                 let digest = blake3::hash(&self.scratch);
@@ -145,14 +149,20 @@ impl Keyring {
         }
     }
 
-    /// Whether this node sealed a piece that has come back to it.
+    /// Whether this node sealed a piece that has come back to it, with a key that is still in force.
     pub fn is_own(&mut self, flow: &FlowId, piece: &Piece) -> bool {
-        self.describe(flow, piece.seq, &piece.head, piece.body());
-        if piece.head.seal == SealKind::Tag {
-            return self.keys_of_tag(flow.destination, piece).next().is_some();
-        }
-        let (digest, signature) = (blake3::hash(&self.scratch), Signature::from_bytes(piece.seal()));
-        signature.is_ok_and(|signature| self.has_signed(digest.as_bytes(), &signature))
+        self.sources_generation(flow, piece).is_some_and(|generation| !self.is_revoked(flow.source, generation))
+    }
+
+    /// Whether the piece was sealed with a key of its source that is revoked. Only the two ends can tell that of a tag.
+    pub fn has_revoked_seal(&mut self, flow: &FlowId, piece: &Piece) -> bool {
+        self.revoked.contains_key(&flow.source)
+            && self.sources_generation(flow, piece).is_some_and(|generation| self.is_revoked(flow.source, generation))
+    }
+
+    /// Whether a seal of this flow can have been good when it was made, and be refused now.
+    pub fn may_have_outdated_seals(&self, flow: &FlowId) -> bool {
+        self.revoked.contains_key(&flow.source) || self.revoked.contains_key(&flow.destination)
     }
 
     /// For what only this node will check, perhaps on another disk.
@@ -161,7 +171,7 @@ impl Keyring {
     }
 
     pub fn has_signed(&self, digest: &[u8; 32], signature: &Signature) -> bool {
-        self.credentials.signing_generation(digest, signature).is_some()
+        self.credentials.signing_generation(digest, signature).is_some_and(|own| !self.is_revoked(self.me().node, own))
     }
 
     /// The tasks in doubt below `end` are [given up](Notice::given_up).
@@ -201,39 +211,39 @@ impl Keyring {
         self.signer(node, None, &digest(CHECKUP_DOMAIN, figures), signature).is_some()
     }
 
-    /// Revocations come first.
-    pub fn decrees(&self) -> impl ExactSizeIterator<Item = &Decree> {
-        self.decrees.values().map(|(decree, _)| decree)
+    pub fn decrees_at_enrolment(&self) -> &[Decree] {
+        self.credentials.decrees()
     }
 
-    /// Whether the decree is on disk, or `None` if it is news.
-    pub fn has_stored(&self, decree: &Decree) -> Option<bool> {
-        self.decrees.get(&decree.ruling.to_bytes()).map(|&(_, is_stored)| is_stored)
-    }
-
-    pub fn decrees_digest(&self) -> u64 {
-        self.decrees_digest
+    pub fn was_enrolled_with(&self, certificate: &Certificate) -> bool {
+        self.credentials.roster().generations(certificate.node).any(|one| one == certificate)
     }
 
     pub fn is_genuine_decree(&self, decree: &Decree) -> bool {
         self.credentials.obeys(decree)
     }
 
-    pub fn obey(&mut self, decree: Decree, is_stored: bool) {
-        let (node, ruling) = (decree.ruling.node(), decree.ruling.to_bytes());
-        match &decree.ruling {
-            Ruling::Revoke { up_to_generation, .. } => {
-                let highest = self.revoked.entry(node).or_default();
-                *highest = (*highest).max(*up_to_generation);
-            }
-            Ruling::Announce(certificate) => self.announced.insert(certificate.clone()),
-        }
-        let me = self.me().node;
-        self.pair_keys.retain(|&peer, _| node != peer && node != me);
-        let digest = blake3::hash(&ruling);
-        if self.decrees.insert(ruling, (decree, is_stored)).is_none() {
-            self.decrees_digest ^= u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
-        }
+    pub fn announce(&mut self, certificate: Certificate) {
+        self.pair_keys.remove(&certificate.node);
+        self.announced.insert(certificate);
+    }
+
+    pub fn revoke(&mut self, node: NodeId, up_to_generation: u16) {
+        let highest = self.revoked.entry(node).or_default();
+        *highest = up_to_generation.max(*highest);
+    }
+
+    pub fn revoked_up_to(&self, node: NodeId) -> Option<u16> {
+        self.revoked.get(&node).copied()
+    }
+
+    pub fn revocations(&self) -> Vec<Revocation> {
+        let of = |(&node, &up_to_generation)| Revocation {
+            node,
+            up_to_generation,
+            has_successor: self.has_valid_keys(node),
+        };
+        self.revoked.iter().map(of).collect()
     }
 
     /// This node's certificate, unless every node was given it at enrolment.
@@ -249,6 +259,11 @@ impl Keyring {
 
     fn certificates(&self, node: NodeId) -> impl Iterator<Item = &Certificate> {
         self.announced.generations(node).chain(self.credentials.roster().generations(node))
+    }
+
+    fn has_valid_keys(&self, node: NodeId) -> bool {
+        let own = Some(self.me()).filter(|me| me.node == node);
+        self.certificates(node).chain(own).any(|one| !self.is_revoked(node, one.generation))
     }
 
     fn is_revoked(&self, node: NodeId, generation: u16) -> bool {
@@ -272,11 +287,31 @@ impl Keyring {
         }
     }
 
-    /// The keys shared with `peer` that give the tag of `piece`, which has just been described.
-    fn keys_of_tag(&mut self, peer: NodeId, piece: &Piece) -> impl Iterator<Item = &SharedKey> {
+    /// Which of its source's keys sealed a piece, if this node can tell. A relay takes an enclosed certificate's word.
+    fn sources_generation(&mut self, flow: &FlowId, piece: &Piece) -> Option<u16> {
+        self.describe(flow, piece.seq, &piece.head, piece.body());
+        let me = self.me().node;
+        let SealKind::Signature(enclosed) = &piece.head.seal else {
+            return match flow {
+                _ if flow.source == me => self.generations_of_tag(flow.destination, piece).map(|(own, _)| own),
+                _ if flow.destination == me => self.generations_of_tag(flow.source, piece).map(|(_, peers)| peers),
+                _ => None,
+            };
+        };
+        let (digest, signature) = (blake3::hash(&self.scratch), Signature::from_bytes(piece.seal()).ok()?);
+        if flow.source == me {
+            return self.credentials.signing_generation(digest.as_bytes(), &signature);
+        }
+        let signer = || self.certificates(flow.source).find(|one| one.verifies(digest.as_bytes(), &signature));
+        enclosed.as_deref().or_else(signer).map(|one| one.generation)
+    }
+
+    /// This node's generation and `peer`'s that give the tag of `piece`, which has just been described.
+    fn generations_of_tag(&mut self, peer: NodeId, piece: &Piece) -> Option<(u16, u16)> {
         self.derive_keys(peer);
-        let (tag, described) = (Tag::from_bytes(piece.seal()), &self.scratch);
-        self.pair_keys.get(&peer).into_iter().flatten().filter(move |shared| tag == Ok(shared.key.tag(described)))
+        let tag = Tag::from_bytes(piece.seal()).ok()?;
+        let shared = self.pair_keys.get(&peer)?.iter().find(|shared| tag == shared.key.tag(&self.scratch))?;
+        Some((shared.own_generation, shared.peers_generation))
     }
 
     fn derive_keys(&mut self, peer: NodeId) {
@@ -287,8 +322,7 @@ impl Keyring {
         let mut keys = Vec::new();
         for (&theirs, certificate) in by_generation.iter().rev() {
             for (key, own) in self.credentials.pair_keys(certificate).zip((0..=self.me().generation).rev()) {
-                let is_revoked = self.is_revoked(peer, theirs) || self.is_revoked(self.me().node, own);
-                keys.push(SharedKey { key, is_revoked });
+                keys.push(SharedKey { key, own_generation: own, peers_generation: theirs });
             }
         }
         // Anyone can name a stranger as a source, so strangers take no memory.

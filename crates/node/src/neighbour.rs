@@ -11,6 +11,7 @@ use embermesh_link::Lane;
 use embermesh_routing::{Encounter, Profile};
 use embermesh_trust::Certificate;
 
+use crate::decrees::DecreeQueue;
 use crate::relay::Suspicion;
 use crate::wire::{Queue, RecentAlerts, Record, SharedNotice};
 
@@ -82,6 +83,7 @@ pub struct Neighbour {
     /// Its queues that are full just now.
     pub holds: BTreeSet<Queue>,
     pub turns: Turns,
+    pub decrees: DecreeQueue,
     pub alerts_sent: RecentAlerts,
     pub alerts_heard: RecentAlerts,
     /// How many flows depend on its still being there.
@@ -122,6 +124,7 @@ impl Neighbour {
             suspicion: Suspicion::default(),
             holds: BTreeSet::new(),
             turns: Turns::default(),
+            decrees: DecreeQueue::default(),
             alerts_sent: RecentAlerts::default(),
             alerts_heard: RecentAlerts::default(),
             watchers: 0,

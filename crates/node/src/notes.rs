@@ -9,6 +9,7 @@ use embermesh_trust::Decree;
 
 use crate::api::Report;
 use crate::clock::{Calendar, Stamp, Totals};
+use crate::decrees::RevokedKeys;
 use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Pack};
 use crate::keys::KeyBatch;
@@ -70,6 +71,7 @@ pub enum Note {
     /// The ledgers of finished starts.
     Pack(Pack),
     Decree(Box<Decree>),
+    RevokedKeys(RevokedKeys),
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
     NotesChecksum(u32),
     FlightPlan(FlightPlan),
@@ -133,6 +135,7 @@ wire_enum!(Note {
     72 => Unsent(unsent),
     73 => Outline(outline),
     90 => Ended(ended),
+    110 => RevokedKeys(page),
 });
 
 impl Note {

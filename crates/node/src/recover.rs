@@ -10,6 +10,7 @@ use embermesh_store::{Failed, Full, RecordId, Store};
 use crate::clock::{Clock, Past};
 use crate::config::Config;
 use crate::core::Core;
+use crate::decrees::Decrees;
 use crate::flow::{Flow, Held, Proof};
 use crate::inbox::Inbox;
 use crate::keyring::Keyring;
@@ -197,6 +198,7 @@ impl Core {
             core.vault.write(&Note::MergedStarts(totals));
         }
         core.outbox.note_past(is_owned || has_lost);
+        core.finish_recovering_decrees();
         core.vault.sync();
         Ok(core)
     }
@@ -215,6 +217,7 @@ impl Core {
             clock,
             calendar_slot: NoteSlot::default(),
             keyring: Keyring::new(config.credentials),
+            decrees: Decrees::default(),
             vault,
             router: Router::new(me, role, (random >> 48) as u16),
             scheme: config.tuning.policy.scheme(me, role, now),
@@ -275,7 +278,8 @@ impl Core {
             },
             Note::FlightPlan(plan) => self.follow_plan(&plan, slot),
             Note::Placeholder => self.vault.erase(slot),
-            Note::Decree(decree) => self.obey(*decree, true),
+            Note::Decree(decree) => self.recover_decree(*decree, slot),
+            Note::RevokedKeys(page) => self.recover_revoked_keys(page, slot),
             note => unreachable!("{note:?} belongs to no part"),
         }
         Ok(())

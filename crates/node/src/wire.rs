@@ -15,6 +15,7 @@ use embermesh_routing::Gossip;
 use embermesh_trust::{Certificate, Decree, Signature};
 
 use crate::clock::{RunName, TimeReport};
+use crate::decrees::DecreeSums;
 use crate::outbox::Checkup;
 use crate::relay::{Card, Parcel, Query};
 use crate::tally::Tally;
@@ -50,6 +51,7 @@ pub enum Record {
         held: bool,
     },
     Decree(Box<Decree>),
+    DecreeSums(DecreeSums),
     /// Passed toward the destination: what has become of these?
     Query(Query),
     /// Passed back: these are wanted, and nobody else has been told to send them.
@@ -87,6 +89,7 @@ wire_enum!(Record {
     16 => Needed(is_needed),
     24 => Abridged,
     25 => Checkup(checkup),
+    140 => DecreeSums(sums),
 });
 
 impl Record {

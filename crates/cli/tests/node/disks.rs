@@ -99,7 +99,8 @@ async fn a_store_that_was_moved_while_its_node_was_stopped_is_waited_for() {
     if !is_inside("disks::a_store_that_was_moved_while_its_node_was_stopped_is_waited_for") {
         return;
     }
-    let card = "mkdir card; mount -t tmpfs card card";
+    // A device named `card` would be what `umount card` finds in the folder that has no such mount.
+    let card = "mkdir card; mount -t tmpfs flash card";
     let moves = [
         format!("{card}; mv data/* card"),
         format!("{card}; tar -C data -c . | tar -C card -x; rm -r data; mkdir data"),

@@ -4,10 +4,12 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use embermesh_bundle::Class::Task;
 use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_node::api::Submission;
 
 use crate::namespace::{is_inside, sh};
-use crate::rig::{BINARY, Rig, eventually, reading};
+use crate::rig::{BINARY, Rig, envelope, eventually, reading};
 use crate::shell::{fails, run};
 
 const CHECK: &str = "check --settings node.toml";
@@ -31,6 +33,25 @@ fn an_enrolment_that_could_not_write_a_mark_leaves_no_unmarked_folder() {
         done"
     );
     sh(rig.root(), &script);
+}
+
+#[tokio::test]
+async fn credentials_from_after_a_revocation_carry_it_and_no_successor_until_there_is_one() {
+    let rig = Rig::new(&[Post, Post, Sensor]);
+    for node in [1, 3, 3] {
+        assert!(run(rig.root(), &format!("revoke . {node}")).contains(&format!("revoke-{node}-0")));
+    }
+    fails(rig.root(), "rotate . 3", "node 3 is revoked");
+    run(rig.root(), "enrol . --node 4 --role sensor");
+    let _newcomer = rig.start(4, "").await;
+    assert!(run(&rig.path(4, ""), "send --to best_post smoke").starts_with("4-2-"));
+    let task = || Submission { envelope: envelope(3, Task), body: b"go".to_vec() };
+    let refusal = rig.start(2, "").await.client.submit(task()).await.unwrap_err();
+    assert!(refusal.to_string().contains("revoked"), "{refusal}");
+
+    fs::remove_dir_all(rig.path(3, "")).unwrap();
+    assert!(run(rig.root(), "enrol . --replace 3").contains("announce-3-1"));
+    rig.start(2, "").await.client.submit(task()).await.unwrap();
 }
 
 #[tokio::test]

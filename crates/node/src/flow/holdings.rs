@@ -44,6 +44,8 @@ pub enum Proof<'a> {
     Floor(Seq),
     /// Their source has signed a cancellation of these.
     Cancellation(&'a Ranges),
+    /// Their seals are of a revoked key, so their destination will never take them.
+    Revoked,
     /// Their source's application has not been told that they are accepted, and no copy has left.
     NeverAccepted,
     /// This copy is no use: it is damaged, forged, or a part that cannot be completed. The caller tells whoever
@@ -110,7 +112,7 @@ impl Holdings {
                 alive.map(|held| held.seq).collect()
             }
             Proof::Ledger(tally) => owed.without(&tally.arrived()),
-            Proof::Recorded(_) | Proof::Concluded(_) => Ranges::default(),
+            Proof::Recorded(_) | Proof::Concluded(_) | Proof::Revoked => Ranges::default(),
             Proof::Floor(floor) => owed.without(&(0..floor).into()),
             Proof::Cancellation(cancelled) => owed.without(cancelled),
             Proof::NeverAccepted => owed.without(&self.embargoed),

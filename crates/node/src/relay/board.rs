@@ -28,6 +28,11 @@ impl NoticeBoard {
         }
     }
 
+    pub fn forget_unless(&mut self, destination: NodeId, is_believed: impl Fn(&Verified) -> bool) {
+        self.by_flow.retain(|id, (notice, _)| id.destination != destination || is_believed(notice));
+        self.oldest_first.retain(|id| self.by_flow.contains_key(id));
+    }
+
     pub fn get(&self, id: FlowId) -> Option<&Verified> {
         self.by_flow.get(&id).map(|(notice, _)| notice)
     }

@@ -5,15 +5,17 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, NodeId, Ranges};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
 use crate::core::Core;
-use crate::flow::Proof;
+use crate::flow::{DatedRanges, Proof};
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Purpose, Record};
 
 /// A real piece is refused for as long as its destination has not heard of its source's keys.
 const RESEND_AFTER: Duration = Duration::from_secs(30);
+/// After a revocation it is most likely refused for good, but a relay cannot check a tag, and so tries now and then.
+const DISOWNED_FOR: Duration = Duration::from_secs(1800);
 
 impl Core {
     /// `accuser` says that the seals of `pieces`, which it had from this node, are false.
@@ -36,9 +38,22 @@ impl Core {
         flow.holdings.mark_damaged(&replaceable.intersection(flow.kept()));
         let condemned = if accuser == id.destination { pieces } else { &replaceable };
         flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.vault);
+        if self.keyring.may_have_outdated_seals(&id) {
+            let pieces = flow.disowned.pieces.union(&pieces.intersection(flow.held()));
+            flow.disowned = DatedRanges { pieces, at: self.clock.now() };
+        }
         for (peer, pieces) in disowned {
             self.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
         }
+    }
+
+    /// Returns when the pieces that rest are to be tried again.
+    pub(super) fn review_disowned(&mut self, id: FlowId) -> Option<Instant> {
+        let disowned = &mut self.flows.get_mut(&id)?.disowned;
+        if disowned.at + DISOWNED_FOR <= self.clock.now() {
+            disowned.pieces = Ranges::default();
+        }
+        (!disowned.pieces.is_empty()).then_some(disowned.at + DISOWNED_FOR)
     }
 
     pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {

@@ -7,7 +7,7 @@ use embermesh_link::Lane;
 
 use crate::core::{Core, LinkCall};
 use crate::neighbour::LastHello;
-use crate::wire::{Hello, Record};
+use crate::wire::Hello;
 
 const HUBS_GREET_EVERY: Duration = Duration::from_secs(120);
 const FAIR_TRANSIT: Duration = Duration::from_millis(700);
@@ -23,7 +23,7 @@ impl Core {
         let neighbour = self.neighbours.get_mut(&peer)?;
         neighbour.hello_due = false;
         (neighbour.greeted_at, neighbour.told_roaming) = (now, card.profile.roaming);
-        let (time, decrees) = (self.clock.report_time(), self.keyring.decrees_digest());
+        let (time, decrees) = (self.clock.report_time(), self.decrees.digest());
         Some(Hello { time, monotonic_ms: now.as_millis(), former_runs: self.clock.former_runs(), card, decrees })
     }
 
@@ -68,10 +68,8 @@ impl Core {
             self.save_calendar();
         }
         self.hear_card(from, &[self.me, from], role, hello.card);
-        if is_first && hello.decrees != self.keyring.decrees_digest() {
-            for decree in self.keyring.decrees().cloned().collect::<Vec<_>>() {
-                self.tell(from, Lane::Urgent, Record::Decree(Box::new(decree)));
-            }
+        if is_first {
+            self.compare_decrees(from, hello.decrees);
         }
         // A carrier meets sensors all the time and holds many flows, so it plans only those that one could matter to.
         let concerns_all = may_want_copies || !self.role.is_carrier();

@@ -99,6 +99,7 @@ impl Core {
         let now = self.now();
         self.heed_cancellations(id);
         self.review_ages(id);
+        let retry_at = self.review_disowned(id);
         let query_at = self.inquire(id);
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
         let ripe_at = id.class.is_urgent().then(|| self.copying(|copies, view| copies.handle_flow(view, id))).flatten();
@@ -135,7 +136,7 @@ impl Core {
         if let Some(demand) = demand {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), demand, now);
         }
-        [wake_at, suspicion_at, answer_by, ripe_at, query_at].into_iter().flatten().min()
+        [wake_at, suspicion_at, answer_by, ripe_at, query_at, retry_at].into_iter().flatten().min()
     }
 
     /// Updates what depends on age: which pieces are still fresh, and which may be split again.

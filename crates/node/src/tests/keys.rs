@@ -13,12 +13,12 @@ use crate::keyring::Keyring;
 use crate::piece::{Head, Piece, SealKind, Travel};
 use crate::wire::Purpose;
 
-fn revocation(node: u32) -> Ruling {
+pub(super) fn revocation(node: u32) -> Ruling {
     Ruling::Revoke { node: NodeId(node), up_to_generation: 0 }
 }
 
 /// Restarts the node with its next keys. Nobody else has been told.
-fn rotate(mesh: &mut Mesh, node: u32) -> Certificate {
+pub(super) fn rotate(mesh: &mut Mesh, node: u32) -> Certificate {
     let old = mesh.roster.get(NodeId(node)).unwrap();
     let new = mesh.authority.certify(old.node, old.role, old.issuer, old.generation + 1);
     mesh.roster.insert(new.clone());
@@ -136,7 +136,7 @@ fn a_posts_revoked_key_cannot_forge_readings_for_its_successor() {
     rotate(&mut mesh, 1);
     let mut successor = Keyring::new(mesh.credentials(1));
     assert!(successor.is_genuine(&flow, &piece));
-    successor.obey(mesh.authority.decree(revocation(1)), true);
+    successor.revoke(NodeId(1), 0);
     assert!(!successor.is_genuine(&flow, &piece));
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Role};
 use embermesh_store::{LogStore, SimDisk};
-use embermesh_trust::{Authority, Credentials, Roster, Ruling};
+use embermesh_trust::{Authority, Credentials, Decree, Roster, Ruling};
 
 use super::rogue::{Conduct, Rogue};
 use crate::api::{Entry, Envelope, Outcome, Read, Refusal, Reply, Report, Request, RequestId, Submission};
@@ -47,6 +47,10 @@ pub struct Mesh {
     starts: u8,
     pub authority: Authority,
     pub roster: Roster,
+    /// Those that credentials carry.
+    pub decrees: Vec<Decree>,
+    caps: BTreeMap<u32, u64>,
+    burnt: BTreeSet<u32>,
     pub hosts: BTreeMap<u32, Host>,
     rogue: Option<Rogue>,
     links: BTreeSet<(u32, u32)>,
@@ -58,11 +62,30 @@ pub struct Mesh {
 impl Mesh {
     /// Nodes numbered from 1, and the links between them. Posts are issuers.
     pub fn new(roles: &[Role], links: &[(u32, u32)]) -> Self {
+        Self::with_caps(roles, links, &[])
+    }
+
+    /// The same, where some nodes have stores of these sizes.
+    pub fn with_caps(roles: &[Role], links: &[(u32, u32)], caps: &[(u32, u64)]) -> Self {
         let authority = Authority::from_seed([7; 32]);
         let members = (1..).zip(roles.iter().copied()).chain([(ROGUE, Role::Sensor)]);
         let roster = members.map(|(node, role)| authority.certify(NodeId(node), role, role == Role::Post, 0)).collect();
-        let (now, starts, hosts, rogue, in_flight, tape) = Default::default();
-        let mut mesh = Self { now, starts, authority, roster, hosts, rogue, links: BTreeSet::new(), in_flight, tape };
+        let (now, starts, hosts, rogue, in_flight, tape, decrees, burnt) = Default::default();
+        let caps = caps.iter().copied().collect();
+        let mut mesh = Self {
+            now,
+            starts,
+            authority,
+            roster,
+            decrees,
+            caps,
+            burnt,
+            hosts,
+            rogue,
+            links: BTreeSet::new(),
+            in_flight,
+            tape,
+        };
         (1..=roles.len() as u32).for_each(|node| mesh.start(node));
         links.iter().for_each(|&(a, b)| mesh.connect(a, b));
         mesh
@@ -71,7 +94,9 @@ impl Mesh {
     /// As the roster stands now.
     pub fn credentials(&self, node: u32) -> Credentials {
         let listed = self.roster.get(NodeId(node)).unwrap();
-        self.authority.enrol(listed.node, listed.role, listed.issuer, listed.generation, &self.roster)
+        let credentials =
+            self.authority.enrol(listed.node, listed.role, listed.issuer, listed.generation, &self.roster);
+        credentials.with_decrees(self.decrees.clone())
     }
 
     /// Starts a node, or starts it again after a power loss, with the credentials that it would be given now.
@@ -82,8 +107,8 @@ impl Mesh {
             None => (SimDisk::new(), [first_read; 2], Vec::new(), Vec::new()),
         };
         disk.power_loss(1);
-        let mut store = LogStore::open(disk.clone(), CAP_BYTES).unwrap();
-        if reads[0].from.is_none() {
+        let mut store = LogStore::open(disk.clone(), self.caps.get(&node).copied().unwrap_or(CAP_BYTES)).unwrap();
+        if reads[0].from.is_none() && !self.burnt.contains(&node) {
             _ = Node::enrol(&mut store);
         }
         self.starts += 1;
@@ -98,6 +123,12 @@ impl Mesh {
         opened.handle_request(self.clocks(), REPORTS, Request::ReadReports(reads[1]));
         self.hosts.insert(node, Host { node: opened, disk, reads, reply: None, is_stuck: false, inbox, reports });
         self.drain(node);
+    }
+
+    /// Destroys the node with its application. Start it again before the mesh runs.
+    pub fn burn(&mut self, node: u32) {
+        self.hosts.remove(&node);
+        self.burnt.insert(node);
     }
 
     /// Puts a captured sensor next to `neighbours`.

@@ -92,6 +92,10 @@ impl Bulletins {
         }
     }
 
+    pub(super) fn forget(&mut self, post: NodeId) {
+        self.by_post.remove(&post);
+    }
+
     pub fn parcel(&self, post: NodeId, now: Instant) -> Option<Contents> {
         let dated = self.by_post.get(&post)?;
         Some(Contents::Bulletin { bulletin: dated.bulletin.clone(), age_s: dated.age_s(now) })

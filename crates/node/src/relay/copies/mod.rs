@@ -18,7 +18,7 @@ mod swaps;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Role, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::{Profile, Router, Scheme};
 
 use super::ROUTES_SETTLE;
@@ -167,6 +167,16 @@ impl Copies {
     /// An urgent piece has been here, and should not be brought again before `until`.
     pub fn handle_seen(&mut self, id: &FlowId, seq: Seq, until: Instant) {
         self.summaries.note_seen(Key::new(id, seq), until);
+    }
+
+    /// These may be brought again after all.
+    pub fn forget_seen(&mut self, id: &FlowId, pieces: &Ranges) {
+        pieces.iter().flatten().for_each(|seq| self.summaries.forget_seen(Key::new(id, seq)));
+    }
+
+    pub fn forget_word_of(&mut self, node: NodeId) {
+        self.bulletins.forget(node);
+        self.summaries.stop_chasing(node);
     }
 
     /// The notice is to follow its pieces from hub to hub.

@@ -63,6 +63,14 @@ impl Summaries {
         self.seen.len() < MOST_SEEN && self.seen.insert(key, until).is_none()
     }
 
+    pub fn forget_seen(&mut self, key: Key) {
+        self.seen.remove(&key);
+    }
+
+    pub fn stop_chasing(&mut self, destination: NodeId) {
+        self.chasing.retain(|id, _| id.destination != destination);
+    }
+
     pub fn chase(&mut self, notice: &SharedNotice, until: Instant) {
         if self.note_seen(Key::of_notice(&notice.0), until) {
             self.chasing.insert(notice.0.flow, (notice.clone(), until));

@@ -1,0 +1,140 @@
+//! Two neighbours find the decrees that only one of them has, and send those behind their messages.
+//!
+//! They compare sums over sixteen parts of the keys, and then over the parts of each part that differs, until one side
+//! has nothing in a part. So the air goes by the difference, and a meeting that is cut short loses no progress.
+
+use std::ops::Range;
+
+use embermesh_bundle::{Malformed, NodeId, Ranges, wire_struct};
+use embermesh_link::Lane;
+
+use super::KEY_BITS;
+use crate::core::{Core, LinkCall};
+use crate::wire::Record;
+
+const PART_BITS: u32 = 4;
+const ALL_KEYS: Range<u64> = 0..1 << KEY_BITS;
+/// On a busy link, one decree goes for so many bytes of readings and files, which gives decrees about a fifth.
+const BYTES_BETWEEN_DECREES: usize = 500;
+
+/// What the sender has of the decrees whose keys begin with the `depth` hexadecimal digits of `prefix`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DecreeSums {
+    depth: u8,
+    prefix: u64,
+    /// For each next digit. Zero stands for none.
+    sums: Vec<u32>,
+}
+wire_struct!(DecreeSums { depth, prefix, sums });
+
+/// The keys that begin with the `depth` digits of `prefix`.
+fn keys_under(depth: u8, prefix: u64) -> Range<u64> {
+    let free_bits = KEY_BITS - PART_BITS * u32::from(depth);
+    prefix << free_bits..(prefix + 1) << free_bits
+}
+
+/// The prefixes that are one digit longer.
+fn parts_of(prefix: u64) -> Range<u64> {
+    prefix << PART_BITS..(prefix + 1) << PART_BITS
+}
+
+/// What one neighbour is to be sent.
+#[derive(Debug, Default)]
+pub struct DecreeQueue {
+    keys: Ranges,
+    /// This node has sent its first sums, and has heard none.
+    awaits_sums: bool,
+    /// How much else goes before the next decree.
+    pause_bytes: usize,
+}
+
+impl DecreeQueue {
+    pub fn is_due(&self) -> bool {
+        self.pause_bytes == 0
+    }
+
+    pub fn handle_other_record(&mut self, bytes: usize) {
+        self.pause_bytes = self.pause_bytes.saturating_sub(bytes);
+    }
+}
+
+impl Core {
+    /// The first hello of a meeting has given the digest of the neighbour's decrees.
+    pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
+        if digest == self.decrees.digest || self.decrees.by_key.is_empty() {
+            return;
+        }
+        if digest == 0 {
+            self.queue_keys(peer, ALL_KEYS);
+        } else if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            neighbour.decrees.awaits_sums = true;
+            self.tell(peer, Lane::Urgent, Record::DecreeSums(self.sums_under(0, 0)));
+        }
+        // These go ahead of any message, since the comparison takes several round trips.
+        for key in self.decrees.recent.clone() {
+            self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
+            self.tell(peer, Lane::Urgent, Record::Decree(Box::new(self.decrees.by_key[&key].clone())));
+        }
+    }
+
+    pub fn hear_decree_sums(&mut self, from: NodeId, theirs: &DecreeSums) -> Result<(), Malformed> {
+        let (depth, bits) = (theirs.depth, PART_BITS * u32::from(theirs.depth));
+        if bits >= KEY_BITS || theirs.prefix >> bits != 0 || theirs.sums.len() != 1 << PART_BITS {
+            return Err(Malformed("sums of decrees that cannot exist"));
+        }
+        let has_begun_too =
+            self.neighbours.get_mut(&from).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums));
+        if has_begun_too && depth == 0 && self.me < from {
+            return Ok(());
+        }
+        let own = self.sums_under(depth, theirs.prefix).sums;
+        for ((part, own), &sum) in parts_of(theirs.prefix).zip(own).zip(&theirs.sums) {
+            if sum != own && sum == 0 {
+                self.queue_keys(from, keys_under(depth + 1, part));
+            } else if sum != own && bits + PART_BITS < KEY_BITS {
+                self.tell(from, Lane::Normal, Record::DecreeSums(self.sums_under(depth + 1, part)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the next decree off the neighbour's queue.
+    pub fn next_decree_for(&mut self, peer: NodeId) -> Option<Record> {
+        let neighbour = self.neighbours.get_mut(&peer)?;
+        let queue = &mut neighbour.decrees;
+        let next = queue.keys.iter().find_map(|keys| self.decrees.by_key.range(keys).next());
+        queue.keys.remove(0..next.map_or(ALL_KEYS.end, |(key, _)| key + 1));
+        let (_, decree) = next?;
+        (queue.pause_bytes, neighbour.used_at) = (BYTES_BETWEEN_DECREES, self.clock.now());
+        Some(Record::Decree(Box::new(decree.clone())))
+    }
+
+    pub(super) fn queue_decree(&mut self, key: u64, except: NodeId) {
+        for peer in self.neighbours.keys().copied().filter(|&peer| peer != except).collect::<Vec<_>>() {
+            self.queue_keys(peer, key..key + 1);
+        }
+    }
+
+    pub(super) fn note_neighbour_has(&mut self, peer: NodeId, key: u64) {
+        // Release 0.3.0 knows no sums. It sends all of its decrees, and expects the same.
+        if self.neighbours.get_mut(&peer).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums)) {
+            self.queue_keys(peer, ALL_KEYS);
+        }
+        self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
+    }
+
+    fn queue_keys(&mut self, peer: NodeId, keys: Range<u64>) {
+        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            neighbour.decrees.keys.insert(keys);
+            self.link_calls.push(LinkCall::Wake(peer, Lane::Normal));
+        }
+    }
+
+    fn sums_under(&self, depth: u8, prefix: u64) -> DecreeSums {
+        let sum = |part| {
+            let keys = self.decrees.by_key.range(keys_under(depth + 1, part)).map(|(&key, _)| key as u32);
+            keys.reduce(u32::wrapping_add).map_or(0, |sum| sum.max(1))
+        };
+        DecreeSums { depth, prefix, sums: parts_of(prefix).map(sum).collect() }
+    }
+}

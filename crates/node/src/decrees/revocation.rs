@@ -1,0 +1,71 @@
+//! A seal is checked when its piece arrives, and the key may be revoked long before the piece is used. So a revocation
+//! also takes out what is already here.
+//!
+//! Nobody but the source can tell a rotation from a capture. If it still has the message, it sends it with a new seal.
+
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
+
+use crate::core::Core;
+use crate::flow::{Held, Proof};
+use crate::notes::Origin;
+
+impl Core {
+    pub(super) fn handle_revocation(&mut self, node: NodeId) {
+        self.relay.forget_word_of(node, &self.keyring);
+        for id in self.flows_of(node) {
+            self.drop_revoked_pieces(id);
+            self.send_afresh(id);
+        }
+    }
+
+    /// A node with revoked keys has new ones, so what was refused may now be taken.
+    pub(super) fn handle_successor(&mut self, node: NodeId) {
+        self.flows_of(node).into_iter().for_each(|id| self.send_afresh(id));
+    }
+
+    /// The flows to and from `node`.
+    fn flows_of(&self, node: NodeId) -> Vec<FlowId> {
+        self.flows.keys().copied().filter(|id| [id.source, id.destination].contains(&node)).collect()
+    }
+
+    /// Drops the pieces that came from elsewhere with a seal of their source's revoked keys.
+    pub(super) fn drop_revoked_pieces(&mut self, id: FlowId) {
+        let Some(flow) = self.flows.get(&id).filter(|_| self.keyring.revoked_up_to(id.source).is_some()) else {
+            return;
+        };
+        let is_revoked = |held: &&Held| {
+            held.origin == Origin::Received
+                && self.vault.get_piece(held.record).is_some_and(|one| self.keyring.has_revoked_seal(&id, &one.piece))
+        };
+        let revoked: Vec<Held> = flow.all().filter(is_revoked).copied().collect();
+        if revoked.is_empty() {
+            return;
+        }
+        tracing::warn!(?id, count = revoked.len(), "dropping pieces that were sealed with a revoked key");
+        if id.source == self.me && id.class == Class::Task {
+            // This node's own tasks may already name these as their predecessors.
+            for first in revoked.iter().filter(|held| held.is_first) {
+                _ = self.source().cancel(MessageId { flow: id, seq: first.seq });
+            }
+        }
+        let pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
+        self.relay.copies.forget_seen(&id, &pieces);
+        let flow = self.flows.entry(id).or_default();
+        flow.discard(&pieces, Proof::Revoked, &mut self.vault);
+        flow.cleared.subtract(&pieces);
+        self.dirty.insert(id);
+        self.shared().give_back(id, &pieces);
+    }
+
+    /// The copies that are abroad may be of no use, so a source starts again as if there were none.
+    fn send_afresh(&mut self, id: FlowId) {
+        let Some(flow) = self.flows.get_mut(&id) else { return };
+        flow.disowned.pieces = Ranges::default();
+        self.dirty.insert(id);
+        if id.source == self.me {
+            let pieces = flow.sendable();
+            pieces.iter().flatten().for_each(|seq| flow.holdings.set_depth(seq, 0));
+            [&mut flow.spent.pieces, &mut flow.no_share].into_iter().for_each(|set| set.subtract(&pieces));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! What a node's disk keeps of decrees.
+//!
+//! A fleet's decrees can be several times the size of a sensor's store. To obey a revocation, a node needs only a
+//! number and a generation, so it keeps those for all. The signed decrees, which it needs only to pass them on, get a
+//! share of the store. Neighbours supply the others again after a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
+use embermesh_trust::Ruling;
+
+use crate::core::Core;
+use crate::notes::Note;
+use crate::vault::NoteSlot;
+
+/// Decrees that a node only carries may take about a twentieth of its store.
+const STORE_BYTES_PER_DECREE: u64 = 8 << 10;
+/// A page is written again for each change, so it is short.
+const NODES_PER_PAGE: usize = 64;
+
+/// One page of the list of revoked keys.
+#[derive(Clone, Debug)]
+pub struct RevokedKeys {
+    /// It has no signature to show which fleet it is of.
+    fleet: [u8; 8],
+    /// Each node's highest revoked generation.
+    up_to: BTreeMap<NodeId, u16>,
+}
+
+/// Each node is written as its distance from the one before.
+impl Wire for RevokedKeys {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let mut last = 0;
+        let step = |(node, &up_to): (&NodeId, &u16)| (node.0 - std::mem::replace(&mut last, node.0), up_to);
+        (self.fleet, self.up_to.iter().map(step).collect::<Vec<_>>()).encode(out);
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        let ((fleet, steps), mut node): ((_, Vec<(u32, u16)>), u32) = (input.get()?, 0);
+        let entry = |(step, up_to)| {
+            node = node.checked_add(step).ok_or(Malformed("a node's number is out of range"))?;
+            Ok((NodeId(node), up_to))
+        };
+        Ok(Self { fleet, up_to: steps.into_iter().map(entry).collect::<Result<_, _>>()? })
+    }
+}
+
+#[derive(Default)]
+pub struct Storage {
+    pages: Vec<(RevokedKeys, NoteSlot)>,
+    /// The nodes whose revocations the pages may lack.
+    unlisted: BTreeSet<NodeId>,
+    /// The keys of the decrees that have yet to be written or passed over.
+    unsaved: BTreeSet<u64>,
+    /// Those on disk that have yet to be counted against the share.
+    unsorted: Vec<(u64, NoteSlot)>,
+    /// Those on disk for the sake of other nodes.
+    carried: Vec<(u64, NoteSlot)>,
+    needed: BTreeSet<u64>,
+}
+
+impl Storage {
+    pub(super) fn recover_decree(&mut self, key: u64, slot: NoteSlot) {
+        self.unsorted.push((key, slot));
+    }
+
+    pub(super) fn handle_new(&mut self, key: u64) {
+        self.unsaved.insert(key);
+    }
+
+    pub(super) fn handle_revoked(&mut self, node: NodeId) {
+        self.unlisted.insert(node);
+    }
+
+    fn has(&self, key: u64) -> bool {
+        self.needed.contains(&key) || self.carried.iter().chain(&self.unsorted).any(|(one, _)| *one == key)
+    }
+}
+
+impl Core {
+    pub fn recover_revoked_keys(&mut self, page: RevokedKeys, slot: NoteSlot) {
+        if page.fleet != self.keyring.fleet_id() {
+            return self.vault.erase(slot);
+        }
+        page.up_to.iter().for_each(|(&node, &up_to)| self.revoke(node, up_to));
+        self.decrees.storage.pages.push((page, slot));
+    }
+
+    /// Writes as much as there is room for. The rest waits for a later call.
+    pub fn save_decrees(&mut self) {
+        while let Some(&node) = self.decrees.storage.unlisted.first()
+            && self.list_revoked(node)
+        {}
+        for (key, slot) in std::mem::take(&mut self.decrees.storage.unsorted) {
+            let is_unlisted = self.decrees.storage.unlisted.contains(&self.decrees.by_key[&key].ruling.node());
+            match is_unlisted {
+                true => self.decrees.storage.unsorted.push((key, slot)),
+                false if self.is_needed(key) || self.has_share_left() => self.keep_decree(key, slot),
+                false => self.vault.erase(slot),
+            }
+        }
+        while self.vault.can_note(0)
+            && let Some(key) = self.decrees.storage.unsaved.pop_first()
+        {
+            // A revocation that is news matters more to the next neighbour than an old decree does.
+            if self.is_needed(key) || self.has_share_left() || self.decrees.recent.contains(&key) {
+                self.write_decree(key);
+            }
+        }
+    }
+
+    /// This node may be the only one that has it. The caller has checked the room.
+    pub(super) fn store_published(&mut self, key: u64) {
+        if !self.decrees.storage.has(key) && self.vault.can_note(0) {
+            self.write_decree(key);
+        }
+    }
+
+    /// Brings up to date the page that `node` belongs on, and returns whether there was room.
+    fn list_revoked(&mut self, node: NodeId) -> bool {
+        let Storage { pages, unlisted, .. } = &mut self.decrees.storage;
+        let is_listed = |node: &NodeId| pages.iter().any(|(page, _)| page.up_to.contains_key(node));
+        let own = pages.iter().position(|(page, _)| page.up_to.contains_key(&node));
+        let at = own.or_else(|| pages.iter().position(|(page, _)| page.up_to.len() < NODES_PER_PAGE));
+        let old = at.map(|at| pages[at].0.up_to.clone()).unwrap_or_default();
+        let joining = unlisted.iter().filter(|&node| own.is_none() && !is_listed(node));
+        let nodes = old.keys().chain(joining.take(NODES_PER_PAGE.saturating_sub(old.len())));
+        let up_to = nodes.filter_map(|&node| Some((node, self.keyring.revoked_up_to(node)?))).collect();
+        let page = RevokedKeys { fleet: self.keyring.fleet_id(), up_to };
+        let is_news = page.up_to != old;
+        if is_news && !self.vault.has_room_for(page.to_bytes().len()) {
+            return false;
+        }
+        page.up_to.keys().for_each(|node| _ = unlisted.remove(node));
+        if is_news {
+            let mut slot = at.map(|at| pages.swap_remove(at).1).unwrap_or_default();
+            self.vault.rewrite(&mut slot, &Note::RevokedKeys(page.clone()));
+            self.vault.sync();
+            pages.push((page, slot));
+        }
+        true
+    }
+
+    /// Whether this node itself checks seals by the decree, and its credentials do not say the same.
+    fn is_needed(&self, key: u64) -> bool {
+        matches!(&self.decrees.by_key[&key].ruling, Ruling::Announce(certificate)
+            if [self.role, certificate.role].contains(&Role::Post) && !self.keyring.was_enrolled_with(certificate))
+    }
+
+    fn has_share_left(&self) -> bool {
+        (self.decrees.storage.carried.len() as u64) < self.vault.store().capacity_bytes() / STORE_BYTES_PER_DECREE
+    }
+
+    fn write_decree(&mut self, key: u64) {
+        self.decrees.storage.unsaved.remove(&key);
+        if !self.is_needed(key) && !self.has_share_left() && !self.decrees.storage.carried.is_empty() {
+            self.vault.erase(self.decrees.storage.carried.remove(0).1);
+        }
+        let slot = self.vault.write(&Note::Decree(Box::new(self.decrees.by_key[&key].clone())));
+        self.vault.sync();
+        self.keep_decree(key, slot);
+    }
+
+    fn keep_decree(&mut self, key: u64, slot: NoteSlot) {
+        match self.is_needed(key) {
+            true => _ = self.decrees.storage.needed.insert(key),
+            false => self.decrees.storage.carried.push((key, slot)),
+        }
+    }
+}

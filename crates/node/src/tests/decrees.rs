@@ -1,0 +1,125 @@
+//! Storing and spreading the decrees of a whole fleet.
+
+use embermesh_bundle::Class::{Reading, Task};
+use embermesh_bundle::NodeId;
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_trust::{Authority, Ruling};
+
+use super::keys::revocation;
+use super::mesh::Mesh;
+use crate::api::Outcome::Delivered;
+use crate::notes::Note;
+
+const FLEET: u32 = 4162;
+const SMALL_BYTES: u64 = 128_000;
+
+/// The decrees that rotate `count` sensors.
+fn rotations(mesh: &Mesh, count: u32) -> Vec<Ruling> {
+    let announcement = |node| Ruling::Announce(mesh.authority.certify(NodeId(node), Sensor, false, 1));
+    (100..100 + count).flat_map(|node| [announcement(node), revocation(node)]).collect()
+}
+
+fn revoked(mesh: &mut Mesh, node: u32) -> usize {
+    mesh.core(node).keyring.revocations().len()
+}
+
+fn bytes_on_air(mesh: &mut Mesh) -> usize {
+    mesh.tape.drain(..).map(|datagram| datagram.bytes.len()).sum()
+}
+
+#[track_caller]
+fn assert_works(mesh: &mut Mesh) {
+    assert!(mesh.status(2).store_free_bytes > SMALL_BYTES / 2);
+    let ids = [mesh.send(2, 1, Reading, b"reading"), mesh.send(1, 2, Task, b"task")];
+    mesh.connect(1, 2);
+    mesh.run_for(90);
+    assert_eq!(ids.map(|id| mesh.outcomes(id)), [[Delivered], [Delivered]]);
+}
+
+#[test]
+fn a_small_store_keeps_the_revocations_of_a_whole_fleet_and_still_works() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, SMALL_BYTES)]);
+    rotations(&mesh, FLEET).into_iter().for_each(|ruling| mesh.publish(1, ruling));
+    mesh.run_for(90);
+    mesh.cut(1, 2);
+    mesh.start(2);
+    assert_eq!(revoked(&mut mesh, 2), FLEET as usize);
+    assert_works(&mut mesh);
+}
+
+#[test]
+fn a_store_that_an_earlier_release_filled_with_revocations_recovers() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[], &[(2, SMALL_BYTES)]);
+    let mut count = 0;
+    while mesh.core(2).vault.can_note(0) {
+        let decree = mesh.authority.decree(revocation(100 + count));
+        mesh.core(2).vault.write(&Note::Decree(Box::new(decree)));
+        count += 1;
+    }
+    mesh.run_for(60);
+    for _ in 0..2 {
+        mesh.start(2);
+        mesh.run_for(60);
+    }
+    assert_eq!(revoked(&mut mesh, 2), count as usize);
+    assert_works(&mut mesh);
+}
+
+#[test]
+fn a_revocation_that_finds_no_room_is_written_once_there_is_some() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, SMALL_BYTES)]);
+    mesh.run_for(30);
+    let (vault, mut ballast) = (&mut mesh.core(2).vault, Vec::new());
+    while vault.has_room_for(1) {
+        ballast.push(vault.write(&Note::Placeholder));
+    }
+    mesh.publish(1, revocation(100));
+    mesh.run_for(10);
+    mesh.cut(1, 2);
+    ballast.into_iter().for_each(|slot| mesh.core(2).vault.erase(slot));
+    mesh.run_for(120);
+    mesh.start(2);
+    assert_eq!(revoked(&mut mesh, 2), 1);
+}
+
+#[test]
+fn neighbours_send_only_the_decrees_that_differ() {
+    let mut mesh = Mesh::new(&[Post, Post], &[]);
+    let mut rulings = rotations(&mesh, 500);
+    for (index, ruling) in rulings.split_off(992).into_iter().enumerate() {
+        mesh.publish(1 + index as u32 / 4, ruling);
+    }
+    rulings.into_iter().for_each(|ruling| [1, 2].into_iter().for_each(|node| mesh.publish(node, ruling.clone())));
+    bytes_on_air(&mut mesh);
+    mesh.connect(1, 2);
+    mesh.run_for(30);
+    let digest = mesh.core(1).decrees.digest();
+    assert_eq!((mesh.core(2).decrees.digest(), revoked(&mut mesh, 2)), (digest, 500));
+    assert!(bytes_on_air(&mut mesh) < 15_000);
+}
+
+#[test]
+fn messages_do_not_wait_for_a_flood_of_decrees() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+    mesh.run_for(30);
+    let ids = [mesh.send(1, 2, Task, b"first"), mesh.send(2, 1, Reading, b"first")];
+    rotations(&mesh, FLEET).into_iter().for_each(|ruling| mesh.publish(1, ruling));
+    let ids = [ids, [mesh.send(1, 2, Task, b"second"), mesh.send(2, 1, Reading, b"second")]].concat();
+    mesh.run_for(3);
+    assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
+    let all = mesh.core(1).decrees.digest();
+    assert_ne!(mesh.core(2).decrees.digest(), all, "the flood is over already");
+}
+
+#[test]
+fn a_data_folder_that_moves_to_a_new_fleet_leaves_the_old_decrees_behind() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    mesh.publish(1, revocation(2));
+    mesh.publish(1, Ruling::Announce(mesh.authority.certify(NodeId(2), Sensor, false, 1)));
+    mesh.authority = Authority::from_seed([8; 32]);
+    mesh.roster = mesh.roster.iter().map(|old| mesh.authority.certify(old.node, old.role, old.issuer, 0)).collect();
+    mesh.start(1);
+    mesh.start(2);
+    assert_works(&mut mesh);
+    assert_eq!(mesh.status(2).counters.rejected, 0);
+}

@@ -1,0 +1,175 @@
+//! Once a node has a revocation, nothing under that key counts there, and what an honest node accepted still arrives.
+
+use embermesh_bundle::Class::{Reading, Task};
+use embermesh_bundle::NodeId;
+use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_trust::Ruling;
+
+use super::keys::{revocation, rotate};
+use super::mesh::Mesh;
+use crate::api::Outcome::Delivered;
+
+/// Gives `node` new keys, and publishes both decrees `at` some nodes.
+fn rekey(mesh: &mut Mesh, node: u32, at: &[u32]) {
+    let new = rotate(mesh, node);
+    for &at in at {
+        mesh.publish(at, Ruling::Announce(new.clone()));
+        mesh.publish(at, revocation(node));
+    }
+}
+
+/// The truck, which is node 2, calls at `node` and leaves again.
+fn visit(mesh: &mut Mesh, node: u32) {
+    mesh.connect(2, node);
+    mesh.run_for(40);
+    mesh.cut(2, node);
+    mesh.run_for(120);
+}
+
+/// The application has an entry in hand, and reads no further.
+fn stop_reading(mesh: &mut Mesh, node: u32, issuer: u32) {
+    mesh.set_application_stuck(node, true);
+    mesh.send(issuer, node, Reading, b"first");
+    mesh.run_for(30);
+}
+
+#[test]
+fn a_revoked_nodes_unread_messages_are_not_served() {
+    for (class, restarts) in [(Task, false), (Task, true), (Reading, false), (Reading, true)] {
+        let mut mesh = Mesh::new(&[Post, Post, if class == Task { Sensor } else { Post }], &[(1, 3), (2, 3)]);
+        stop_reading(&mut mesh, 3, 1);
+        mesh.send(2, 3, class, b"stand down");
+        mesh.run_for(10);
+        let last = mesh.send(2, 3, class, b"stand down again");
+        mesh.run_for(30);
+        assert!(mesh.owes(3, last));
+        mesh.publish(1, revocation(2));
+        mesh.send(1, 3, Task, b"carry on");
+        mesh.run_for(10);
+        if restarts {
+            mesh.start(3)
+        } else {
+            mesh.set_application_stuck(3, false)
+        }
+        mesh.run_for(30);
+        let mut bodies = mesh.bodies(3);
+        bodies.retain(|&body| body != "(skipped)");
+        assert_eq!(bodies, ["first", "carry on"], "{class}, {restarts}");
+    }
+}
+
+#[test]
+fn unread_tasks_of_a_rotated_issuer_still_run_in_order() {
+    for is_in_reach in [true, false] {
+        let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+        stop_reading(&mut mesh, 2, 1);
+        let before = mesh.send(1, 2, Task, b"before");
+        mesh.run_for(10);
+        let new = rotate(&mut mesh, 1);
+        mesh.publish(1, Ruling::Announce(new));
+        let after = mesh.send(1, 2, Task, b"after");
+        mesh.run_for(30);
+        assert!(mesh.owes(2, after));
+        if !is_in_reach {
+            mesh.cut(1, 2);
+        }
+        mesh.publish(2, revocation(1));
+        mesh.run_for(60);
+        mesh.set_application_stuck(2, false);
+        mesh.run_for(60);
+        mesh.connect(1, 2);
+        mesh.run_for(120);
+        let tasks: Vec<_> = mesh.bodies(2).into_iter().filter(|&body| body != "first").collect();
+        assert_eq!(tasks, ["before", "after"], "{is_in_reach}");
+        assert_eq!([mesh.outcomes(before), mesh.outcomes(after)], [[Delivered], [Delivered]]);
+    }
+}
+
+#[test]
+fn a_successor_does_not_seal_a_captured_posts_tasks_again() {
+    for is_published_first in [true, false] {
+        let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2)]);
+        let captured = mesh.send(1, 3, Task, b"stand down");
+        mesh.run_for(60);
+        assert!(mesh.owes(2, captured));
+        mesh.burn(1);
+        let new = rotate(&mut mesh, 1);
+        if !is_published_first {
+            mesh.run_for(60);
+            assert!(mesh.owes(1, captured));
+        }
+        let honest = mesh.send(1, 3, Task, b"carry on");
+        for node in [3, 2] {
+            mesh.publish(node, Ruling::Announce(new.clone()));
+            mesh.publish(node, revocation(1));
+        }
+        mesh.run_for(60);
+        assert!(!mesh.owes(1, captured) && !mesh.owes(2, captured));
+        mesh.connect(2, 3);
+        mesh.run_for(120);
+        assert!(!mesh.bodies(3).contains(&"stand down"));
+        assert_eq!(mesh.outcomes(honest), [Delivered], "{is_published_first}");
+    }
+}
+
+#[test]
+fn a_backlog_that_goes_by_carrier_is_sealed_again() {
+    for (class, source, destination) in [(Reading, 3, 1), (Task, 1, 3)] {
+        for rekeyed in [source, destination] {
+            let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[]);
+            visit(&mut mesh, destination);
+            let id = mesh.send(source, destination, class, b"waiting");
+            visit(&mut mesh, source);
+            assert!(mesh.owes(2, id));
+            rekey(&mut mesh, rekeyed, &[destination]);
+            for node in [destination, source, destination, source] {
+                visit(&mut mesh, node);
+            }
+            assert_eq!(mesh.bodies(destination), ["waiting"], "{class}, {rekeyed}");
+            assert_eq!(mesh.outcomes(id), [Delivered], "{class}, {rekeyed}");
+        }
+    }
+}
+
+#[test]
+fn a_receipt_under_a_revoked_key_does_not_hide_the_delivery() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[]);
+    let id = mesh.send(1, 3, Task, b"go");
+    visit(&mut mesh, 1);
+    visit(&mut mesh, 3);
+    assert_eq!(mesh.bodies(3), ["go"]);
+    rekey(&mut mesh, 3, &[1, 2]);
+    mesh.connect(1, 2);
+    mesh.connect(2, 3);
+    mesh.run_for(90);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+}
+
+#[test]
+fn a_mirror_of_a_revoked_sensor_blames_nobody_and_falls_quiet() {
+    let mut mesh = Mesh::new(&[Post, Truck, Truck, Sensor], &[(2, 3), (3, 4)]);
+    let id = mesh.send(4, 1, Reading, b"reading");
+    mesh.run_for(60);
+    assert!(mesh.owes(3, id));
+    mesh.publish(3, revocation(4));
+    mesh.publish(1, revocation(4));
+    mesh.connect(1, 2);
+    mesh.run_for(60);
+    let rejected = mesh.status(1).counters.rejected;
+    mesh.run_for(600);
+    assert_eq!((mesh.suspects(3), mesh.status(3).over_capacity), (vec![], false));
+    assert_eq!(mesh.status(1).counters.rejected, rejected);
+}
+
+#[test]
+fn a_node_that_is_enrolled_later_has_the_revocation_from_its_credentials() {
+    let mut mesh = Mesh::new(&[Post, Post, Sensor], &[]);
+    mesh.send(1, 3, Task, b"stand down");
+    mesh.decrees.push(mesh.authority.decree(Ruling::Revoke { node: NodeId(1), up_to_generation: 0 }));
+    mesh.burn(3);
+    mesh.start(3);
+    mesh.connect(1, 3);
+    mesh.run_for(120);
+    assert_eq!((mesh.neighbours(3), mesh.bodies(3)), (vec![], vec![]));
+    assert_eq!(mesh.core(3).keyring.other_posts(), [NodeId(2)]);
+}
