@@ -176,7 +176,7 @@ def test_an_old_view_says_so_and_an_unanswered_task_is_sent_once(rig, page):
     send(page, "3", "land")
     expect(page.locator("#sent")).to_contain_text("may have been accepted")
     page.click("#send")
-    expect(page.locator("#sent")).to_have_text("Accepted for drone 3.")
+    expect(page.locator("#sent")).to_have_text("This repeats an earlier try, so it goes only once to drone 3.")
     assert post.status()["counters"]["accepted"] == 1
     rig.kill(1)
     expect(page.locator("#pulse")).to_contain_text("no answer from the post")
@@ -220,9 +220,10 @@ def test_an_alert_that_nobody_reads_stays_on_top_through_a_flood_and_a_crash_unt
     expect(fire).to_be_in_viewport(ratio=1)
     expect(page.locator("#alerts li")).to_have_count(2)
 
-    page.locator("#banner li", has_text="59 earlier").get_by_text("Acknowledge").tap()
-    expect(page.locator("#banner h2")).to_have_text("1 new alert")
     fire.get_by_text("Acknowledge").tap()
+    expect(page.locator("#banner h2")).to_have_text("60 new alerts")
+    expect(page.locator("#banner li", has_text="smoke")).to_have_count(60)
+    page.locator("#banner").get_by_text("Acknowledge all").tap()
     expect(page).to_have_title("post 1")
     rig.kill(1)
     assert [alert["acknowledged"] for alert in rig.restart(1).alerts()] == [True] * 61

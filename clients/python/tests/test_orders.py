@@ -53,7 +53,7 @@ def test_the_console_can_send_again_after_the_whole_post_was_replaced(rig, page)
     rig.replace_post()
     page.unroute("**/v1/post/orders")
     page.click("#send")
-    expect(page.locator("#sent")).to_contain_text("Accepted for 2 nodes")
+    expect(page.locator("#sent")).to_contain_text("goes only once to 2 nodes")
     assert bodies_up_to_a_last_task(post, devices) == [["climb", "last"]] * 2
 
 

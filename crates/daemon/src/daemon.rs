@@ -103,6 +103,10 @@ impl Daemon {
         self.handle.clone()
     }
 
+    pub fn clock(&self) -> Clock {
+        self.world.clock.clone()
+    }
+
     pub fn settings(&self) -> &Settings {
         &self.settings
     }

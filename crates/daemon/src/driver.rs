@@ -11,6 +11,8 @@ use embermesh_node::Node;
 use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_node::status::{FaultStatus, Status};
 use embermesh_store::{Committed, Failed};
+use futures_util::future::{BoxFuture, join_all};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{self, JoinHandle};
 use tokio::time::timeout;
@@ -71,6 +73,7 @@ pub struct Driver<'a> {
     waiting: HashMap<RequestId, oneshot::Sender<Reply>>,
     /// Those of them that are reads. What is served counts as handed over, so the node must know who has left.
     reads: Vec<RequestId>,
+    held_back: FuturesUnordered<BoxFuture<'static, Call>>,
     commit: Option<JoinHandle<Committed>>,
     /// What the observers are saving ahead of the next commit.
     saves: Vec<oneshot::Receiver<()>>,
@@ -86,6 +89,7 @@ impl<'a> Driver<'a> {
             world,
             waiting: HashMap::new(),
             reads: Vec::new(),
+            held_back: FuturesUnordered::new(),
             commit: None,
             saves: Vec::new(),
             incoming,
@@ -148,10 +152,23 @@ impl<'a> Driver<'a> {
                 self.node.handle_datagram(self.world.clock.now(), index, from, datagram);
             })?;
         }
-        while let Poll::Ready(Some(Call { request, reply })) = self.world.calls.poll_recv(cx) {
-            let (is_read, id) = (request.is_read(), self.request(request));
-            self.reads.extend(is_read.then_some(id));
-            self.waiting.insert(id, reply);
+        while let Poll::Ready(Some(call)) = self.world.calls.poll_recv(cx) {
+            let holds: Vec<_> = self.world.observers.iter_mut().filter_map(|it| it.hold_back(&call.request)).collect();
+            if holds.is_empty() {
+                self.take_call(call);
+            } else {
+                self.held_back.push(Box::pin(async {
+                    join_all(holds).await;
+                    call
+                }));
+            }
+            fed = true;
+        }
+        while let Poll::Ready(Some(call)) = self.held_back.poll_next_unpin(cx) {
+            // Nothing may be served to a reader that has left.
+            if !call.reply.is_closed() {
+                self.take_call(call);
+            }
             fed = true;
         }
         let now = self.world.clock.now();
@@ -164,6 +181,12 @@ impl<'a> Driver<'a> {
             _ => {}
         }
         if fed { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn take_call(&mut self, Call { request, reply }: Call) {
+        let (is_read, id) = (request.is_read(), self.request(request));
+        self.reads.extend(is_read.then_some(id));
+        self.waiting.insert(id, reply);
     }
 
     /// Returns whether any reader has left.
@@ -225,7 +248,7 @@ impl<'a> Driver<'a> {
             return self.commit = Some(run());
         }
         self.commit = Some(task::spawn(async {
-            let _ = timeout(OBSERVER_PATIENCE, futures_util::future::join_all(saves)).await;
+            let _ = timeout(OBSERVER_PATIENCE, join_all(saves)).await;
             run().await.expect("a commit does not panic")
         }));
     }

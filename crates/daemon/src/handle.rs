@@ -2,9 +2,11 @@
 
 use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
+use futures_util::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot};
 
-/// Carries requests to the node, in the order in which they were made. It is cheap to clone.
+/// Carries requests to the node, in the order in which they were made, unless an [`Observer`] holds one back.
+/// It is cheap to clone.
 #[derive(Clone)]
 pub struct Handle(mpsc::UnboundedSender<Call>);
 
@@ -23,6 +25,8 @@ pub struct Unavailable;
 /// It is called on the node's thread, and must be quick. A request gets no reply if the node is closed first.
 pub trait Observer: Send {
     fn request(&mut self, id: RequestId, request: &Request);
+    /// Comes before that. A request that would delete what the service has yet to keep waits for the future.
+    fn hold_back(&mut self, request: &Request) -> Option<BoxFuture<'static, ()>>;
     /// Shows what a submission will be told once it is synced. If the observer must save something first, it returns a
     /// channel, and the node's sync waits a short while for that to be used or closed.
     fn foresee(&mut self, id: RequestId, reply: &Reply) -> Option<oneshot::Receiver<()>>;

@@ -8,37 +8,54 @@ const SETTLE_MS = 700;
 
 const audio = new AudioContext();
 let [isRinging, beepedAt] = [false, 0];
-/** The nodes in the banner. A newcomer goes on top, and the others keep their order. */
+/** The rows of the banner, as it last showed them. */
 let lineUp = [];
+let settled;
 const wantsSound = () => localStorage.getItem("sound") !== "off";
 
-export function showBanner({ alarms, unacknowledged }, postName) {
-  const waiting = alarms.filter((alarm) => alarm.unacknowledged);
+export function showBanner({ banner, unacknowledged }, postName) {
   isRinging = unacknowledged > 0;
   byId("banner").hidden = !isRinging;
-  document.title = isRinging ? `ALERT (${number(unacknowledged)}) ${who(waiting[0].latest)} · ${postName}` : postName;
-  const byNode = new Map(waiting.map((alarm) => [alarm.latest.node, alarm]));
-  const newcomers = [...byNode.keys()].filter((node) => !lineUp.includes(node));
-  lineUp = [...newcomers, ...lineUp.filter((node) => byNode.has(node))];
-  if (newcomers.length) {
+  document.title = isRinging ? `ALERT (${number(unacknowledged)}) ${who(banner[0].latest)} · ${postName}` : postName;
+  const before = lineUp;
+  lineUp = arrange(banner);
+  if (before.some((row, index) => nameOf(row) !== nameOf(lineUp[index]))) {
     byId("banner").classList.add("settling");
-    setTimeout(() => byId("banner").classList.remove("settling"), SETTLE_MS);
+    clearTimeout(settled);
+    settled = setTimeout(() => byId("banner").classList.remove("settling"), SETTLE_MS);
   }
   if (!isRinging) return;
-  const all = button("", "acknowledgeAll", waiting[0].latest.number, "Acknowledge all");
-  const sources = waiting.length > 2 ? [note(`from ${number(waiting.length)} nodes`)] : [];
-  fill(byId("banner-head"), [element("h2", {}, count(unacknowledged, "new alert")), ...sources, ...(waiting.length > 1 ? [all] : [])]);
-  fill(byId("banner-rows"), lineUp.map((node) => bannerRow(byNode.get(node))));
+  const shown = banner.flatMap((row) => row.numbers);
+  const nodes = new Set(banner.map((row) => row.latest.node)).size;
+  const remarks = [nodes > 2 && `from ${number(nodes)} nodes`, shown.length < unacknowledged && `${number(shown.length)} shown`];
+  const all = button("", "acknowledgeAll", shown.join(" "), "Acknowledge all");
+  fill(byId("banner-head"), [element("h2", {}, count(unacknowledged, "new alert")), note(remarks.filter(Boolean).join(", ")), ...(banner.length > 1 ? [all] : [])]);
+  fill(byId("banner-rows"), lineUp.map(bannerRow));
 }
 
-function bannerRow({ latest, unacknowledged }) {
-  const earlier = unacknowledged > 1 ? `, and ${number(unacknowledged - 1)} earlier` : "";
+/** A row's oldest alert names it, since more of the same can join it. */
+const nameOf = (row) => row?.numbers.at(-1);
+
+/** Rows keep their order. A node's first goes on top and its others below, so a noisy node buries no other's alert. */
+function arrange(banner) {
+  const byName = new Map(banner.map((row) => [nameOf(row), row]));
+  const kept = lineUp.map((row) => byName.get(nameOf(row))).filter(Boolean);
+  const [nodes, first, further] = [new Set(kept.map((row) => row.latest.node)), [], []];
+  for (const row of banner.filter((row) => !kept.includes(row))) {
+    (nodes.has(row.latest.node) ? further : first).push(row);
+    nodes.add(row.latest.node);
+  }
+  return [...first, ...kept, ...further];
+}
+
+function bannerRow({ latest, numbers }) {
+  const times = numbers.length > 1 ? `, ${number(numbers.length)} times` : "";
   return element(
     "li",
     {},
     source(latest),
-    element("div", { className: "words" }, words(latest.body), " ", repeatMark(latest), note(ago(latest.raised_s_ago) + earlier)),
-    button("", "acknowledge", `${latest.number} ${latest.node}`, "Acknowledge"),
+    element("div", { className: "words" }, words(latest.body), " ", repeatMark(latest), note(ago(latest.raised_s_ago) + times)),
+    button("", "acknowledge", numbers.join(" "), "Acknowledge"),
   );
 }
 

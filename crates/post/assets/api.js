@@ -26,8 +26,8 @@ async function ask(method, path, body) {
   });
   if (reply.ok) return reply;
   const problem = await reply.json();
-  // With these two, part of the work may be done.
-  throw ["unavailable", "cannot_save"].includes(problem.cause) ? new Error(problem.message, { cause: problem.cause }) : new Refused(problem);
+  // Then part of the work may be done.
+  throw problem.cause === "unavailable" ? new Error(problem.message, { cause: problem.cause }) : new Refused(problem);
 }
 
 export const call = async (method, path, body) => (await ask(method, path, body)).json();
@@ -42,3 +42,6 @@ export function inWords(error) {
   if (!error.cause && !(error instanceof RangeError)) return "No answer came from the post.";
   return `${error.message[0].toUpperCase()}${error.message.slice(1)}.`;
 }
+
+/** Whether the call surely had no effect. */
+export const isSure = (error) => error instanceof Refused || error instanceof RangeError;

@@ -1,10 +1,8 @@
 // Sending a task. It goes to what the To field says and to nothing else, and the button says so too.
 
-import { Refused, call, inWords } from "./api.js";
+import { Refused, call, inWords, isSure } from "./api.js";
 import { byId, count, element, fill, number, who } from "./text.js";
 
-/** The last task that may not have gone through. Sending the same again reuses its key or its booking, so it cannot run twice. */
-let unconfirmed = null;
 let [nodes, groups] = [[], {}];
 
 export function knowRecipients(allNodes, allGroups) {
@@ -21,23 +19,38 @@ export function address(to) {
 
 const fold = (text) => text.normalize("NFKC").toLowerCase().trim().replace(/\s+/g, " ");
 
-/** The nodes that some words mean: numbers, or one node's name. It throws a RangeError that says why there are none. */
-export function findNodes(typed) {
-  const words = fold(typed);
-  const named = nodes.filter((node) => node.name && [fold(node.name), fold(who(node))].includes(words));
-  const list = words.match(/^(?:(?:node|sensor|drone|truck|post)s? ?)?#?(\d[\d ,;]*)$/)?.[1];
-  if (list) {
-    // The console itself writes 1,040 for a count, and that must not task nodes 1 and 40.
-    if (/^\d{1,3},\d{3}$/.test(list)) throw new RangeError(`${list} could be one node or two; leave out the comma, or put a space after it`);
-    const byNumber = new Map(nodes.map((node) => [node.node, node]));
-    return [...new Set(list.match(/\d+/g).map(Number))].map((id) => {
-      if (!byNumber.has(id)) throw new RangeError(`this post knows no node ${id}`);
-      return byNumber.get(id);
-    });
+/** The nodes that some numbers mean, if the words are a list of them. */
+function nodesNumbered(words) {
+  const [, role, list] = words.match(/^(?:(?:node|(sensor|drone|truck|post))s? ?)?#?(\d[\d ,;]*)$/) ?? [];
+  if (!list) return null;
+  // The console itself writes 1,040 for a count, and that must not task nodes 1 and 40.
+  if (/^\d{1,3},\d{3}$/.test(list)) return { problem: `${list} could be one node or two; leave out the comma, or put a space after it` };
+  const [byNumber, found] = [new Map(nodes.map((node) => [node.node, node])), []];
+  for (const id of new Set(list.match(/\d+/g).map(Number))) {
+    const node = byNumber.get(id);
+    if (!node) return { problem: `this post knows no node ${id}` };
+    if (role && node.role !== role) return { problem: `node ${id} is not a ${role}` };
+    found.push(node);
   }
-  if (named.length === 1) return named;
-  if (named.length) throw new RangeError(`${named.length} nodes have that name; use a number`);
-  throw new RangeError(`this post knows no node or group called ${typed.trim()}`);
+  return { found };
+}
+
+/** The `group` or the nodes `found` that some words mean. It throws a RangeError unless they can mean only one thing. */
+export function findRecipients(typed) {
+  const words = fold(typed);
+  const alike = Object.keys(groups).filter((name) => [fold(name), `group ${fold(name)}`].includes(words));
+  const exact = alike.filter((name) => name === typed.trim());
+  const numbered = nodesNumbered(words);
+  const isNumbered = (node) => numbered?.found?.length === 1 && numbered.found[0] === node;
+  const named = nodes.filter((node) => node.name && [fold(node.name), fold(who(node))].includes(words) && !isNumbered(node));
+  const meanings = [
+    ...(exact.length ? exact : alike).map((group) => ({ group, spelling: `group ${group}` })),
+    ...named.map((node) => ({ found: [node], spelling: who(node) })),
+    ...(numbered?.found ? [{ ...numbered, spelling: `#${numbered.found.map((node) => node.node).join(", ")}` }] : []),
+  ];
+  if (meanings.length === 1) return meanings[0];
+  if (meanings.length) throw new RangeError(`that name is ambiguous; write ${meanings.slice(0, 5).map((it) => it.spelling).join(" or ")}`);
+  throw new RangeError(numbered?.problem ?? `this post knows no node or group called ${typed.trim()}`);
 }
 
 /** Nobody remembers 4,000 names whole, so a part of one offers those that have it. */
@@ -48,11 +61,8 @@ export function suggestNames({ target }) {
 }
 
 function recipients() {
-  const typed = byId("to").value;
-  const alike = Object.keys(groups).filter((name) => fold(name) === fold(typed));
-  const group = alike.length === 1 ? alike[0] : alike.find((name) => name === typed.trim());
+  const { group, found } = findRecipients(byId("to").value);
   if (group) return { to: { group }, words: `${group}, ${count(groups[group], "member")}` };
-  const found = findNodes(typed);
   if (found.length === 1) return { to: { to: found[0].node }, words: who(found[0]) };
   return { to: { members: found.map((node) => node.node) }, words: count(found.length, "node") };
 }
@@ -70,56 +80,81 @@ function say(className, textContent) {
 }
 
 export async function sendTask() {
+  const text = byId("text").value;
+  let attempt;
   byId("send").disabled = true;
+  say("", "Sending…");
   try {
+    if (!text.trim()) throw new RangeError("the task is empty");
     const { to, words } = recipients();
-    const task = { ...to, text: byId("text").value, lifetime_s: Number(byId("lifetime").value) };
-    if (unconfirmed?.what !== JSON.stringify(task)) unconfirmed = { what: JSON.stringify(task), key: newKey() };
-    if (task.to) {
-      await sendToOne(task, unconfirmed);
-    } else {
-      const refused = await sendToMany(task, unconfirmed);
-      if (refused.length) {
-        return say("bad", `${number(refused.length)} refused: ${refused[0].refused.message}. Send again to retry only those.`);
-      }
+    attempt = attemptAt({ ...to, text }, Number(byId("lifetime").value));
+    const { refused = [], isRepeat, hasEnded } = await (to.to ? sendToOne : sendToMany)(attempt);
+    if (refused.length && !hasEnded) {
+      return say("bad", `${number(refused.length)} refused: ${refused[0].refused.message}. Send again to retry only those.`);
     }
-    say("good", `Accepted for ${words}.`);
-    [unconfirmed, byId("text").value] = [null, ""];
+    attempt.forget();
+    if (hasEnded) {
+      return say("bad", "Nothing new was sent. An earlier try got through, and was cancelled or has run out of time. Send again for a new task.");
+    }
+    say("good", isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.` : `Accepted for ${words}.`);
+    if (byId("text").value === text) byId("text").value = "";
   } catch (error) {
-    const isSure = error instanceof Refused || error instanceof RangeError;
-    say("bad", isSure ? `Not sent. ${inWords(error)}` : "No answer, so it may have been accepted. Sending the same again is safe.");
+    if (!isSure(error)) return say("bad", "No answer, so it may have been accepted. Sending the same again is safe.");
+    // A booking from another fleet's post at this address would be refused for ever.
+    if (error.cause === "wrong_booking" || !attempt?.wasTried) attempt?.forget();
+    say("bad", `${attempt?.wasTried ? "An earlier try may have been accepted. This one was refused." : "Not sent."} ${inWords(error)}`);
   } finally {
     byId("send").disabled = false;
   }
 }
 
+/** Until a task is known to be accepted, the browser keeps its key or booking, so that sending it again cannot run it twice. */
+function attemptAt(task, lifetime_s) {
+  const name = `unconfirmed ${JSON.stringify(task)}`;
+  const saved = JSON.parse(localStorage.getItem(name));
+  const state = saved ?? { lifetime_s, key: newKey() };
+  return {
+    task,
+    state,
+    wasTried: saved != null,
+    save: () => localStorage.setItem(name, JSON.stringify(state)),
+    forget: () => localStorage.removeItem(name),
+  };
+}
+
 /** Under a booking, a retry is the same task even if the post has lost its disk. */
-async function sendToOne({ to, text, lifetime_s }, attempt) {
-  const first_try = !attempt.booking;
+async function sendToOne(attempt) {
+  const { task, state } = attempt;
+  const first_try = !state.booking;
   if (first_try) {
-    const { results: [booked] } = await call("POST", "/v1/bookings", { messages: [{ to, text, class: "task" }] });
+    const { results: [booked] } = await call("POST", "/v1/bookings", { messages: [{ ...task, class: "task" }] });
     if (booked.refused) throw new Refused(booked.refused);
-    attempt.booking = booked.booking;
+    state.booking = booked.booking;
+    attempt.save();
   }
   try {
-    await call("POST", "/v1/messages", { to, text, lifetime_s, class: "task", booking: attempt.booking, first_try });
+    const { id, repeat } = await call("POST", "/v1/messages", { ...task, class: "task", lifetime_s: state.lifetime_s, booking: state.booking, first_try });
+    return { isRepeat: repeat, hasEnded: repeat && ["overdue", "expired"].includes((await call("GET", `/v1/messages/${id}`)).state) };
   } catch (error) {
     if (error.cause !== "booking_lapsed") throw error;
-    attempt.booking = null;
-    await sendToOne({ to, text, lifetime_s }, attempt);
+    [state.booking, attempt.wasTried] = [null, false];
+    return sendToOne(attempt);
   }
 }
 
-/** The same for an order, even if the whole post is replaced. It returns the members that were refused. */
-async function sendToMany(task, attempt) {
-  const order = () => ({ ...task, key: attempt.key, bookings: attempt.bookings });
-  attempt.bookings = (await call("POST", "/v1/post/bookings", order())).bookings;
-  const { members, cancelled } = await call("POST", "/v1/post/orders", order());
+/** The same for an order, even if the whole post is replaced. */
+async function sendToMany(attempt) {
+  const { task, state } = attempt;
+  const order = () => ({ ...task, ...state });
+  state.bookings = (await call("POST", "/v1/post/bookings", order())).bookings;
+  attempt.save();
+  const { members, cancelled, sent_s_ago } = await call("POST", "/v1/post/orders", order());
   const refused = members.filter((member) => member.refused);
   const lapsed = new Set(refused.filter((member) => member.refused.cause === "booking_lapsed").map((member) => member.node));
   // A booking begins with its source and its destination.
-  attempt.bookings = attempt.bookings.filter((booking) => !lapsed.has(Number(booking.split("-")[1])));
-  return lapsed.size && !cancelled ? sendToMany(task, attempt) : refused;
+  state.bookings = state.bookings.filter((booking) => !lapsed.has(Number(booking.split("-")[1])));
+  if (lapsed.size && !cancelled) return sendToMany(attempt);
+  return { refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || sent_s_ago > state.lifetime_s) };
 }
 
 byId("to").oninput = labelButton;

@@ -4,12 +4,13 @@ import { fetchBlob } from "./api.js";
 import { ago, button, byId, element, excerpt, fill, note, repeatMark, size, who } from "./text.js";
 
 const THUMBNAIL_PIXELS = 360;
+const NO_PICTURE = "no copy here: the post keeps only the newest JPEG, PNG, GIF and WebP pictures, of up to 32 MiB";
 
 /** By file. A small copy, since a tablet cannot hold a dozen whole photographs. Null until it is made. */
 const thumbnails = new Map();
 let [queue, redraw] = [Promise.resolve(), () => {}];
 
-export function showFiles(files, { node, hasMore }) {
+export function showFiles(files, { node, last, hasMore }) {
   for (const [id, url] of thumbnails) {
     if (files.some((file) => file.id === id)) continue;
     URL.revokeObjectURL(url);
@@ -19,7 +20,9 @@ export function showFiles(files, { node, hasMore }) {
     thumbnails.set(file.id, null);
     queue = queue.then(() => makeThumbnail(file)).then(() => redraw());
   }
-  byId("files-card").hidden = !files.length;
+  const isElsewhere = last && last.node !== node;
+  byId("files-card").hidden = !files.length && !isElsewhere;
+  fill(byId("last-file"), isElsewhere ? [button("link", "select", last.node, `The latest came from ${who(last)}, sent ${ago(last.sent_s_ago)}`)] : []);
   byId("files-title").textContent = node ? `Files from node ${node}` : "Files";
   byId("older-files").hidden = !hasMore;
   redraw = () => fill(byId("files"), files.map(tile));
@@ -43,7 +46,7 @@ async function makeThumbnail({ id, picture }) {
 
 function tile(file) {
   const [src, caption] = [thumbnails.get(file.id), `${who(file)}, ${size(file.body.bytes)}`];
-  const words = file.picture ? note(src === "" ? "a damaged picture" : "loading") : file.body.text ? excerpt(file.body) : note("no picture to show");
+  const words = file.picture ? note(src === "" ? "a damaged picture" : "loading") : file.body.text ? excerpt(file.body) : note(NO_PICTURE);
   const face = src && file.picture
     ? button("face", "view", file.id, element("img", { src, alt: `Picture from ${caption}` }))
     : element("div", { className: "face" }, words);

@@ -1,6 +1,6 @@
 // The operators' GeoJSON layers: adding them, and turning them into lines and labels for the map.
 
-import { call, get, inWords } from "./api.js";
+import { call, get, inWords, isSure } from "./api.js";
 import { button, byId, element, fill } from "./text.js";
 
 const TONES = ["#6cb6ff", "#ff8f3f", "#c78bff", "#ffd166", "#5fd7e0", "#f58fc2"];
@@ -51,9 +51,8 @@ function shapesOf(object, label) {
 export async function addLayer(file) {
   try {
     await call("PUT", pathOf(file.name.replace(/\.(geo)?json$/i, "").slice(0, 64)), parse(await file.text()));
-    byId("map-problem").textContent = "";
   } catch (error) {
-    byId("map-problem").textContent = `${file.name} was not added. ${inWords(error)}`;
+    byId("map-problem").textContent += `${file.name} ${isSure(error) ? "was not" : "may not have been"} added. ${inWords(error)} `;
   }
 }
 

@@ -3,20 +3,20 @@
 import { showAlerts, showBanner, sound } from "./alerts.js";
 import { Refused, call, get, inWords, token } from "./api.js";
 import { drawCharts } from "./chart.js";
-import { address, findNodes, isTyping, knowRecipients, sendTask, suggestNames } from "./compose.js";
+import { address, findRecipients, isTyping, knowRecipients, sendTask, suggestNames } from "./compose.js";
 import { showFiles, viewPicture } from "./files.js";
 import * as groups from "./groups.js";
 import { showHealth } from "./health.js";
 import * as layers from "./layers.js";
 import { FleetMap } from "./map.js";
 import { showNode, showSummary } from "./summary.js";
-import { TASKS_SHOWN, showOrders, showTasks } from "./tasks.js";
+import { showOrders, showTasks } from "./tasks.js";
 import { ago, byId, count } from "./text.js";
 
 const POLL_MS = 1500;
 /** A view that is older than this says so, even while a call is still waiting. */
 const STALE_MS = 4000;
-const [ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN] = [50, 12, 8];
+const [ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, TASKS_SHOWN] = [50, 12, 8, 50];
 
 const map = new FleetMap(pickOnMap);
 /** Narrows the table of tasks, by `state`, `to` and `order`. */
@@ -24,7 +24,7 @@ const filter = {};
 /** Narrows the table of health, by `state` and the `lowest` of a gauge. */
 const healthFilter = {};
 let selected = [];
-let [everyAlert, mostAlerts, mostFiles, mostHealth] = [false, ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN];
+let [everyAlert, mostAlerts, mostFiles, mostHealth, mostTasks] = [false, ALERTS_SHOWN, FILES_SHOWN, HEALTH_SHOWN, TASKS_SHOWN];
 let [round, dueAt, answeredAt, trouble] = [0, Infinity, Date.now(), null];
 
 async function refresh() {
@@ -33,23 +33,24 @@ async function refresh() {
   if (!token.get()) return showLogin("");
   try {
     const [spanS, only] = [Number(byId("span").value), selected.length === 1 ? { node: selected[0] } : {}];
-    const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node] = await Promise.all([
+    const [overview, tasks, orders, { groups: sizes }, { files }, health, listed, node, lastFile] = await Promise.all([
       get("/console/overview", { history_s: spanS }),
-      get("/v1/post/tasks", { ...filter, max: TASKS_SHOWN }),
+      get("/v1/post/tasks", { ...filter, max: mostTasks }),
       get("/v1/post/orders"),
       get("/v1/post/groups"),
       get("/v1/post/files", { ...only, max: mostFiles }),
       get("/v1/post/health", { ...(only.node ? only : healthFilter), max: mostHealth }),
       only.node || everyAlert ? get("/v1/post/alerts", { ...only, max: mostAlerts }) : null,
       only.node && get(`/v1/post/nodes/${only.node}`),
+      only.node && get("/v1/post/files", { max: 1 }),
     ]);
     if (thisRound !== round) return;
     [byId("login").hidden, byId("console").hidden, answeredAt, trouble] = [true, false, Date.now(), null];
     showOverview(overview, tasks.counts, sizes, spanS);
     showAlerts(overview.alarms, listed?.alerts, { ...only, hasMore: listed?.alerts.length === mostAlerts });
-    showFiles(files, { ...only, hasMore: files.length === mostFiles });
+    showFiles(files, { ...only, last: lastFile?.files[0], hasMore: files.length === mostFiles });
     showHealth(health, only.node ? {} : healthFilter, health.nodes.length === mostHealth);
-    showTasks(tasks, filter);
+    showTasks(tasks, filter, tasks.tasks.length === mostTasks);
     showOrders(orders);
     showNode(node);
   } catch (error) {
@@ -131,7 +132,7 @@ async function cancel(path, { cells: [, to, task] }) {
   }
 }
 
-const acknowledge = (through, node) => call("POST", "/v1/post/alerts/acknowledge", { through, node });
+const acknowledge = (numbers) => call("POST", "/v1/post/alerts/acknowledge", { numbers: numbers.split(" ").map(Number) });
 
 const ACTIONS = {
   select: (node) => select([Number(node)]),
@@ -142,14 +143,15 @@ const ACTIONS = {
     byId("map-card").scrollIntoView({ block: "nearest" });
   },
   address: (node) => (address(node), byId("text").focus()),
-  acknowledge: (subject) => acknowledge(...subject.split(" ").map(Number)),
-  acknowledgeAll: (through) => confirm("Acknowledge every alert, at every console of this post?") && acknowledge(Number(through)),
+  acknowledge,
+  acknowledgeAll: (numbers) => confirm("Acknowledge every alert in this list, at every console of this post?") && acknowledge(numbers),
   alertsMode() {
     everyAlert = !everyAlert && selected.length !== 1;
     if (selected.length === 1) select([]);
   },
   olderAlerts: () => (mostAlerts *= 4),
   olderFiles: () => (mostFiles += FILES_SHOWN),
+  olderTasks: () => (mostTasks *= 4),
   moreHealth: () => (mostHealth *= 4),
   healthState: (state) => narrowHealth("state", state),
   lowest: (gauge) => narrowHealth("lowest", gauge),
@@ -169,9 +171,10 @@ const ACTIONS = {
   cancelOrder: (key, opener) => cancel(`/v1/post/orders/${encodeURIComponent(key)}`, opener.closest("tr")),
 };
 
-document.onclick = async ({ target }) => {
+document.onclick = async ({ target, detail }) => {
   const opener = target.closest("[data-action]");
-  if (!opener) return;
+  // By the second click of a double click, another alert may be under the pointer.
+  if (!opener || (detail > 1 && opener.dataset.action === "acknowledge")) return;
   try {
     await ACTIONS[opener.dataset.action](opener.dataset.subject, opener);
   } catch (error) {
@@ -203,14 +206,17 @@ onSubmit("login", () => {
 byId("logout").onclick = () => (token.forget(), location.reload());
 byId("span").onchange = refresh;
 byId("layer-file").onchange = async ({ target }) => {
+  byId("map-problem").textContent = "";
   for (const file of [...target.files]) await layers.addLayer(file);
   target.value = "";
   refresh();
 };
 byId("find").oninput = suggestNames;
-byId("find").onchange = ({ target }) => {
+byId("find").onchange = async ({ target }) => {
   try {
-    pickOnMap(target.value.trim() ? findNodes(target.value).map((found) => found.node) : [], false);
+    const { group, found } = target.value.trim() ? findRecipients(target.value) : { found: [] };
+    if (group) await ACTIONS.viewGroup(group);
+    else pickOnMap(found.map((it) => it.node), false);
   } catch (error) {
     byId("map-problem").textContent = inWords(error);
   }

@@ -4,8 +4,11 @@ import { BANDS, bandOf } from "./paint.js";
 import { ago, button, byId, duration, element, excerpt, fill, note, number, who } from "./text.js";
 
 const RECENT_S = 600;
+const UNREAD_S = 10;
+/** The share of the store that is still free shortly before messages are refused. */
+const NEARLY_FULL = 0.25;
 
-export function showSummary({ status, missed, nodes }, taskCounts) {
+export function showSummary({ status, missed, nodes, history }, taskCounts) {
   const owed = status.owed.reduce((sum, backlog) => sum + backlog.messages, 0);
   const heard = nodes.filter((node) => node.heardS != null && node.heardS < RECENT_S).length;
   const tasks = (...states) => number(states.reduce((sum, state) => sum + (taskCounts[state] ?? 0), 0));
@@ -20,16 +23,20 @@ export function showSummary({ status, missed, nodes }, taskCounts) {
   const headline = ([value, label]) =>
     element("div", { className: "card" }, element("dt", {}, label), element("dd", {}, value));
   fill(byId("headlines"), headlines.map(headline));
-  fill(byId("warnings"), warnings(status, missed).map((text) => element("li", {}, text)));
+  fill(byId("warnings"), warnings(status, missed, history).map((text) => element("li", {}, text)));
   fill(byId("legend"), BANDS.map(([, label], band) => legendEntry(label, band, nodes)));
 }
 
-function warnings(status, missed) {
+function warnings(status, missed, history) {
+  const earlier = history.findLast(([ageS]) => ageS > UNREAD_S)?.[1];
+  const isUnread = status.inbox_unread > 0 && earlier?.unread > 0 && earlier.delivered === status.counters.delivered;
   const suspects = status.neighbours.filter((neighbour) => neighbour.suspect).map((neighbour) => neighbour.node);
   const failing = ({ part, cause, for_s }) => `For ${duration(for_s)}, ${part} has been failing: ${cause}`;
   return [
     ...status.faults.map(failing),
-    status.inbox_unread > 0 && status.counters.delivered === 0 && status.uptime_s > 10 &&
+    status.store_free_bytes < NEARLY_FULL * status.store_capacity_bytes &&
+      "The store is nearly full, so this post refuses messages, or soon will. They wait in the mesh.",
+    isUnread &&
       "No application is taking messages from the inbox. They show here, but they fill the store and get no receipts.",
     missed > 0 && `The store was short of room, so ${number(missed)} delivered messages or reports may not show here.`,
     status.over_capacity && "The links cannot carry this post's queue in time.",

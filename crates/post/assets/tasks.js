@@ -2,8 +2,6 @@
 
 import { ago, body, button, byId, count, duration, element, excerpt, fill, note, number } from "./text.js";
 
-export const TASKS_SHOWN = 50;
-
 const MEANINGS = {
   accepted: "On this post's disk. No other node is known to have taken it on.",
   handed_on: "Another node has confirmed that it took it on.",
@@ -21,7 +19,7 @@ const words = (state) => state.replace("_", " ");
 const pill = (state) => element("span", { className: `pill ${state}`, title: MEANINGS[state] ?? "" }, words(state));
 const row = (...cells) => element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
 
-export function showTasks({ tasks, counts }, filter) {
+export function showTasks({ tasks, counts }, filter, hasMore) {
   const chip = (className, action, subject, label, isOn) =>
     Object.assign(button(`pill ${className}`, action, subject, label), { ariaPressed: isOn });
   const states = Object.keys(MEANINGS).filter((state) => counts[state] || state === filter.state);
@@ -31,8 +29,7 @@ export function showTasks({ tasks, counts }, filter) {
     ...(filter.order ? [chip("", "order", filter.order, "only one order ×", true)] : []),
   ]);
   fill(byId("tasks"), tasks.map(taskRow));
-  const remark = { 0: "There are none.", [TASKS_SHOWN]: `These are the latest ${TASKS_SHOWN}.` };
-  byId("tasks-note").textContent = remark[tasks.length] ?? "";
+  fill(byId("tasks-note"), hasMore ? [button("link", "olderTasks", "", "Older")] : tasks.length ? [] : [note("There are none.")]);
 }
 
 function taskRow(task) {
@@ -79,7 +76,7 @@ function orderRow(order) {
     ago(order.sent_s_ago),
     button("link", "order", order.key, order.group || count(counts.reduce((sum, [, many]) => sum + many, 0), "node")),
     excerpt(order.body),
-    order.cancelled ? element("span", { className: "pill cancelled" }, "cancelled") : pill(order.state),
+    order.cancelled && !["delivered", "done"].includes(order.state) ? element("span", { className: "pill cancelled" }, "cancelled") : pill(order.state),
     element("div", {}, element("div", { className: "bar" }, ...counts.map(share)), note(order.cancelled ? `${legend}. ${afterCancel(order.counts)}` : legend)),
     order.counts.accepted || order.counts.handed_on ? button("", "cancelOrder", order.key, "Cancel") : null,
   );

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use embermesh_bundle::Now;
 use serde::{Deserialize, Serialize};
 
-/// Milliseconds since 1970, by the wall clock as it was when the process started.
+/// Milliseconds since 1970, by the wall clock as it was when the process started, or later if moments were saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Moment(pub u64);
 
@@ -36,9 +36,10 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn start() -> Self {
-        let node = embermesh_daemon::Clock::default();
-        Self { started: node.now(), node }
+    /// It never starts before `saved`. A moment that a wrong clock left in the future would outrank all news.
+    pub fn start(node: embermesh_daemon::Clock, saved: Option<Moment>) -> Self {
+        let now = node.now();
+        Self { started: Now { wall_ms: now.wall_ms.max(saved.map_or(0, |last| last.0 as i64)), ..now }, node }
     }
 
     pub fn now(&self) -> Moment {

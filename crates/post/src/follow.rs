@@ -1,13 +1,15 @@
 //! Watches the inbox and the reports, whoever reads them and even if nobody does.
 //!
 //! A vantage is saved with all that was learnt before it. So after a crash the post sees again what it had not saved.
+//! The node may delete an entry once it is acknowledged, so an acknowledgement waits until alerts and pictures are saved.
 
 use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::Class;
-use embermesh_node::api::{Delivery, Entry, Reply, Request, Watch};
-use tokio::time::sleep;
+use embermesh_node::api::{Delivery, Entry, Position, Reply, Request, Vantage, Watch};
+use futures_util::future::BoxFuture;
+use tokio::time::{sleep, timeout};
 
 use crate::Post;
 use crate::picture::Log;
@@ -21,15 +23,46 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A picture is held in memory while it is copied, and a browser must do the same.
 const MAX_PICTURE_BYTES: u64 = 32 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
+/// A folder that hangs must not stop the application.
+const HOLD_AT_MOST: Duration = Duration::from_secs(10);
+
+/// How much of the inbox the post has kept.
+#[derive(Clone, Copy, Default)]
+pub enum Progress {
+    /// It has yet to see all that was there at this start.
+    #[default]
+    Starting,
+    Reached(Vantage),
+    /// The node lets it watch nothing now.
+    Refused,
+}
+
+/// What to wait for before `position` is presented, if anything.
+pub fn until_kept(post: &Post, position: Position) -> Option<BoxFuture<'static, ()>> {
+    let is_kept = move |progress: &Progress| match progress {
+        Progress::Starting => false,
+        Progress::Reached(vantage) => !vantage.is_behind(position),
+        Progress::Refused => true,
+    };
+    if is_kept(&post.progress.borrow()) {
+        return None;
+    }
+    let mut progress = post.progress.subscribe();
+    Some(Box::pin(async move { drop(timeout(HOLD_AT_MOST, progress.wait_for(is_kept)).await) }))
+}
 
 pub async fn follow(post: Post, log: Log) -> Result<()> {
+    let mut has_caught_up = false;
+    let note = |progress| _ = (log == Log::Inbox).then(|| post.progress.send_replace(progress));
     loop {
         let from = post.with(|picture, _| picture.vantages.get(&log).copied());
         // With no vantage, a watch passes over what is acknowledged. So the first is fetched and saved at once.
-        let watch = Watch { from, max_entries: PAGE_ITEMS, wait: from.map_or(Duration::ZERO, |_| LONG_POLL) };
+        let wait = if has_caught_up { LONG_POLL } else { Duration::ZERO };
+        let (watch, mut must_save) = (Watch { from, max_entries: PAGE_ITEMS, wait }, from.is_none());
         let request = if log == Log::Inbox { Request::WatchInbox(watch) } else { Request::WatchReports(watch) };
         let (next, missed) = match post.node.call(request).await {
             Ok(Reply::InboxView(view)) => {
+                has_caught_up |= view.items.is_empty();
                 let messages = view.items.iter().filter_map(|(sighting, _)| match &sighting.entry {
                     Entry::Message(message) => Some((message, sighting.in_doubt)),
                     Entry::Skipped(_) => None,
@@ -38,8 +71,10 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
                 post.with(|picture, _| {
                     messages.iter().for_each(|&(message, in_doubt)| picture.hear(message, in_doubt, now))
                 });
+                must_save |= messages.iter().any(|(it, _)| it.id.flow.class == Class::Alert || is_file(it));
                 for (message, possible_repeat) in messages.into_iter().filter(|(message, _)| is_file(message)) {
-                    if post.with(|picture, _| picture.files.get(message.id).is_none()) {
+                    // One that was in doubt may have been listed when only part of it had come.
+                    if post.with(|picture, _| picture.files.get(message.id).is_none_or(|file| file.image.is_none())) {
                         let (heard, image) = (Heard::of(message, now), keep_picture(&post, message).await);
                         post.with(|picture, _| picture.files.add(File { heard, possible_repeat, image }));
                     }
@@ -47,10 +82,14 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
                 (view.next, view.missed)
             }
             Ok(Reply::ReportsView(view)) => {
+                has_caught_up = true;
                 post.with(|picture, _| view.items.iter().for_each(|(report, _)| picture.learn(report)));
                 (view.next, view.missed)
             }
-            _ => {
+            failure => {
+                // A node that is unavailable comes back as a new start.
+                has_caught_up = false;
+                note(if failure.is_ok() { Progress::Refused } else { Progress::Starting });
                 sleep(RETRY_AFTER).await;
                 continue;
             }
@@ -59,8 +98,12 @@ pub async fn follow(post: Post, log: Log) -> Result<()> {
             picture.missed += missed;
             picture.vantages.insert(log, next);
         });
-        if from.is_none() {
-            drop(post.save_soon());
+        if must_save {
+            // The post's troubles name a failure, and the application must go on through it.
+            let _ = post.save().await;
+        }
+        if has_caught_up {
+            note(Progress::Reached(next));
         }
     }
 }

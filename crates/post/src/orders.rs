@@ -169,7 +169,10 @@ pub async fn send(
 ) -> Result<(), Failure> {
     let (is_new, unsent) = desk.with(|picture, now| {
         let (new, unsent) = plan(picture, now, &key, to, &pattern)?;
-        Ok::<_, Failure>((new.map(|order| picture.groups.add_order(key.clone(), order)).is_some(), unsent))
+        Ok::<_, Failure>((
+            new.map(|order| picture.groups.add_order(key.clone(), order, &picture.tasks)).is_some(),
+            unsent,
+        ))
     })?;
     // The members are on disk before any is tasked, so a retry after a crash means the same ones.
     desk.save().await?;
@@ -262,7 +265,8 @@ fn plan(
         .copied()
         .collect();
     let (body, members) = (Excerpt::of(&pattern.body), nodes.iter().map(|&node| (node, None)).collect());
-    Ok((Some(Order { number: 0, group, sent: now, body, digest, cancelled: false, members }), nodes))
+    let ends = Some(now.plus(pattern.envelope.lifetime.min(MAX_LIFETIME)));
+    Ok((Some(Order { number: 0, group, sent: now, ends, body, digest, cancelled: false, members }), nodes))
 }
 
 fn by_member(bookings: &[Booking]) -> BTreeMap<NodeId, Booking> {

@@ -10,6 +10,7 @@ use embermesh_bundle::NodeId;
 use embermesh_daemon::http::Failure;
 use embermesh_daemon::{Daemon, Handle};
 use embermesh_store::{Away, Site};
+use tokio::sync::watch::Sender;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -17,7 +18,7 @@ use tracing::{error, info, warn};
 
 use crate::clock::{Clock, Moment};
 use crate::cupboard::Cupboard;
-use crate::follow::follow;
+use crate::follow::{Progress, follow};
 use crate::picture::{Log, Picture};
 use crate::shelf::{Row, Shelf, Which};
 use crate::troubles::{Part, Troubles};
@@ -43,6 +44,7 @@ pub struct Post {
     pub(crate) picture_bytes: u64,
     pub(crate) silent_after: Duration,
     pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
+    pub(crate) progress: Sender<Progress>,
     clock: Clock,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -79,7 +81,8 @@ impl Post {
             picture_bytes: settings.picture_bytes.unwrap_or(DEFAULT_PICTURE_BYTES),
             silent_after: settings.silent_after_s.map_or(DEFAULT_SILENT_AFTER, |after| after.0),
             layers: Arc::new(Cupboard::new(folder.join("layers")).into()),
-            clock: Clock::start(),
+            clock: Clock::start(daemon.clock(), picture.nodes.all().filter_map(|known| known.alive).max()),
+            progress: Sender::default(),
             picture: Arc::new(Mutex::new(picture)),
             save_requests,
         };
@@ -121,8 +124,9 @@ impl Post {
     }
 
     pub(crate) async fn save(&self) -> Result<(), Failure> {
-        let advice = "the post cannot write to its folder; its log says why";
-        self.save_soon().await.map_err(|_| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "cannot_save", advice))
+        // What was changed stays so, and is saved once the folder works again. So this is no refusal.
+        let advice = "the post cannot write to its folder, so what was asked may be partly done; its log says why";
+        self.save_soon().await.map_err(|_| Failure::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", advice))
     }
 }
 

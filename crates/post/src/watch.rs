@@ -8,15 +8,15 @@ use embermesh_bundle::{Class, MessageId};
 use embermesh_daemon::{Observer, Unavailable};
 use embermesh_node::api::{Entry, Envelope, Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
-use futures_util::future::try_join_all;
+use futures_util::future::{BoxFuture, try_join_all};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::Post;
 use crate::clock::Moment;
 use crate::orders::Desk;
 use crate::picture::history::SAMPLE_EVERY;
 use crate::picture::{Excerpt, Picture};
+use crate::{Post, follow};
 
 /// Tasks are traced this many at a time, so that the radios get their turn.
 const TRACES_AT_ONCE: usize = 64;
@@ -48,6 +48,11 @@ impl Watcher {
 impl Observer for Watcher {
     fn request(&mut self, id: RequestId, request: &Request) {
         self.calls.begin(id, request);
+    }
+
+    fn hold_back(&mut self, request: &Request) -> Option<BoxFuture<'static, ()>> {
+        let (Request::ReadInbox(read) | Request::ReadInboxAs(_, read)) = request else { return None };
+        follow::until_kept(&self.post, read.from?)
     }
 
     /// Nothing in the node's logs would bring back a task's words after a crash, so they reach the disk before it does.

@@ -6,12 +6,19 @@ use embermesh_bundle::{Epoch, Instant};
 
 use super::history::HISTORY_BYTES;
 use super::{History, Kind, MOST_PER_PAGE};
-use crate::api::{Refusal, RequestId, Vantage, View, Watch};
+use crate::api::{Position, Refusal, RequestId, Vantage, View, Watch};
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Ticket, Vault};
 
 /// Nothing more is kept for watchers once none has come for this much running time.
 const EXPECTED_FOR: Duration = Duration::from_secs(86_400);
+
+impl Vantage {
+    /// Whether `position`, if this start gave it out, acknowledges an item that the watcher has yet to see.
+    pub fn is_behind(self, position: Position) -> bool {
+        self.epoch == position.start() && self.index < position.place.index
+    }
+}
 
 /// A watch that has had no answer yet.
 #[derive(Debug)]

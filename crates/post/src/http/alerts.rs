@@ -62,9 +62,12 @@ impl AlertView {
 #[serde(deny_unknown_fields)]
 pub struct Acknowledgement {
     /// The number of the latest alert that the operator has seen. Later ones stay unacknowledged.
-    pub through: u64,
-    /// Only this node's.
+    pub through: Option<u64>,
+    /// Of those, only this node's.
     pub node: Option<u32>,
+    /// The alerts with just these numbers. Give this or `through`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub numbers: Vec<u64>,
 }
 
 /// The alerts that have come to this post
@@ -90,6 +93,12 @@ pub(crate) async fn acknowledge(
     State(post): State<Post>,
     Json(seen): Json<Acknowledgement>,
 ) -> Result<Json<Done>, Failure> {
-    post.with(|picture, _| picture.alerts.acknowledge(seen.through, seen.node.map(NodeId)));
+    if seen.through.is_none() == seen.numbers.is_empty() {
+        return Err(Failure::bad_request("give either `through` or `numbers`"));
+    }
+    post.with(|picture, _| match seen.through {
+        Some(through) => picture.alerts.acknowledge(through, seen.node.map(NodeId)),
+        None => seen.numbers.iter().for_each(|&number| picture.alerts.acknowledge_one(number)),
+    });
     post.save().await.map(|()| Json(Done {}))
 }

@@ -169,12 +169,14 @@ pub(crate) async fn remove(State(post): State<Post>, Path(name): Path<String>) -
     post.save().await.map(|()| Json(Done {}))
 }
 
-/// The latest 20 orders, newest first
+/// The latest 20 orders and all that still wait, newest first
 #[utoipa::path(get, path = "/v1/post/orders", responses((status = 200, body = OrderList), Failure))]
 pub(crate) async fn orders(State(post): State<Post>) -> Json<OrderList> {
     post.with(|picture, now| {
-        let newest = picture.groups.newest_orders().into_iter().take(ORDERS_LISTED);
-        Json(OrderList { orders: newest.map(|(key, order)| OrderView::brief(key, order, picture, now)).collect() })
+        let newest = picture.groups.newest_orders().into_iter();
+        let views = newest.map(|(key, order)| OrderView::brief(key, order, picture, now)).enumerate();
+        let listed = views.filter(|(index, view)| *index < ORDERS_LISTED || view.state == OrderState::Waiting);
+        Json(OrderList { orders: listed.map(|(_, view)| view).collect() })
     })
 }
 

@@ -1,7 +1,7 @@
 //! What the console asks for at every refresh. It is compact, and no part of the published interface.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
@@ -35,6 +35,7 @@ struct Overview<'a> {
     status: Option<&'a Status>,
     nodes: Vec<Dot<'a>>,
     unacknowledged: usize,
+    banner: Vec<BannerRow>,
     alarms: Vec<Alarm>,
     rings: Vec<Ring>,
     layers: &'a BTreeMap<String, String>,
@@ -50,7 +51,13 @@ struct Dot<'a>(NodeId, Option<Role>, Option<u64>, Option<[f64; 2]>, Option<&'a s
 struct Alarm {
     latest: AlertView,
     count: usize,
-    unacknowledged: usize,
+}
+
+/// The unacknowledged alerts in which one node said the same thing at the same place.
+#[derive(Serialize)]
+struct BannerRow {
+    latest: AlertView,
+    numbers: Vec<u64>,
 }
 
 /// A node, where it raised alerts, and whether they are acknowledged.
@@ -69,6 +76,7 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
             status: picture.history.latest.as_ref(),
             nodes: dots.collect(),
             unacknowledged: picture.alerts.newest_first().filter(|(_, alert)| !alert.acknowledged).count(),
+            banner: banner(picture, now),
             alarms: alarms(picture, now),
             rings: rings(picture, now),
             layers: &picture.layers,
@@ -76,6 +84,27 @@ pub async fn overview(State(post): State<Post>, Query(query): Query<OverviewQuer
         };
         Json(overview).into_response()
     })
+}
+
+/// Nodes take turns, so that a noisy one pushes out only its own.
+fn banner(picture: &Picture, now: Moment) -> Vec<BannerRow> {
+    let mut rows = Vec::new();
+    for alerts in picture.alerts.by_node() {
+        let mut alike: HashMap<_, usize> = HashMap::new();
+        for (number, alert) in alerts.filter(|(_, alert)| !alert.acknowledged) {
+            // What is not text cannot be compared.
+            let words = alert.heard.body.text.as_deref().ok_or(number);
+            let (turn, place) = (alike.len(), alert.heard.place.map(|place| degrees(place).map(f64::to_bits)));
+            let row = *alike.entry((words, place)).or_insert_with(|| {
+                rows.push((turn, (number, alert), Vec::new()));
+                rows.len() - 1
+            });
+            rows[row].2.push(number);
+        }
+    }
+    rows.sort_unstable_by_key(|&(turn, (number, _), _)| (turn, Reverse(number)));
+    let row = |(_, latest, numbers)| BannerRow { latest: AlertView::of(latest, picture, now), numbers };
+    rows.into_iter().take(MOST_ALARMS).map(row).collect()
 }
 
 /// Those that wait for an operator come first, and then the latest.
@@ -86,8 +115,7 @@ fn alarms(picture: &Picture, now: Moment) -> Vec<Alarm> {
     });
     let mut tallies: Vec<_> = tallies.collect();
     tallies.sort_unstable_by_key(|&((number, _), _, unacknowledged)| (unacknowledged == 0, Reverse(number)));
-    let alarm =
-        |(latest, count, unacknowledged)| Alarm { latest: AlertView::of(latest, picture, now), count, unacknowledged };
+    let alarm = |(latest, count, _)| Alarm { latest: AlertView::of(latest, picture, now), count };
     tallies.into_iter().take(MOST_ALARMS).map(alarm).collect()
 }
 

@@ -98,7 +98,13 @@ impl Alerts {
         let is_meant = |alert: &Alert| !alert.acknowledged && node.is_none_or(|it| it == alert.heard.id.flow.source);
         let meant = self.table.range(..=through).filter(|(_, alert)| is_meant(alert));
         for number in meant.map(|(&number, _)| number).collect::<Vec<_>>() {
-            self.table.edit(&number).expect("it was just found").acknowledged = true;
+            self.acknowledge_one(number);
+        }
+    }
+
+    pub fn acknowledge_one(&mut self, number: u64) {
+        if let Some(alert) = self.table.edit(&number) {
+            alert.acknowledged = true;
         }
     }
 

@@ -69,8 +69,10 @@ impl Files {
         self.newest_first().find(|file| file.heard.id == id)
     }
 
+    /// It takes the place of a file with the same id.
     pub fn add(&mut self, file: File) {
-        let number = self.0.last_key_value().map_or(0, |(last, _)| last + 1);
+        let known = self.0.iter().find(|(_, known)| known.heard.id == file.heard.id).map(|(&number, _)| number);
+        let number = known.unwrap_or(self.0.last_key_value().map_or(0, |(last, _)| last + 1));
         self.0.insert(number, file);
         self.0.remove(&number.wrapping_sub(MOST_FILES as u64));
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use embermesh_bundle::{MessageId, NodeId};
-use embermesh_node::api::Refusal;
+use embermesh_node::api::{MAX_LIFETIME, Refusal};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
@@ -29,6 +29,8 @@ pub struct Order {
     pub number: u64,
     pub group: String,
     pub sent: Moment,
+    /// When the lifetimes of its tasks end. 0.3.0 did not save it.
+    pub ends: Option<Moment>,
     pub body: Excerpt,
     /// Of the body and the lifetime, to tell a retry from a new order under an old key.
     pub digest: String,
@@ -99,13 +101,13 @@ impl Groups {
         orders
     }
 
-    /// Numbers the order, and forgets the oldest ones: they are of no use once their tasks are forgotten.
-    pub fn add_order(&mut self, key: String, mut order: Order) {
-        let (newest, mut tasks) = (self.newest_orders(), order.members.len());
+    /// Numbers the order, and forgets the oldest that have ended: they are of no use once their tasks are forgotten.
+    pub fn add_order(&mut self, key: String, mut order: Order, tasks: &Tasks) {
+        let (newest, mut members) = (self.newest_orders(), order.members.len());
         order.number = newest.first().map_or(0, |(_, last)| last.number + 1);
         let is_too_old = |&(index, (_, old)): &(usize, &(&String, &Order))| {
-            tasks += old.members.len();
-            index + 1 >= MOST_ORDERS || tasks > MOST_TASKS
+            members += old.members.len();
+            (index + 1 >= MOST_ORDERS || members > MOST_TASKS) && !old.may_still_run(tasks, order.sent)
         };
         let old: Vec<String> =
             newest.iter().enumerate().filter(is_too_old).map(|(_, (key, _))| (*key).clone()).collect();
@@ -115,6 +117,12 @@ impl Groups {
 }
 
 impl Order {
+    /// A task that the post has had to forget may be alive in the node.
+    fn may_still_run(&self, tasks: &Tasks, now: Moment) -> bool {
+        let is_alive = now < self.ends.unwrap_or(self.sent.plus(MAX_LIFETIME));
+        self.counts(tasks).keys().any(|&state| state <= TaskState::Overdue || (state.is_open() && is_alive))
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = MessageId> {
         self.members.values().flatten().flatten().copied()
     }
@@ -132,7 +140,8 @@ impl Order {
         let mut counts = tasks.counts_in_order(self.number);
         let refused = self.members.values().flatten().filter(|answer| answer.is_err()).count() as u64;
         counts.insert(TaskState::Refused, refused);
-        *counts.entry(TaskState::Unknown).or_default() += self.members.len() as u64 - counts.values().sum::<u64>();
+        *counts.entry(TaskState::Unknown).or_default() +=
+            (self.members.len() as u64).saturating_sub(counts.values().sum());
         counts.retain(|_, count| *count > 0);
         counts
     }
@@ -171,5 +180,21 @@ mod tests {
         for trouble in [Expired, Failed, Refused, InDoubt, Unknown] {
             assert_eq!(combined(&[Done, trouble]), OrderState::Incomplete);
         }
+    }
+
+    #[test]
+    fn an_order_is_kept_while_its_tasks_may_run_however_many_follow() {
+        let (mut groups, tasks) = (Groups::load(&[]).unwrap(), Tasks::load(&[]).unwrap());
+        let mut send = |key: u32, now| {
+            let id: MessageId = "1-2-task-00c0ffee1234-0".parse().unwrap();
+            let members = (0..MOST_MEMBERS as u32).map(|node| (NodeId(node), Some(Ok(id)))).collect();
+            let (group, digest, body, sent) = (String::new(), String::new(), Excerpt::of(b""), Moment(now));
+            let ends = Some(Moment(now + 100));
+            let order = Order { number: 0, group, sent, ends, body, digest, cancelled: false, members };
+            groups.add_order(key.to_string(), order, &tasks);
+            groups.orders.contains_key("0")
+        };
+        assert!((0..9).all(|key| send(key, 0)));
+        assert!(!send(9, 100));
     }
 }

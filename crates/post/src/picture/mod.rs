@@ -94,6 +94,8 @@ impl Picture {
         heard.place.inspect(|&fix| self.alerts.learn_place(source, fix));
         if message.id.flow.class == Class::Alert {
             heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
+            // An alert is small, and its last words may be those that matter.
+            heard.body.text = message.body.clone().and_then(|body| String::from_utf8(body).ok());
             self.alerts.raise(heard, in_doubt);
         }
     }
@@ -116,7 +118,7 @@ impl Picture {
 pub struct Excerpt {
     /// The length of the whole body.
     pub bytes: u64,
-    /// Its first 400 bytes at most, or null if it is not UTF-8 or is a large file.
+    /// An alert whole, or else the first 400 bytes at most. Null if it is not UTF-8 or is a large file.
     pub text: Option<String>,
 }
 

@@ -1,0 +1,152 @@
+"""The console hides no alert, tasks only whom it names, and says of a task only what is so."""
+
+import signal
+
+import pytest
+from playwright.sync_api import expect
+from rig import eventually
+from test_console import alert_from, log_in, send, take_everything
+
+from embermesh import Node, Outgoing, Refused
+
+LAYER = b'{"type": "Point", "coordinates": [-122.7, 38.5]}'
+
+
+def lose_next_reply(page, path):
+    page.route(f"**{path}", lambda route: route.fetch() and route.abort(), times=1)
+
+
+def unacknowledged(post):
+    return sorted(alert["body"]["text"] for alert in post.alerts() if not alert["acknowledged"])
+
+
+def test_each_alert_stays_up_whole_until_that_one_is_acknowledged(rig, page):
+    post, sensor = rig.enrol().start(1, "[post]"), rig.start(2)
+    fire = "smoke " * 300 + "FIRE at the east gate"
+    for text in fire, "battery low", "battery low":
+        alert_from(sensor, text)
+    log_in(page, rig)
+    page.locator("#banner li", has_text="2 times").get_by_text("Acknowledge").click()
+    expect(page.locator("#banner li .body")).to_have_text([fire])
+    assert unacknowledged(post) == [fire]
+
+
+def test_a_double_click_acknowledges_one_alert(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    for node in 2, 3:
+        alert_from(rig.start(node), f"fire {node}")
+    log_in(page, rig)
+    expect(page.locator("#banner li")).to_have_count(2)
+    top = page.locator("#banner li").first.get_by_text("Acknowledge")
+    top.click()
+    expect(page.locator("#banner li")).to_have_count(1)
+    top.hover()
+    page.mouse.down(click_count=2)
+    page.mouse.up(click_count=2)
+    send(page, "2", "a later call")
+    expect(page.locator("#sent")).to_contain_text("Accepted")
+    assert len(unacknowledged(post)) == 1
+
+
+@pytest.mark.parametrize(("to", "path", "tasks"), [("2", "/v1/messages", 1), ("2, 3", "/v1/post/orders", 2)])
+def test_a_resend_is_safe_after_another_task_and_a_reload_and_says_what_it_did(rig, page, to, path, tasks):
+    post = rig.enrol().start(1, "[post]")
+    log_in(page, rig)
+    lose_next_reply(page, path)
+    send(page, to, "drop")
+    expect(page.locator("#sent")).to_contain_text("may have been accepted")
+    send(page, "3", "climb")
+    expect(page.locator("#sent")).to_have_text("Accepted for drone 3.")
+    page.reload()
+    expect(page.locator("#name")).to_have_text("post 1")
+    send(page, to, "drop")
+    expect(page.locator("#sent")).to_contain_text("repeats an earlier try")
+    assert post.status()["counters"]["accepted"] == tasks + 1
+
+    lose_next_reply(page, path)
+    send(page, to, "land")
+    expect(page.locator("#sent")).to_contain_text("may have been accepted")
+    page.locator(f"#{'tasks' if tasks == 1 else 'orders'} tr", has_text="land").get_by_text("Cancel").click()
+    expect(page.locator("#tasks tr", has_text="land").locator(".pill.accepted")).to_have_count(0)
+    page.click("#send")
+    expect(page.locator("#sent")).to_contain_text("Nothing new was sent")
+    page.click("#send")
+    expect(page.locator("#sent")).to_contain_text("Accepted")
+    assert post.status()["counters"]["accepted"] == 3 * tasks + 1
+
+
+def test_a_send_that_waits_says_so_and_leaves_the_next_draft_alone(rig, page):
+    rig.enrol().start(1, "[post]")
+    log_in(page, rig)
+    send(page, "3", "  ")
+    expect(page.locator("#sent")).to_contain_text("empty")
+    send(page, "3", "climb")
+    expect(page.locator("#sent")).to_contain_text("Accepted")
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    send(page, "2", "drop")
+    expect(page.locator("#sent")).to_have_text("Sending…")
+    page.fill("#text", "land")
+    rig.nodes[1].send_signal(signal.SIGCONT)
+    expect(page.locator("#sent")).to_have_text("Accepted for sensor 2.")
+    expect(page.locator("#text")).to_have_value("land")
+
+
+def test_a_name_means_one_thing_or_is_refused(rig, page):
+    members = "1,post,,\n3,sensor,,\n4,drone,,\n7,drone,,,Drone 3\n8,drone,,,Drone 4\n9,sensor,,,Ridge\n"
+    post = rig.enrol(members).start(1, "[post]")
+    post.set_group("ridge", [3, 4])
+    log_in(page, rig)
+    for typed, said in (
+        ("Drone 3", "Accepted for Drone 3 (7)."),
+        ("truck 3", "not a truck"),
+        ("Drone 4", "ambiguous; write Drone 4 (8) or #4"),
+        ("#4", "Accepted for drone 4."),
+        ("Ridge", "ambiguous; write group ridge or Ridge (9)"),
+        ("group ridge", "Accepted for ridge, 2 members."),
+    ):
+        send(page, typed, typed)
+        expect(page.locator("#sent")).to_contain_text(said)
+    assert sorted(task["to"] for task in post.call("GET", "/v1/post/tasks")["tasks"]) == [3, 4, 4, 7]
+    page.fill("#find", "group ridge")
+    page.keyboard.press("Enter")
+    expect(page.locator("#selected")).to_have_text("ridge: 2 members")
+
+
+def test_a_post_whose_application_has_stopped_says_that_it_is_filling(rig, page):
+    post, sensor = rig.enrol().start(1, "storage_bytes = 500000\n[post]"), rig.start(2)
+    sensor.send(Outgoing(1, "first"))
+    eventually(lambda: post.read_inbox(None).items)
+    take_everything(post.read_inbox)
+    sensor.send_batch([Outgoing(1, bytes(2000)) for _ in range(400)])
+    log_in(page, rig)
+    expect(page.locator("#warnings")).to_contain_text("refuses messages")
+    expect(page.locator("#warnings")).to_contain_text("No application is taking messages")
+
+
+def test_an_old_order_that_waits_can_be_reached_and_cancelled(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    post.set_group("all", [2, 3])
+    for number in range(27):
+        post.send_order("all", f"step {number}.", lifetime_s=3600)
+    log_in(page, rig)
+    page.locator("#tasks-note").get_by_text("Older").click()
+    expect(page.locator("#tasks tr")).to_have_count(54)
+    first = page.locator("#orders tr", has_text="step 0.")
+    first.get_by_text("Cancel").click()
+    eventually(lambda: page.wait_for_timeout(20) or post.call("GET", "/v1/post/tasks")["counts"]["accepted"] == 52)
+
+
+def test_a_file_from_another_node_and_a_bad_layer_among_good_ones_are_not_hidden(rig, page):
+    rig.enrol().start(1, "[post]")
+    log_in(page, rig)
+    page.fill("#find", "2")
+    page.keyboard.press("Enter")
+    rig.start(3).send(Outgoing(1, b"II*\0\xff" * 100, "bulk"))
+    page.locator("#last-file").get_by_text("node 3").click()
+    expect(page.locator("#files")).to_contain_text("keeps only the newest JPEG")
+    files = [{"name": name, "mimeType": "text/plain", "buffer": it} for name, it in (("bad", b"<"), ("good", LAYER))]
+    page.set_input_files("#layer-file", files)
+    expect(page.locator("#layers")).to_contain_text("good")
+    expect(page.locator("#map-problem")).to_contain_text("bad was not added")
+    with pytest.raises(Refused, match="either"):
+        Node(rig.home(1) / "api.sock").call("POST", "/v1/post/alerts/acknowledge", {})
