@@ -95,7 +95,15 @@ impl Core {
             }
         }
         self.save_decrees();
-        self.flows.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.drop_revoked_pieces(id));
+        for id in self.flows.keys().copied().collect::<Vec<_>>() {
+            self.drop_revoked_pieces(id);
+            let is_outdated = id.source == self.me && self.keyring.may_have_outdated_seals(&id);
+            self.flows
+                .get_mut(&id)
+                .filter(|_| is_outdated)
+                .into_iter()
+                .for_each(|flow| flow.outdated = flow.sendable());
+        }
     }
 
     fn spread(&mut self, decree: Decree, from: NodeId) {
@@ -108,8 +116,8 @@ impl Core {
             self.decrees.recent.push_front(key);
             self.decrees.recent.truncate(MOST_RECENT);
             self.handle_revocation(node);
-        } else if !is_revocation && had.is_some() {
-            self.handle_successor(node);
+        } else if !is_revocation {
+            self.handle_announcement(node);
         }
         self.save_decrees();
     }

@@ -124,7 +124,9 @@ pub struct Flow {
     pub put_off_since: Option<Instant>,
     /// This node's seals have been refused, so it seals each piece afresh with the keys that it has now.
     pub reseals: bool,
-    /// Their seals were refused at that time, and a revocation may be why. They rest, and a neighbour may replace them.
+    /// Their seals may be of no use. A relay takes a copy with another seal in their place, and a source expects a refusal.
+    pub outdated: Ranges,
+    /// Their seals were refused at that time, so they rest.
     pub disowned: DatedRanges,
     pub exchanges: Vec<Exchange>,
     pub absences: Vec<Absence>,
@@ -189,6 +191,7 @@ impl Flow {
             &mut self.at_destination,
             &mut self.spent.pieces,
             &mut self.no_share,
+            &mut self.outdated,
             &mut self.disowned.pieces,
         ];
         marks.into_iter().chain(hints).for_each(|set| set.subtract(&removed));
@@ -223,6 +226,7 @@ impl Flow {
             ("cached", &self.cached),
             ("in_doubt", &self.in_doubt),
             ("at_destination", &self.at_destination),
+            ("outdated", &self.outdated),
             ("disowned", &self.disowned.pieces),
             spent,
         ];
@@ -263,7 +267,7 @@ impl Flow {
         self.sound().without(self.embargoed()).without(&self.in_doubt)
     }
 
-    /// The pieces of which no better copy is wanted.
+    /// The pieces that are neither damaged nor resting.
     pub fn sound(&self) -> Ranges {
         self.held().without(self.damaged()).without(&self.disowned.pieces)
     }

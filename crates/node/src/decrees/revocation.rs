@@ -14,13 +14,22 @@ impl Core {
         self.relay.forget_word_of(node, &self.keyring);
         for id in self.flows_of(node) {
             self.drop_revoked_pieces(id);
-            self.send_afresh(id);
+            if id.source == self.me {
+                self.send_afresh(id);
+            } else if id.class != Class::Task && id.destination != self.me && self.keyring.is_post(id.destination) {
+                self.ask_for_new_seals(id);
+            }
         }
     }
 
-    /// A node with revoked keys has new ones, so what was refused may now be taken.
-    pub(super) fn handle_successor(&mut self, node: NodeId) {
-        self.flows_of(node).into_iter().for_each(|id| self.send_afresh(id));
+    /// `node` has new keys, so what was refused may now be taken.
+    pub(super) fn handle_announcement(&mut self, node: NodeId) {
+        for id in self.flows_of(node) {
+            self.flow_mut(id).disowned.pieces = Ranges::default();
+            if id.source == self.me && self.keyring.revoked_up_to(node).is_some() {
+                self.send_afresh(id);
+            }
+        }
     }
 
     /// The flows to and from `node`.
@@ -59,13 +68,16 @@ impl Core {
 
     /// The copies that are abroad may be of no use, so a source starts again as if there were none.
     fn send_afresh(&mut self, id: FlowId) {
-        let Some(flow) = self.flows.get_mut(&id) else { return };
-        flow.disowned.pieces = Ranges::default();
-        self.dirty.insert(id);
-        if id.source == self.me {
-            let pieces = flow.sendable();
-            pieces.iter().flatten().for_each(|seq| flow.holdings.set_depth(seq, 0));
-            [&mut flow.spent.pieces, &mut flow.no_share].into_iter().for_each(|set| set.subtract(&pieces));
-        }
+        let flow = self.flow_mut(id);
+        let pieces = flow.sendable().without(&flow.at_destination);
+        pieces.iter().flatten().for_each(|seq| flow.holdings.set_depth(seq, 0));
+        [&mut flow.spent.pieces, &mut flow.no_share].into_iter().for_each(|set| set.subtract(&pieces));
+        flow.outdated.add(&pieces);
+        flow.repairable.add(&pieces);
+        flow.exchanges
+            .iter_mut()
+            .filter(|one| one.peer != id.destination)
+            .for_each(|exchange| exchange.forget(&pieces));
+        self.take_up_again(id, &pieces);
     }
 }

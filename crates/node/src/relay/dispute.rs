@@ -1,27 +1,36 @@
 //! Only a destination can check a seal, so a relay may hold a forgery under the number of a real piece.
 //!
 //! The destination's refusal travels back along the chain of custody. Each relay gives up its copy if the one
-//! before it can send another, so the chain is filled afresh from its head, and a false refusal loses nothing.
+//! before it can send another, so the chain is filled afresh from its head. A keeper's copy only rests, so a false
+//! refusal loses nothing.
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
 use crate::core::Core;
 use crate::flow::{DatedRanges, Proof};
 use crate::neighbour::lane_of;
+use crate::piece::Piece;
 use crate::wire::{MOST_RANGES, Purpose, Record};
 
 /// A real piece is refused for as long as its destination has not heard of its source's keys.
 const RESEND_AFTER: Duration = Duration::from_secs(30);
-/// After a revocation it is most likely refused for good, but a relay cannot check a tag, and so tries now and then.
-const DISOWNED_FOR: Duration = Duration::from_secs(1800);
+/// A keeper leaves its predecessor this long to send a better copy.
+const RESTS_FOR: Duration = Duration::from_secs(60);
+/// After a revocation a piece is most likely refused for good, but a relay cannot check a tag, and so tries now and then.
+const RESTS_IF_REVOKED: Duration = Duration::from_secs(1800);
 
 impl Core {
     /// `accuser` says that the seals of `pieces`, which it had from this node, are false.
     pub(super) fn dispute(&mut self, id: FlowId, accuser: NodeId, pieces: &Ranges) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
         self.dirty.insert(id);
+        let is_revoked = self.keyring.may_have_outdated_seals(&id);
+        // These pieces will rest or have new seals, so the others need not wait.
+        if is_revoked && (id.source != self.me || flow.outdated.extract(pieces) == *pieces) {
+            flow.exchange_mut(accuser).into_iter().for_each(|exchange| exchange.refusals.pause_all(self.clock.now()));
+        }
         if id.source == self.me {
             flow.reseals = true;
             return;
@@ -35,12 +44,12 @@ impl Core {
                 disowned.push((exchange.peer, theirs.split_lowest(MOST_RANGES)));
             }
         }
-        flow.holdings.mark_damaged(&replaceable.intersection(flow.kept()));
         let condemned = if accuser == id.destination { pieces } else { &replaceable };
         flow.discard(&condemned.without(flow.kept()), Proof::Unusable, &mut self.vault);
-        if self.keyring.may_have_outdated_seals(&id) {
-            let pieces = flow.disowned.pieces.union(&pieces.intersection(flow.held()));
-            flow.disowned = DatedRanges { pieces, at: self.clock.now() };
+        let resting = if is_revoked { pieces } else { &replaceable }.intersection(flow.held());
+        if !resting.is_empty() {
+            flow.outdated.add(&resting);
+            flow.disowned = DatedRanges { pieces: flow.disowned.pieces.union(&resting), at: self.clock.now() };
         }
         for (peer, pieces) in disowned {
             self.tell(peer, lane_of(id.class), Record::Disowned { flow: id, pieces });
@@ -49,11 +58,46 @@ impl Core {
 
     /// Returns when the pieces that rest are to be tried again.
     pub(super) fn review_disowned(&mut self, id: FlowId) -> Option<Instant> {
-        let disowned = &mut self.flows.get_mut(&id)?.disowned;
-        if disowned.at + DISOWNED_FOR <= self.clock.now() {
+        let disowned = &mut self.flows.get_mut(&id).filter(|flow| !flow.disowned.pieces.is_empty())?.disowned;
+        let until = disowned.at + if self.keyring.may_have_outdated_seals(&id) { RESTS_IF_REVOKED } else { RESTS_FOR };
+        if until <= self.clock.now() {
             disowned.pieces = Ranges::default();
         }
-        (!disowned.pieces.is_empty()).then_some(disowned.at + DISOWNED_FOR)
+        (!disowned.pieces.is_empty()).then_some(until)
+    }
+
+    /// Either end's keys have been revoked, and a relay cannot tell by which keys a tag was made. So it asks those before it
+    /// to send the pieces again, and meanwhile goes on with the copies that it has.
+    pub fn ask_for_new_seals(&mut self, id: FlowId) {
+        self.flows.get_mut(&id).into_iter().for_each(|flow| flow.outdated = flow.held().clone());
+        self.return_outdated(id, &(0..Seq::MAX).into());
+    }
+
+    pub(super) fn return_outdated(&mut self, id: FlowId, among: &Ranges) {
+        let Some(flow) = self.flows.get(&id) else { return };
+        let mut returns = Vec::new();
+        for exchange in &flow.exchanges {
+            let given = if exchange.peer == id.source { &exchange.has } else { &exchange.precedes };
+            let mut pieces = given.intersection(&flow.outdated).intersection(among);
+            while !pieces.is_empty() {
+                returns.push((exchange.peer, Record::Returned { flow: id, pieces: pieces.split_lowest(MOST_RANGES) }));
+            }
+        }
+        returns.into_iter().for_each(|(peer, record)| self.tell(peer, lane_of(id.class), record));
+    }
+
+    /// `piece` is about to be stored. If it replaces a copy with another seal, those who have that one need this one.
+    pub(super) fn review_replacement(&mut self, id: FlowId, piece: &Piece) {
+        let Some(flow) = self.flows.get_mut(&id).filter(|flow| flow.outdated.contains(piece.seq)) else { return };
+        let one = Ranges::from(piece.seq..piece.seq + 1);
+        flow.disowned.pieces.subtract(&one);
+        let old = flow.get(piece.seq).and_then(|held| self.vault.get_piece(held.record));
+        if old.is_none_or(|old| old.piece.seal() != piece.seal()) {
+            flow.outdated.subtract(&one);
+            for exchange in &mut flow.exchanges {
+                [&mut exchange.has, &mut exchange.succeeds].into_iter().for_each(|set| set.subtract(&one));
+            }
+        }
     }
 
     pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {

@@ -144,8 +144,7 @@ impl Outlook<'_> {
     }
 
     fn unpaired(&self, pieces: &Ranges) -> Ranges {
-        let mut unpaired =
-            pieces.without(self.flow.embargoed()).without(self.flow.damaged()).without(&self.flow.in_doubt);
+        let mut unpaired = pieces.intersection(&self.flow.sendable());
         for exchange in &self.flow.exchanges {
             unpaired.subtract(&exchange.mirrors);
             let asked = exchange.open(|purpose| purpose == Purpose::Mirror);
@@ -224,6 +223,9 @@ impl Core {
         }
         let may_make_more = flow.holdings.set_mirrors(&new, |mirrors| mirrors.saturating_sub(1));
         flow.repairable.subtract(&new.without(&may_make_more));
+        if peer == id.source {
+            self.return_outdated(id, pieces);
+        }
     }
 
     pub(super) fn miss_partner(&mut self, id: FlowId, peer: NodeId, mirrored: Ranges) {

@@ -1,8 +1,8 @@
 //! Once a node has a revocation, nothing under that key counts there, and what an honest node accepted still arrives.
 
 use embermesh_bundle::Class::{Reading, Task};
-use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_bundle::{MessageId, NodeId};
 use embermesh_trust::Ruling;
 
 use super::keys::{revocation, rotate};
@@ -128,6 +128,67 @@ fn a_backlog_that_goes_by_carrier_is_sealed_again() {
             assert_eq!(mesh.bodies(destination), ["waiting"], "{class}, {rekeyed}");
             assert_eq!(mesh.outcomes(id), [Delivered], "{class}, {rekeyed}");
         }
+    }
+}
+
+/// Post 1, and a chain of sensors to 6, which has 300 readings that wait at a cut behind node 4.
+fn chain_with_a_backlog() -> (Mesh, Vec<MessageId>) {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor, Sensor, Sensor], &[(1, 2), (2, 3), (4, 5), (5, 6)]);
+    mesh.run_for(30);
+    let ids = (0..300).map(|_| mesh.send(6, 1, Reading, &[b'x'; 300])).collect();
+    mesh.run_for(60);
+    (mesh, ids)
+}
+
+#[test]
+fn a_backlog_crosses_a_live_path_in_time_after_a_change_of_keys() {
+    for (rekeyed, mirror_restarts) in [(1, false), (6, false), (1, true), (6, true)] {
+        let (mut mesh, ids) = chain_with_a_backlog();
+        if mirror_restarts {
+            mesh.cut(5, 6);
+        }
+        rekey(&mut mesh, rekeyed, &[1, 5, 6]);
+        mesh.run_for(10);
+        if mirror_restarts {
+            mesh.start(5);
+            mesh.connect(5, 6);
+        }
+        mesh.connect(3, 4);
+        mesh.run_for(90);
+        assert_eq!(mesh.bodies(1).len(), ids.len(), "{rekeyed}, {mirror_restarts}");
+    }
+}
+
+#[test]
+fn a_mirror_is_given_the_new_seals_so_that_the_source_may_still_burn() {
+    for rekeyed in [1, 6] {
+        let (mut mesh, ids) = chain_with_a_backlog();
+        rekey(&mut mesh, rekeyed, &[1, 6]);
+        mesh.run_for(60);
+        mesh.cut(5, 6);
+        mesh.connect(3, 4);
+        mesh.run_for(120);
+        assert_eq!(mesh.bodies(1).len(), ids.len(), "{rekeyed}");
+    }
+}
+
+#[test]
+fn a_refusal_of_a_newcomer_does_not_spoil_its_mirrors_copy() {
+    for burns_after_s in (30..200).step_by(10) {
+        let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
+        let newcomer = mesh.authority.certify(NodeId(3), Sensor, false, 0);
+        mesh.roster.insert(newcomer.clone());
+        mesh.start(3);
+        mesh.connect(2, 3);
+        mesh.send(3, 1, Reading, b"reading");
+        while mesh.status(3).on_one_disk > 0 {
+            mesh.run_for(1);
+        }
+        mesh.run_for(burns_after_s);
+        mesh.cut(2, 3);
+        mesh.publish(2, Ruling::Announce(newcomer));
+        mesh.run_for(120);
+        assert_eq!(mesh.bodies(1), ["reading"], "{burns_after_s}");
     }
 }
 
