@@ -2,6 +2,7 @@
 
 mod draining;
 mod histories;
+mod holes;
 mod passing_over;
 
 use std::collections::BTreeMap;

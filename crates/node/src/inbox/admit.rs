@@ -144,9 +144,9 @@ impl Destination<'_> {
         if id.class == Class::Control && !self.awaits_the_time() { self.waiting(id, usize::MAX) } else { Vec::new() }
     }
 
-    /// Returns whether there was room to record it.
+    /// Returns whether there was room to record it. Obeying leaves that much, or it would be obeyed twice.
     pub fn handle_obeyed(&mut self, id: FlowId, first: &Held) -> bool {
-        let fits = self.can_amend(id, 1);
+        let fits = self.vault.has_room_for(self.ledger_bytes(id, 1));
         if fits {
             self.amend(id, |tally| tally.delivered.insert(first.onward()));
         }

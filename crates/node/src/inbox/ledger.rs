@@ -24,6 +24,8 @@ const NOTICES_APART: Duration = Duration::from_millis(1500);
 const NOTICE_AT_PIECES: u64 = 96;
 /// A notice takes the place of one that is still queued, so the pages of a long tally are spaced out.
 const PAGES_APART: Duration = Duration::from_millis(500);
+/// A step that changes more places drops a piece for each, and so must not wait for room.
+const MOST_RANGES_CHARGED: usize = 32;
 /// By now no copy of anything in the flow can be alive.
 const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
 
@@ -174,7 +176,7 @@ impl Destination<'_> {
     /// The size of a ledger's note after it has changed in `ranges` places.
     pub(super) fn ledger_bytes(&self, id: FlowId, ranges: usize) -> usize {
         let bytes = |ledger: &Ledger| ledger.tally.to_bytes().len() + 12 * ledger.may_have_run.0.iter().len();
-        self.inbox.ledgers.get(&id).map_or(0, bytes) + 12 * ranges + 64
+        self.inbox.ledgers.get(&id).map_or(0, bytes) + 12 * ranges.min(MOST_RANGES_CHARGED) + 64
     }
 
     /// Changes a ledger on disk, and drops the pieces that it closes. The caller has checked [`Destination::can_amend`].

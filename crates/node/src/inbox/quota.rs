@@ -1,7 +1,7 @@
 //! What one source may make its destination remember. A ledger outlives its messages by a month, so the levels
 //! of the store do not bound it, and a captured node's seals are as true as anyone's.
 
-use embermesh_bundle::{Class, FlowId, Seq};
+use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
 use super::ledgers::LOOSE_BYTES;
 use crate::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
@@ -19,6 +19,8 @@ const LEAST_LOOSE_BYTES: u64 = 24 << 10;
 const LEAST_PACKED_BYTES: u64 = 48 << 10;
 const STORE_FOR_DOUBT: u64 = 100;
 const MOST_RANGES: u64 = 16_384;
+/// Well beyond what a source lets its floor rise before it says so.
+const FRONT_PIECES: u64 = 256;
 const STORE_BYTES_PER_RANGE: u64 = 256;
 /// A control message is read into memory whole.
 const MOST_CONTROL_BYTES: u64 = 1 << 20;
@@ -74,14 +76,23 @@ impl Destination<'_> {
             || bytes() < self.vault.store().capacity_bytes() / STORE_FOR_DOUBT
     }
 
-    /// A ledger that is full of holes takes only what follows on from something, which is how they get filled.
+    /// A ledger that is full of holes takes only what follows on from something, which is how they get filled. It also
+    /// takes the front of the flow, since only that lets its source raise the floor.
     pub(super) fn may_record(&self, id: FlowId, seq: Seq) -> bool {
         let Some(ledger) = self.inbox.ledgers.get(&id) else { return self.may_keep_ledger(id) };
         let (tally, held) = (&ledger.tally, self.flows.get(&id).map(|flow| flow.held()));
         let sets = [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().chain(held);
         let ranges: u64 = sets.clone().map(|set| set.iter().len() as u64).sum();
-        let follows_on = || seq <= tally.floor || sets.clone().any(|set| set.contains(seq - 1));
+        let follows_on = || sets.clone().any(|set| set.contains(seq - 1));
         let most = (self.vault.store().capacity_bytes() / STORE_BYTES_PER_RANGE).min(MOST_RANGES);
-        ranges < most || (ranges < 2 * most && follows_on())
+        let front_end = tally.floor.saturating_add(FRONT_PIECES);
+        let extends_front = || tally.arrived().union(held.unwrap_or(&Ranges::default())).covers(front_end - 1..seq);
+        // A question about what is here already adds nothing.
+        let is_known = || sets.clone().any(|set| set.contains(seq));
+        ranges < most
+            || seq < front_end
+            || is_known()
+            || (ranges < 2 * most && follows_on())
+            || (ranges < 3 * most && extends_front())
     }
 }

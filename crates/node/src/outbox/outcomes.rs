@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire};
 
 use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Awaited, Told};
@@ -48,30 +48,39 @@ impl Source<'_> {
 
     /// Messages that expired here are gaps in their destination's ledger, which takes only so many. A piece carries the
     /// floor of the moment when it was sealed, so only new pieces close them, and there may be none.
+    ///
+    /// A notice lists only some of the gaps, so those that are remembered here count too.
     pub fn tell_floor(&mut self, id: FlowId, tally: &Tally) {
-        let Some(lowest) = self
-            .flows
-            .get(&id)
-            .and_then(|flow| flow.all().next())
-            .filter(|_| tally.most_ranges() >= GAPS_WORTH_CLOSING)
-        else {
+        let remembered = self.outbox.remembered.get(&id);
+        let known = remembered.map_or(0, |known| known.expired.without(&(0..tally.floor).into()).iter().len());
+        if known.max(tally.most_ranges()) < GAPS_WORTH_CLOSING {
             return;
-        };
-        let floor = match lowest.origin {
-            _ if id.epoch == self.epoch => self.floor_of(id),
-            // Below a piece that came back, or a retry, there may be others that a lost disk had and a mirror keeps.
-            Origin::Accepted | Origin::AcceptedWithReceipt if !lowest.retried.is_one() => {
-                self.outbox.awaited_in(id).next().map_or(lowest.seq, |awaited| awaited.id.seq.min(lowest.seq))
-            }
-            _ => return,
-        };
-        let closes = tally.delivered.iter().chain(tally.expired.iter()).filter(|range| range.end <= floor).count();
-        if closes >= GAPS_WORTH_CLOSING
-            && self.outbox.floor_told != Some((id, floor))
+        }
+        let Some(floor) = self.sure_floor(id) else { return };
+        let told = self.outbox.floor_told.filter(|&(flow, _)| flow == id).map_or(0, |(_, told)| told);
+        if floor >= told.max(tally.floor) + GAPS_WORTH_CLOSING as u64
             && self.send_control(id.destination, &Control::Floor { flow: id, floor }).is_ok()
         {
             self.outbox.floor_told = Some((id, floor));
+            if self.outbox.awaited_in(id).next().is_some() {
+                // Its last question may have found no room in the ledger.
+                self.inquire_afresh(id);
+            }
         }
+    }
+
+    /// The lowest piece of an open flow whose outcome is not known, if this start can vouch for that.
+    fn sure_floor(&self, id: FlowId) -> Option<Seq> {
+        let awaited = self.outbox.awaited_in(id).next().map(|awaited| awaited.id.seq);
+        let lowest = self.flows.get(&id).and_then(|flow| flow.all().next());
+        if id.epoch == self.epoch {
+            return (lowest.is_some() || awaited.is_some()).then(|| self.floor_of(id));
+        }
+        // Below a piece that came back, or a retry, there may be others that a lost disk had and a mirror keeps.
+        let is_first_try = |held: &&Held| {
+            matches!(held.origin, Origin::Accepted | Origin::AcceptedWithReceipt) && !held.retried.is_one()
+        };
+        lowest.filter(is_first_try).map(|lowest| awaited.map_or(lowest.seq, |awaited| awaited.min(lowest.seq)))
     }
 
     /// Reports what an answer to a question settles. Returns whether there was room.
