@@ -15,8 +15,10 @@ SLACK_S = 2
 
 # A destination cannot tell exactly when it lost its disk.
 DOUBT_MARGIN_S = 10
-# For an application to settle a task in doubt.
-DOUBT_S = 60
+# A device names a task that has held up others for this long.
+NAMING_S = 10
+# For an application to settle a task that has been named, before it is cancelled.
+PATIENCE_S = 15
 # For a device to ask an issuer, along a path.
 WORD_S = 30
 # A reply that a crash cut off is given again only so soon after the start.
@@ -162,19 +164,26 @@ class History:
     def acknowledged(self, story: Story) -> float:
         return self.awake(story.destination, story.delivered + SLACK_S) - SLACK_S
 
-    def neglect_ends(self, story: Story) -> float:
-        """When the minute is up for the unsettled tasks that this one waits for."""
+    def freed(self, story: Story) -> float:
+        """When the last was cancelled of the named tasks that this one may wait for."""
         return max(
             (
-                each["t"] + DOUBT_S
-                for each in self.of("neglected")
+                each["t"]
+                for each in self.of("released")
                 if (other := self.by_id.get(each["id"]))
                 and other.accepted <= story.accepted
-                and other.destination == story.destination
-                and other.source == story.source
+                and (other.source, other.destination)
+                == (story.source, story.destination)
+                and each["t"] == other.when("released")
             ),
             default=0,
         )
+
+    def losses_around(self, story: Story) -> list[Fault]:
+        """The losses of a disk, at either end, that can leave a task's turn unclear."""
+        since = story.tried - DOUBT_MARGIN_S
+        ends = story.source, story.destination
+        return [each for node in ends for each in self.faults.losses(node, since)]
 
     def cut_replies(self, story: Story) -> list[Fault]:
         """The outages of its destination that may have taken a page with this in it."""
@@ -218,22 +227,12 @@ class History:
             default=math.inf,
         )
 
-    def given_up(self, story: Story) -> bool:
-        """A task that a lost disk may have run is skipped after a minute, or if its issuer lost it too."""
-        if not story.is_task or story.skipped == math.inf:
-            return False
-        since = story.tried - DOUBT_MARGIN_S
-        losses = self.faults.losses(story.destination, since, story.skipped)
-        if self.source_forgot(story):
-            return bool(losses)
-        # A task that the application lacks needs only its issuer's word.
+    def was_cleared(self, story: Story, by: float) -> bool:
+        """A task that the application has settled needs only the word of a sound issuer."""
         settled = self.settled(story)
-        was_cleared = any(
-            max(start, settled) + WORD_S < min(end, story.skipped)
+        return not self.faults.on(story.source, story.tried, by) and any(
+            max(start, settled) + WORD_S < min(end, by)
             for start, end in self.faults.connected(story.source, story.destination)
-        )
-        return not was_cleared and any(
-            loss.end + DOUBT_S - SLACK_S <= story.skipped for loss in losses
         )
 
     def source_forgot(self, story: Story) -> list[Fault]:

@@ -7,6 +7,7 @@ from contextlib import suppress
 
 from .application import Application
 from .client import BEST_POST, NoAnswer
+from .duty_officer import DutyOfficer
 from .fleet import NODES, POSTS, SENSORS, SMALL_STORES, Fleet
 from .history import History
 from .owner import Owner
@@ -61,6 +62,9 @@ class Load:
                 *watches,
             ):
                 self._spawn(node, application.keep_calling, call)
+            if node in POSTS:
+                officer = DutyOfficer(application)
+                self._spawn(node, application.keep_calling, officer.release_tasks)
             for stream in streams_of(node):
                 self._spawn(node, Sender(application, stream).send, self._stop)
 

@@ -5,7 +5,7 @@ from math import inf
 
 from .client import BEST_POST, Json
 from .fleet import NODES, POSTS, SMALL_STORES, cap_bytes
-from .history import DOUBT_MARGIN_S, DOUBT_S, SLACK_S, Findings, History, Story
+from .history import DOUBT_MARGIN_S, NAMING_S, SLACK_S, Findings, History, Story
 from .watching import reports_outlive_disks, watchers_see_all
 
 SECOND_COPY_S = 30
@@ -30,13 +30,8 @@ def may_be_lost(history: History, story: Story) -> bool:
 
 
 def may_end_early(history: History, story: Story) -> bool:
-    """A task from after its issuer's lost disk has run, or it was skipped in doubt."""
+    """A task from after its issuer's lost disk has run."""
     ended = min(story.skipped, story.reported("expired"))
-    if history.given_up(story) and story.skipped <= ended + SLACK_S:
-        # Only the application's word that it lacks the task can make `expired` true.
-        was_settled = history.settled(story) < inf
-        if was_settled or story.reported("expired") == inf:
-            return True
     return history.superseded(story) <= ended + SLACK_S
 
 
@@ -252,14 +247,13 @@ def _retractions(history: History, story: Story) -> Findings:
 def _lapsed_in_doubt(history: History, story: Story) -> bool:
     """A device must write `skipped` before it passes a task that it forgot having run."""
     settled = history.settled(story)
-    end = story.skipped if history.given_up(story) else story.earliest_end
-    was_reminded = settled + SLACK_S < min(end, story.earliest_end)
+    was_reminded = settled + SLACK_S < story.earliest_end
     last_knew = max(story.delivered, settled) if was_reminded else story.delivered
     written = max(last_knew, history.acknowledged(story))
     losses = history.faults.losses(story.destination, last_knew, story.skipped)
     return (
         story.is_task
-        and end <= story.skipped
+        and story.earliest_end <= story.skipped
         and any(each.since <= written + SLACK_S for each in losses)
     )
 
@@ -273,8 +267,8 @@ def reports_come(history: History) -> Findings:
         outlasted = story.earliest_end < min(
             history.ended, history.settled(story) + SLACK_S
         )
-        if outlasted or history.given_up(story) or history.was_passed_over(story):
-            # A doubt that outlasts its message's lifetime, or a task's minute, is never settled.
+        if outlasted or history.was_passed_over(story):
+            # A doubt that outlasts its message's lifetime, or is cancelled, is never settled.
             final = min(final, story.reported("in_doubt"))
         if story.delivered == inf:
             if min(story.earliest_end, story.skipped) < history.ended and final == inf:
@@ -320,28 +314,26 @@ def task_order(history: History) -> Findings:
             next_ran = min(next_ran, ran)
 
 
-def doubt_ends(history: History) -> Findings:
-    """A task that nobody settles is skipped after a minute, and its issuer hears `in_doubt`."""
-    for chain in history.task_chains.values():
-        turn = 0.0
-        for story in chain:
-            listed = story.when("neglected")
-            due = history.awake(
-                story.destination, max(listed + DOUBT_S, turn) + SLACK_S
-            )
-            faults = history.faults.on(story.destination, listed, due)
-            if (
-                due < min(story.closed, story.reported("delivered"), history.ended)
-                and not faults
-            ):
-                yield "in doubt for over a minute", story
-            if (
-                max(listed, story.skipped) < inf
-                and story.reported("in_doubt", "delivered", "expired") == inf
-                and not history.source_forgot(story)
-            ):
-                yield "skipped in doubt, and its issuer not told", story
-            turn = max(turn, story.closed)
+def blockers_are_named(history: History) -> Findings:
+    """An issuer is told which tasks hold up the rest. Only a lost disk makes any that it must cancel."""
+    for story in history.stories:
+        ends, released = (story.source, story.destination), story.when("released")
+        neglected = story.when("neglected")
+        if min(neglected, released) == inf:
+            continue
+        losses = history.losses_around(story)
+        since = max([story.accepted] + [each.end for each in losses])
+        if neglected < inf:
+            since = max(since, neglected)
+        due = history.awake(ends[1], deadline(history, *ends, since + NAMING_S))
+        over = min(story.earliest_end, story.reported("delivered", "expired"))
+        if due < min(story.when("named"), over):
+            yield "a blocker was not named", story
+        if released < min(story.closed, story.latest_end) and (
+            history.was_cleared(story, released)
+            or (not losses and deadline(history, *ends, story.accepted) < released)
+        ):
+            yield "a task had to be cancelled for no reason", story
 
 
 def deadline(history: History, sender: int, receiver: int, since: float) -> float:
@@ -362,7 +354,7 @@ def prompt_delivery(history: History) -> Findings:
             continue
         due = deadline(history, *ends, story.accepted)
         if story.is_task:
-            due = max(due, history.neglect_ends(story) + DELIVERY_S)
+            due = max(due, deadline(history, *ends, history.freed(story)))
         due = history.awake(story.destination, due)
         if due <= story.earliest_end and story.closed > due:
             yield "late on a connected path", story
@@ -433,7 +425,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     reports_outlive_disks,
     watchers_see_all,
     task_order,
-    doubt_ends,
+    blockers_are_named,
     prompt_delivery,
     prompt_receipts,
     nothing_is_left,

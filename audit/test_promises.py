@@ -43,6 +43,11 @@ def fault(what: str, node: int, start: float, end: float) -> Json:
     return event(end, "fault", node, what=what, start=start)
 
 
+def released(named: float, t: float) -> list[Json]:
+    steps = (named, "named"), (t, "released"), (t, "cancel")
+    return [event(at, step, POST, id="first") for at, step in steps]
+
+
 def view(t: float, log: str, items: list[tuple[str, str]]) -> Json:
     return event(
         t, "watched", POST, log=log, items=items, asked=t, missed=0, lost_track=False
@@ -188,19 +193,26 @@ class Checks(unittest.TestCase):
             findings(doubt, [FIRST, RECEIPT]),
         )
 
-    def test_a_task_in_doubt_may_be_skipped_after_a_minute_but_not_called_expired(
+    def test_a_task_in_doubt_is_named_and_the_next_runs_once_it_is_cancelled(
         self,
     ) -> None:
         def skipped(t: float, *more: Json) -> set[str]:
-            doubt = [fault("wipe", SENSOR, 5, 6), report(9, "first", "in_doubt")]
+            doubt = [
+                fault("wipe", SENSOR, 5, 6),
+                event(8, "neglected", SENSOR, id="first"),
+                report(9, "first", "in_doubt"),
+            ]
             skip = event(t, "skipped", SENSOR, id="first")
             later = [delivered(t + 1, "second"), report(t + 2, "second", "delivered")]
             gone = [FIRST, RECEIPT, SECOND, report(30, "second", "delivered")]
             return findings([*doubt, skip, *later, *more], gone)
 
-        self.assertEqual(skipped(70), set())
-        self.assertIn("expired early", skipped(50))
-        self.assertIn("expired early", skipped(70, report(75, "first", "expired")))
+        self.assertIn("expired early", skipped(70))
+        self.assertEqual(skipped(148, *released(20, 120)), set())
+        late = skipped(155, *released(20, 120))
+        self.assertEqual(late, {"late on a connected path"})
+        unnamed = skipped(148, *released(100, 120))
+        self.assertEqual(unnamed, {"a blocker was not named"})
 
     def test_an_issuers_lost_disk_closes_a_task_only_when_a_newer_one_runs(
         self,
@@ -249,16 +261,14 @@ class Checks(unittest.TestCase):
                 "expired early", findings([*skip, settling], [FIRST, RECEIPT])
             )
 
-    def test_a_neglected_task_is_skipped_after_its_minute(self) -> None:
-        listed = [
-            fault("wipe", SENSOR, 5, 6),
-            event(8, "neglected", SENSOR, id="first"),
-        ]
-        for t, is_late in (69, False), (75, True):
-            skip = event(t, "skipped", SENSOR, id="first")
-            found = findings([*listed, skip], [FIRST, RECEIPT])
-            self.assertEqual("in doubt for over a minute" in found, is_late)
-            self.assertIn("skipped in doubt, and its issuer not told", found)
+    def test_only_an_unsettled_loss_excuses_a_task_that_must_be_cancelled(self) -> None:
+        needless = "a task had to be cancelled for no reason"
+        skip = [*released(20, 120), event(121, "skipped", SENSOR, id="first")]
+        wipe = fault("wipe", SENSOR, 5, 6)
+        lacks = event(8, "settled", SENSOR, had=[], lacks=["first"])
+        self.assertIn(needless, findings(skip, [FIRST, RECEIPT]))
+        self.assertNotIn(needless, findings([*skip, wipe], [FIRST, RECEIPT]))
+        self.assertIn(needless, findings([*skip, wipe, lacks], [FIRST, RECEIPT]))
 
     def test_the_best_post_is_one_in_reach(self) -> None:
         def choosing(post: int, at: float) -> set[str]:

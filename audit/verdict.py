@@ -78,8 +78,8 @@ def _describe(history: History) -> None:
                 history.was_passed_over(story) and story.reported("in_doubt") < inf
                 for story in history.stories
             ),
-            "skipped after a minute": sum(
-                history.given_up(story) and story.skipped < story.earliest_end
+            "cancelled to free others": sum(
+                story.when("released") < story.skipped < inf
                 for story in history.stories
             ),
         },

@@ -104,8 +104,15 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             "large frames to {node} are lost, so they are cut to {bytes} bytes: a weak signal, or `mtu` is too large"
         ))
     });
+    let blocking = status.blocking_tasks.iter().map(|task| {
+        format!(
+            "task {task} holds up the tasks for node {} until it ends (see `embermesh cancel`)",
+            task.flow.destination
+        )
+    });
     faults
         .chain(limits)
+        .chain(blocking)
         .chain(counted)
         .chain(flagged.into_iter().filter(|&(raised, _)| raised).map(|(_, what)| what.to_owned()))
 }

@@ -148,17 +148,38 @@ fn the_floor_carries_messages_across_contacts_that_never_overlap() {
 }
 
 #[test]
-fn a_task_in_doubt_is_skipped_after_a_minute_and_no_loss_holds_up_the_next_for_longer() {
+fn a_task_in_doubt_is_skipped_only_once_it_is_cancelled_and_the_next_then_runs_in_thirty_seconds() {
     let skipped = |at_s: f64| {
         let run = faultless().without(Delivered, TASK).without(ReportDelivered, TASK).add(at_s, Skipped, TASK);
         let run = run.moved(at_s + 1.0, Delivered, NEXT_TASK).moved(at_s + 2.0, ReportDelivered, NEXT_TASK);
-        run.add(104.0, ReportInDoubt, TASK).fault(90.0, SENSOR, FaultKind::Wipe, 1.0)
+        let run = run.edit(Accepted, Some(NEXT_TASK), |event| (event.t_s, event.value) = (50.0, 50.0));
+        let run = run.with(|run| run.workload.traffic[3].at_s = 50.0);
+        run.add(104.0, ReportInDoubt, TASK).fault(20.0, SENSOR, FaultKind::Wipe, 1.0)
     };
-    assert_eq!(skipped(165.0).broken(), NOTHING);
-    assert!(skipped(120.0).broken().contains(&"expired early"));
-    assert_eq!(skipped(165.0).add(170.0, ReportExpired, TASK).broken(), ["expired early"]);
-    assert!(skipped(165.0).add(180.0, Delivered, TASK).broken().contains(&"both skipped and delivered"));
-    assert_eq!(skipped(260.0).broken(), ["task held up by a lost disk"]);
+    let cancelled = |at_s| skipped(at_s).add(200.0, Cancelled, TASK);
+    assert_eq!(skipped(400.0).broken(), ["lost", "expired early"]);
+    assert_eq!(cancelled(225.0).broken(), NOTHING);
+    assert!(cancelled(225.0).add(240.0, Delivered, TASK).broken().contains(&"both skipped and delivered"));
+    assert_eq!(cancelled(235.0).broken(), ["task held up by a lost disk"]);
+}
+
+#[test]
+fn a_task_that_went_with_its_issuers_disk_is_passed_only_unseen_and_skipped_only_after_that() {
+    let passed = || {
+        let run = faultless().without(Delivered, TASK).without(ReportDelivered, TASK);
+        let run = run.edit(Accepted, Some(NEXT_TASK), |event| (event.t_s, event.value) = (70.0, 70.0));
+        let run = run.with(|run| run.workload.traffic[3].at_s = 70.0);
+        run.fault(60.0, POST, FaultKind::Wipe, 1.0)
+    };
+    assert_eq!(passed().add(150.0, Skipped, TASK).broken(), NOTHING);
+    assert!(passed().add(90.0, Skipped, TASK).broken().contains(&"expired early"));
+    let seen_by = |holder, t_s| {
+        passed().add(150.0, Skipped, TASK).with(|run| run.inside.known_tasks.push(Sighting { t_s, holder, msg: TASK }))
+    };
+    assert_eq!(seen_by(POST, 12.0).broken(), NOTHING);
+    for seen in [seen_by(POST, 65.0), seen_by(SENSOR, 30.0)] {
+        assert_eq!(seen.broken(), ["task ran before its predecessor was reported expired"]);
+    }
 }
 
 #[test]

@@ -10,8 +10,8 @@ use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal
 use crate::clock::Stamp;
 use crate::context::Source;
 use crate::core::{Core, Effect, STALL};
-use crate::inbox::{Query, Voucher};
-use crate::outbox::{Awaited, Draft, Lodged};
+use crate::inbox::{Hindsight, Query, Voucher};
+use crate::outbox::{Awaited, Draft, Holdup, Lodged};
 use crate::piece::{Marked, SealKind, Span};
 use crate::relay::mirrors_for;
 use crate::wire::{MOST_RANGES, SharedNotice};
@@ -40,9 +40,15 @@ pub enum Control {
     /// From a post: when this carrier will be in reach of which post.
     Plan(Vec<Visit>),
     /// From a device that cannot tell whether some tasks may still run.
-    Vouch(Query),
+    Vouch {
+        query: Query,
+        /// It skips no task merely because the answer leaves it out.
+        can_wait: Trailing<bool>,
+    },
     /// Their issuer's answer.
-    Vouched { query: Query, voucher: Voucher },
+    Vouched { query: Query, voucher: Voucher, hindsight: Trailing<Hindsight> },
+    /// From a device: these tasks hold up others.
+    HeldUp(Holdup),
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -50,12 +56,27 @@ wire_enum!(Control {
     2 => Finished { task, result },
     3 => Plan(visits),
     8 => Close { flow, spans },
-    9 => Vouch(query),
-    10 => Vouched { query, voucher },
+    9 => Vouch { query, can_wait },
+    10 => Vouched { query, voucher, hindsight },
     11 => Floor { flow, floor },
     20 => Lodge(lodged),
     21 => Returned(lodged),
+    80 => HeldUp(holdup),
 });
+
+/// A last field that earlier releases neither write nor read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trailing<T>(pub Option<T>);
+
+impl<T: Wire> Wire for Trailing<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.iter().for_each(|value| value.encode(out));
+    }
+
+    fn decode(input: &mut Reader) -> Result<Self, Malformed> {
+        (!input.is_empty()).then(|| input.get()).transpose().map(Self)
+    }
+}
 
 impl Control {
     /// A later release may have added optional fields at the end.
@@ -148,6 +169,7 @@ impl Core {
         let chase_for = cancelled.max().filter(|_| id.class == Class::Task && self.role != Role::Sensor);
         let is_reported = self.source().conclude(id, &notice.0.tally);
         if is_reported {
+            self.source().unname(id, &notice.0.tally.arrived());
             self.hear_notice(self.me, notice, chase_for.map(|left| left.min(CHASED_FOR)));
             self.source().note_answered(id);
         }
@@ -167,9 +189,15 @@ impl Core {
             Ok(Control::Floor { flow, floor }) if between(&flow, sender, self.me) => {
                 self.destination().hear_floor(flow, floor)
             }
-            Ok(Control::Vouch(query)) if between(&query.flow, self.me, sender) => self.source().vouch(query, sent),
-            Ok(Control::Vouched { query, voucher }) if between(&query.flow, sender, self.me) => {
-                self.destination().hear_voucher(query, voucher);
+            Ok(Control::Vouch { query, can_wait }) if between(&query.flow, self.me, sender) => {
+                self.source().vouch(query, can_wait.0 == Some(true), sent)
+            }
+            Ok(Control::HeldUp(holdup)) => {
+                self.source().hear_holdup(message, holdup);
+                true
+            }
+            Ok(Control::Vouched { query, voucher, hindsight }) if between(&query.flow, sender, self.me) => {
+                self.destination().hear_voucher(message.flow.epoch, query, voucher, hindsight.0.unwrap_or_default());
                 true
             }
             Err(_) if Control::is_retired(body) => true,

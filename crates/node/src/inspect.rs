@@ -13,6 +13,7 @@ use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;
 
 const PROMISED: Duration = Duration::from_secs(30);
+const BLOCKERS_SPELT_OUT: usize = 8;
 
 impl Node {
     /// What the latest request will be told once the disk has synced. Nothing of that has left, or would outlast a crash.
@@ -49,7 +50,8 @@ impl Core {
             if id.destination == self.me {
                 let cleared = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt));
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
-                tasks_behind_a_gap += if id.class == Class::Task { messages_in(flow, &waiting) } else { 0 };
+                tasks_behind_a_gap +=
+                    if id.class == Class::Task { flow.whole_messages(&waiting).count() as u64 } else { 0 };
                 continue;
             }
             if id.source == self.me && id.class != Class::Control {
@@ -85,6 +87,7 @@ impl Core {
             on_one_disk,
             in_doubt: self.inbox.in_doubt(self.me, &self.flows).count() as u64,
             tasks_behind_a_gap,
+            blocking_tasks: self.outbox.blocking_tasks(self.me),
             inbox_unread: self.inbox.log().unread(),
             reports_unread: self.outbox.reports().unread(),
             inbox_owner: self.inbox.log().ownership.name().map(Into::into),
@@ -125,7 +128,26 @@ impl Core {
             }
         };
         let age_s = stamp.map(|stamp| self.clock.age(stamp).least as f64 / 1000.0);
-        Trace { id, state, age_s, copies_on: present.chain(absent).collect(), waiting_for }
+        let is_own_task = id.flow.source == self.me && id.flow.class == Class::Task;
+        let is_open = is_own_task && held.is_some() && state != State::InDoubt;
+        let blocked_by = if is_open { self.outbox.blocking(id) } else { Vec::new() };
+        let is_blocker = is_own_task && self.outbox.as_blocker(id).is_some();
+        let waiting_for = match waiting_for {
+            _ if !blocked_by.is_empty() && !is_blocker => Some(describe_blockers(&blocked_by)),
+            reason if is_blocker => {
+                let reason = reason.map_or("a cancellation".into(), |reason| format!("{reason}, or a cancellation"));
+                Some(format!("{reason}; node {} runs no later task until then", id.flow.destination))
+            }
+            reason => reason,
+        };
+        Trace {
+            id,
+            state,
+            age_s,
+            copies_on: present.chain(absent).collect(),
+            waiting_for,
+            blocked_by: blocked_by.into(),
+        }
     }
 
     fn state_of_held(&self, id: MessageId, flow: &Flow) -> (State, Option<String>) {
@@ -151,7 +173,7 @@ impl Core {
                 Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
                 _ if !is_whole => "the rest of its pieces",
                 _ if !self.inbox.log().is_open() => "the application's first read since this node started",
-                _ if id.flow.class == Class::Task => "an earlier task from the same issuer to arrive or expire",
+                _ if id.flow.class == Class::Task => "an earlier task from the same issuer, or that issuer's word",
                 _ => "a neighbour to confirm the time",
             };
             return (State::Arrived, Some(reason.into()));
@@ -178,6 +200,13 @@ impl Core {
         };
         (state, Some(reason))
     }
+}
+
+fn describe_blockers(tasks: &[MessageId]) -> String {
+    let names: Vec<String> = tasks.iter().take(BLOCKERS_SPELT_OUT).map(MessageId::to_string).collect();
+    let more = tasks.len() - names.len();
+    let more = if more > 0 { format!(" and {more} more") } else { String::new() };
+    format!("earlier tasks to run, end or be cancelled: {}{more}", names.join(", "))
 }
 
 fn messages_in(flow: &Flow, pieces: &Ranges) -> u64 {

@@ -14,7 +14,7 @@ use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
-use crate::outbox::{Awaited, Ended, Unsent};
+use crate::outbox::{Awaited, Ended, Holdup, Tasked, Unsent};
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
 pub use outline::{OUTLINE_BYTES, Outline};
@@ -99,8 +99,19 @@ pub enum Note {
     Ended(Ended),
     /// It is written once, as the twin of its piece.
     Outline(Outline),
-    /// The steady times of the reads from which tasks that a lost disk holds up count their minute.
+    /// Release 0.3.0 timed doubts from these reads. It is erased when it is found.
     Grace(Vec<u64>),
+    /// The application lacks these tasks in doubt.
+    Lacked {
+        flow: FlowId,
+        pieces: Ranges,
+    },
+    Tasked(Tasked),
+    /// What a device has last said holds up its tasks.
+    HeldUp {
+        device: NodeId,
+        holdup: Holdup,
+    },
 }
 wire_enum!(Note {
     1 => Enrolment { version, lost_at },
@@ -134,6 +145,9 @@ wire_enum!(Note {
     71 => Unbroken(starts),
     72 => Unsent(unsent),
     73 => Outline(outline),
+    80 => Lacked { flow, pieces },
+    81 => Tasked(tasked),
+    82 => HeldUp { device, holdup },
     90 => Ended(ended),
     110 => RevokedKeys(page),
 });

@@ -24,6 +24,9 @@ pub struct Status {
     pub on_one_disk: u64,
     pub in_doubt: u64,
     pub tasks_behind_a_gap: u64,
+    /// This node's tasks that their devices say are holding up others, or cannot run. Cancel them to free the rest.
+    #[serde(default)]
+    pub blocking_tasks: Vec<MessageId>,
     pub inbox_unread: u64,
     pub reports_unread: u64,
     /// The reader whose acknowledgement counts. The name is empty for a program that gives none.
@@ -62,6 +65,7 @@ impl Status {
             on_one_disk: 0,
             in_doubt: 0,
             tasks_behind_a_gap: 0,
+            blocking_tasks: Vec::new(),
             inbox_unread: 0,
             reports_unread: 0,
             inbox_owner: None,
@@ -216,6 +220,10 @@ pub struct Trace {
     pub copies_on: Vec<NodeId>,
     /// Why it waits, in words.
     pub waiting_for: Option<String>,
+    /// At its issuer: the tasks that its device says it must wait for. Cancel them to free it.
+    #[serde(default)]
+    #[schema(value_type = Vec<MessageId>)]
+    pub blocked_by: Box<[MessageId]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

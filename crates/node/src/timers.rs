@@ -72,6 +72,7 @@ impl Timer {
                 core.source().do_checkups();
                 core.source().forget_old_keys();
                 core.source().forget_warnings();
+                core.source().forget_holdups();
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
                 core.shared().trim_retained();

@@ -1,12 +1,12 @@
 //! An accepted message is kept, unless its source's disk went before a second copy could be made, or two disks went
 //! too close together for a repair.
 
-use embermesh_bundle::{Class, NodeId};
+use embermesh_bundle::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
 use super::topology::{HOPELESS_LOSS, sending_s, working_spans};
-use super::{Case, DOUBT_S, Findings, Promise, SLACK_S};
+use super::{Case, Findings, Promise, SLACK_S};
 use crate::Script;
 
 /// Given a neighbour with room, a message is on two disks within this, plus the time to send it.
@@ -34,17 +34,9 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
 }
 
 impl Case<'_> {
-    /// A task whose issuer lost its disk may be skipped at any time, so that it never runs after a newer one.
+    /// A task that went with its issuer's disk is skipped if a later one has run meanwhile.
     pub(super) fn superseded(&self, story: &Story) -> bool {
-        let skipped_s = story.life.skipped_s;
-        story.sent.kind == Class::Task && skipped_s.is_finite() && skipped_s > self.troubles.source_lost_s(story)
-    }
-
-    /// A task that a lost disk may have run is skipped once the application has had a minute to say whether it did.
-    pub(super) fn given_up(&self, story: &Story) -> bool {
-        let back_s = self.troubles.after_peace(story.sent.to, self.troubles.destination_lost_s(story), 1.0);
-        let skipped_s = story.life.skipped_s;
-        story.sent.kind == Class::Task && skipped_s.is_finite() && skipped_s > back_s + DOUBT_S - SLACK_S
+        self.overtaken.contains(&story.msg) && story.life.skipped_s > self.troubles.source_lost_s(story)
     }
 }
 
@@ -58,8 +50,7 @@ struct Losses<'a> {
 
 impl Losses<'_> {
     fn was_owed(&mut self, story: &Story, at_s: f64) -> bool {
-        let was_skipped = self.case.superseded(story) || self.case.given_up(story);
-        story.earliest_end_s() > at_s + SLACK_S && !was_skipped && !self.could_be_lost(story, at_s)
+        story.earliest_end_s() > at_s + SLACK_S && !self.case.superseded(story) && !self.could_be_lost(story, at_s)
     }
 
     fn could_be_lost(&mut self, story: &Story, by_s: f64) -> bool {

@@ -1,5 +1,7 @@
 //! A message is handed over at most once, within its lifetime, and its source is told the truth about it.
 
+use embermesh_bundle::Class;
+
 use super::history::Story;
 use super::{Case, Findings, Promise, SLACK_S};
 use crate::EventKind;
@@ -74,7 +76,12 @@ fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 6] {
     let (life, troubles, delivered) = (story.life, &case.troubles, story.delivered());
     // An application that was handed a message as its node lost its disk may have taken it or not.
     let destination_forgot = || troubles.destination_lost_s(story).is_finite();
-    let reply_was_lost = || destination_forgot() && !case.given_up(story);
+    let was_passed = || {
+        story.sent.kind == Class::Task
+            && life.skipped_s.is_finite()
+            && life.skipped_s > troubles.destination_lost_s(story)
+    };
+    let reply_was_lost = || destination_forgot() && !was_passed();
     let ran_on_a_lost_disk = || destination_forgot() && life.delivered_s < life.skipped_s;
     [
         ("delivered after its lifetime", delivered && delivered_late(case, story)),
@@ -95,7 +102,7 @@ fn delivered_late(case: &Case, story: &Story) -> bool {
 fn expired_early(case: &Case, story: &Story) -> bool {
     let early = |at_s: f64| at_s < story.earliest_end_s() - SLACK_S;
     let gave_up = early(story.life.expired_s)
-        || (early(story.life.skipped_s) && !case.given_up(story))
+        || early(story.life.skipped_s)
         // A source that cannot tell how long it was off must warn as soon as the lifetime may be over.
         || (early(story.life.overdue_s) && !case.troubles.was_off_with_a_wrong_clock(story.sent.from));
     gave_up && !case.superseded(story)

@@ -13,18 +13,17 @@ pub(crate) mod topology;
 mod troubles;
 
 use embermesh_bundle::NodeId;
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 
 pub use self::history::Life;
 pub use self::prompt::WITHIN_S;
 pub(crate) use self::topology::sending_s;
-pub(crate) use self::troubles::{RESTART_S, Troubles};
+pub(crate) use self::troubles::Troubles;
 use crate::{Msg, Record, Script};
 
 /// Allowed for clock error, and for the time that client calls take.
 const SLACK_S: f64 = 5.0;
-/// For an application to settle a task in doubt. No lost disk holds up a task for longer.
-pub(crate) const DOUBT_S: f64 = 60.0;
 const MOST_EXAMPLES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -97,6 +96,8 @@ pub struct Inside {
     /// When an accepted message was first seen to be owed by no synced disk.
     pub without_custodian: Vec<(f64, Msg)>,
     pub sightings: Vec<Sighting>,
+    /// Each time that a task came to be on the synced disk of its issuer or its device.
+    pub known_tasks: Vec<Sighting>,
     /// By message: its destination put it in a page, or died as it was about to. `None` if nobody saw.
     pub served: Option<Vec<bool>>,
     /// Those that nothing can excuse.
@@ -118,6 +119,8 @@ struct Case<'a> {
     inside: &'a Inside,
     troubles: Troubles,
     lives: Vec<Life>,
+    /// The tasks that were skipped only after a later one of their issuer's had been handed over.
+    overtaken: FxHashSet<Msg>,
     /// By node index; `None` if the record has no figure.
     peak_disk_bytes: Vec<Option<u64>>,
 }
@@ -130,9 +133,11 @@ pub(crate) fn check(script: &Script, record: &Record, inside: &Inside) -> (Vec<L
         inside,
         troubles: Troubles::new(&script.workload.faults),
         lives: history::lives(script, record),
+        overtaken: FxHashSet::default(),
         peak_disk_bytes: history::peak_disk_bytes(script, record),
     };
     floor::fill_in(script, &case.troubles, &mut case.lives);
+    case.overtaken = order::overtaken(&case);
     let mut findings = inside.findings.clone();
     for check in [custody::check, limits::check, delivery::check, order::check] {
         check(&case, &mut findings);

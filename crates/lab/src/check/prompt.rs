@@ -12,7 +12,7 @@ use super::history::Story;
 use super::limits::{fits_an_empty_store, out_of_room_s};
 use super::topology::{HOPELESS_LOSS, for_each_era, links};
 use super::troubles::{Span, without};
-use super::{Case, DOUBT_S, Findings, Promise, SLACK_S};
+use super::{Case, Findings, Promise, SLACK_S};
 use crate::Msg;
 
 const PATH_AGE_S: f64 = 60.0;
@@ -23,7 +23,7 @@ const LARGE_S: f64 = 3.0;
 /// After a source's disk is lost, for the other holder to notice and take over.
 const TAKEOVER_S: f64 = 120.0;
 
-/// Something that must be done within 30 s, or a minute more after a lost disk, once `from` has an old enough path to the message's destination.
+/// Something that must be done within 30 s once `from` has an old enough path to the message's destination.
 struct Duty {
     what: &'static str,
     msg: Msg,
@@ -31,7 +31,6 @@ struct Duty {
     from: Option<NodeId>,
     /// When the 30 s may begin.
     begins: Span,
-    within_s: f64,
     done_s: f64,
     /// It lapses unless the 30 s are over by then.
     until_s: f64,
@@ -51,8 +50,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
         let full_s = out_of_room_s.get(&story.msg).copied().unwrap_or(f64::INFINITY);
         source_duties(case, &story, trouble_s(&story).min(full_s), &mut duties);
         duties.extend(orphan_duty(case, &story));
-        if held_up.get(&story.msg).is_some_and(|one| !one.is_unbounded) {
-            duties.extend(duty_after_a_loss(case, &story, full_s));
+        if let Some(held_up) = held_up.get(&story.msg).filter(|one| !one.is_unbounded) {
+            duties.extend(duty_after_a_loss(case, &story, held_up.free_s, full_s));
         }
     }
     for sighting in &case.inside.sightings {
@@ -71,7 +70,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
             });
         }
     }
-    duties.retain(|duty| duty.done_s.min(duty.until_s) > duty.begins.start + duty.within_s);
+    duties.retain(|duty| duty.done_s.min(duty.until_s) > duty.begins.start + WITHIN_S);
 
     let route = |duty: &Duty| (duty.from, case.script.message(duty.msg).to);
     let paths = lasting_paths(case, duties.iter().map(route));
@@ -94,8 +93,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
 impl Duty {
     fn limit_s(&self, paths: &[Span]) -> Option<f64> {
         let begin_s = |path: &Span| self.begins.start.max(path.start + PATH_AGE_S);
-        let path = paths.iter().find(|path| begin_s(path) + self.within_s <= path.end)?;
-        (begin_s(path) <= self.begins.end).then(|| begin_s(path) + self.within_s)
+        let path = paths.iter().find(|path| begin_s(path) + WITHIN_S <= path.end)?;
+        (begin_s(path) <= self.begins.end).then(|| begin_s(path) + WITHIN_S)
     }
 }
 
@@ -111,7 +110,6 @@ fn delivery_duty(story: &Story, trouble_s: f64) -> Duty {
         msg: story.msg,
         from: Some(story.sent.from),
         begins: story.life.accepted_s..f64::INFINITY,
-        within_s: WITHIN_S,
         done_s: story.life.delivered_s,
         until_s: (story.earliest_end_s() - SLACK_S).min(trouble_s),
         needs_capacity: !story.sent.kind.is_urgent(),
@@ -163,17 +161,26 @@ fn orphan_duty(case: &Case, story: &Story) -> Option<Duty> {
     })
 }
 
-/// Whatever disks were lost, a task that its issuer still has runs or is skipped at most a minute late.
-fn duty_after_a_loss(case: &Case, task: &Story, full_s: f64) -> Option<Duty> {
-    let ends = [task.sent.from, task.sent.to];
-    let &(last_loss_s, _) = case.troubles.disk_losses.iter().rfind(|(_, node)| ends.contains(node))?;
-    (case.troubles.source_lost_s(task).is_infinite() && task.life.receipt_s >= task.life.delivered_s).then(|| Duty {
+/// Whatever disks were lost, a task from after that runs within 30 s of the end of those before it.
+fn duty_after_a_loss(case: &Case, task: &Story, free_s: f64, full_s: f64) -> Option<Duty> {
+    let last_loss_s = last_loss_s(case, task)?;
+    own_trouble_s(case, task).is_infinite().then(|| Duty {
         what: "task held up by a lost disk",
-        begins: task.life.accepted_s.max(last_loss_s)..f64::INFINITY,
-        within_s: WITHIN_S + DOUBT_S,
-        done_s: task.life.delivered_s.min(task.life.skipped_s),
+        begins: task.life.accepted_s.max(last_loss_s).max(free_s)..f64::INFINITY,
         ..delivery_duty(task, full_s)
     })
+}
+
+fn last_loss_s(case: &Case, task: &Story) -> Option<f64> {
+    let ends = [task.sent.from, task.sent.to];
+    case.troubles.disk_losses.iter().rfind(|(_, node)| ends.contains(node)).map(|&(at_s, _)| at_s)
+}
+
+/// When a task ran, ended or was cancelled, counting only what no later loss can have undone.
+fn stops_blocking_s(case: &Case, task: &Story) -> f64 {
+    let (life, last_loss_s) = (task.life, last_loss_s(case, task).unwrap_or(f64::NEG_INFINITY));
+    let lasting = [life.delivered_s, life.skipped_s, life.cancelled_s].into_iter().filter(|&at_s| at_s > last_loss_s);
+    lasting.fold(task.latest_end_s() + case.troubles.unmeasured_s, f64::min)
 }
 
 /// From when a lost disk at either end may hold the message up.
@@ -188,7 +195,9 @@ fn own_trouble_s(case: &Case, story: &Story) -> f64 {
 struct HeldUp {
     /// From when they may hold it up.
     trouble_s: f64,
-    /// They may do so for more than the minute that a lost disk can cost.
+    /// When each has run, ended or been cancelled, with no disk lost since.
+    free_s: f64,
+    /// One is so large that it may take any time.
     is_unbounded: bool,
     /// When the device was done with them all.
     turn_s: f64,
@@ -197,13 +206,15 @@ struct HeldUp {
 fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
     let mut held_up = FxHashMap::default();
     for queue in case.task_queues() {
-        let (mut trouble_s, mut turn_s) = (f64::INFINITY, f64::NEG_INFINITY);
+        let (mut trouble_s, mut turn_s, mut free_s) = (f64::INFINITY, f64::NEG_INFINITY, f64::NEG_INFINITY);
         for task in queue {
-            held_up.insert(task.msg, HeldUp { trouble_s, is_unbounded: trouble_s == f64::NEG_INFINITY, turn_s });
+            held_up
+                .insert(task.msg, HeldUp { trouble_s, free_s, is_unbounded: trouble_s == f64::NEG_INFINITY, turn_s });
             let life = task.life;
             turn_s = turn_s.max(life.delivered_s.min(life.skipped_s));
             if life.receipt_s.min(life.expired_s) >= own_trouble_s(case, &task) {
                 trouble_s = trouble_s.min(own_trouble_s(case, &task));
+                free_s = free_s.max(stops_blocking_s(case, &task));
             }
             if is_large(case, &task) {
                 trouble_s = f64::NEG_INFINITY;

@@ -13,6 +13,7 @@ use embermesh_workload::{Contact, Fault, FaultKind, Traffic, Workload};
 use serde::{Deserialize, Serialize};
 
 use super::drill::{self, Order};
+use super::operator::Operator;
 use crate::check::{Findings, Inside, Promise, Troubles};
 use crate::sim::{Mesh, Options, Spotlight, Stuck};
 use crate::{EventKind, Manners, Msg, Record, Script, Summary};
@@ -147,9 +148,10 @@ impl Case {
         let mut pieces_sent = Vec::new();
         let (mesh, mut findings) = if self.orders.is_empty() {
             let mut mesh = Mesh::new(Arc::new(Script::new(self.workload.clone())), self.options)?;
-            self.storm(&mut mesh)?;
+            let mut operator = Operator::new(&self.workload);
+            self.storm(&mut mesh, &mut operator)?;
             let findings;
-            (findings, pieces_sent) = self.settle(&mut mesh)?;
+            (findings, pieces_sent) = self.settle(&mut mesh, &mut operator)?;
             (mesh, findings)
         } else {
             drill::play(self, &self.orders)
@@ -181,7 +183,7 @@ impl Case {
         self.one_way.iter().for_each(|contact| mesh.airspace().add_contact(contact, true));
     }
 
-    fn storm(&self, mesh: &mut Mesh) -> Result<(), Stuck> {
+    fn storm(&self, mesh: &mut Mesh, operator: &mut Operator) -> Result<(), Stuck> {
         self.spoil_air(mesh);
         let mut agenda = Vec::new();
         for &(at_s, twist) in &self.twists {
@@ -192,7 +194,7 @@ impl Case {
         }
         agenda.sort_by(|one, other| one.0.total_cmp(&other.0));
         for (at_s, twist, begins) in agenda {
-            mesh.run_until(at_s)?;
+            operator.run_until(mesh, at_s)?;
             tracing::info!(?twist, begins);
             match twist {
                 Twist::Cancel { row } if self.workload.traffic[row].count > 0 => {
@@ -208,7 +210,7 @@ impl Case {
                 }
             }
         }
-        mesh.run_until(self.heal_s)?;
+        operator.run_until(mesh, self.heal_s)?;
         mesh.airspace().set_mischief(Mischief::default());
         Ok(())
     }
@@ -219,17 +221,17 @@ impl Case {
     }
 
     /// Also returns the pieces that each node sent in the last minute.
-    fn settle(&self, mesh: &mut Mesh) -> Result<(Findings, Vec<u64>), Stuck> {
+    fn settle(&self, mesh: &mut Mesh, operator: &mut Operator) -> Result<(Findings, Vec<u64>), Stuck> {
         let (quiet_s, mut findings) = (self.workload.duration_s - QUIET_S, Findings::default());
         if self.settled_s <= quiet_s {
-            self.check_stores(mesh, &mut findings)?;
+            self.check_stores(mesh, operator, &mut findings)?;
         }
-        mesh.run_until(quiet_s)?;
+        operator.run_until(mesh, quiet_s)?;
         let before = self.pieces_sent(mesh)?;
         if self.settled_s > quiet_s {
-            self.check_stores(mesh, &mut findings)?;
+            self.check_stores(mesh, operator, &mut findings)?;
         }
-        mesh.run_until(self.workload.duration_s)?;
+        operator.run_until(mesh, self.workload.duration_s)?;
         Ok((
             findings,
             before
@@ -254,8 +256,9 @@ impl Case {
         }
     }
 
-    fn check_stores(&self, mesh: &mut Mesh, findings: &mut Findings) -> Result<(), Stuck> {
-        mesh.run_until(self.settled_s)?;
+    fn check_stores(&self, mesh: &mut Mesh, operator: &mut Operator, findings: &mut Findings) -> Result<(), Stuck> {
+        operator.run_until(mesh, self.settled_s)?;
+        operator.check_release(mesh, findings);
         for node in self.workload.nodes.iter().map(|node| node.id) {
             for holding in mesh.node(node).map(|node| node.holdings()).unwrap_or_default() {
                 let flow = holding.flow;

@@ -3,6 +3,7 @@
 mod case;
 mod drill;
 mod generate;
+mod operator;
 mod overload;
 mod script;
 mod shrink;

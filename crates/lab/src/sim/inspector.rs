@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use embermesh_node::status::{Holding, PIECE_BYTES};
 use embermesh_node::{Node, Tuning};
 use rustc_hash::FxHashMap;
@@ -86,7 +86,18 @@ impl Inspector {
         }
         for (host, holdings) in hosts.iter_mut().zip(&mut self.synced) {
             if std::mem::take(&mut host.disk_changed) {
-                *holdings = host.synced_holdings()?;
+                let before = std::mem::replace(holdings, host.synced_holdings()?);
+                let is_at_an_end = |Holding { flow, .. }: &&Holding| {
+                    flow.class == Class::Task && [flow.source, flow.destination].contains(&host.id)
+                };
+                for Holding { flow, held, .. } in holdings.iter().filter(is_at_an_end) {
+                    let new = before
+                        .iter()
+                        .filter(|old| old.flow == *flow)
+                        .fold(held.clone(), |new, old| new.without(&old.held));
+                    let tasks = new.iter().flat_map(|range| log.ids_in(*flow, range));
+                    self.inside.known_tasks.extend(tasks.map(|(_, msg)| Sighting { t_s, holder: host.id, msg }));
+                }
             }
         }
         for event in &log.events()[self.events_read..] {

@@ -5,6 +5,7 @@ use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start};
 use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::{Accepted, Booking};
 
+use crate::holdups::release;
 use crate::*;
 
 /// Node 1 has synced a message for node 2, and died before it could reply. Node 3 has a copy.
@@ -219,6 +220,10 @@ fn when_both_ends_have_lost_their_disks_a_retry_runs_only_if_the_record_shows_th
         mesh.call(2, Request::SettleDoubt { had: Vec::new(), lacks });
         mesh.meet(1, 2, 60.0);
         let (runs, case) = (has_record && !newer_ran, format!("{has_record} {newer_ran}"));
+        if !runs {
+            // Nobody can tell whether the newer task's start came before the booking's, or after.
+            release(&mut mesh, &[id]);
+        }
         assert_eq!(mesh.delivered(2), Vec::from_iter(newer.or(runs.then_some(id))), "{case}");
         assert_eq!((mesh.was_skipped(id), mesh.holdings(2)), (!runs, vec![]), "{case}");
         assert_eq!(mesh.outcomes(id).pop(), Some(if runs { Delivered } else { Expired }), "{case}");
@@ -487,6 +492,8 @@ fn a_retry_does_not_run_after_a_newer_task_however_many_disks_its_issuer_has_los
         (0..losses).for_each(|_| mesh.act(1, WIPE));
         let (id, last) = (try_once(&mut mesh, &message), mesh.task(1, 2, DAY_S));
         mesh.meet(1, 2, 60.0);
+        // Only the start that issued the newer task knows that it is newer.
+        release(&mut mesh, Vec::from_iter((losses > 0).then_some(id)).as_slice());
         assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![newer, last], vec![Expired]), "{losses}");
     }
 }
@@ -524,7 +531,7 @@ fn a_first_try_does_not_run_after_the_retry_of_a_later_task_of_its_start() {
 
 /// The device has the first try, which waits for a task that is on no disk.
 #[test]
-fn a_retried_task_holds_up_no_new_one_for_a_predecessor_that_is_lost_for_good() {
+fn a_retried_task_and_a_new_one_run_once_a_predecessor_that_is_lost_for_good_is_cancelled() {
     let mut mesh = pair();
     let before = mesh.disk(1).data_bytes();
     let lost = mesh.send(1, 2, Class::Task, &[0; 2000], DAY_S).unwrap();
@@ -536,7 +543,8 @@ fn a_retried_task_holds_up_no_new_one_for_a_predecessor_that_is_lost_for_good() 
     try_once(&mut mesh, &message);
     let new = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 30.0);
-    assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![id, new], true));
+    release(&mut mesh, &[lost]);
+    assert_eq!(mesh.delivered(2), [id, new]);
 }
 
 /// Every other message expires, which is more gaps than the node remembers one by one.

@@ -9,7 +9,7 @@ mod final_reports;
 mod flight_plans;
 mod found;
 mod full_stores;
-mod grace;
+mod holdups;
 mod keys;
 mod lost_disks;
 mod lost_reports;

@@ -89,7 +89,8 @@ fn what_a_start_had_served_before_it_saw_its_disk_to_be_old_is_never_called_expi
     let id = mesh.reading(1, 2, 60.0);
     mesh.meet(1, 2, 10.0);
     assert!(matches!(mesh.call(2, read(None)), Reply::Inbox(page) if page.items.len() == 1));
-    mesh.call(2, read(Some(lost.next)));
+    let Reply::Inbox(asks_for_a_record) = mesh.call(2, read(Some(lost.next))) else { panic!() };
+    mesh.call(2, read(Some(asks_for_a_record.next)));
     mesh.meet(1, 2, 120.0);
     assert_eq!(mesh.outcomes(id), [InDoubt, Overdue, InDoubt]);
 }

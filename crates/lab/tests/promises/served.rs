@@ -116,7 +116,8 @@ fn an_old_disk_does_not_take_a_task_that_was_passed_as_skipped_for_delivered() {
     assert_eq!(again.items.iter().map(|(entry, _)| entry.clone()).collect::<Vec<_>>(), tasks.map(Entry::Skipped));
     let after = read(&mut mesh, Some(again.next), 0).next;
     mesh.act(2, [Action::Kill, Action::Restore(0), Action::Start]);
-    read(&mut mesh, Some(after), 0);
+    let asked_for_a_record = read(&mut mesh, Some(after), 0).next;
+    read(&mut mesh, Some(asked_for_a_record), 0);
     mesh.meet(1, 2, 90.0);
     assert_eq!(tasks.map(|id| mesh.outcomes(id)), [(); 2].map(|()| vec![Outcome::Overdue, Outcome::InDoubt]));
 }

@@ -57,7 +57,11 @@ fn play(seed: u64) {
     [(1, 2), (1, 3), (2, 3)].into_iter().for_each(|(a, b)| mesh.connect(a, b));
     mesh.run_for(60.0);
     let last = mesh.task(1, 2, DAY_S);
-    mesh.run_for(100.0);
+    mesh.run_for(60.0);
+    let blockers = mesh.status(1).blocking_tasks;
+    assert!(!blockers.contains(&last), "a new task is named among {blockers:?}; seed {seed}: {}", story.join(" "));
+    blockers.into_iter().for_each(|task| _ = mesh.call(1, Request::Cancel(task)));
+    mesh.run_for(30.0);
 
     let (mut ran, story) = (mesh.delivered(2), format!("seed {seed}: {}", story.join(" ")));
     assert_eq!(ran.pop(), Some(last), "a new task is held up; {story}");
@@ -75,6 +79,6 @@ fn play(seed: u64) {
 }
 
 #[test]
-fn no_order_of_retries_and_lost_disks_runs_a_task_out_of_turn_or_holds_up_a_new_one() {
+fn no_order_of_retries_and_lost_disks_runs_a_task_out_of_turn_or_holds_up_a_new_one_unnamed() {
     (0..300).for_each(play);
 }

@@ -19,7 +19,7 @@ impl Destination<'_> {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return true;
         }
-        if !self.inbox.log.is_open() {
+        if !self.inbox.log.is_open() || self.awaits_a_record() {
             return false;
         }
         self.make_room_for_ledger(id);

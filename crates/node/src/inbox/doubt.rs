@@ -1,6 +1,6 @@
 //! After a lost disk, a node cannot know what it had delivered. Whatever is old enough is kept, listed and
 //! reported as in doubt, and is handed over only when the application or its [record](super::record) says so. A task
-//! stays in doubt only for a [minute](super::grace).
+//! in doubt holds up its issuer's later ones until it is settled, cancelled or over.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq};
 
 use super::record::Recall;
-use super::{GRACE_MS, Inbox, RECORDED};
+use super::{Inbox, RECORDED};
 use crate::api::{Continuity, Read, Reader, Record, Refusal};
 use crate::clock::{Age, Clock, Stamp};
 use crate::context::Destination;
@@ -54,18 +54,24 @@ impl Destination<'_> {
     /// Returns the read as it is to be served. After a loss, the first of a start is answered at once, so that the
     /// application can present its record.
     pub(super) fn note_read(&mut self, reader: &Reader, read: &Read) -> Read {
-        if self.inbox.grace.handle_read(self.clock.steady_ms()) {
-            self.dirty
-                .extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id).filter(|id| id.class == Class::Task));
-        }
         let (log, has_lost) = (&self.inbox.log, self.inbox.lost_at.is_some());
         let follows_on = match read.from {
             Some(position) => log.is_foreign(position) || position.place.index >= log.acknowledged(),
             None => log.acknowledged() == 0 && !has_lost,
         };
-        self.inbox.recall.handle_read(&reader.name, follows_on);
-        let is_urgent = has_lost && !log.is_open();
+        let (was_awaited, is_first) = (self.awaits_a_record(), !log.is_open());
+        let has_had_a_page = read.from.is_some_and(|position| position.start() == self.epoch);
+        self.inbox.recall.handle_read(&reader.name, follows_on, has_had_a_page);
+        if was_awaited && !self.awaits_a_record() {
+            self.dirty.extend(self.flows.range(flows_to(self.me)).map(|(&id, _)| id));
+        }
+        let is_urgent = (has_lost && is_first) || self.awaits_a_record();
         Read { wait: if is_urgent { Duration::ZERO } else { read.wait }, ..*read }
+    }
+
+    /// Only a page tells the application that its record is wanted. Until it can have answered, nothing is closed in doubt.
+    pub(super) fn awaits_a_record(&self) -> bool {
+        self.inbox.lost_at.is_some() && self.inbox.recall.may_come()
     }
 
     pub(super) fn continuity(&self) -> Continuity {
@@ -97,14 +103,15 @@ impl Destination<'_> {
         self.settle_flow(id, &cleared, false) && self.settle_from_record(id)
     }
 
-    /// Asks the source if the latest message in doubt may be newer than the loss, for a minute from its arrival. Returns when
-    /// to ask again.
+    /// Asks the source about tasks in doubt, and about other messages that may be newer than the loss. Returns when to ask
+    /// again.
     pub(super) fn ask_about_marginal_doubts(&mut self, id: FlowId) -> Option<Instant> {
         let (flow, lost_at) = (self.flows.get(&id)?, self.inbox.lost_at?);
         let latest = flow.get(flow.in_doubt.last()?)?.stamp;
         let (loss, message) = self.clock.ages_together(lost_at, latest);
-        let is_marginal = !message.is_surely_older_than(loss) && self.clock.held_for_ms(latest) < GRACE_MS;
-        is_marginal.then(|| self.ask_issuer(id))
+        let may_be_cleared = id.class == Class::Task || !message.is_surely_older_than(loss);
+        let is_exhausted = self.inbox.ledgers.get(&id)?.vouching.is_exhausted(&flow.in_doubt);
+        (may_be_cleared && !is_exhausted).then(|| self.ask_issuer(id))
     }
 
     fn settle_from_record(&mut self, id: FlowId) -> bool {
@@ -128,38 +135,18 @@ impl Destination<'_> {
         self.settle_flow(id, &had, true) && self.give_up_in_doubt(id, &skipped) && self.settle_flow(id, &lacks, false)
     }
 
-    /// Ends the tasks that nobody has settled in their minute, and returns when to look again.
+    /// Settles what it can, and lets go of the tasks whose issuer knows how they ended. Returns when to look again.
     pub(super) fn review_tasks_in_doubt(&mut self, id: FlowId) -> Option<Instant> {
         if !self.settle_unaided(id) {
             return self.unless_done(false);
         }
-        let unsettled = self.flows.get(&id)?.in_doubt.without(&self.inbox.ledgers.get(&id)?.lacked);
-        let tasks: Vec<Held> = self.flows[&id].whole_messages(&unsettled).copied().collect();
-        let is_first_look = !tasks.is_empty() && self.ledger_mut(id).vouching.is_unasked();
-        let (mut over, mut waits_ms) = (Ranges::default(), Vec::new());
-        for task in tasks {
-            match self.grace_left_ms(id, &[task]) {
-                Some(0) => over.insert(task.onward()),
-                left_ms => waits_ms.extend(left_ms),
-            }
-        }
-        let done = self.give_up_in_doubt(id, &over);
-        // Ask the issuer now, while the path that brought the tasks is likely still open. Ask again within the minute,
-        // since either end may confirm its clock, which can clear the doubt.
-        let ask_again_at = (is_first_look || !waits_ms.is_empty()).then(|| self.ask_issuer(id));
-        let ends = waits_ms.into_iter().map(|ms| self.now() + Duration::from_millis(ms));
-        ends.chain(ask_again_at).chain(self.unless_done(done)).min()
-    }
-
-    /// What is left of the minute of the first of `tasks` to have arrived. `None` if it has not begun.
-    pub(super) fn grace_left_ms(&mut self, id: FlowId, tasks: &[Held]) -> Option<u64> {
-        let (flow, now) = (self.flows.get(&id)?, self.clock.steady_ms());
-        let whole_at = |task: &Held| flow.among(&task.onward().into()).map(|held| held.stamp.at).max();
-        let arrived = tasks.iter().filter_map(whole_at).min()?;
-        if self.inbox.log.waiter.is_some() {
-            self.inbox.grace.note_reading(now);
-        }
-        self.inbox.grace.left_ms(arrived, now, self.vault)
+        let ledger = self.inbox.ledgers.get(&id)?;
+        let (flow, over) = (self.flows.get(&id)?, ledger.vouching.over());
+        let unsettled = flow.in_doubt.without(&ledger.lacked);
+        let over = flow.whole_messages(&unsettled).filter(|task| over.contains(task.seq)).map(Held::onward).collect();
+        let done = self.stop_awaiting(id, &over);
+        // Ask now, while the path that brought the tasks is likely still open.
+        self.ask_about_marginal_doubts(id).into_iter().chain(self.unless_done(done)).min()
     }
 
     /// Ends the doubt about `pieces` within their lifetimes, without settling it.
@@ -185,7 +172,7 @@ impl Destination<'_> {
         // delivered.
         self.inbox.ledgers.iter_mut().for_each(|(_, ledger)| (ledger.withdrawn, ledger.vouching) = Default::default());
         self.inbox.issuers.forget(self.vault);
-        self.inbox.grace.begin_afresh(self.vault);
+        self.forget_lacked();
         self.inbox.recall = Recall::default();
         self.inbox.save_enrolment(self.vault);
     }
@@ -343,8 +330,7 @@ impl Destination<'_> {
         self.dirty.insert(id);
         self.wake_other_epochs(id);
         if id.class == Class::Task && !was_delivered {
-            self.ledger_mut(id).lacked.add(pieces);
-            return true;
+            return self.note_lacked(id, pieces);
         }
         let firsts: Vec<Held> = self.flows[&id].whole_messages(pieces).copied().collect();
         firsts.chunks(16).all(|batch| {

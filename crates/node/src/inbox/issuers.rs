@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use embermesh_bundle::{Class, Epoch, FlowId, NodeId, wire_struct};
 
 use crate::notes::Note;
-use crate::outbox::STARTS_NAMED;
+use crate::outbox::first_names;
 use crate::piece::{Order, Retry};
 use crate::vault::{NoteSlot, Vault};
 
@@ -18,7 +18,7 @@ use crate::vault::{NoteSlot, Vault};
 pub struct Issuer {
     pub node: NodeId,
     pub epoch: Epoch,
-    /// The starts that its first task named.
+    /// Starts that are known to be earlier. No other flow that has had a task in the inbox is later than the first.
     pub earlier: Vec<Epoch>,
 }
 wire_struct!(Issuer { node, epoch, earlier });
@@ -36,18 +36,25 @@ pub struct Descent {
     issuer: NodeId,
     start: Epoch,
     earlier: Vec<Epoch>,
+    /// The start that booked it, if it has the place of another.
+    booked_in: Option<Epoch>,
 }
 
 impl Descent {
     /// A task has the place of its booking. A retry lists tasks from later starts too, so only its names count.
     pub fn of(id: FlowId, order: &Order, is_retry: bool) -> Self {
         let listed = order.after.iter().filter_map(|span| span.epoch).filter(|_| !is_retry);
-        Self { issuer: id.source, start: id.epoch, earlier: order.follows.iter().copied().chain(listed).collect() }
+        let earlier = order.follows.iter().copied().chain(listed).collect();
+        Self { issuer: id.source, start: id.epoch, earlier, booked_in: None }
+    }
+
+    pub fn names(&self, start: Epoch) -> bool {
+        self.earlier.contains(&start)
     }
 
     /// Its issuer has said that no try before `retry` is open, so it has the place of that one.
     pub fn move_to(&mut self, retry: Retry) {
-        self.earlier.insert(0, std::mem::replace(&mut self.start, retry.start));
+        self.booked_in = Some(std::mem::replace(&mut self.start, retry.start));
     }
 }
 
@@ -80,21 +87,37 @@ impl Issuers {
         }
     }
 
+    /// Whether `task` is later than all that has had an entry, apart from the last start's own tasks.
+    pub fn follows_the_rest(&self, task: &Descent) -> bool {
+        let before_last = self.0.get(&task.issuer).and_then(|(last, _)| last.earlier.first());
+        before_last.is_none_or(|&start| start == task.start || task.names(start))
+    }
+
     pub fn note_run(&mut self, task: &Descent, vault: &mut Vault) {
-        let last = self.last_start(task.issuer);
-        if last != Some(task.start) {
-            let mut earlier: Vec<Epoch> = last.into_iter().collect();
-            for &epoch in &task.earlier {
-                if earlier.len() < STARTS_NAMED && !earlier.contains(&epoch) {
-                    earlier.push(epoch);
-                }
+        match self.last_start(task.issuer) {
+            Some(last) if last == task.start => {
+                task.booked_in.into_iter().for_each(|start| self.put_first(task.issuer, start, vault))
             }
-            let issuer = Issuer { node: task.issuer, epoch: task.start, earlier };
-            let slot = vault.write(&Note::Issuer(issuer.clone()));
-            if let Some((_, replaced)) = self.0.insert(task.issuer, (issuer, slot)) {
-                vault.erase(replaced);
-            }
+            last => self.save(task.issuer, task.start, task.booked_in.iter().chain(&last).chain(&task.earlier), vault),
         }
+    }
+
+    /// The last start keeps its place, though none of its tasks has run.
+    pub fn note_run_behind(&mut self, task: &Descent, vault: &mut Vault) {
+        self.put_first(task.issuer, task.start, vault);
+    }
+
+    fn put_first(&mut self, issuer: NodeId, start: Epoch, vault: &mut Vault) {
+        if let Some((last, _)) = self.0.get(&issuer).filter(|(last, _)| last.earlier.first() != Some(&start)) {
+            let Issuer { epoch, earlier, .. } = last.clone();
+            self.save(issuer, epoch, [start].iter().chain(&earlier), vault);
+        }
+    }
+
+    fn save<'a>(&mut self, node: NodeId, epoch: Epoch, names: impl Iterator<Item = &'a Epoch>, vault: &mut Vault) {
+        let issuer = Issuer { node, epoch, earlier: first_names(names.copied()) };
+        let slot = vault.write(&Note::Issuer(issuer.clone()));
+        self.0.insert(node, (issuer, slot)).into_iter().for_each(|(_, replaced)| vault.erase(replaced));
     }
 
     /// What an old disk says is out of date. Nor is it needed: a task that is not in doubt is newer than all that ran.

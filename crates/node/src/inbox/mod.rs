@@ -6,13 +6,15 @@
 
 mod admit;
 mod answers;
+mod blockers;
 mod close;
 mod doubt;
-mod grace;
 mod issuers;
+mod lacks;
 mod ledger;
 mod ledgers;
 mod order;
+mod precedence;
 mod quota;
 mod record;
 mod recover;
@@ -35,10 +37,10 @@ use crate::context::Destination;
 use crate::log::{Batch, Kind, Log, Marks};
 use crate::notes::{FORMAT_VERSION, Note};
 use crate::vault::{NoteSlot, Vault};
-pub use grace::GRACE_MS;
-use grace::Grace;
+use blockers::Waits;
 pub use issuers::Issuer;
 use issuers::Issuers;
+use lacks::Lacks;
 pub use ledger::{Announcement, Ledger};
 use ledgers::Ledgers;
 pub use ledgers::Pack;
@@ -48,7 +50,7 @@ use record::Recall;
 use reserve::{Arriving, TurnedAway};
 use served::Served;
 use stranded::Stranded;
-pub use vouching::{Query, Voucher};
+pub use vouching::{Hindsight, Query, Voucher};
 use watch::{Doubts, Requeued, Retained};
 
 /// Consecutive inbox entries for consecutive messages of one size.
@@ -93,7 +95,8 @@ pub struct Inbox {
     log: Log<EntryRange>,
     ledgers: Ledgers,
     issuers: Issuers,
-    grace: Grace,
+    waits: Waits,
+    lacks: Lacks,
     recall: Recall,
     /// When this node last found that its disk was empty or old.
     lost_at: Option<Stamp>,
@@ -115,7 +118,8 @@ impl Inbox {
             log: Log::new(epoch),
             ledgers,
             issuers,
-            grace: Grace::default(),
+            waits: Waits::new(),
+            lacks: Lacks::new(),
             recall: Recall::default(),
             lost_at,
             enrolment_slot,

@@ -6,6 +6,9 @@ use crate::api::{Delivery, Entry, Record};
 use crate::clock::{Age, Clock, Stamp};
 use crate::piece::pieces_in;
 
+/// A read with no position from this start may be the repeat of one whose reply was lost. By this many, it is not.
+const READS_TO_ANSWER: u8 = 3;
+
 impl Record {
     /// Adds an entry that the application has dealt with.
     pub fn note(&mut self, entry: &Entry) {
@@ -27,6 +30,7 @@ pub struct Recall {
     reader: String,
     /// As [`crate::api::Continuity`] says it of the last read.
     reader_follows_on: bool,
+    reads: u8,
 }
 
 impl Recall {
@@ -35,11 +39,17 @@ impl Recall {
     }
 
     /// One owner's record says nothing of what the next has had.
-    pub fn handle_read(&mut self, reader: &str, follows_on: bool) {
+    pub fn handle_read(&mut self, reader: &str, follows_on: bool, has_had_a_page: bool) {
         if self.reader != reader {
             *self = Self { reader: reader.to_owned(), ..Self::default() };
         }
         self.reader_follows_on = follows_on;
+        self.reads = if has_had_a_page && self.reads > 0 { READS_TO_ANSWER } else { self.reads.saturating_add(1) };
+    }
+
+    /// Whether the owner has yet to present its record, or to read on without one.
+    pub fn may_come(&self) -> bool {
+        self.presented.is_none() && self.reads < READS_TO_ANSWER
     }
 
     pub fn reader_follows_on(&self) -> bool {

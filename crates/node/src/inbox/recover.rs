@@ -16,7 +16,10 @@ impl Destination<'_> {
                 self.inbox.lost_at = lost_at.into_iter().chain(self.inbox.lost_at).max_by_key(|stamp| stamp.at);
                 self.inbox.enrolment_slot = slot;
             }
-            Note::Grace(reads) => self.inbox.grace.recover(reads, slot, self.vault),
+            Note::Grace(_) => self.vault.erase(slot),
+            Note::Lacked { flow, pieces } => {
+                self.inbox.lacks.insert(flow, (pieces, slot)).into_iter().for_each(|(_, other)| self.vault.erase(other))
+            }
             Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, slot)),
             Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, slot),
             Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.vault),
@@ -52,5 +55,6 @@ impl Destination<'_> {
                 flow.in_doubt = ledger.tally.in_doubt.intersection(flow.held());
             }
         }
+        self.recover_lacked();
     }
 }

@@ -17,6 +17,8 @@ use crate::status::PIECE_BYTES;
 
 /// What storing a piece adds to its head and its sealed body.
 const RECORD_BYTES: u64 = 64;
+/// The part of the store that one issuer's tasks may take as urgent while a doubt holds them up.
+const STORE_FOR_HELD_UP_TASKS: u64 = 16;
 const MOST_TURNED_AWAY: usize = 16;
 const MOST_RANGES_TURNED_AWAY: usize = 128;
 /// Messages of one size differ by a few bytes of head.
@@ -95,19 +97,23 @@ impl Destination<'_> {
         let (key, pieces) = (MessageId { flow: id, seq: message.start }, message.end - message.start);
         let is_doubtful = self.may_have_delivered(id, self.clock.stamp(age), Retried::of(piece.head.retry).earlier_s());
         let mut predecessors = piece.head.order.iter().flat_map(|order| &order.after);
-        // One that a lost disk may have run may never come, and is waited for only a minute.
         let may_have_run = |span: &Span| self.may_have_delivered(id, self.clock.stamp(age), span.oldest_s);
+        let is_behind_a_doubt =
+            predecessors.clone().any(|span| may_have_run(span) && !self.is_past(span.flow(id), span));
+        // One that a lost disk may have run may never come. If it finds no room, its issuer is told to cancel it.
         let awaited = predecessors.clone().filter(|span| !(self.has_placed(span.flow(id), span) || may_have_run(span)));
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
-        if pieces == 1 && largest_awaited == 0 && !is_doubtful {
+        if pieces == 1 && largest_awaited == 0 && !is_doubtful && !is_behind_a_doubt {
             return Ok(());
         }
         let extra = (piece.head.to_bytes().len() + piece.head.seal_len()) as u64 + RECORD_BYTES;
         let bytes_each = piece.head.len.div_ceil(pieces) + extra;
         let bytes = (pieces - pieces_here(self.flows, key, pieces)) * bytes_each
             + largest_awaited * (PIECE_BYTES as u64 + extra);
-        // A task is in doubt only for a minute, which cannot begin until it has room.
-        let arrival = if is_doubtful && id.class != Class::Task {
+        // One issuer's tasks may stay for a month, and must not shut out another's. A few always fit, so that it is told.
+        let here: u64 = self.flows.range(every_epoch_of(id)).map(|(_, flow)| flow.bytes()).sum();
+        let is_few = id.class == Class::Task && here < self.vault.store().capacity_bytes() / STORE_FOR_HELD_UP_TASKS;
+        let arrival = if (is_doubtful || is_behind_a_doubt) && !is_few {
             Arrival::InDoubt
         } else if id.class.is_urgent() {
             Arrival::Urgent

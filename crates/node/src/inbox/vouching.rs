@@ -3,6 +3,7 @@
 //! An issuer that has had a task ever since accepting it has listed it in every later one, so none can have passed it
 //! unseen. It *vouches* for such a task. It cannot for one that came back from a mirror or with an old disk, since it may
 //! have issued others while that one was lost. Nor can it for a retry, if it has lost a disk since the booking.
+//! Such a task is not over for that. It waits, unless the answer shows that it has ended or been overtaken.
 //!
 //! A device needs that word if the task does not name the last start that ran, or if it has lost its disk
 //! and has no record of what ran. A source also knows its messages' ages best, and so can clear a doubt that came of a
@@ -10,16 +11,19 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, Ranges, Seq, wire_struct};
 
 use crate::clock::Age;
 use crate::context::Destination;
-use crate::control::Control;
+use crate::control::{Control, Trailing};
+use crate::core::every_epoch_of;
 use crate::piece::Retry;
 use crate::wire::MOST_RANGES;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 6;
+/// Over the minutes that these take, either end may confirm its clock, which can clear a doubt.
+const MOST_ANSWERS: u32 = 5;
 
 /// A device's question. The answer repeats it, and counts only while the device would still ask the same.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +41,7 @@ wire_struct!(Query { flow, tasks, start, last_run, loss });
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Voucher {
-    /// The other tasks that were asked about never may run.
+    /// Release 0.3.0 skips the other tasks that it asked about.
     pub may_run: Ranges,
     /// The issuer's tasks for this device that have no outcome yet, by start.
     pub open: Vec<(Epoch, Ranges)>,
@@ -48,10 +52,27 @@ pub struct Voucher {
 }
 wire_struct!(Voucher { may_run, open, since_loss, retries });
 
+/// What an issuer can prove of the tasks that it does not vouch for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hindsight {
+    /// It knows how these ended.
+    pub over: Ranges,
+    /// These starts came after the one that was asked about.
+    pub later: Vec<Epoch>,
+}
+wire_struct!(Hindsight { over, later });
+
+/// The pause before something is sent again that has been sent `times` before.
+pub fn pause_after(times: u32) -> Duration {
+    ASK_AGAIN_AFTER * (1 << times.min(MOST_DOUBLINGS))
+}
+
 /// How far a device has come with its question about one flow.
 #[derive(Debug, Default)]
 pub struct Vouching {
-    answer: Option<Box<(Query, Voucher)>>,
+    answer: Option<Box<(Query, Voucher, Hindsight)>>,
+    /// The issuer's start that gave it.
+    answered_in: Option<Epoch>,
     asked: Option<Asked>,
 }
 
@@ -59,21 +80,23 @@ pub struct Vouching {
 struct Asked {
     question: MessageId,
     times: u32,
-    repeat_at: Instant,
+    at: Instant,
+    is_answered: bool,
 }
 
 impl Vouching {
     /// Whether `task` may run, if its issuer has said. The word does not place it after a task that has run since, so
     /// if `must_follow` a start, the question must have named that one.
-    fn may_run(&self, task: Seq, must_follow: Option<Epoch>) -> Option<bool> {
-        let (query, voucher) = &**self.answer.as_ref()?;
+    pub fn may_run(&self, task: Seq, must_follow: Option<Epoch>) -> Option<bool> {
+        let (query, voucher, _) = &**self.answer.as_ref()?;
         let is_current = must_follow.is_none() || query.last_run == must_follow;
         (is_current && query.tasks.contains(task)).then(|| voucher.may_run.contains(task))
     }
 
     /// Those of the `listed` predecessors of `task`, from `start`, whose outcomes the issuer has learnt since.
     pub fn settled(&self, task: Seq, start: Epoch, listed: Ranges) -> Ranges {
-        let Some((_, voucher)) = self.answer.as_deref().filter(|(_, voucher)| voucher.may_run.contains(task)) else {
+        let Some((_, voucher, _)) = self.answer.as_deref().filter(|(_, voucher, _)| voucher.may_run.contains(task))
+        else {
             return Ranges::default();
         };
         voucher.open.iter().filter(|(epoch, _)| *epoch == start).fold(listed, |left, (_, open)| left.without(open))
@@ -88,47 +111,72 @@ impl Vouching {
         self.answer.as_ref()?.1.retries.iter().find(|(seq, _)| *seq == task).map(|&(_, retry)| retry)
     }
 
-    pub fn is_unasked(&self) -> bool {
-        self.answer.is_none() && self.asked.is_none()
+    pub fn over(&self) -> Ranges {
+        self.answer.as_ref().map(|answer| answer.2.over.clone()).unwrap_or_default()
+    }
+
+    /// Whether the issuer has said that this flow's start came before `start`.
+    pub fn is_before(&self, start: Epoch) -> bool {
+        self.answer.as_ref().is_some_and(|answer| answer.2.later.contains(&start))
+    }
+
+    pub fn answered_in(&self) -> Option<Epoch> {
+        self.answered_in
+    }
+
+    /// Whether the issuer has answered about all of `pieces`, and so often that asking again is unlikely to tell more.
+    pub fn is_exhausted(&self, pieces: &Ranges) -> bool {
+        self.asked.is_some_and(|asked| asked.is_answered && asked.times >= MOST_ANSWERS) && self.covers(pieces)
+    }
+
+    fn covers(&self, pieces: &Ranges) -> bool {
+        let pieces = pieces.clone().split_lowest(MOST_RANGES);
+        self.answer.as_ref().is_some_and(|answer| pieces.without(&answer.0.tasks).is_empty())
     }
 }
 
 impl Destination<'_> {
-    pub fn hear_voucher(&mut self, query: Query, voucher: Voucher) {
+    pub fn hear_voucher(&mut self, from: Epoch, query: Query, voucher: Voucher, hindsight: Hindsight) {
         let id = query.flow;
         let is_same_loss = query.loss.map(|(at, _)| at) == self.inbox.lost_at.map(|lost_at| lost_at.at);
         if query.start == self.epoch && is_same_loss && self.flows.contains_key(&id) {
-            let soon = self.now() + ASK_AGAIN_AFTER;
             let vouching = &mut self.ledger_mut(id).vouching;
-            vouching.answer = Some(Box::new((query, voucher)));
-            vouching.asked =
-                vouching.asked.map(|asked| Asked { times: 0, repeat_at: asked.repeat_at.min(soon), ..asked });
-            self.dirty.insert(id);
+            vouching.answer = Some(Box::new((query, voucher, hindsight)));
+            vouching.asked.iter_mut().for_each(|asked| asked.is_answered = true);
+            vouching.answered_in = Some(from);
+            // An earlier start of the issuer could not place this one.
+            for other in self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).collect::<Vec<_>>() {
+                let vouching = &mut self.ledger_mut(other).vouching;
+                vouching.asked.take_if(|asked| asked.is_answered && vouching.answered_in != Some(from));
+                self.dirty.insert(other);
+            }
         }
     }
 
-    /// Whether the issuer has said that `task` may run. If it has not spoken, this asks, and returns when to ask again.
-    pub(super) fn issuers_word(&mut self, id: FlowId, task: Seq, must_follow: Option<Epoch>) -> Result<bool, Instant> {
-        self.ledger_mut(id).vouching.may_run(task, must_follow).ok_or_else(|| self.ask_issuer(id))
-    }
-
+    /// Asks, if it is time, and returns when to ask again. The same question is repeated ever more slowly.
     pub(super) fn ask_issuer(&mut self, id: FlowId) -> Instant {
-        let now = self.now();
-        let asked = self.ledger_mut(id).vouching.asked;
-        let times = match asked {
-            Some(Asked { repeat_at, .. }) if now < repeat_at => return repeat_at,
-            Some(Asked { question, .. }) if self.is_holding(question) => return now + ASK_AGAIN_AFTER,
-            _ => asked.map_or(0, |asked| asked.times),
-        };
-        let repeat_at = now + ASK_AGAIN_AFTER * (1 << times.min(MOST_DOUBLINGS));
-        let tasks = self.flows.get(&id).map(|flow| flow.held().clone().split_lowest(MOST_RANGES)).unwrap_or_default();
+        let (now, last_run) = (self.now(), self.inbox.issuers.last_start(id.source));
+        let Some(flow) = self.flows.get(&id) else { return now + ASK_AGAIN_AFTER };
+        let is_task = id.class == Class::Task;
+        let mut open = if is_task { flow.held().clone() } else { flow.in_doubt.clone() };
+        let vouching = &self.ledger_mut(id).vouching;
+        let is_same = vouching.covers(&open)
+            && vouching.answer.as_ref().is_some_and(|one| !is_task || one.0.last_run == last_run);
+        let asked = vouching.asked;
+        let times = asked.filter(|asked| is_same || !asked.is_answered).map_or(0, |asked| asked.times);
+        match asked.map(|asked| (asked.question, asked.at + pause_after(times.saturating_sub(1)))) {
+            Some((_, due)) if now < due => return due,
+            Some((question, _)) if self.is_holding(question) => return now + ASK_AGAIN_AFTER,
+            _ => {}
+        }
         let age_of = |lost_at| self.clock.ages_together(lost_at, self.clock.stamp(Age::default())).0;
         let loss = self.inbox.lost_at.map(|lost_at| (lost_at.at, age_of(lost_at).least));
-        let query =
-            Query { flow: id, tasks, start: self.epoch, last_run: self.inbox.issuers.last_start(id.source), loss };
-        if let Ok(question) = self.source().send_control(id.source, &Control::Vouch(query)) {
-            self.ledger_mut(id).vouching.asked = Some(Asked { question, times: times + 1, repeat_at });
+        let query = Query { flow: id, tasks: open.split_lowest(MOST_RANGES), start: self.epoch, last_run, loss };
+        let control = Control::Vouch { query, can_wait: Trailing(Some(true)) };
+        if let Ok(question) = self.source().send_control(id.source, &control) {
+            self.ledger_mut(id).vouching.asked =
+                Some(Asked { question, times: times + 1, at: now, is_answered: false });
         }
-        repeat_at
+        now + pause_after(times)
     }
 }

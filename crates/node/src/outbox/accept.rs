@@ -101,6 +101,10 @@ impl Source<'_> {
             self.outbox.outflows.entry(flow).or_default().numbering.lapse_below(seq);
         }
         self.save_lapses(flow);
+        if flow.class == Class::Task {
+            let end = if flow.epoch == self.epoch { draft.pieces().end } else { 0 };
+            self.outbox.devices.handle_task(FlowId { epoch: self.epoch, ..flow }, end, self.vault);
+        }
         self.counters.accepted += 1;
         if flow.class.is_urgent() {
             self.router.expedite_lookup(flow.destination);

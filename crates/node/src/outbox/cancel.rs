@@ -15,15 +15,24 @@ use crate::piece::{MAX_SEQ, Retried, Span};
 
 impl Source<'_> {
     pub fn cancel(&mut self, id: MessageId) -> Result<(), Refusal> {
-        if self.is_given_up(id) {
-            return Ok(());
-        } else if id.flow.source != self.me || id.flow.class == Class::Control {
+        if id.flow.source != self.me || id.flow.class == Class::Control {
             return Err(Refusal::UnknownMessage);
         }
+        // Whatever a device says holds up its tasks can be cancelled, whether this node knows it as open, over or not at all.
+        let named = self
+            .outbox
+            .as_blocker(id)
+            .filter(|_| id.flow.epoch != self.epoch || id.seq < self.outbox.next_seq(id.flow));
+        if self.is_given_up(id) {
+            named.into_iter().for_each(|_| self.inquire_about(id));
+            return Ok(());
+        }
         let flow = self.flows.get(&id.flow).filter(|flow| !flow.embargoed().contains(id.seq));
-        match flow.and_then(|flow| flow.get(id.seq)).copied() {
-            Some(first) if first.is_first => self.give_up(id.flow, &first),
-            None if self.may_have_forgotten(id) => self.cancel_forgotten(id),
+        match (flow.and_then(|flow| flow.get(id.seq)).copied(), named) {
+            (Some(first), _) if first.is_first => self.give_up(id.flow, &first),
+            (None, Some(pieces)) => self.cancel_forgotten(id, (pieces.end - pieces.start) as u32),
+            // Without its first piece it cannot run.
+            (None, None) if self.may_have_forgotten(id) => self.cancel_forgotten(id, 1),
             _ => Err(Refusal::UnknownMessage),
         }
     }
@@ -51,9 +60,7 @@ impl Source<'_> {
             }
             if let Some(first) = self.flows.get(&flow).and_then(|flow| flow.get(id.seq)).copied() {
                 _ = self.give_up(flow, &first);
-            } else if flow.epoch != self.epoch
-                && !self.outbox.remembered.get(&flow).is_some_and(|known| known.is_closed(id.seq))
-            {
+            } else if flow.epoch != self.epoch && !self.outbox.knows_outcome(id) {
                 let age = self.clock.age(cancelled);
                 let guessed = age.guessed || span.oldest_s == u32::MAX;
                 let stamp =
@@ -75,19 +82,22 @@ impl Source<'_> {
     /// Whether `id` can be that of a task that a lost disk had accepted.
     fn may_have_forgotten(&self, id: MessageId) -> bool {
         let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.me;
-        let is_known = self.outbox.remembered.get(&id.flow).is_some_and(|known| known.is_closed(id.seq));
         let has_lost = self.inbox.lost_at().is_some() || self.outbox.outdated.1.is_written();
-        is_possible && self.keyring.me().issuer && id.flow.epoch != self.epoch && has_lost && !is_known
+        is_possible
+            && self.keyring.me().issuer
+            && id.flow.epoch != self.epoch
+            && has_lost
+            && !self.outbox.knows_outcome(id)
     }
 
-    /// Nothing is known of the task but its id, so this ends its first piece, without which it cannot run.
-    fn cancel_forgotten(&mut self, id: MessageId) -> Result<(), Refusal> {
+    /// Nothing is known of the task's age, so it may be of any.
+    fn cancel_forgotten(&mut self, id: MessageId, pieces: u32) -> Result<(), Refusal> {
         self.vault.room_to_note(AWAITED_BYTES)?;
         let stamp = self.clock.stamp(Age { guessed: true, ..Age::default() });
         let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
         self.save_awaited(Awaited {
             id,
-            pieces: 1,
+            pieces,
             stamp,
             lifetime_ms,
             retried: Retried::default(),

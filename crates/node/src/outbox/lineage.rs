@@ -9,6 +9,14 @@ use crate::vault::{NoteSlot, Ticket, Vault};
 
 pub const STARTS_NAMED: usize = 8;
 
+/// As many of `starts` as a task can name, each once.
+pub fn first_names(starts: impl Iterator<Item = Epoch>) -> Vec<Epoch> {
+    starts.fold(Vec::new(), |mut names, start| {
+        names.extend((names.len() < STARTS_NAMED && !names.contains(&start)).then_some(start));
+        names
+    })
+}
+
 pub struct Lineage {
     this_start: Epoch,
     /// Those from which a device is likeliest to have run its last task come first.
@@ -60,6 +68,11 @@ impl Lineage {
     /// Whether this disk would know it, had a task been accepted under a booking from `start`.
     pub fn is_unbroken_since(&self, start: Epoch) -> bool {
         self.unbroken.0.contains(&start)
+    }
+
+    /// The starts that surely came after `start`: this one, and those that have followed on a disk that is not old.
+    pub fn later_than(&self, start: Epoch) -> Vec<Epoch> {
+        [self.this_start].iter().chain(&self.unbroken.0).copied().take_while(|&one| one != start).collect()
     }
 
     /// The disk has turned out to be an old one. Only the starts `since` then are whole on it.

@@ -6,8 +6,10 @@ mod awaited;
 mod booking;
 mod cancel;
 mod checkups;
+mod devices;
 mod ended;
 mod health;
+mod holdups;
 mod identity;
 mod lineage;
 mod numbering;
@@ -39,15 +41,18 @@ pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
 pub use checkups::Checkup;
 use checkups::Checkups;
+use devices::Devices;
+pub use devices::Tasked;
 pub use ended::Ended;
 use ended::EndedFlows;
 use health::Pulse;
 pub use health::{Gauges, Health};
+use holdups::Holdups;
+pub use holdups::{Holdup, MOST_BLOCKERS};
 use lineage::Lineage;
-pub use lineage::STARTS_NAMED;
+pub use lineage::{STARTS_NAMED, first_names};
 use numbering::Numbering;
 use posts::AlertLimit;
-pub use predecessors::LOST_TASK_AWAITED_S;
 pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 pub use unsent::Unsent;
@@ -78,6 +83,8 @@ pub struct Outbox {
     /// There was a start before this one, of which the disk may have lost all or part.
     has_a_past: bool,
     lineage: Lineage,
+    devices: Devices,
+    holdups: Holdups,
     uploads: BTreeMap<MessageId, Upload>,
     gatherings: BTreeMap<MessageId, Gathering>,
     uploads_begun: u64,
@@ -120,6 +127,8 @@ impl Outbox {
             floor_told: None,
             has_a_past: false,
             lineage: Lineage::new(epoch),
+            devices: Devices::default(),
+            holdups: Holdups::new(),
             uploads: BTreeMap::new(),
             gatherings: BTreeMap::new(),
             uploads_begun: 0,

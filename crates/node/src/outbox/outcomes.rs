@@ -211,6 +211,9 @@ impl Source<'_> {
     }
 
     pub(super) fn remember(&mut self, id: FlowId, tally: &Tally) {
+        if id.class == Class::Task && !tally.delivered.is_empty() {
+            self.outbox.devices.handle_receipt(id, self.vault);
+        }
         if self.outbox.remembered.len() >= MOST_FLOWS_REMEMBERED && !self.outbox.remembered.contains_key(&id) {
             self.outbox.remembered.pop_first();
         }

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Ranges, Seq};
 
-use super::Booking;
 use super::awaited::{Awaited, Told};
+use super::{Booking, first_names};
 use crate::api::Refusal;
 use crate::clock::Stamp;
 use crate::context::Source;
-use crate::control::Control;
+use crate::control::{Control, Trailing};
 use crate::core::every_epoch_of;
 use crate::flow::Held;
-use crate::inbox::{GRACE_MS, Query, Voucher};
+use crate::inbox::{Hindsight, Query, Voucher};
 use crate::notes::Origin;
 use crate::piece::{Order, Retried, Span};
 use crate::wire::MOST_RANGES;
@@ -21,10 +21,6 @@ use crate::wire::MOST_RANGES;
 const LISTED_SINGLY: usize = 4;
 const MOST_SPANS: usize = 256;
 const MOST_UNSETTLED: usize = 10_000;
-/// A task that came back after a lost disk may wait for one that nobody has any more. New tasks pass it after this.
-pub const LOST_TASK_AWAITED_S: u32 = 15;
-/// With the way there and back, this is within the minute for which a lost disk may hold up a task.
-const READER_AWAITED_MS: u64 = GRACE_MS - 10_000;
 
 impl Source<'_> {
     /// Lists every task to the same device whose outcome is open, in any epoch. A task that is `retried` names the
@@ -37,11 +33,7 @@ impl Source<'_> {
             let firsts = other.all().filter(|held| held.is_first && (id == flow || !may_wait(held)));
             open.extend(firsts.map(|held| {
                 let message = MessageId { flow: id, seq: held.seq };
-                let span = self.span_of(flow, message, held.to_end, held.stamp, held.retried, held.lifetime_ms);
-                // With no disk lost, a task comes back only from a mirror that has yet to hear its outcome.
-                let is_settled = self.outbox.lineage.is_unbroken_since(id.epoch) && other.held().covers(held.onward());
-                let longest_s = if self.had_lost(id, held) && !is_settled { LOST_TASK_AWAITED_S } else { u32::MAX };
-                Span { ends_in_s: span.ends_in_s.min(longest_s), ..span }
+                self.span_of(flow, message, held.to_end, held.stamp, held.retried, held.lifetime_ms)
             }));
         }
         open.extend(
@@ -71,29 +63,31 @@ impl Source<'_> {
     /// The starts for a task of this one to name. A device that has run a task from this start needs none.
     pub(super) fn starts_before(&mut self, flow: FlowId) -> Vec<Epoch> {
         let has_run_one = self.outbox.remembered.get(&flow).is_some_and(|known| !known.delivered.is_empty());
-        if has_run_one { Vec::new() } else { self.outbox.lineage.for_a_task(self.vault) }
+        if has_run_one {
+            return Vec::new();
+        }
+        let latest = self.outbox.lineage.for_a_task(self.vault);
+        let tasked = self.outbox.devices.starts_that_tasked(flow.destination).filter(|&start| start != self.epoch);
+        first_names(latest.iter().take(1).copied().chain(tasked).chain(latest.iter().copied()))
     }
 
     /// Answers a device's [question](crate::inbox::Query). Returns false if it has to wait.
-    pub fn vouch(&mut self, query: Query, asked: Stamp) -> bool {
+    pub fn vouch(&mut self, query: Query, can_wait: bool, asked: Stamp) -> bool {
         let id = query.flow;
         if id.class != Class::Task {
             let voucher =
                 Voucher { since_loss: vec![(id.epoch, self.since_loss(id, &query, asked))], ..Voucher::default() };
-            return self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok();
+            let answer = Control::Vouched { query, voucher, hindsight: Trailing(None) };
+            return self.send_control(id.destination, &answer).is_ok();
         }
-        // Only the reader's position can show that this disk is old. New tasks do not wait for ever for that.
-        let may_be_old = id.epoch != self.epoch && self.outbox.reports.awaits_its_reader();
-        let has_new_task =
-            self.flows.get(&FlowId { epoch: self.epoch, ..id }).is_some_and(|new| !new.held().is_empty());
-        let is_pressed = has_new_task && self.clock.held_for_ms(asked) >= READER_AWAITED_MS;
         if query.tasks.iter().len() > MOST_RANGES {
             return true;
-        } else if may_be_old && !is_pressed {
+        } else if id.epoch != self.epoch && self.outbox.reports.awaits_its_reader() {
+            // Only the reader's position can show that this disk is old.
             return false;
         }
         query.last_run.into_iter().for_each(|start| self.outbox.lineage.learn(start));
-        let is_outdated = may_be_old || self.outbox.outdated.0.contains(&id.epoch);
+        let is_outdated = self.outbox.outdated.0.contains(&id.epoch);
         let tasks = self.flows.get(&id).into_iter().flat_map(|flow| flow.all());
         let never_lost: Vec<Held> = tasks.filter(|held| !is_outdated && !self.had_lost(id, held)).copied().collect();
         let mut may_run: Ranges = never_lost.iter().map(|held| held.seq).collect();
@@ -111,8 +105,29 @@ impl Source<'_> {
         self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));
         let flows = self.flows.range(every_epoch_of(id));
         let since_loss = flows.map(|(&other, _)| (other.epoch, self.since_loss(other, &query, asked)));
-        let voucher = Voucher { may_run, open: open.into_iter().collect(), since_loss: since_loss.collect(), retries };
-        self.send_control(id.destination, &Control::Vouched { query, voucher }).is_ok()
+        let since_loss = since_loss.collect();
+        let over =
+            self.ended_in(id).intersection(&query.tasks).without(open.get(&id.epoch).unwrap_or(&Ranges::default()));
+        let later = self.outbox.lineage.later_than(id.epoch);
+        let is_overtaken = query.last_run.is_some_and(|last| later.contains(&last));
+        if !(can_wait || is_overtaken || query.tasks.without(&may_run).without(&over).is_empty()) {
+            // That device would skip the tasks of which nothing can be said.
+            return true;
+        }
+        let voucher = Voucher { may_run, open: open.into_iter().collect(), since_loss, retries };
+        let hindsight = Trailing(Some(Hindsight { over, later }));
+        self.send_control(id.destination, &Control::Vouched { query, voucher, hindsight }).is_ok()
+    }
+
+    /// The tasks of a flow that have surely ended, if they are not open here. Others may have gone with a lost disk.
+    fn ended_in(&self, id: FlowId) -> Ranges {
+        let mut ended = self.outbox.remembered.get(&id).map(|known| known.closed()).unwrap_or_default();
+        if id.epoch == self.epoch {
+            ended.insert(0..self.outbox.next_seq(id));
+        } else if self.outbox.lineage.is_unbroken_since(id.epoch) {
+            ended.insert(0..self.outbox.devices.end_of(id));
+        }
+        ended
     }
 
     /// The messages of a flow that were surely accepted after the loss of the node that has asked.

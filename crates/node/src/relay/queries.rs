@@ -24,7 +24,7 @@ use crate::wire::{MOST_RANGES, Purpose, Record};
 
 const FIRST_WAIT: Duration = Duration::from_secs(8);
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(40);
-/// A doubt can last for days, except a task's, which ends a minute after its device's application reads.
+/// A doubt can last for days.
 const LONGEST_WAIT_IN_DOUBT: Duration = Duration::from_secs(640);
 /// With no route to ask along, pieces in doubt go again themselves, once no carrier would turn them back.
 const RESEND_AFTER: Duration = DOUBT_BELIEVED_FOR.saturating_mul(2);
@@ -131,8 +131,7 @@ impl Flow {
         // Whoever has just handed these over is counting on this node to move them.
         self.in_doubt.subtract(self.holdings.custody());
         if let Some(via) = via {
-            let longest = if id.class == Class::Task { LONGEST_WAIT } else { LONGEST_WAIT_IN_DOUBT };
-            let doubted = Backoff::poll(&mut timers.doubted, now, longest, || self.in_doubt.clone());
+            let doubted = Backoff::poll(&mut timers.doubted, now, LONGEST_WAIT_IN_DOUBT, || self.in_doubt.clone());
             timers.resend_at.take_if(|_| !doubted.is_empty());
             let silent =
                 Backoff::poll(&mut timers.unconfirmed, now, LONGEST_WAIT, || self.unconfirmed(id.source == me));

@@ -7,12 +7,11 @@ use embermesh_node::api::{Entry, Outcome};
 use embermesh_post::orders::Desk;
 use embermesh_post::picture::groups::{OrderState, combine};
 use embermesh_post::picture::tasks::{Counts, TaskState};
-use embermesh_workload::FaultKind;
 
 use super::Drill;
 use super::device::{Device, Run, result_of};
 use super::post::Errand;
-use crate::check::{DOUBT_S, Promise, RESTART_S, Troubles};
+use crate::check::Promise;
 
 impl Drill<'_> {
     /// Whatever the post shows is true, at every moment.
@@ -57,6 +56,7 @@ impl Drill<'_> {
         let devices = std::mem::take(&mut self.devices);
         devices.iter().for_each(|device| self.check_runs(device));
         self.devices = devices;
+        self.operator.check_release(self.harness.mesh(), &mut self.findings);
         for (number, member) in self.shown_expired.clone() {
             self.demand(
                 !self.has_run(number, member),
@@ -101,7 +101,7 @@ impl Drill<'_> {
                 self.orders[number].members.contains(&node)
                     && earlier.iter().all(|one| one.order != number)
                     && run.at_s < self.earliest_end_s(number)
-                    && !self.may_have_given_up(device, number, run)
+                    && !self.was_released(node, number, run)
             };
             let is_in_turn = !(0..run.order).any(was_passed) || !self.case.kept_its_disk(self.post.node);
             self.demand(is_in_turn, Promise::TaskOrder, "an order passed one within its lifetime", run.order, node);
@@ -150,30 +150,13 @@ impl Drill<'_> {
             .any(|run| run.order == number)
     }
 
-    /// Whether the device had lost a disk that may have run the order, and was told a minute on, before `run`, that this
-    /// very order is skipped. One that presents its record leaves nothing in doubt.
-    fn may_have_given_up(&self, device: &Device, number: usize, run: &Run) -> bool {
-        let (node, faults) = (device.node, &self.case.workload.faults);
-        let sent_s = self.post.tried_s.get(&(Errand::Send, number)).copied().unwrap_or(f64::INFINITY);
-        let id = self.post.desk.as_ref().and_then(|desk| {
-            desk.with(|picture, _| picture.groups.orders.get(&number.to_string())?.members.get(&node)?.clone()?.ok())
-        });
+    /// Whether the operator had cancelled the order's task for this device, which was told before `run` that it is skipped.
+    fn was_released(&self, node: NodeId, number: usize, run: &Run) -> bool {
         let is_before = |entry: &&Entry| !matches!(entry, Entry::Message(task) if task.id == run.id);
-        let was_told = self
-            .harness
-            .inbox(node.0)
-            .iter()
-            .take_while(is_before)
-            .any(|entry| Some(entry) == id.map(Entry::Skipped).as_ref());
-        let mut losses = faults
-            .iter()
-            .filter(|fault| fault.node == node && matches!(fault.kind, FaultKind::Wipe | FaultKind::Rollback));
-        was_told
-            && !device.presents_record
-            && losses.any(|loss| {
-                let back_s = Troubles::new(faults).after_peace(node, loss.at_s + loss.for_s, 0.0);
-                sent_s <= back_s + RESTART_S && back_s + DOUBT_S <= run.at_s
-            })
+        self.harness.inbox(node.0).iter().take_while(is_before).any(|entry| {
+            matches!(entry, Entry::Skipped(task)
+                if self.operator.cancelled_s.get(task).is_some_and(|&at_s| at_s <= run.at_s) && self.post.order_of(*task) == Some(number))
+        })
     }
 
     fn earliest_end_s(&self, number: usize) -> f64 {

@@ -14,6 +14,7 @@ use embermesh_workload::Workload;
 use self::device::Device;
 use self::post::{Errand, Post};
 use super::case::{Case, Twist};
+use super::operator::Operator;
 use crate::check::Findings;
 use crate::faults::{self, Step};
 use crate::sim::{Harness, Mesh};
@@ -43,6 +44,7 @@ struct Drill<'a> {
     orders: &'a [Order],
     harness: Harness,
     post: Post,
+    operator: Operator,
     devices: Vec<Device>,
     shown_expired: BTreeSet<(usize, NodeId)>,
     findings: Findings,
@@ -57,7 +59,8 @@ pub(super) fn play(case: &Case, orders: &[Order]) -> (Mesh, Findings) {
     let post = Post::new(nodes[0].id, seed & 4 == 0);
     let devices = nodes[1..].iter().map(|node| Device::new(node.id, seed & 8 == 0, seed & 16 == 0)).collect();
     let (shown_expired, findings) = Default::default();
-    let mut drill = Drill { case, orders, harness, post, devices, shown_expired, findings };
+    let operator = Operator::new(&case.workload);
+    let mut drill = Drill { case, orders, harness, post, operator, devices, shown_expired, findings };
     for (at_s, turn) in agenda(case, orders) {
         drill.run_until(at_s);
         drill.take(turn);
@@ -106,6 +109,9 @@ impl Drill<'_> {
                 self.devices.iter_mut().for_each(|device| device.work(harness));
                 false
             });
+            let post = &self.post;
+            let sent_s = |task| post.tried_s.get(&(Errand::Send, post.order_of(task)?)).copied();
+            self.operator.work(self.harness.mesh(), sent_s).unwrap();
             self.check_picture();
             if left_s <= TICK_S {
                 return;

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_node::api::{Booking, Envelope, Intent, Refusal, Reply, Request, Submission};
 use embermesh_post::orders::{self, Desk};
 
@@ -92,6 +92,18 @@ impl Post {
             Action::Restore(number) if self.shares_disk => self.shelf.clone_from(&self.snapshots[&number]),
             _ => {}
         }
+    }
+
+    /// The number of the order that a task was sent for, if the post or its operator still knows.
+    pub fn order_of(&self, task: MessageId) -> Option<usize> {
+        let notebook = self.notebook.iter().map(|notebook| notebook.borrow());
+        let booked =
+            notebook.flat_map(|it| it.iter().find(|(_, booking)| booking.id() == task).map(|(key, _)| key.0)).next();
+        booked.or_else(|| {
+            self.desk.as_ref()?.with(|picture, _| {
+                picture.groups.orders.iter().find(|(_, order)| order.ids().any(|id| id == task))?.0.parse().ok()
+            })
+        })
     }
 
     pub fn work(&mut self, harness: &mut Harness, orders: &[Order]) {

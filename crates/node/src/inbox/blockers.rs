@@ -1,0 +1,134 @@
+//! No wait is silent. A device tells an issuer which tasks hold up the rest, so that it can cancel them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Seq};
+
+use super::precedence::Leave;
+use super::vouching::pause_after;
+use crate::context::Destination;
+use crate::control::Control;
+use crate::core::every_epoch_of;
+use crate::flow::Held;
+use crate::outbox::{Holdup, MOST_BLOCKERS};
+use crate::piece::Span;
+
+/// Most gaps close sooner than this, and are not worth a message.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
+/// Each is read from the disk. What holds up only those behind is named in its turn.
+const MOST_LOOKED_AT: usize = 256;
+
+/// The issuers that have tasks waiting here, or in doubt.
+pub type Waits = BTreeMap<NodeId, Wait>;
+
+#[derive(Debug)]
+pub struct Wait {
+    look_at: Instant,
+    told: Option<Told>,
+}
+
+#[derive(Debug)]
+struct Told {
+    holdup: Holdup,
+    message: MessageId,
+    times: u32,
+    repeat_at: Instant,
+}
+
+impl Destination<'_> {
+    /// Keeps the issuer of a flow informed, and returns when to look again.
+    pub(super) fn name_blockers(&mut self, id: FlowId, is_waiting: bool) -> Option<Instant> {
+        let (now, issuer) = (self.now(), id.source);
+        if !is_waiting && self.flows.get(&id).is_none_or(|flow| flow.in_doubt.is_empty()) {
+            let mut flows = self.flows.range(every_epoch_of(id));
+            let is_free = self.inbox.waits.contains_key(&issuer)
+                && flows.all(|(&id, flow)| flow.in_doubt.is_empty() && self.waiting(id, 1).is_empty());
+            if is_free && self.inbox.waits.remove(&issuer)?.told.is_some() {
+                // If this is lost, the receipts of the tasks that waited say as much.
+                _ = self.source().send_control(issuer, &Control::HeldUp(Holdup::default()));
+            }
+            return None;
+        }
+        let wait = self.inbox.waits.entry(issuer).or_insert(Wait { look_at: now + LOOK_EVERY, told: None });
+        if now < wait.look_at {
+            return Some(wait.look_at);
+        }
+        let told = wait.told.take();
+        let told = self.tell_issuer(id, told.as_ref()).or(told);
+        self.inbox.waits.insert(issuer, Wait { look_at: now + LOOK_EVERY, told });
+        Some(now + LOOK_EVERY)
+    }
+
+    /// News goes once the last word has arrived. The same is repeated ever more slowly, for an issuer that is replaced.
+    fn tell_issuer(&mut self, id: FlowId, told: Option<&Told>) -> Option<Told> {
+        if told.is_some_and(|told| self.is_holding(told.message)) {
+            return None;
+        }
+        let (now, holdup) = (self.now(), self.holdup_of(id));
+        let times = match told {
+            _ if holdup.is_empty() && told.is_none_or(|told| told.holdup.is_empty()) => return None,
+            Some(told) if told.holdup == holdup => (now >= told.repeat_at).then_some(told.times + 1)?,
+            _ => 1,
+        };
+        let message = self.source().send_control(id.source, &Control::HeldUp(holdup.clone())).ok()?;
+        Some(Told { holdup, message, times, repeat_at: now + pause_after(times) })
+    }
+
+    /// A task blocks if it is missing, in doubt or in need of its issuer's word. One that only stands behind those does not.
+    fn holdup_of(&mut self, id: FlowId) -> Holdup {
+        let flows = self.flows.range(every_epoch_of(id));
+        let waiting: Vec<(FlowId, Held)> =
+            flows.flat_map(|(&id, _)| self.waiting(id, usize::MAX).into_iter().map(move |task| (id, task))).collect();
+        let is_here: BTreeSet<(Epoch, Seq)> = waiting.iter().map(|(id, task)| (id.epoch, task.seq)).collect();
+        let mut blocking: BTreeMap<(Epoch, Seq), Range<Seq>> = BTreeMap::new();
+        let mut held_up = is_here.clone();
+        let mut name = |flow: FlowId, task: Range<Seq>, even_if_here: bool| {
+            if even_if_here || !is_here.contains(&(flow.epoch, task.start)) {
+                blocking.insert((flow.epoch, task.start), task);
+            }
+        };
+        // A doubt is named even with nothing behind it. The next task may have found no room.
+        for (&id, flow) in self.flows.range(every_epoch_of(id)) {
+            for task in flow.whole_messages(&flow.in_doubt) {
+                held_up.insert((id.epoch, task.seq));
+                name(id, task.onward(), false);
+            }
+        }
+        for (id, task) in waiting.iter().take(MOST_LOOKED_AT) {
+            let Some(claim) = self.claim_of(*id, task) else { continue };
+            if self.leave_for(*id, task, &claim) == Leave::AwaitsIssuer {
+                name(*id, task.onward(), true);
+            }
+            for span in &claim.order.after {
+                self.still_to_come(span.flow(*id), span).for_each(|one| name(span.flow(*id), one, false));
+            }
+            let is_next = claim.order.after.iter().all(|span| self.is_past(span.flow(*id), span));
+            for other in self.unlisted_before(*id, task.seq, &claim) {
+                other.tasks.iter().for_each(|one| name(other.flow, one.onward(), false));
+                if !other.are_earlier {
+                    // Only the issuer may know which is the earlier. A task of its present start never is.
+                    self.ask_issuer(*id);
+                    if self.ledger_mut(*id).vouching.answered_in().map_or(is_next, |start| start != id.epoch) {
+                        name(*id, task.onward(), true);
+                    }
+                }
+            }
+        }
+        let mut holdup = Holdup::default();
+        for ((epoch, first), pieces) in blocking {
+            let pieces_each = (pieces.end - first) as u32;
+            let span = Span { epoch: Some(epoch), first, messages: 1, pieces_each, ends_in_s: 0, oldest_s: 0 };
+            if !holdup.blocking.last_mut().is_some_and(|last| last.absorb(&span)) {
+                holdup.blocking.push(span);
+            }
+        }
+        holdup.blocking.truncate(MOST_BLOCKERS);
+        if !holdup.is_empty() {
+            let last_of_each: BTreeMap<Epoch, Seq> = held_up.into_iter().collect();
+            holdup.waiting = last_of_each.into_iter().take(MOST_BLOCKERS).collect();
+        }
+        holdup
+    }
+}

@@ -1,0 +1,130 @@
+//! What devices say holds up their tasks. An issuer shows it, and can cancel whatever is named.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_struct};
+
+use super::Outbox;
+use crate::context::Source;
+use crate::notes::Note;
+use crate::piece::Span;
+use crate::vault::NoteSlot;
+
+/// This many spans keep the message to one piece.
+pub const MOST_BLOCKERS: usize = 48;
+/// Of one device. The rest are shown once these have gone.
+const MOST_SHOWN: usize = 1000;
+/// A device repeats itself many times in this, given a path.
+const BELIEVED_FOR: Duration = Duration::from_secs(24 * 3600);
+/// The part of the store that these may take. Beyond that they are kept in memory, and a restart waits for the repeat.
+const STORE_SHARE: u64 = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holdup {
+    /// Each names its start, and its times are unused.
+    pub blocking: Vec<Span>,
+    /// The last task of each start that waits or is in doubt.
+    pub waiting: Vec<(Epoch, Seq)>,
+}
+wire_struct!(Holdup { blocking, waiting });
+
+impl Holdup {
+    pub fn is_empty(&self) -> bool {
+        self.blocking.is_empty()
+    }
+}
+
+pub type Holdups = BTreeMap<NodeId, Heard>;
+
+pub struct Heard {
+    holdup: Holdup,
+    /// The message that brought it, unless that was before this start.
+    message: Option<MessageId>,
+    at: Instant,
+    /// The blockers that the device has since said it is done with. It may have restarted, and forgotten naming them.
+    ended: BTreeSet<MessageId>,
+    slot: NoteSlot,
+}
+
+impl Outbox {
+    /// The tasks from issuer `me` that hold up others on `device`, or cannot run themselves, each with its pieces.
+    fn blockers(&self, me: NodeId, device: NodeId) -> impl Iterator<Item = (MessageId, Range<Seq>)> {
+        let flow = FlowId { destination: device, source: me, class: Class::Task, epoch: Epoch::default() };
+        let heard = self.holdups.get(&device).filter(|heard| !self.is_over(flow, &heard.holdup));
+        let each = move |span: &Span| {
+            let flow = span.flow(flow);
+            span.each_message().map(move |pieces| (MessageId { flow, seq: pieces.start }, pieces))
+        };
+        let named = heard.into_iter().flat_map(|heard| &heard.holdup.blocking).flat_map(each).take(MOST_SHOWN);
+        named.filter(move |(id, _)| heard.is_some_and(|heard| !heard.ended.contains(id)))
+    }
+
+    fn is_over(&self, flow: FlowId, holdup: &Holdup) -> bool {
+        let has_ended =
+            |&(epoch, seq): &(Epoch, Seq)| self.knows_outcome(MessageId { flow: FlowId { epoch, ..flow }, seq });
+        holdup.waiting.iter().all(has_ended)
+    }
+
+    pub(super) fn knows_outcome(&self, id: MessageId) -> bool {
+        self.remembered.get(&id.flow).is_some_and(|known| known.is_closed(id.seq))
+    }
+
+    pub fn blocking_tasks(&self, me: NodeId) -> Vec<MessageId> {
+        self.holdups.keys().flat_map(|&device| self.blockers(me, device)).map(|(id, _)| id).collect()
+    }
+
+    /// The blockers on the device of one of this node's open tasks, but for itself and those known to come after it.
+    pub fn blocking(&self, task: MessageId) -> Vec<MessageId> {
+        let all = self.blockers(task.flow.source, task.flow.destination).map(|(id, _)| id);
+        all.filter(|id| id.flow != task.flow || id.seq < task.seq).collect()
+    }
+
+    /// The pieces of one of this node's tasks, if its device has named it.
+    pub fn as_blocker(&self, task: MessageId) -> Option<Range<Seq>> {
+        self.blockers(task.flow.source, task.flow.destination).find(|(id, _)| *id == task).map(|(_, pieces)| pieces)
+    }
+}
+
+impl Source<'_> {
+    pub fn hear_holdup(&mut self, message: MessageId, mut holdup: Holdup) {
+        let (device, at) = (message.flow.source, self.now());
+        let last = self.outbox.holdups.get(&device).and_then(|heard| heard.message);
+        if !self.keyring.me().issuer || last.is_some_and(|last| last.flow == message.flow && last.seq > message.seq) {
+            return;
+        }
+        holdup.blocking.truncate(MOST_BLOCKERS);
+        holdup.waiting.truncate(MOST_BLOCKERS);
+        self.outbox.holdups.remove(&device).into_iter().for_each(|old| self.vault.erase(old.slot));
+        let saved = self.outbox.holdups.values().filter(|heard| heard.slot.is_written());
+        let bytes: usize = saved.map(|heard| &heard.holdup).chain([&holdup]).map(|one| one.to_bytes().len() + 32).sum();
+        let fits = bytes as u64 <= self.vault.store().capacity_bytes() / STORE_SHARE
+            && self.vault.can_note(holdup.to_bytes().len());
+        let note = (fits && !holdup.is_empty()).then(|| Note::HeldUp { device, holdup: holdup.clone() });
+        let slot = note.map(|note| self.vault.write(&note)).unwrap_or_default();
+        self.outbox.holdups.insert(device, Heard { holdup, message: Some(message), at, ended: BTreeSet::new(), slot });
+    }
+
+    /// The device has answered a cancellation, or a question, with how some tasks ended.
+    pub fn unname(&mut self, flow: FlowId, pieces: &Ranges) {
+        let named = self.outbox.blockers(self.me, flow.destination).map(|(id, _)| id);
+        let ended: Vec<MessageId> = named.filter(|id| id.flow == flow && pieces.contains(id.seq)).collect();
+        self.outbox.holdups.entry(flow.destination).and_modify(|heard| heard.ended.extend(ended));
+    }
+
+    pub(super) fn recover_holdup(&mut self, device: NodeId, holdup: Holdup, slot: NoteSlot) {
+        let heard = Heard { holdup, message: None, at: self.now(), ended: BTreeSet::new(), slot };
+        self.outbox.holdups.insert(device, heard).into_iter().for_each(|other| self.vault.erase(other.slot));
+    }
+
+    pub fn forget_holdups(&mut self) {
+        let now = self.now();
+        for device in self.outbox.holdups.keys().copied().collect::<Vec<_>>() {
+            let is_stale = now - self.outbox.holdups[&device].at > BELIEVED_FOR;
+            if is_stale || self.outbox.blockers(self.me, device).next().is_none() {
+                self.outbox.holdups.remove(&device).into_iter().for_each(|heard| self.vault.erase(heard.slot));
+            }
+        }
+    }
+}
