@@ -34,6 +34,8 @@ pub struct Route {
 /// A peer as heard on one radio.
 pub struct Path {
     pub route: Route,
+    /// Another address that it was heard from. A machine can send beacons from one address and frames from another.
+    pub alias: Option<Route>,
     pub heard: Instant,
     pub heard_since: Instant,
     beacon_interval: Duration,
@@ -57,6 +59,7 @@ impl Path {
         let beacon_interval = Duration::from_secs(1);
         Self {
             route,
+            alias: None,
             heard: now,
             heard_since: now,
             beacon_interval,
@@ -92,6 +95,11 @@ impl Path {
 
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.last_call.map(|(incarnation, _)| incarnation)
+    }
+
+    /// Sends to `route` from now on, and still listens where it sent before. Returns the alias that this displaces.
+    pub fn move_to(&mut self, route: Route) -> Option<Route> {
+        (route != self.route).then(|| self.alias.replace(std::mem::replace(&mut self.route, route)))?
     }
 
     /// Marks the peer as queued, and returns whether it was not.
@@ -156,7 +164,8 @@ impl Peer {
     }
 
     pub fn uses(&self, route: Route) -> bool {
-        self.paths.iter().any(|path| path.route == route) || self.greeting.as_ref().is_some_and(|g| g.route == route)
+        let is_at = |path: &Path| path.route == route || path.alias == Some(route);
+        self.paths.iter().any(is_at) || self.greeting.as_ref().is_some_and(|g| g.route == route)
     }
 
     pub fn session_with(&self, incarnation: Incarnation) -> Option<&Session> {

@@ -106,3 +106,54 @@ async fn beacons_to_absent_peers_never_fill_the_buffer_that_data_needs() {
     let udp: Vec<_> = counters.lines().filter(|line| line.starts_with("Udp:")).map(|line| line.split(' ')).collect();
     assert_eq!(udp[0].clone().zip(udp[1].clone()).find(|(name, _)| *name == "SndbufErrors").unwrap().1, "0");
 }
+
+#[tokio::test]
+async fn a_node_whose_beacons_come_from_an_address_that_cannot_be_answered_is_met() {
+    if !is_inside("radios::a_node_whose_beacons_come_from_an_address_that_cannot_be_answered_is_met") {
+        return;
+    }
+    let rig = rig();
+    sh(
+        rig.root(),
+        &CABLE.replace(
+            "ip -n field addr add 10.",
+            "ip -n field addr add 169.254.7.7/16 dev far; ip -n field addr add 10.",
+        ),
+    );
+    sh(rig.root(), "echo 0 | tee /proc/sys/net/ipv4/conf/*/rp_filter");
+    let _nodes = start(&rig, &radio("field", "interface = 'near'"), &radio("field", "interface = 'far'")).await;
+    exchange_a_task_and_a_reading(&rig);
+}
+
+#[tokio::test]
+async fn a_multicast_group_is_joined_again_when_its_interface_comes_back() {
+    if !is_inside("radios::a_multicast_group_is_joined_again_when_its_interface_comes_back") {
+        return;
+    }
+    let rig = rig();
+    let plug = format!("{CABLE}; ip route add 224.0.0.0/4 dev near; ip -n field route add 224.0.0.0/4 dev far");
+    sh(rig.root(), &plug);
+    let settings = radio("field", "bind = ':4556'; broadcast = '239.1.2.3:4556'");
+    let _nodes = start(&rig, &settings, &settings).await;
+    exchange_a_task_and_a_reading(&rig);
+    // At new addresses, only a beacon can bring them together.
+    sh(rig.root(), &format!("ip link del near; {}", plug.replace("10.1.0.", "10.2.0.")));
+    exchange_a_task_and_a_reading(&rig);
+}
+
+#[tokio::test]
+async fn a_newcomer_is_met_at_the_old_address_of_a_node_that_is_met_on_another_radio() {
+    let rig = Rig::new(&[Post, Sensor, Sensor]);
+    let on =
+        |name, own, peer| radio(name, &format!("bind = '{}'; peers = ['{}']", rig.address(own), rig.address(peer)));
+    let post = rig.start(1, &(on("east", 1, 2) + &on("west", 11, 12))).await;
+    let has_met = async |node: &Running| !node.client.status().await.unwrap().neighbours.is_empty();
+    let mut mover = None;
+    for settings in [on("east", 2, 1), on("west", 12, 11)] {
+        drop(mover.take());
+        let running = mover.insert(rig.start(3, &settings).await);
+        eventually(async || has_met(running).await).await;
+    }
+    let _newcomer = rig.start(2, &on("east", 2, 1)).await;
+    eventually(async || post.client.status().await.unwrap().neighbours.len() == 2).await;
+}

@@ -1,6 +1,6 @@
 //! Where on this machine a radio is now. Interfaces come and go, and their addresses change.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use anyhow::{Result, bail};
 use if_addrs::{IfAddr, Interface};
@@ -18,6 +18,7 @@ pub struct Attachment {
 pub struct Locator {
     bind: SocketAddr,
     interface: Option<String>,
+    multicast: Option<SocketAddr>,
     /// Those that the settings give to any radio, which this one must not move to.
     spoken_for: Vec<IpAddr>,
     /// The interface that last had the `bind` address, and the other addresses that it had then.
@@ -26,12 +27,20 @@ pub struct Locator {
 
 impl Locator {
     pub fn new(radio: &settings::Radio, spoken_for: Vec<IpAddr>) -> Self {
-        Self { bind: radio.local_address(), interface: radio.named_interface().map(Into::into), spoken_for, home: None }
+        let (bind, interface) = (radio.local_address(), radio.named_interface().map(Into::into));
+        Self { bind, interface, multicast: radio.group().filter(|it| it.ip().is_multicast()), spoken_for, home: None }
     }
 
     /// Whether there is any point in looking more than once.
     pub fn can_move(&self) -> bool {
-        self.interface.is_some() || !(self.bind.ip().is_loopback() || self.bind.ip().is_unspecified())
+        let is_fixed = self.bind.ip().is_loopback() || (self.bind.ip().is_unspecified() && self.multicast.is_none());
+        self.interface.is_some() || !is_fixed
+    }
+
+    /// The address from which the kernel would now send to the group. A membership ends with that one's interface.
+    fn source_for_group(&self) -> Option<IpAddr> {
+        let probe = UdpSocket::bind((self.bind.ip(), 0)).ok()?;
+        probe.connect(self.multicast?).and_then(|()| probe.local_addr()).ok().map(|own| own.ip())
     }
 
     pub fn locate(&mut self) -> Result<Attachment> {
@@ -44,6 +53,10 @@ impl Locator {
         let Some(mut all) = all.or(self.interface.as_ref().map(|_| Vec::new())) else { return Ok(as_set) };
         all.retain(|it| it.ip().is_ipv4() == self.bind.is_ipv4());
         all.retain(|it| self.interface.as_ref().is_none_or(|name| *name == it.name));
+        if self.interface.is_none() && self.bind.ip().is_unspecified() {
+            let source = self.source_for_group();
+            all.retain(|it| Some(it.ip()) == source);
+        }
         let found = if self.bind.ip().is_unspecified() || self.bind.ip().is_loopback() {
             all.first().map(|first| (first, self.bind.ip()))
         } else {

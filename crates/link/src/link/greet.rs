@@ -97,7 +97,15 @@ impl Link {
         let Some(&owner) = self.routes.get(&route).filter(|owner| **owner != id) else {
             return self.peers.len() < MAX_PEERS || self.peers.contains_key(&id);
         };
-        let Some(meeting) = self.peers.get_mut(&owner).and_then(|peer| peer.meeting.as_mut()) else {
+        let (now, earshot) = (self.now, &self.earshots[route.radio]);
+        let claim = self.peers.get_mut(&owner).and_then(|peer| {
+            let path = peer.path(route.radio);
+            let is_there = path.as_ref().is_some_and(|path| path.is_fresh(now, earshot));
+            let has_moved = path.is_some_and(|path| path.alias == Some(route));
+            // A meeting can go on for ever on another radio, or at another address.
+            peer.meeting.as_mut().filter(|meeting| !has_moved && (is_there || meeting.send_radio == route.radio))
+        });
+        let Some(meeting) = claim else {
             self.routes.remove(&route);
             return self.admit(id, route);
         };

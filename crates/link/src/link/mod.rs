@@ -340,7 +340,7 @@ impl Link {
         refile(&mut self.absent, id, &mut peer.absent_since, None);
         for path in &mut peer.paths {
             leave(id, path, &mut self.earshots, &mut self.radios);
-            self.release(id, path.route);
+            [path.route].into_iter().chain(path.alias).for_each(|route| self.release(id, route));
         }
         if let Some(greeting) = peer.greeting {
             self.release(id, greeting.route);
@@ -366,9 +366,11 @@ impl Link {
         has_bystanders
     }
 
-    /// Notes that the peer is in earshot at this address, and says that it hears so many.
+    /// Notes that the peer is in earshot at this address, and that its call says that it hears so many.
     fn locate(&mut self, id: NodeId, route: Route, their_crowd: Option<u32>) -> Option<&mut Path> {
         let peer = self.peers.get_mut(&id)?;
+        // A call does not show that its address can be answered, so it moves no meeting that works.
+        let stays = their_crowd.is_some() && peer.meeting.as_ref().is_some_and(|it| !it.liveness.suspects_cut());
         if peer.path(route.radio).is_none() {
             peer.paths.push(Path::new(route, self.now));
         }
@@ -383,8 +385,8 @@ impl Link {
                 path.heard_since = self.now;
             }
         }
-        let former = std::mem::replace(&mut path.route, route);
-        if former != route {
+        let former = if stays && route != path.route { path.alias.replace(route) } else { path.move_to(route) };
+        if let Some(former) = former {
             self.release(id, former);
         }
         self.routes.insert(route, id);

@@ -6,6 +6,7 @@ use embermesh_bundle::{Instant, NodeId, Reader};
 
 use super::Link;
 use crate::Oddity;
+use crate::earshot::FEW;
 use crate::greeting::Step;
 use crate::meeting::Arrival;
 use crate::peer::Route;
@@ -35,6 +36,21 @@ impl Link {
                 FIRST_FRAME.. => self.handle_frame(id, route, datagram, pair),
                 _ => return,
             }
+            self.plan(id);
+        } else if kind == HANDSHAKE_OFFER {
+            self.handle_stray_offer(route, datagram, pair);
+        }
+    }
+
+    /// A peer that was called at one address may offer from another. Only the offer itself can tell whose it is.
+    fn handle_stray_offer(&mut self, route: Route, offer: &[u8], pair: Option<Pair>) {
+        let is_called_in_vain = |id: &NodeId| {
+            let greeting = self.peers.get(id).and_then(|peer| peer.greeting.as_ref());
+            greeting.is_some_and(|it| it.route.radio == route.radio && it.step.is_calling() && it.is_failing(self.now))
+        };
+        let called: Vec<_> = self.earshots[route.radio].nodes().filter(is_called_in_vain).take(FEW as usize).collect();
+        for id in called {
+            self.handle_offer(id, route, offer, pair);
             self.plan(id);
         }
     }
@@ -85,6 +101,9 @@ impl Link {
         }
         if let Some(path) = peer.path(route.radio) {
             path.heard = self.now;
+            if path.alias == Some(route) {
+                path.move_to(route);
+            }
         }
         if is_probe {
             peer.follow(self.now, route.radio, &self.radios);
