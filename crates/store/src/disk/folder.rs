@@ -17,6 +17,9 @@ use super::{Disk, Loss, lock, spares};
 use crate::{FORMAT_VERSION, OpenError};
 
 const RESERVE_NAME: &str = "reserve";
+const SYNCED_NAME: &str = "synced";
+/// An address and its checksum.
+pub(super) const SYNCED_BYTES: usize = 16;
 const MAX_OPEN_FILES: usize = 8;
 /// The node asks for its free space far more often than the file system should be asked.
 const AVAILABLE_FRESH_FOR: Duration = Duration::from_millis(20);
@@ -175,6 +178,15 @@ impl Disk for FolderDisk {
         self.note(|| Ok(Change::SyncedFolder))
     }
 
+    fn note_synced_end(&self, end: u64) {
+        // The commit is safe without it, so a full disk must not fail that.
+        let _ = create_private(&self.path.join(SYNCED_NAME)).and_then(|file| file.write_all_at(&synced_note(end), 0));
+    }
+
+    fn synced_end(&self) -> u64 {
+        synced_end_in(&self.path)
+    }
+
     fn available_bytes(&self) -> u64 {
         // This runs several times for each message, so it reads the cheap, coarse clock.
         let now = clock_gettime(ClockId::MonotonicCoarse);
@@ -243,6 +255,17 @@ impl unsynced::Files for &FolderDisk {
     fn remove(&mut self, file: u64) -> io::Result<()> {
         Disk::remove(*self, file)
     }
+}
+
+fn synced_note(end: u64) -> Vec<u8> {
+    let mut checksum = crc64fast::Digest::new();
+    checksum.write(&end.to_le_bytes());
+    [end, checksum.sum64()].map(u64::to_le_bytes).concat()
+}
+
+pub(super) fn synced_end_in(path: &Path) -> u64 {
+    let note = fs::read(path.join(SYNCED_NAME)).unwrap_or_default();
+    note.first_chunk().map(|end| u64::from_le_bytes(*end)).filter(|&end| note == synced_note(end)).unwrap_or(0)
 }
 
 fn identity(facts: fs::Metadata) -> (u64, u64) {

@@ -15,9 +15,10 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use folder::FolderDisk;
 pub use peek::PeekDisk;
 pub use sim::{DiskStats, SimDisk};
-pub(crate) use site::TAG_CONTENT;
 pub use site::{Away, LOST_NAME, Site};
 pub use unsynced::Loss;
+
+pub(crate) const SMALL_FILES_BYTES: u64 = (site::TAG_CONTENT.len() + folder::SYNCED_BYTES) as u64;
 
 /// A folder of numbered files. Reads come from the node's thread while a commit writes from another.
 ///
@@ -44,6 +45,12 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, file: u64) -> io::Result<()>;
 
     fn sync_folder(&self) -> io::Result<()>;
+
+    /// Notes, apart from the files, how far they are synced. It is not synced itself, so an earlier note may come back.
+    fn note_synced_end(&self, end: u64);
+
+    /// What was noted, or zero.
+    fn synced_end(&self) -> u64;
 
     /// How much more the disk would take. It must be cheap, and may be a moment old.
     fn available_bytes(&self) -> u64;

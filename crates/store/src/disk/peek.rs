@@ -7,17 +7,20 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::Disk;
-use super::folder::{segment_name, segments_in};
+use super::folder::{segment_name, segments_in, synced_end_in};
 use crate::{FORMAT_VERSION, OpenError};
 
 /// The files that a folder had when it was opened. Whatever recovery would write is left unwritten.
 pub struct PeekDisk {
     files: BTreeMap<u64, File>,
+    synced_end: u64,
 }
 
 impl PeekDisk {
     pub fn open(path: &Path) -> Result<Self, OpenError> {
         let unusable = |cause| OpenError::Folder { path: path.into(), cause };
+        // Read first, or a running node would seem to have lost what it wrote meanwhile.
+        let synced_end = synced_end_in(path);
         let mut files = BTreeMap::new();
         for (found, file) in segments_in(path).map_err(unusable)? {
             if found != FORMAT_VERSION {
@@ -28,7 +31,7 @@ impl PeekDisk {
                 opened => _ = files.insert(file, opened.map_err(unusable)?),
             }
         }
-        Ok(Self { files })
+        Ok(Self { files, synced_end })
     }
 }
 
@@ -69,6 +72,12 @@ impl Disk for PeekDisk {
 
     fn sync_folder(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    fn note_synced_end(&self, _: u64) {}
+
+    fn synced_end(&self) -> u64 {
+        self.synced_end
     }
 
     fn available_bytes(&self) -> u64 {

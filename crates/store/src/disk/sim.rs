@@ -45,6 +45,7 @@ struct Shared {
 struct State {
     files: Memory,
     reserve_bytes: u64,
+    synced_end: u64,
     unsynced: Unsynced,
     faults: Faults,
     stats: DiskStats,
@@ -54,6 +55,8 @@ struct State {
 struct Faults {
     size_limit: Option<u64>,
     steps_until_cut: Option<u64>,
+    /// Each is a file and an offset in it.
+    unreadable: Vec<(u64, u64)>,
     fail_next_read: bool,
     fail_next_write: bool,
     fail_next_sync: bool,
@@ -110,6 +113,11 @@ impl SimDisk {
 
     pub fn fail_next_read(&self) {
         self.state().faults.fail_next_read = true;
+    }
+
+    /// Every read of this byte fails from now on, as in a worn sector.
+    pub fn wear_out(&self, file: u64, offset: u64) {
+        self.state().faults.unreadable.push((file, offset));
     }
 
     /// The next write stops half way, with an error.
@@ -204,6 +212,10 @@ impl Disk for SimDisk {
         if mem::take(&mut state.faults.fail_next_read) {
             return Err(io::Error::other("the read failed"));
         }
+        let wanted = offset..state.files.length(file)?.min(offset + out.len() as u64);
+        if state.faults.unreadable.iter().any(|(worn, at)| *worn == file && wanted.contains(at)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         state.files.read(file, offset, out)
     }
 
@@ -256,6 +268,17 @@ impl Disk for SimDisk {
     fn sync_folder(&self) -> io::Result<()> {
         self.step()?.note_sync(Change::SyncedFolder);
         Ok(())
+    }
+
+    fn note_synced_end(&self, end: u64) {
+        let state = &mut *self.state();
+        if state.faults.steps_until_cut != Some(0) {
+            state.synced_end = end;
+        }
+    }
+
+    fn synced_end(&self) -> u64 {
+        self.state().synced_end
     }
 
     fn available_bytes(&self) -> u64 {

@@ -112,6 +112,9 @@ impl Batch {
                 disk.sync_folder()?;
             }
         }
+        if !self.chunks.is_empty() {
+            disk.note_synced_end(self.head.address.0);
+        }
         for &file in &self.retired {
             disk.remove(file)?;
         }

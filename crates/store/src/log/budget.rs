@@ -79,8 +79,8 @@ impl Budget {
     pub fn reserve_bytes(self, largest_segment_bytes: u64) -> u64 {
         // It moves in steps, so that most commits leave it alone.
         let steps = (2 * largest_segment_bytes / self.floor_bytes).max(2);
-        // The folder's tag comes out of this share.
-        (steps * self.floor_bytes).min(self.max_reserve_bytes() - crate::disk::TAG_CONTENT.len() as u64)
+        // The folder's small files come out of this share.
+        (steps * self.floor_bytes).min(self.max_reserve_bytes() - crate::disk::SMALL_FILES_BYTES)
     }
 
     /// What the segments may add up to, at any moment.

@@ -1,10 +1,11 @@
-//! Lays out a commit: the survivors of the segments that it retires, the new records, the tombstones, and a mark.
+//! Lays out a commit: tombstones, the survivors of the segments that it retires, the new records, the same tombstones again,
+//! and a mark.
 
 use std::mem;
 
 use super::LogStore;
 use super::batch::Batch;
-use super::entry::{self, Address, Kind, Tombstone};
+use super::entry::{self, Address, Kind, MAX_TOMBSTONE_BYTES, Tombstone};
 use super::index::Place;
 use super::reader::Reader;
 use super::segments::merge_tombstones;
@@ -29,6 +30,7 @@ impl LogStore {
         if retired.contains(&self.head.address.segment()) {
             batch.end_segment();
         }
+        self.append_spare_tombstones(&retired, available_bytes, &mut batch);
         let mut placed = self.copy_survivors(&retired, &mut batch);
         if self.failure.is_some() {
             return Batch::new(self.head, 0, 0);
@@ -66,6 +68,16 @@ impl LogStore {
         self.head = batch.head();
         batch.retired = retired;
         batch
+    }
+
+    /// Damage to a tombstone would bring its records back, so each is also written at the other end of its commit. Removal
+    /// must work in a full store too, and there it goes without.
+    fn append_spare_tombstones(&self, retired: &[u64], available_bytes: u64, batch: &mut Batch) {
+        let tombstones = self.tombstones_for(retired, self.pending.tombstones.clone());
+        let most_bytes = tombstones.len() as u64 * MAX_TOMBSTONE_BYTES + FRAMING_BYTES as u64;
+        if 2 * most_bytes <= self.free_below(u64::MAX).min(self.free_on_disk(available_bytes)) {
+            append_tombstones(&tombstones, batch);
+        }
     }
 
     /// Appends the live records of the retiring segments, in their old order, and returns their new addresses.

@@ -4,6 +4,7 @@
 //! had already ended; until it does, its records are read from the batch. A commit that fails ends the store's life,
 //! so nothing is ever rolled back in memory.
 
+mod bad_sectors;
 mod batch;
 mod budget;
 mod commit;
@@ -19,6 +20,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use bad_sectors::BadSectors;
 use batch::{Batch, Head};
 use budget::Budget;
 pub use budget::MIN_CAP_BYTES;
@@ -63,6 +65,7 @@ pub struct LogStore {
     in_flight: Option<Arc<Batch>>,
     /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
     promised_available_bytes: Cell<u64>,
+    bad_sectors: BadSectors,
     lost: u64,
     /// Kept so that a record which is repaired at every read is counted once.
     repaired: BTreeSet<Address>,
@@ -94,6 +97,7 @@ impl LogStore {
             pending: Pending::default(),
             in_flight: None,
             promised_available_bytes: Cell::new(0),
+            bad_sectors: recovered.bad_sectors,
             lost: recovered.gaps,
             repaired: recovered.repairs.into_iter().collect(),
             failure: None,
@@ -116,7 +120,7 @@ impl LogStore {
         if let Some(body) = self.in_flight.as_ref().and_then(|batch| batch.body(address, slot.length())) {
             return Ok(take(body));
         }
-        match reader.read(&*self.disk, address, slot.length()) {
+        match reader.read(&*self.disk, &self.bad_sectors, address, slot.length()) {
             Ok(Found::Intact(body)) => return Ok(take(body)),
             Ok(Found::Repaired(body)) => {
                 self.repaired.insert(address);

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use super::bad_sectors::BadSectors;
 use super::entry::{self, Address, HEADER_BYTES, Kind};
 use crate::Disk;
 
@@ -26,7 +27,13 @@ impl Reader {
         Self { start: Address(0), bytes: Vec::new(), read_ahead_bytes: read_ahead_bytes as usize }
     }
 
-    pub fn read(&mut self, disk: &dyn Disk, address: Address, length: usize) -> io::Result<Found<'_>> {
+    pub fn read(
+        &mut self,
+        disk: &dyn Disk,
+        bad: &BadSectors,
+        address: Address,
+        length: usize,
+    ) -> io::Result<Found<'_>> {
         let size = HEADER_BYTES + length;
         let is_buffered = address.segment() == self.start.segment()
             && address >= self.start
@@ -34,7 +41,7 @@ impl Reader {
         if !is_buffered {
             self.start = address;
             self.bytes.resize(size.max(self.read_ahead_bytes), 0);
-            disk.read(address.segment(), address.offset(), &mut self.bytes).inspect_err(|_| self.bytes.clear())?;
+            bad.read_around(disk, address, &mut self.bytes).inspect_err(|_| self.bytes.clear())?;
         }
         let bytes = &mut self.bytes[(address.0 - self.start.0) as usize..][..size];
         let is_expected = |found: entry::Entry| found.kind == Kind::Record && found.length == length;

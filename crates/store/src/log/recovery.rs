@@ -2,6 +2,7 @@
 
 use std::io;
 
+use super::bad_sectors::BadSectors;
 use super::batch::{Head, drawing_on_reserve};
 use super::entry::{self, Address, HEADER_BYTES, Kind, Mark, Tombstone};
 use super::index::{Place, Slot};
@@ -19,6 +20,7 @@ pub struct Recovered {
     pub gaps: u64,
     /// The entries that had a flipped bit.
     pub repairs: Vec<Address>,
+    pub bad_sectors: BadSectors,
 }
 
 /// Everything that is legible in the log, committed or not.
@@ -36,6 +38,7 @@ struct Survey {
     last_commit: Option<(Mark, Address)>,
     /// Whether there are entries after `last_commit`.
     has_tail: bool,
+    bad_sectors: BadSectors,
 }
 
 pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
@@ -44,17 +47,21 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
     for file in disk.list()?.into_iter().filter(|&file| file < Address::MAX_SEGMENT) {
         let length = disk.length(file)?;
         bytes.resize(length.min(Address::MAX_OFFSET - 1) as usize, 0);
-        disk.read(file, 0, &mut bytes)?;
+        survey.bad_sectors.search(disk, file, &mut bytes)?;
         survey.files.push((file, length));
         survey.read_segment(Address::start_of(file), &mut bytes);
     }
     drop(bytes);
+    survey.bad_sectors.confirm(disk, survey.has_tail || survey.last_commit.is_some())?;
 
     // Addresses salt the checksums. A secret start keeps a record's contents from passing for entries after a tear.
-    let end = survey.committed_end().unwrap_or_else(|| Address::start_of(disk.salt() % (Address::MAX_SEGMENT / 8)));
-    let end = survey.erase_after(disk, end)?;
+    let start = || Address::start_of(disk.salt() % (Address::MAX_SEGMENT / 8));
+    let damaged_end = survey.damaged_end(Address(disk.synced_end()));
+    let end = damaged_end.or(survey.committed_end()).unwrap_or_else(start);
+    let end = survey.erase_after(disk, end, damaged_end.is_some())?;
     survey.rewrite_last_commit(disk, end)?;
     disk.sync_folder()?;
+    disk.note_synced_end(end.0);
     survey.finish_retiring(disk)?;
     Ok(survey.replay(end))
 }
@@ -120,12 +127,22 @@ impl Survey {
         })
     }
 
+    /// The end of the last commit that was synced, if damage has made that look torn or has taken its mark.
+    fn damaged_end(&self, synced_end: Address) -> Option<Address> {
+        let start = Address::start_of(self.files.first()?.0);
+        Some(synced_end)
+            .filter(|&end| end > self.committed_end().unwrap_or(start) && end.segment() < Address::MAX_SEGMENT)
+    }
+
     /// The next commit will reuse the addresses after `end`, so nothing that is valid there may remain.
-    fn erase_after(&mut self, disk: &dyn Disk, end: Address) -> io::Result<Address> {
+    fn erase_after(&mut self, disk: &dyn Disk, end: Address, is_damaged: bool) -> io::Result<Address> {
         // Only the last file can be torn. Gaps in the others are damage, even where they are discarded.
         let last_file = self.files.last().map(|file| file.0);
-        let kept = if self.last_commit.is_some() { end } else { Address(0) };
+        let kept = if self.last_commit.is_some() || is_damaged { end } else { Address(0) };
         self.gaps.retain(|&gap| gap < kept || Some(gap.segment()) != last_file);
+        if is_damaged && self.gaps.is_empty() {
+            self.gaps.push(end);
+        }
         self.repairs.retain(|&repair| repair < kept);
         self.tombstones.retain(|(address, _)| *address < kept);
         self.records.retain(|record| record.address() < Some(kept));
@@ -135,18 +152,21 @@ impl Survey {
             disk.sync_folder()?;
         }
 
-        let last_end = self.last_commit.map(|(_, after)| after).filter(|&after| after <= end).unwrap_or(end);
+        let last_end = self.last_commit.map(|(_, after)| after).filter(|&after| after <= end && !is_damaged);
+        let last_end = last_end.unwrap_or(end);
         if let Some((file, length)) = self.files.last_mut().filter(|file| file.0 == last_end.segment()) {
-            *length = last_end.offset();
+            *length = last_end.offset().min(*length);
             disk.resize(*file, *length)?;
         }
-        let is_orphaned = end.offset() > 0 && self.position_of(end.segment()).is_none();
-        Ok(if is_orphaned { Address::start_of(end.segment() + 1) } else { end })
+        let is_unfit =
+            is_damaged || self.bad_sectors.any_in(end.segment()) || self.position_of(end.segment()).is_none();
+        Ok(if end.offset() > 0 && is_unfit { Address::start_of(end.segment() + 1) } else { end })
     }
 
     /// After a failed sync Linux goes on serving the bytes but will never write them, so syncing again is not enough.
     fn rewrite_last_commit(&self, disk: &dyn Disk, end: Address) -> io::Result<()> {
-        if let Some((mark, after)) = self.last_commit.filter(|&(_, after)| after <= end) {
+        let is_kept = |after: Address| after <= end && !self.bad_sectors.any_in(after.segment());
+        if let Some((mark, after)) = self.last_commit.filter(|&(_, after)| is_kept(after)) {
             let start = last_chunk_start(mark, after);
             let mut bytes = vec![0; (after.0 - start.0) as usize];
             disk.read(start.segment(), start.offset(), &mut bytes)?;
@@ -191,7 +211,8 @@ impl Survey {
         });
         self.records.shrink_to_fit();
         let head = Head { address: end, file_bytes: end.offset() };
-        Recovered { slots: self.records, segments, head, gaps: self.gaps.len() as u64, repairs: self.repairs }
+        let Self { records: slots, gaps, repairs, bad_sectors, .. } = self;
+        Recovered { slots, segments, head, gaps: gaps.len() as u64, repairs, bad_sectors }
     }
 
     fn position_of(&self, segment: u64) -> Option<usize> {

@@ -1,6 +1,6 @@
 //! A damaged store opens, confines the damage and counts it.
 
-use embermesh_store::{Damaged, Disk, SimDisk, Store};
+use embermesh_store::{Damaged, Disk, LogStore, SimDisk, Store};
 use proptest::prelude::*;
 
 use crate::{LARGE_CAP, SMALL_CAP, commit, contents, fill, open, record, settle};
@@ -35,25 +35,67 @@ fn any_flipped_bit_is_repaired_and_counted() {
 }
 
 #[test]
-fn a_spoiled_byte_costs_one_entry_unless_it_is_in_the_last_commit() {
+fn a_spoiled_byte_costs_at_most_one_record_and_brings_none_back() {
     let (disk, states) = history();
-    let [.., previous, latest] = &states[..] else { unreachable!() };
-    let last_commit_bytes = 1400;
+    let latest = states.last().unwrap();
     for position in 0..disk.data_bytes() {
         let damaged = disk.snapshot();
         damaged.scramble_at(position, 1);
         let mut store = open(&damaged, SMALL_CAP);
         let found = contents(&mut store);
-        if &found == previous {
-            assert!(position + last_commit_bytes > disk.data_bytes(), "byte {position} rolled a commit back");
-            continue;
-        }
-        // Either a record is gone, or the one that a tombstone removed is back.
-        let missing = latest.iter().filter(|record| !found.contains(record)).count();
-        assert!(missing <= 1 && found.len().abs_diff(latest.len()) <= 1, "byte {position}");
-        assert!(found.iter().all(|found| (0..12).any(|round| *found == record(round, found.len()))));
+        assert!(found.iter().all(|record| latest.contains(record)), "byte {position}");
+        assert!((found.len()..=found.len() + 1).contains(&latest.len()), "byte {position}");
         assert_eq!(store.damaged_records(), 1, "byte {position}");
+        drop(store);
+        assert_eq!(contents(&mut open(&damaged, SMALL_CAP)), found, "byte {position}");
     }
+}
+
+#[test]
+fn a_synced_tail_that_is_cut_off_is_counted_and_what_is_left_of_it_stays() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, LARGE_CAP);
+    for serial in 0..3 {
+        store.put(&record(serial, 988)).unwrap();
+    }
+    commit(&mut store);
+    for (length, kept) in [(0, 0), (1500, 1), (3000, 3)] {
+        let damaged = disk.snapshot();
+        damaged.resize(0, length).unwrap();
+        let mut store = open(&damaged, LARGE_CAP);
+        assert_eq!((contents(&mut store).len(), store.damaged_records()), (kept, 1));
+        store.put(b"later").unwrap();
+        commit(&mut store);
+        assert_eq!(contents(&mut open(&damaged, LARGE_CAP)).len(), kept + 1);
+    }
+}
+
+#[test]
+fn an_unreadable_sector_costs_what_the_same_sector_of_zeros_would() {
+    let (disk, _) = history();
+    for file in disk.list().unwrap() {
+        for offset in (0..disk.length(file).unwrap()).step_by(512) {
+            let (worn, zeroed) = (disk.snapshot(), disk.snapshot());
+            worn.wear_out(file, offset);
+            zeroed.write(file, offset, &vec![0; 512.min(disk.length(file).unwrap() - offset) as usize]).unwrap();
+            let (mut store, mut expected) = (open(&worn, SMALL_CAP), open(&zeroed, SMALL_CAP));
+            assert_eq!(contents(&mut store), contents(&mut expected), "{file} {offset}");
+            assert_eq!(store.damaged_records(), expected.damaged_records());
+            fill(&mut store, 350, 7).into_iter().for_each(|id| store.remove(id));
+            settle(&mut store);
+            assert_eq!(contents(&mut open(&worn, SMALL_CAP)), contents(&mut expected), "{file} {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_can_read_nothing_is_left_as_it_is() {
+    let (disk, states) = history();
+    for file in disk.list().unwrap() {
+        (0..disk.length(file).unwrap()).step_by(512).for_each(|offset| disk.wear_out(file, offset));
+    }
+    assert!(LogStore::open(disk.clone(), SMALL_CAP).is_err_and(|error| error.may_pass()));
+    assert_eq!(Some(&contents(&mut open(&disk.snapshot(), SMALL_CAP))), states.last());
 }
 
 #[test]
@@ -65,6 +107,8 @@ fn a_zeroed_or_cut_tail_rolls_back_to_a_commit() {
         let mut reached = 0;
         for kept in 0..=length {
             let damaged = disk.snapshot();
+            // A tear comes before the sync, and so before the note of it.
+            damaged.note_synced_end(0);
             damaged.resize(last, kept).unwrap();
             damaged.resize(last, if zeroed { length } else { kept }).unwrap();
             let mut store = open(&damaged, SMALL_CAP);

@@ -92,7 +92,7 @@ fn the_usual_commit_is_one_write_and_one_sync() {
     commit(&mut store);
     let after = disk.stats();
     assert_eq!((after.writes - before.writes, after.syncs - before.syncs), (1, 1));
-    assert!(after.bytes_written - before.bytes_written < 410);
+    assert!(after.bytes_written - before.bytes_written < 435);
 }
 
 #[test]
