@@ -1,12 +1,13 @@
 //! `embermesh enrol`
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use embermesh_bundle::{NodeId, Role};
 use embermesh_daemon::fleet::{Changes, Fleet, Member, Position, read_list};
+use embermesh_daemon::settings::Settings;
 
 use crate::node::AllSettings;
 use crate::words::list;
@@ -46,7 +47,17 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut fleet = Fleet::open(&args.fleet)?;
     if let Some(path) = &args.settings {
-        AllSettings::read(path)?;
+        let (given, usual) = (AllSettings::read(path)?.settings, Settings::default());
+        let beside = |file: &Path| std::path::absolute(path.with_file_name(file));
+        for (name, given, usual) in
+            [("data", given.data, usual.data), ("credentials", given.credentials, usual.credentials)]
+        {
+            ensure!(
+                std::path::absolute(given)? == beside(&usual)?,
+                "{}: leave `{name}` out; enrolment puts that beside the settings, so set it once you have moved it",
+                path.display()
+            );
+        }
         fleet.give_new_nodes_these_settings(fs::read_to_string(path)?);
     }
     let changes =

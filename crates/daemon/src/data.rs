@@ -22,7 +22,7 @@ impl DataFolder {
         // A mistyped path must not pass for a lost disk.
         ensure!(
             settings.data.is_dir(),
-            "{}: there is no such data folder; mount its disk, or if that is lost for good, create it empty",
+            "{}: there is no such data folder; mount its disk, or move there the one that enrolment made, or if that is lost for good, create it empty",
             settings.data.display()
         );
         let radios = settings.radios.values().map(|radio| radio.spec()).collect();

@@ -84,6 +84,15 @@ fn a_node_list_loses_no_row_in_silence() {
 }
 
 #[test]
+fn settings_that_would_pass_over_the_marked_folder_enrol_nobody() {
+    let (rig, line) = (Rig::new(&[Post]), "enrol . --node 2 --role sensor --settings template.toml");
+    fs::write(rig.root().join("template.toml"), "data = \"store\"").unwrap();
+    fails(rig.root(), line, "leave `data` out");
+    fs::write(rig.root().join("template.toml"), "data = \"data\"").unwrap();
+    assert!(run(rig.root(), line).starts_with("enrolled node 2"));
+}
+
+#[test]
 fn an_authority_that_every_user_can_read_is_refused() {
     let rig = Rig::new(&[Post]);
     fs::set_permissions(rig.root().join("authority"), Permissions::from_mode(0o644)).unwrap();

@@ -96,6 +96,12 @@ async fn all_that_0_3_0_accepted_or_booked_is_delivered_after_the_upgrade_once_a
     assert_eq!(fleet.receive(8, 2).await, ["maybe-ran", "behind-doubt"]);
 }
 
+#[tokio::test]
+async fn another_message_under_a_key_of_0_2_0_is_not_taken_for_a_retry() {
+    let fleet = Upgraded::start("0.2.0", &[3]).await;
+    fails(&fleet.at(3), "send --to 1 --lifetime 30d --key waiting-1 other", &fleet.id("waiting-1"));
+}
+
 /// `booked` is what the post gets besides the messages of every fixture.
 async fn deliver_all(fleet: &Upgraded, booked: &[&str]) {
     let retry = "send --to 1 --lifetime 30d --receipt --key waiting-1 waiting-1";

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Seq};
+use sha2::{Digest as _, Sha256};
 
 use super::accept::stored_bytes;
 use super::awaited::{AWAITED_BYTES, Told};
@@ -152,8 +153,19 @@ impl Source<'_> {
         let Some(keyed) = key.and_then(|key| self.outbox.keys.get(&key, self.vault)) else { return Ok(None) };
         let is_same = self.may_mean(to, keyed.id.flow.destination)
             && keyed.id.flow.class == class
-            && keyed.body.zip(body).is_none_or(|(first, this)| first == this);
+            && body.is_none_or(|this| {
+                keyed.body.or_else(|| self.fingerprint_of(keyed.id)).is_none_or(|first| first == this)
+            });
         if is_same { Ok(Some(keyed.id)) } else { Err(Refusal::KeyInUse { id: keyed.id }) }
+    }
+
+    /// From the message itself, if it is still here. Release 0.2.0 kept none with a key.
+    fn fingerprint_of(&mut self, id: MessageId) -> Option<Fingerprint> {
+        let (flow, mut hasher) = (self.flows.get(&id.flow)?, Sha256::new());
+        for seq in flow.get(id.seq)?.onward() {
+            hasher.update(self.vault.get_piece(flow.get(seq)?.record)?.piece.body());
+        }
+        Some(hasher.into())
     }
 
     /// Answers a repeat. If the first try went with a lost disk, its reports are owed afresh.

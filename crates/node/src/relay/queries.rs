@@ -186,7 +186,7 @@ impl Flow {
         if query.is_entrusted || id.class == Class::Bulk {
             query.follow_holders(self.exchanges.iter().filter(|exchange| exchange.peer != from), &mut relayed.out);
         }
-        let here = self.held().without(self.damaged());
+        let here = self.sound();
         let (unclaimed, reply) = self.answer_query(from, &mut query, &here, onward.is_none(), now);
         relayed.out.extend(reply.map(|reply| (from, reply)));
         // Only a destination can say which part of a file it has, or that it has no room.
