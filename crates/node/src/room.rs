@@ -44,8 +44,10 @@ const WATCHERS_SHARE: u64 = 5;
 const WATCHERS_UNDER: u64 = 75;
 /// Each piece that is kept takes memory too.
 const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
-/// A report takes under a quarter as much lodged as in its log, so its own store fills before a like neighbour's share.
+/// What one node's unread reports may take at a neighbour, and again when they have come back.
 const LODGED_SHARE: u64 = 25;
+/// A node refuses messages from here, before its reports outgrow their share of a like neighbour.
+const LODGED_REFUSING_FROM: u64 = 20;
 /// What one reachable destination may have queued here when the store is otherwise full.
 const PASSING_SHARE: u64 = 3;
 /// In a small store that share is only a piece or two for each round trip. So this many more of a flow's pieces may
@@ -220,7 +222,8 @@ impl Room<'_> {
         let level = if owner == self.me { OWN_REPORTS } else { MIRRORS };
         let controls = self.flows.range(flows_to(node)).filter(|(id, _)| id.class == Class::Control);
         let bytes: u64 = controls.map(|(_, flow)| flow.bytes()).sum();
-        bytes < self.share(LODGED_SHARE) && self.fits(level, 0).is_ok()
+        let returned_bytes = if owner == self.me { self.outbox.lodged_bytes() } else { 0 };
+        bytes.max(returned_bytes) < self.share(LODGED_SHARE) && self.fits(level, 0).is_ok()
     }
 
     /// How much may be kept for watchers now.

@@ -1,5 +1,6 @@
 //! A full node refuses, goes on working, and recovers by itself.
 
+mod controls;
 mod draining;
 mod histories;
 mod holes;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Seq, wire_enum, wire_struct};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, NodeId, Ranges, Seq, Wire, wire_enum, wire_struct};
 
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
@@ -17,6 +17,8 @@ use crate::notes::Note;
 use crate::piece::{Retried, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
+/// Well within the time in which a cancellation is to have a second disk.
+const CANCELLATIONS_GATHER_FOR: Duration = Duration::from_secs(2);
 const TURN_SOUGHT_EVERY: Duration = Duration::from_secs(1);
 /// A review reads all that is awaited in its flow.
 const REVIEW_AT_MOST_EVERY: Duration = Duration::from_millis(250);
@@ -76,7 +78,7 @@ pub enum Told {
 }
 wire_enum!(Told { 0 => Nothing, 1 => Overdue, 2 => Expired, 3 => Hearsay, 4 => Unknown, 5 => InDoubt, 6 => GivenUp, 7 => Forgotten, 8 => InDoubtEarly });
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Inquiry {
     question: Option<MessageId>,
     times_asked: u32,
@@ -85,6 +87,8 @@ pub struct Inquiry {
     is_answered: bool,
     /// What is awaited has changed since the question was written.
     is_outdated: bool,
+    /// The cancelled messages that wait to share a control message.
+    cancelled: Ranges,
 }
 
 impl Source<'_> {
@@ -111,20 +115,35 @@ impl Source<'_> {
 
     /// Asks now, even if an earlier question is still on its way.
     pub(super) fn inquire_afresh(&mut self, id: FlowId) {
-        self.outbox.inquiries.remove(&id);
+        if let Some(inquiry) = self.outbox.inquiries.get_mut(&id) {
+            let cancelled = std::mem::take(&mut inquiry.cancelled);
+            *inquiry = Inquiry { cancelled, due: self.clock.now(), ..Inquiry::default() };
+        }
         self.inquire_within(id, Duration::ZERO);
     }
 
     /// Asks about one message at once, so that its cancellation is a message too, however much else is awaited.
+    ///
+    /// One for each would soon take more room than what they cancel, so then they are gathered for a moment.
     pub(super) fn inquire_about(&mut self, id: MessageId) {
+        if !self.room().has_few_controls_for(id.flow.destination) {
+            let due = self.now() + CANCELLATIONS_GATHER_FOR;
+            self.inquire_within(id.flow, CANCELLATIONS_GATHER_FOR);
+            self.outbox.inquiries.entry(id.flow).and_modify(|inquiry| {
+                inquiry.cancelled.insert_one(id.seq);
+                inquiry.due = inquiry.due.min(due);
+            });
+            return;
+        }
         self.inquire_afresh(id.flow);
         let Some((one, _)) = self.outbox.awaited.get(&id).filter(|_| !self.clock.is_guessing_alone()) else { return };
         let spans = vec![self.span_of(id.flow, id, one.pieces, one.stamp, one.retried, one.lifetime_ms)];
         if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
             let (now, is_outdated) = (self.now(), self.outbox.awaited_in(id.flow).nth(1).is_some());
             let (question, repeat_at) = (Some(question), now + REVIEW_EVERY);
-            let inquiry = Inquiry { question, times_asked: 1, repeat_at, due: now, is_answered: false, is_outdated };
-            self.outbox.inquiries.insert(id.flow, inquiry);
+            let inquiry = self.outbox.inquiries.entry(id.flow).or_default();
+            (inquiry.question, inquiry.times_asked) = (question, 1);
+            (inquiry.repeat_at, inquiry.is_outdated) = (repeat_at, is_outdated);
         }
     }
 
@@ -155,7 +174,8 @@ impl Source<'_> {
                 continue;
             }
             self.warn_of_cancelled(id);
-            let mut inquiry = self.outbox.inquiries[&id];
+            self.tell_cancelled(id);
+            let mut inquiry = self.outbox.inquiries[&id].clone();
             let is_time = inquiry.repeat_at <= now && !inquiry.question.is_some_and(|one| self.is_holding(one));
             let open = open.entry(id.destination).or_insert_with(|| self.questions_open(id.destination));
             if is_time && *open >= MOST_QUESTIONS_OPEN {
@@ -175,6 +195,27 @@ impl Source<'_> {
             self.outbox.inquiries.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
         }
         self.outbox.close_at = self.outbox.inquiries.values().map(|inquiry| inquiry.due).min();
+    }
+
+    /// Sends the cancellations that have been gathered, as far as there is room. The usual questions reach the rest.
+    fn tell_cancelled(&mut self, id: FlowId) {
+        let Some(inquiry) = self.outbox.inquiries.get_mut(&id).filter(|_| !self.clock.is_guessing_alone()) else {
+            return;
+        };
+        let mut left = std::mem::take(&mut inquiry.cancelled);
+        while let Some(first) = left.first() {
+            let from = MessageId { flow: id, seq: first }..=MessageId { flow: id, seq: Seq::MAX };
+            let cancelled = self.outbox.awaited.range(from).map(|(_, (one, _))| one);
+            let spans = self.spans_of(id, cancelled.filter(|one| left.contains(one.id.seq)).cloned());
+            let Some(end) = spans.last().map(|last| last.pieces().end) else { return };
+            let close = Control::Close { flow: id, spans };
+            let room = self.admit_lasting_control(id.destination, close.to_bytes().len() as u64);
+            if room.and_then(|()| self.send_control(id.destination, &close)).is_err() {
+                self.outbox.inquiries.entry(id).and_modify(|inquiry| inquiry.cancelled = left);
+                return;
+            }
+            left.remove(0..end);
+        }
     }
 
     /// The questions to `destination` that are on their way, from any start, and those whose answers may be.
@@ -222,14 +263,20 @@ impl Source<'_> {
     }
 
     fn question_about(&self, id: FlowId) -> Option<Control> {
-        let mut spans: Vec<Span> = Vec::new();
         let is_due = |one: &&Awaited| match one.told {
             Told::Hearsay => self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
             Told::InDoubt | Told::InDoubtEarly => !self.clock.is_unsure_of(one.stamp),
             Told::GivenUp => false,
             _ => true,
         };
-        for awaited in self.outbox.awaited_in(id).filter(is_due) {
+        let spans = self.spans_of(id, self.outbox.awaited_in(id).filter(is_due).cloned());
+        (!spans.is_empty()).then_some(Control::Close { flow: id, spans })
+    }
+
+    /// As many of `messages` as one question can name.
+    fn spans_of(&self, id: FlowId, messages: impl Iterator<Item = Awaited>) -> Vec<Span> {
+        let mut spans: Vec<Span> = Vec::new();
+        for awaited in messages {
             let span =
                 self.span_of(id, awaited.id, awaited.pieces, awaited.stamp, awaited.retried, awaited.lifetime_ms);
             let is_close = |last: &&mut Span| {
@@ -242,7 +289,7 @@ impl Source<'_> {
                 spans.push(span);
             }
         }
-        (!spans.is_empty()).then_some(Control::Close { flow: id, spans })
+        spans
     }
 
     pub(super) fn save_awaited(&mut self, awaited: Awaited) {

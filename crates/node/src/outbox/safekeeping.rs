@@ -12,6 +12,7 @@ use embermesh_trust::Signature;
 
 use super::alike::{Alike, as_ranges, in_log_order};
 use super::reports::{PER_BATCH, one_by_one};
+use super::{Outbox, PIECE_OVERHEAD};
 use crate::api::{Outcome, Report};
 use crate::context::Source;
 use crate::control::Control;
@@ -26,8 +27,11 @@ const MOST_DOUBLINGS: u32 = 7;
 const PASSED_OVER_AFTER: Duration = Duration::from_secs(4);
 const MOST_PASSED_OVER: u32 = 4;
 const MOST_LODGED_AT_ONCE: usize = 8 * PER_BATCH;
+/// A lodging must fit whole at any neighbour, so it stops at this much of results.
+const MOST_TEXT_BYTES: usize = 3 << 10;
 /// A signature and a seal cost as much as this many reports. Smaller lodgings are made again as one, once there are enough.
 const SMALL_LODGING: u64 = 64;
+const SMALL_LODGING_BYTES: u64 = 2 << 10;
 const SMALL_LODGINGS_JOINED: usize = 12;
 
 /// Reports with their indexes in the log. They are signed, so that no neighbour can invent one.
@@ -48,17 +52,27 @@ pub(super) fn is_warning(report: &Report) -> bool {
     matches!(report.outcome, Outcome::Overdue | Outcome::InDoubt)
 }
 
+/// A lodging that has come back, and that a neighbour keeps.
+#[derive(Debug)]
+struct Kept {
+    /// The start that lodged it.
+    epoch: Epoch,
+    unread: Ranges,
+    bytes: u64,
+}
+
 #[derive(Debug, Default)]
 pub struct Safekeeping {
     lodge_at: Option<Instant>,
     /// The indexes that have been lodged and have not come back, and when to give up on them.
     away: (Ranges, Instant),
+    /// Others wait for those to come back.
+    has_more: bool,
     /// Picks the neighbour.
     failures: u32,
     /// Those since anything last came back.
     failures_in_a_row: u32,
-    /// The messages that have come back, each with the start that lodged it and the unread indexes that it keeps.
-    unanswered: BTreeMap<MessageId, (Epoch, Ranges)>,
+    unanswered: BTreeMap<MessageId, Kept>,
     /// The messages whose final reports have been put back in this start.
     restored: BTreeSet<MessageId>,
     /// The indexes that have been put back, by the start that lodged them. A joined lodging may come with its parts.
@@ -86,34 +100,44 @@ impl Safekeeping {
     /// Returns the messages that can be answered now.
     pub fn handle_read(&mut self, acknowledged: u64) -> impl Iterator<Item = MessageId> {
         self.away.0.remove(0..acknowledged);
-        let is_read = move |_: &MessageId, (_, indexes): &mut (Epoch, Ranges)| {
-            indexes.remove(0..acknowledged);
-            indexes.is_empty()
+        let is_read = move |_: &MessageId, kept: &mut Kept| {
+            kept.unread.remove(0..acknowledged);
+            kept.unread.is_empty()
         };
         self.unanswered.extract_if(.., is_read).map(|(message, _)| message)
     }
 
     /// The indexes that need not be lodged, since they are away or on a second disk.
     fn lodged(&self, this_start: Epoch) -> Ranges {
-        let is_small = |(epoch, indexes): &&(Epoch, Ranges)| *epoch == this_start && indexes.count() < SMALL_LODGING;
+        let is_small = |kept: &&Kept| {
+            kept.epoch == this_start && kept.unread.count() < SMALL_LODGING && kept.bytes < SMALL_LODGING_BYTES
+        };
         let are_joined = self.unanswered.values().filter(is_small).count() >= SMALL_LODGINGS_JOINED;
         let staying = self.unanswered.values().filter(|lodging| !(are_joined && is_small(lodging)));
-        staying.flat_map(|(_, indexes)| indexes.iter()).chain(self.away.0.iter()).collect()
+        staying.flat_map(|kept| kept.unread.iter()).chain(self.away.0.iter()).collect()
     }
 
     /// Leaves `message` unanswered if it is needed. Returns the smaller ones that it makes needless.
-    fn handle_returned(&mut self, message: MessageId, epoch: Epoch, unread: Ranges) -> Vec<MessageId> {
-        self.away.0.subtract(&unread);
+    fn handle_returned(&mut self, message: MessageId, returned: Kept) -> Vec<MessageId> {
+        let unread = &returned.unread;
+        self.away.0.subtract(unread);
         self.failures_in_a_row = 0;
         let is_part =
-            |indexes: &Ranges| !indexes.is_empty() && *indexes != unread && indexes.without(&unread).is_empty();
-        let others = self.unanswered.values().filter(|(_, indexes)| !is_part(indexes));
-        if others.fold(unread.clone(), |left, (_, indexes)| left.without(indexes)).is_empty() {
+            |kept: &Kept| !kept.unread.is_empty() && kept.unread != *unread && kept.unread.without(unread).is_empty();
+        let others = self.unanswered.values().filter(|kept| !is_part(kept));
+        if others.fold(unread.clone(), |left, kept| left.without(&kept.unread)).is_empty() {
             return Vec::new();
         }
-        let parts = self.unanswered.extract_if(.., |_, (_, indexes)| is_part(indexes)).map(|(part, _)| part).collect();
-        self.unanswered.insert(message, (epoch, unread));
+        let parts = self.unanswered.extract_if(.., |_, kept| is_part(kept)).map(|(part, _)| part).collect();
+        self.unanswered.insert(message, returned);
         parts
+    }
+}
+
+impl Outbox {
+    /// What the lodgings that have come back take here, and as much at the neighbours that keep them.
+    pub fn lodged_bytes(&self) -> u64 {
+        self.safekeeping.unanswered.values().map(|kept| kept.bytes).sum()
     }
 }
 
@@ -125,20 +149,32 @@ impl Source<'_> {
             (keeping.away.0, keeping.failures) = (Ranges::default(), keeping.failures + 1);
             keeping.failures_in_a_row += 1;
         }
+        if !keeping.away.0.is_empty() {
+            // The link may be slow or the neighbours full, and cancellations must not queue behind lodgings.
+            (keeping.lodge_at, keeping.has_more) = (Some(keeping.away.1), true);
+            return;
+        }
         let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.lodged(self.epoch));
         let reports = exposed.iter().flat_map(|indexes| {
             one_by_one(log.items_from(indexes.start)).take_while(move |&(_, after)| after <= indexes.end)
         });
-        let reports = reports.take(MOST_LODGED_AT_ONCE).map(|(report, after)| (after - 1, report.clone()));
-        let (warnings, others): (Vec<_>, Vec<_>) = reports.partition(|(_, report)| is_warning(report));
-        let is_all = warnings.len() + others.len() < MOST_LODGED_AT_ONCE;
+        let (mut reports, mut text_bytes) = (reports.peekable(), 0);
+        let mut has_room = |(report, _): &(&Report, u64)| {
+            text_bytes += if let Outcome::Finished(result) = &report.outcome { result.text.len() } else { 0 };
+            text_bytes <= MOST_TEXT_BYTES
+        };
+        let taken = std::iter::from_fn(|| reports.next_if(&mut has_room)).take(MOST_LODGED_AT_ONCE);
+        let (warnings, others): (Vec<_>, Vec<_>) =
+            taken.map(|(report, after)| (after - 1, report.clone())).partition(|(_, report)| is_warning(report));
+        let is_all = reports.next().is_none();
+        drop(reports);
         let is_lodged =
             [warnings, others].into_iter().all(|reports| reports.is_empty() || self.lodge(reports).is_some());
         let keeping = &mut self.outbox.safekeeping;
-        keeping.lodge_at = match (is_lodged, is_all) {
-            (false, _) => Some(now + LODGED_AT_THE_LATEST),
-            (true, false) => Some(now + LODGED_AFTER),
-            (true, true) => (!keeping.away.0.is_empty()).then_some(keeping.away.1),
+        keeping.has_more = !is_all;
+        keeping.lodge_at = match is_lodged {
+            false => Some(now + LODGED_AT_THE_LATEST),
+            true => (!keeping.away.0.is_empty()).then_some(keeping.away.1),
         };
     }
 
@@ -178,6 +214,7 @@ impl Source<'_> {
     /// Returns whether the neighbour need keep them no longer.
     pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, reports, signature }: Lodged) -> bool {
         let is_genuine = self.keyring.has_signed(&digest(epoch, &reports), &signature);
+        let bytes = (reports.to_bytes().len() + signature.to_bytes().len()) as u64 + PIECE_OVERHEAD / 2;
         let reports = if is_genuine { in_log_order(&reports) } else { Vec::new() };
         let Some((last, report)) = reports.last() else { return true };
         let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
@@ -187,7 +224,11 @@ impl Source<'_> {
         }
         let unread: Ranges =
             reports.iter().map(|&(index, _)| index).filter(|&index| index >= log.acknowledged()).collect();
-        self.dirty.extend(keeping.handle_returned(message, epoch, unread).into_iter().map(|part| part.flow));
+        if keeping.has_more {
+            self.clock.now().bring_forward(&mut keeping.lodge_at);
+        }
+        self.dirty
+            .extend(keeping.handle_returned(message, Kept { epoch, unread, bytes }).into_iter().map(|part| part.flow));
         !keeping.is_unanswered(message)
     }
 
@@ -195,7 +236,7 @@ impl Source<'_> {
     fn restore_reports(&mut self, message: MessageId, epoch: Epoch, mut reports: Vec<(u64, Report)>) -> bool {
         let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);
         if !log.is_open() && reports.iter().any(|(_, report)| is_warning(report)) {
-            keeping.unanswered.insert(message, (epoch, Ranges::default()));
+            keeping.unanswered.insert(message, Kept { epoch, unread: Ranges::default(), bytes: 0 });
             return false;
         }
         // A warning goes back only if the application is known to have had no final report since: from the lost disk,

@@ -1,11 +1,13 @@
 //! Room for this node's own messages, which stay until their receipts come.
 
-use embermesh_bundle::{Class, FlowId, MessageId};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId};
 use embermesh_store::Full;
 
 use super::Room;
-use super::{FINISHING, HALF_OF_THE_CAP, OWN, URGENT};
+use super::{FINISHING, HALF_OF_THE_CAP, LODGED_REFUSING_FROM, OWN, PASSING_SHARE, URGENT};
+use crate::api::Refusal;
 use crate::context::Source;
+use crate::core::flows_to;
 use crate::flow::Flow;
 use crate::outbox::PIECE_OVERHEAD;
 use crate::status::PIECE_BYTES;
@@ -41,6 +43,19 @@ impl Room<'_> {
         trickle_bytes + keys_bytes.saturating_sub(self.outbox.keys().stored_bytes())
     }
 
+    /// Whether more reports would be left on one disk. A sensor whose application has never read any goes on regardless.
+    fn has_too_much_lodged(&self) -> bool {
+        self.outbox.reports().last_served_in().is_some()
+            && self.outbox.lodged_bytes() >= self.share(LODGED_REFUSING_FROM)
+    }
+
+    /// Whether the cancellations that wait for `destination` are so few that another may have a message to itself.
+    pub fn has_few_controls_for(&self, destination: NodeId) -> bool {
+        let controls = self.flows.range(flows_to(destination));
+        let own = controls.filter(|(id, _)| (id.source, id.class) == (self.me, Class::Control));
+        own.map(|(_, flow)| flow.bytes()).sum::<u64>() < self.share(PASSING_SHARE) && self.fits(OWN, 0).is_ok()
+    }
+
     fn urgent_bytes(&self) -> u64 {
         self.flows.iter().filter(|(one, _)| one.class.is_urgent()).map(|(_, flow)| flow.bytes()).sum()
     }
@@ -58,6 +73,13 @@ impl Room<'_> {
 
 impl Source<'_> {
     pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
+        if !matches!(id.class, Class::Control | Class::Alert) && self.room().has_too_much_lodged() {
+            return Err(Full::Cap);
+        }
+        self.admit_at_level(id, bytes)
+    }
+
+    fn admit_at_level(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
         let (level, left_bytes) = match id.class {
             Class::Control => (FINISHING, 0),
             Class::Task | Class::Alert => (URGENT, self.room().left_by_own_task(bytes)),
@@ -76,6 +98,12 @@ impl Source<'_> {
             }
             verdict
         })
+    }
+
+    /// What may stay for as long as a message does stops where this node's readings do, and leaves room for alerts.
+    pub fn admit_lasting_control(&mut self, destination: NodeId, bytes: u64) -> Result<(), Refusal> {
+        let id = FlowId { destination, source: self.me, class: Class::Reading, epoch: self.epoch };
+        self.admit_at_level(id, bytes + PIECE_OVERHEAD).map_err(|full| self.room().refusal_for(full, bytes))
     }
 
     /// A question or an answer may be all that can empty this store or another. So one to each destination passes at any

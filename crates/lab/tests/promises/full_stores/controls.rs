@@ -1,0 +1,51 @@
+//! Results, cancellations and lodged reports leave room for what matters more.
+
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_lab::faults::Action::StopApplication;
+use embermesh_node::api::TaskResult;
+
+use super::batch;
+use crate::*;
+
+fn finish(mesh: &mut Harness, task: MessageId) -> bool {
+    let result = TaskResult { succeeded: true, text: format!("{task:x<500}", task = task.seq) };
+    matches!(mesh.call(task.flow.destination.0, Request::Finish { task, result }), Reply::Done)
+}
+
+#[test]
+fn cancelling_takes_little_room_and_still_outlives_the_sources_disk() {
+    let mut mesh = with_small_stores(&[Post, Post, Sensor], &[3]);
+    mesh.connect(2, 3);
+    let ids = batch(&mut mesh, 3, 1, Class::Reading, 8, DAY_S, 400);
+    mesh.run_for(30.0);
+    let free_bytes = mesh.status(3).store_free_bytes;
+    ids.iter().for_each(|&id| _ = mesh.call(3, Request::Cancel(id)));
+    mesh.run_for(30.0);
+    assert!(mesh.status(3).store_free_bytes + 5000 > free_bytes);
+    mesh.act(3, [Action::Kill]);
+    mesh.meet(1, 2, 60.0);
+    assert!(mesh.delivered(1).is_empty() && ids.iter().all(|&id| mesh.was_skipped(id)));
+}
+
+#[test]
+fn unread_results_that_a_small_neighbour_cannot_keep_hold_up_no_cancellation() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+    mesh.connect(1, 2);
+    mesh.act(1, [StopApplication]);
+    for _ in 0..400 {
+        let task = mesh.task(1, 2, DAY_S);
+        mesh.run_for(0.2);
+        assert!(finish(&mut mesh, task));
+    }
+    mesh.run_for(600.0);
+    let controls = mesh.status(1).owed.iter().find(|owed| owed.class == Class::Control).map_or(0, |owed| owed.bytes);
+    assert!(controls < 50_000, "{controls}");
+    mesh.act(2, [StopApplication]);
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.run_for(5.0);
+    mesh.call(1, Request::Cancel(task));
+    mesh.run_for(30.0);
+    mesh.act(2, [Action::StartApplication]);
+    mesh.run_for(5.0);
+    assert!(mesh.was_skipped(task));
+}
