@@ -126,9 +126,9 @@ impl Destination<'_> {
 
     /// Gives entries to the messages of a flow that are ready for them, and returns when to try again.
     pub fn admit_messages(&mut self, id: FlowId) -> Option<Instant> {
-        self.review_arrivals(id);
+        let review_at = self.review_arrivals(id);
         self.review_escape_buffer(id);
-        match id.class {
+        let retry_at = match id.class {
             _ if self.awaits_the_time() => None,
             Class::Control => None,
             Class::Task if !self.inbox.log.is_open() => None,
@@ -136,7 +136,8 @@ impl Destination<'_> {
             _ if !(self.inbox.log.is_open() || self.inbox.log.watchers.are_expected()) => None,
             Class::Task => self.admit_tasks(id),
             Class::Alert | Class::Reading | Class::Bulk => self.admit_unordered(id),
-        }
+        };
+        retry_at.into_iter().chain(review_at).min()
     }
 
     /// The control messages of a flow that are ready to be obeyed. They get no entries.

@@ -2,8 +2,9 @@
 //! found none.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Ranges, Seq, Wire};
 use embermesh_store::Full;
 
 use super::Inbox;
@@ -23,6 +24,8 @@ const MOST_TURNED_AWAY: usize = 16;
 const MOST_RANGES_TURNED_AWAY: usize = 128;
 /// Messages of one size differ by a few bytes of head.
 const NEEDS_ALIKE_WITHIN: u64 = 32;
+/// Its sender may be gone for good. If more comes after this, the rest must find room like a new message.
+const KEPT_WITHOUT_A_PIECE: Duration = Duration::from_secs(20);
 
 /// A message of several pieces that has begun to arrive. The room for the rest is kept for it.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +33,8 @@ pub struct Arriving {
     pieces: u64,
     bytes_each: u64,
     arrival: Arrival,
+    /// How many pieces were here at the last look, and when that last changed.
+    progress: (u64, Instant),
 }
 
 /// Pieces that were refused for what only their contents showed. Later offers of them need not be tried out.
@@ -130,7 +135,7 @@ impl Destination<'_> {
         }
         match need.place(self.room()).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
             Placement::Store if pieces > 1 => {
-                _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival })
+                _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival, progress: (0, self.now()) })
             }
             Placement::Store => {}
             Placement::EscapeBuffer => self.let_into_escape_buffer(key, pieces, bytes),
@@ -158,13 +163,17 @@ impl Destination<'_> {
         self.vault.escape_buffer.let_in(id, Ranges::from(id.seq..id.seq + pieces).without(&stored), bytes);
     }
 
-    /// Frees the room that was kept for messages which are whole or gone, and finds other room if that has been taken.
-    pub(super) fn review_arrivals(&mut self, id: FlowId) {
+    /// Frees the room that was kept for messages which are whole, gone or stalled, and finds other room if that has been
+    /// taken. Returns when to look again.
+    pub(super) fn review_arrivals(&mut self, id: FlowId) -> Option<Instant> {
+        let now = self.now();
         let arriving: Vec<_> = self.inbox.arriving.range(messages_of(id)).map(|(&first, &one)| (first, one)).collect();
-        for (first, Arriving { pieces, bytes_each, arrival }) in arriving {
+        for (first, Arriving { pieces, bytes_each, arrival, progress }) in arriving {
             let here = pieces_here(self.flows, first, pieces);
             let bytes = (pieces - here) * bytes_each;
-            if [0, pieces].contains(&here) {
+            let progress = if here == progress.0 { progress } else { (here, now) };
+            self.inbox.arriving.entry(first).and_modify(|one| one.progress = progress);
+            if [0, pieces].contains(&here) || progress.1 + KEPT_WITHOUT_A_PIECE <= now {
                 self.inbox.arriving.remove(&first);
             } else if arrival != Arrival::InDoubt
                 && self.room().admit_rest(bytes).is_err()
@@ -174,6 +183,7 @@ impl Destination<'_> {
                 self.let_into_escape_buffer(first, pieces, bytes);
             }
         }
+        self.inbox.arriving.range(messages_of(id)).map(|(_, one)| one.progress.1 + KEPT_WITHOUT_A_PIECE).min()
     }
 
     /// Sees out what has been delivered, and what nobody is sending any more.

@@ -61,3 +61,18 @@ fn an_upload_that_spans_a_restart_is_told_to_try_again() {
     };
     assert!(results[0].as_ref().is_err_and(Refusal::is_temporary));
 }
+
+#[test]
+fn room_that_is_kept_for_a_file_that_has_stopped_arriving_is_given_back() {
+    let mut mesh = with_caps(&[Sensor, Post, Sensor], &[4_000_000, 400_000]);
+    let first = upload(&mut mesh, 2, Class::Bulk, 240_000);
+    mesh.connect(1, 2);
+    assert!(mesh.run_until(60.0, |mesh| mesh.holds(2, first)));
+    mesh.cut(1, 2);
+    let second = mesh.send(3, 2, Class::Bulk, &[3; 60_000], DAY_S).unwrap();
+    mesh.act(2, [StopApplication]);
+    mesh.meet(2, 3, 60.0);
+    mesh.act(2, [StartApplication]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.delivered(2), [second, first]);
+}
