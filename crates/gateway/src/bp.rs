@@ -1,9 +1,10 @@
-//! RFC 9171 bundles in a form that is easy to change. `hardy-bpv7` validates them and does the cryptography.
+//! RFC 9171 bundles in a form that is easy to change. `hardy-bpv7` validates them and does most of the cryptography.
 
 pub mod custody;
 mod decode;
 mod encode;
 pub mod fragments;
+mod integrity;
 pub mod security;
 pub mod status;
 

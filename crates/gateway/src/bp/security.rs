@@ -9,7 +9,7 @@ use hardy_bpv7::bpsec::{encryptor, signer};
 use hardy_bpv7::bundle::ParsedBundle;
 use hardy_bpv7::crc::CrcType;
 
-use super::{Block, Bundle, Eid, PAYLOAD_NUMBER, ReasonCode, Type, Unacceptable};
+use super::{Block, Bundle, Eid, PAYLOAD_NUMBER, ReasonCode, Type, Unacceptable, integrity};
 
 /// The keys shared with a peer. With neither, security blocks pass through untouched.
 #[derive(Default)]
@@ -26,9 +26,10 @@ impl fmt::Debug for Keys {
     }
 }
 
+/// It withholds the integrity key, so that the library checks no signature.
 impl KeySource for Keys {
     fn key(&self, _: &Eid, operations: &[Operation]) -> Option<&Key> {
-        if operations.contains(&Operation::Verify) { &self.integrity } else { &self.confidentiality }.as_ref()
+        self.confidentiality.as_ref().filter(|_| !operations.contains(&Operation::Verify))
     }
 }
 
@@ -65,7 +66,7 @@ impl Keys {
                 block.data = parsed.block_data(block.number, &bytes, self).map_err(failed)?.as_ref().to_vec();
             }
         }
-        if self.integrity.is_some() {
+        if let Some(key) = &self.integrity {
             // The peer's encryption vouches for a third node's signature, which is for a later node to check.
             let is_passing = |block: &Block| {
                 block.encrypted && encrypted_by.iter().all(|other| security_source(other) != security_source(block))
@@ -73,8 +74,13 @@ impl Keys {
             let checked = bundle.extensions.extract_if(.., |it| it.kind == Type::BlockIntegrity && !is_passing(it));
             let checked: Vec<_> = checked.map(|block| block.number).collect();
             for (&number, block) in &parsed.blocks {
-                if !matches!(block.bib, BibCoverage::Some(by) if !checked.contains(&by)) {
-                    parsed.verify_block(number, &bytes, self).map_err(failed)?;
+                let is_due = match block.bib {
+                    BibCoverage::Some(by) => checked.contains(&by),
+                    BibCoverage::Maybe => true,
+                    BibCoverage::None => false,
+                };
+                if is_due && integrity::verify(&parsed, &bytes, number, key, self).is_none() {
+                    return Err(Unacceptable::new(ReasonCode::FailedSecurityOperation, "its signature is wrong"));
                 }
             }
         }
@@ -111,8 +117,9 @@ impl Keys {
         };
         let parse = |bytes: &[u8]| ParsedBundle::parse_with_keys(bytes, &KeySet::EMPTY).map(|parsed| parsed.bundle);
         let mut bytes = bundle.encode().into_boxed_slice();
+        let is_under = |key| integrity::verify(&parse(&bytes).ok()?, &bytes, PAYLOAD_NUMBER, key, self);
         let is_signed_enough = bundle.payload.signed
-            && (self.confidentiality.is_some() || parse(&bytes)?.verify_block(PAYLOAD_NUMBER, &bytes, self).is_ok());
+            && (self.confidentiality.is_some() || self.integrity.as_ref().and_then(is_under).is_some());
         if let Some(key) = self.integrity.as_ref().filter(|_| !is_signed_enough) {
             let (parsed, context) = (parse(&bytes)?, signer::Context::HMAC_SHA2(ScopeFlags::default()));
             let signing = signer::Signer::new(&parsed, &bytes).sign_block(PAYLOAD_NUMBER, context, source.clone(), key);

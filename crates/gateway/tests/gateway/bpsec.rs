@@ -173,3 +173,28 @@ fn opening_gives_a_crc_to_what_was_protected_and_leaves_any_other_primary_block_
     let opened = keys.open(keys.protect(original.clone(), &eid("ipn:100.0")).unwrap()).unwrap();
     assert_eq!(opened.primary, original.primary);
 }
+
+#[test]
+fn the_library_is_given_no_signature_to_compare_and_no_changed_bit_passes_the_gateways_own_check() {
+    use hardy_bpv7::bpsec::key::{KeySource, Operation};
+    for key in [HS256.to_owned(), HS256.replace("HS256", "HS512+A128KW")] {
+        let keys = keys(Some(&key), None);
+        assert!(keys.key(&eid("ipn:100.0"), &[Operation::Verify]).is_none());
+        let signed = keys.protect(bundle("ipn:100.1", "ipn:41.3", 1, b"x"), &eid("ipn:100.0")).unwrap();
+        keys.open(signed.clone()).unwrap();
+        let changes: [fn(&mut Bundle); 4] = [
+            |it| it.payload.data[0] ^= 1,
+            |it| it.payload.flags.must_replicate ^= true,
+            |it| it.primary.flags.do_not_fragment ^= true,
+            |it| {
+                let signature = it.extensions.iter_mut().find(|block| block.kind == Type::BlockIntegrity).unwrap();
+                *signature.data.last_mut().unwrap() ^= 1;
+            },
+        ];
+        for change in changes {
+            let mut forged = signed.clone();
+            change(&mut forged);
+            assert_eq!(keys.open(forged).unwrap_err().reason, ReasonCode::FailedSecurityOperation);
+        }
+    }
+}
