@@ -323,7 +323,9 @@ def test_a_message_waits_for_a_subscriber_and_those_behind_it_reach_theirs_once(
     eventually(lambda: post.status()["inbox_unread"] == 3001)
     alert = sensor.send(Outgoing(1, "fire", "alert", receipt=True))
     eventually(lambda: broker.on("alert/2") and "may_drop" in troubles(post))
-    assert sensor.read_reports(None, wait_s=3).items == []
+    eventually(lambda: sensor.read_reports(None).items)
+    time.sleep(3)
+    assert [(report.id, report.outcome) for report in sensor.read_reports(None).items] == [(alert, "delivered")]
 
     broker.client.subscribe("embermesh/1/+/2", qos=1)
     broker.client.unsubscribe("embermesh/1/alert/#")
@@ -359,7 +361,7 @@ def test_an_alert_that_a_subscriber_had_ahead_of_its_turn_is_never_called_expire
     def outcomes():
         return {report.outcome for report in sensor.read_reports(None).items} - {"overdue"}
 
-    assert eventually(outcomes) == {"in_doubt"}
+    assert eventually(outcomes) == {"delivered"}
     eventually(lambda: len(broker.on("reading/2")) == 1000)
     assert len(broker.on("alert/2")) == 1 and post.doubts() == []
 

@@ -20,6 +20,7 @@ mod calls;
 mod error;
 mod files;
 pub mod json;
+mod lookout;
 mod recorder;
 mod sending;
 pub mod tls;
@@ -27,6 +28,7 @@ mod transport;
 
 pub use calls::Client;
 pub use error::Error;
+pub use lookout::Lookout;
 pub use recorder::Recorder;
 pub use sending::intent_of_file;
 pub use transport::Address;

@@ -148,8 +148,8 @@ impl Recorder {
         }
         self.place = Place { from, next: from, start, uptime_s: json::Seconds(uptime.max(last_uptime)) };
         let without_body = |entry: &Entry| match entry {
-            &Entry::Message(Delivery { id, len, hops, age, later_start, .. }) => {
-                Entry::Message(Delivery { id, len, hops, age, later_start, body: None, health: None })
+            &Entry::Message(Delivery { id, len, hops, age, lifetime, later_start, .. }) => {
+                Entry::Message(Delivery { id, len, hops, age, lifetime, later_start, body: None, health: None })
             }
             skipped => skipped.clone(),
         };
@@ -170,7 +170,19 @@ impl Recorder {
             (self.place.from, self.place.next) = (self.place.next, Some(position));
         }
         self.served.drain(..count).for_each(|(entry, _)| self.last_save.note(&entry));
+        self.append(self.line_of_last_save())
+    }
+
+    /// Adds messages that the application has taken before their turn. Call it between a read and the next save.
+    pub fn save_ahead(&mut self, messages: Vec<Delivery>) -> io::Result<()> {
+        messages.into_iter().for_each(|message| self.last_save.note(&Entry::Message(message)));
         let line = self.line_of_last_save();
+        // They count whatever position the application presents, as a line does once another follows it.
+        self.confirm_last_save();
+        self.append(line + &self.line_of_last_save())
+    }
+
+    fn append(&mut self, line: String) -> io::Result<()> {
         // After a failure the file may end in part of a line.
         let bytes_left = self.file_bytes_left.take().and_then(|left| left.checked_sub(line.len()));
         match bytes_left.map(|_| File::options().append(true).open(&self.path)) {

@@ -25,6 +25,7 @@ fn page(start: u64, uptime_s: u64, seqs: impl IntoIterator<Item = u64>, end: u64
             len: 1,
             body: None,
             hops: 1,
+            lifetime: Duration::from_secs(600),
             later_start: None,
             health: None,
             age: Duration::ZERO,

@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use embermesh_client::{Client, Error, Recorder, json};
+use embermesh_bundle::Class;
+use embermesh_client::{Client, Error, Lookout, Recorder, json};
 use embermesh_daemon::Fault;
-use embermesh_node::api::{Claim, Delivery, Entry, Read, Reader, Reply, Request};
+use embermesh_node::api::{Claim, Delivery, Entry, Position, Read, Reader, Reply, Request};
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Gateway;
 use crate::agent::{Agent, Batch, Log, Rejection, Sender};
@@ -24,16 +25,18 @@ struct Application<'a> {
     submitting: Mutex<()>,
     /// What has been spooled, from which a node that loses its disk settles its doubts.
     recorder: Mutex<Recorder>,
+    lookout: Mutex<Lookout>,
     clocks_heard: Cell<Option<Instant>>,
 }
 
 pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> Infallible {
-    let client = &client.reading_as(Reader { name: "gateway".into(), claim: Claim::Own });
+    let client = &client.reading_as(owner());
     let application = Application {
         gateway,
         client,
         submitting: Mutex::default(),
         recorder: recorder.into(),
+        lookout: Mutex::default(),
         clocks_heard: Cell::default(),
     };
     tokio::select! {
@@ -41,6 +44,10 @@ pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> In
         never = repeat("reading the node's inbox", || application.read_inbox()) => never,
         never = repeat("reading the node's reports", || application.read_reports()) => never,
     }
+}
+
+fn owner() -> Reader {
+    Reader { name: "gateway".into(), claim: Claim::Own }
 }
 
 /// Tries until the node answers, which it may not while it starts.
@@ -106,15 +113,42 @@ impl Application<'_> {
         self.exchange_news().await?;
         for (entry, next) in page.items {
             if let Entry::Message(message) = entry
-                && !self.take(message).await?
+                && !self.take(message, read.from).await?
             {
                 // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
+                self.export_alerts_ahead(read.from).await?;
                 sleep(RETRY).await;
                 return Ok(());
             }
             self.gateway.with(|agent| agent.set_position(Log::Inbox, next));
         }
         self.gateway.with(|agent| agent.set_position(Log::Inbox, page.next));
+        Ok(())
+    }
+
+    /// For while the head of the inbox waits for room. `from` is the position that was last presented.
+    async fn export_alerts_ahead(&self, from: Option<Position>) -> Result<(), Error> {
+        let mut lookout = self.lookout.lock().await;
+        let call = |request| async { self.client.call(request).await.ok() };
+        let is_alert = |message: &Delivery| message.id.flow.class == Class::Alert;
+        let position = self.client.inbox(Read { from, max_entries: 0, wait: Duration::ZERO }).await?.next;
+        while let Some(mut alerts) = lookout.next(call, (owner(), position), Duration::ZERO, is_alert).await {
+            let found = alerts.len();
+            let commits = self.gateway.with(|agent| {
+                alerts.retain(|it| it.body.clone().is_some_and(|body| agent.export(it, 0, body).is_ok()));
+                agent.commits_needed()
+            });
+            if alerts.len() < found {
+                lookout.look_again();
+            }
+            if !alerts.is_empty() {
+                self.gateway.committed(commits).await;
+                self.recorder.lock().await.save_ahead(alerts).map_err(Error::Local)?;
+            }
+            if lookout.is_at_end() {
+                break;
+            }
+        }
         Ok(())
     }
 
@@ -150,7 +184,7 @@ impl Application<'_> {
     }
 
     /// Returns false if the spool has no room yet. The message then stays in the mesh's custody.
-    async fn take(&self, message: Delivery) -> Result<bool, Error> {
+    async fn take(&self, message: Delivery, from: Option<Position>) -> Result<bool, Error> {
         let flow = message.id.flow;
         if self.gateway.with(|agent| agent.is_gateway(flow.source)) {
             let bundle = self.body(&message, 0, message.len).await?;
@@ -159,9 +193,10 @@ impl Application<'_> {
         }
         let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
         for offset in (0..message.len.max(1)).step_by(step as usize) {
-            if offset > 0 {
-                // Starting again would resend the fragments that have left, so a begun message waits here for room.
-                self.gateway.when(|agent| agent.has_room_for_the_mesh().then_some(())).await;
+            // Starting again would resend the fragments that have left, so a begun message waits here for room.
+            let room = || self.gateway.when(|agent| agent.has_room_for_the_mesh().then_some(()));
+            while offset > 0 && timeout(RETRY, room()).await.is_err() {
+                self.export_alerts_ahead(from).await?;
             }
             let part = self.body(&message, offset, step.min(message.len - offset)).await?;
             if self.gateway.with(|agent| agent.export(&message, offset, part)).is_err() {

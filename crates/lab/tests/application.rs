@@ -83,6 +83,7 @@ fn message(seq: u64, len: usize, body: Option<Vec<u8>>) -> Entry {
         len: len as u64,
         body,
         hops: 3,
+        lifetime: std::time::Duration::from_secs(600),
         later_start: None,
         health: None,
         age: Default::default(),

@@ -44,6 +44,9 @@ pub enum Request {
     ReadInbox(Read),
     /// The same, for a reader with a name.
     ReadInboxAs(Reader, Read),
+    /// Acknowledges these messages, which the reader of this name has been served or has in hand, before those ahead of
+    /// them. The inbox does not serve them again. Replies `Done` once that is synced.
+    AcknowledgeAhead(Reader, Vec<MessageId>),
     /// Replies `InboxView` with what follows `from`, and acknowledges nothing.
     WatchInbox(Watch),
     /// Part of the body of an entry that is unacknowledged or kept for watchers, or of one in doubt. Replies `Body`.
@@ -392,6 +395,8 @@ pub struct Delivery {
     pub hops: u8,
     /// At least this long has passed since its source accepted it.
     pub age: Duration,
+    /// From when its source accepted it.
+    pub lifetime: Duration,
     /// The issuer's start that this task, or one after it, came from, if its id names an earlier one. A retry's does.
     pub later_start: Option<Epoch>,
     /// Its source's, on a few of the readings that come to a post.

@@ -132,6 +132,10 @@ impl Core {
             Request::ListInDoubt { max_entries } => {
                 at_once(Reply::InDoubt(self.inbox.in_doubt(self.me, &self.flows).take(max_entries).collect()))
             }
+            Request::AcknowledgeAhead(reader, messages) => {
+                let acknowledged = self.destination().acknowledge_ahead(&reader, &messages);
+                acknowledged.map(|()| self.shared().reply_when_synced(id, Reply::Done))
+            }
             Request::SettleDoubt { had, lacks } => {
                 self.destination().settle_doubt(&had, &lacks).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }

@@ -57,6 +57,7 @@ fn time_watching(nodes: u32) -> Result<()> {
                 len: 300,
                 body: Some(body.clone().into()),
                 hops: 3,
+                lifetime: Duration::from_secs(600),
                 later_start: None,
                 health: None,
                 age,

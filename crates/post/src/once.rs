@@ -74,7 +74,7 @@ pub async fn book(
 ) -> Result<Vec<Result<Booking, Refusal>>, Failure> {
     let known: Vec<_> = desk.with(|picture, now| {
         let find = |message: &&Submission| {
-            let keep = |&given: &Booking| picture.bookings.keep(key_of(message).clone(), given, now.plus(memory), now);
+            let keep = |&given: &Booking| picture.bookings.keep(key_of(message).clone(), given, now.plus(memory));
             message.envelope.booking.inspect(keep).or_else(|| picture.bookings.get(key_of(message), now))
         };
         batch.iter().map(find).collect()
@@ -88,7 +88,7 @@ pub async fn book(
         let choose = |(message, known): (&&Submission, Option<Booking>)| {
             let Some(known) = known else {
                 let booking = new.next().expect("the node answers each intent")?;
-                picture.bookings.keep(key_of(message).clone(), booking, now.plus(memory), now);
+                picture.bookings.keep(key_of(message).clone(), booking, now.plus(memory));
                 return Ok(booking.for_first_try(true));
             };
             Ok(known)

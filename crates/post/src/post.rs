@@ -34,8 +34,6 @@ const RETRY_DISK_AFTER: Duration = Duration::from_secs(10);
 pub struct Post {
     pub(crate) me: NodeId,
     pub(crate) node: Handle,
-    /// Its folder was empty at this start, so it knows nothing of what an earlier post with its number has sent.
-    pub(crate) is_new: bool,
     pub(crate) hide_controls: bool,
     /// Held while an order is sent, so that all devices get two orders in the same sequence.
     pub(crate) sending: Arc<tokio::sync::Mutex<()>>,
@@ -65,15 +63,13 @@ impl Post {
             site.look_or_begin()?;
             let (shelf, saved) = Shelf::open(&folder)?;
             remember(&mut site);
-            anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?, saved.is_empty()))
+            anyhow::Ok((shelf, Picture::load(roles, &members, &saved)?))
         };
-        let (shelf, picture, is_new) =
-            open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
+        let (shelf, picture) = open().with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
         let (save_requests, requests) = mpsc::unbounded_channel();
         let post = Self {
             me,
             node: daemon.handle(),
-            is_new,
             hide_controls: settings.hide_controls,
             sending: Arc::default(),
             troubles: Troubles::default(),

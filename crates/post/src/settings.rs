@@ -46,9 +46,9 @@ pub struct Mqtt {
     /// Whether whoever can publish to the broker may send messages, tasks included, in this node's name.
     #[serde(default)]
     pub may_send: bool,
-    /// The classes that the broker may drop while nobody has subscribed. Any other message waits for a subscriber.
+    /// What the broker may drop while nobody has subscribed. Anything else waits for a subscriber.
     #[serde(default)]
-    pub may_drop: Vec<embermesh_bundle::Class>,
+    pub may_drop: Vec<crate::mqtt::Kind>,
     tls: Option<Tls>,
 }
 

@@ -2,6 +2,7 @@
 
 mod disks;
 mod enrolment;
+mod gateway;
 mod interface;
 mod keys;
 mod life;

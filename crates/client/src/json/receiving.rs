@@ -77,7 +77,7 @@ pub struct Item {
     pub id: MessageId,
     pub source: NodeId,
     pub class: Class,
-    /// The length of the body. This and the next three fields are absent from a skipped entry.
+    /// The length of the body. This and the next four fields are absent from a skipped entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bytes: Option<u64>,
     /// Links crossed by the copy that arrived.
@@ -86,6 +86,9 @@ pub struct Item {
     /// At least this long has passed since its source accepted it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub age_s: Option<Seconds>,
+    /// Counted from when its source accepted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lifetime_s: Option<Seconds>,
     /// The body. Above 64 KiB it is absent: fetch it before acknowledging the entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base64: Option<Base64>,
@@ -119,6 +122,7 @@ impl From<api::Entry> for Item {
                 bytes: None,
                 hops: None,
                 age_s: None,
+                lifetime_s: None,
                 base64: None,
                 later_start: None,
                 health: None,
@@ -126,12 +130,13 @@ impl From<api::Entry> for Item {
         };
         match entry {
             api::Entry::Skipped(id) => bare(EntryKind::Skipped, id),
-            api::Entry::Message(Delivery { id, len, body, hops, age, later_start, health }) => Self {
+            api::Entry::Message(Delivery { id, len, body, hops, age, lifetime, later_start, health }) => Self {
                 health,
                 later_start,
                 bytes: Some(len),
                 hops: Some(hops),
                 age_s: Some(Seconds(age)),
+                lifetime_s: Some(Seconds(lifetime)),
                 base64: body.map(Base64),
                 ..bare(EntryKind::Message, id)
             },
@@ -149,6 +154,7 @@ impl From<Item> for api::Entry {
                 body: json.base64.map(|body| body.0),
                 hops: json.hops.unwrap_or_default(),
                 age: json.age_s.unwrap_or_default().0,
+                lifetime: json.lifetime_s.map_or(api::MAX_LIFETIME, |it| it.0),
                 later_start: json.later_start,
                 health: json.health,
             }),

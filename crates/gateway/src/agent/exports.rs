@@ -39,8 +39,9 @@ impl Agent {
             fragment_info: is_fragment.then_some(FragmentInfo { offset, total_adu_length: message.len }),
         };
         let export = &self.settings.export;
-        // However long the message took to get here, it has the whole export lifetime still to go.
+        // However long the message took to get here, it has the whole export lifetime still to go. But no task may run late.
         let lifetime = export.lifetime() + Duration::from_secs(message.age.as_secs());
+        let lifetime = if flow.class == Class::Task { lifetime.min(message.lifetime) } else { lifetime };
         let mut bundle = Bundle::new(id, export.destination(flow.class).clone(), Eid::Null, lifetime, part);
         bundle.primary.flags.do_not_fragment = self.export_peer(flow.class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });

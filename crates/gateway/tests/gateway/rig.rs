@@ -82,6 +82,7 @@ pub fn delivery(class: Class, seq: u64, len: usize) -> Delivery {
         len: len as u64,
         body: None,
         hops: 3,
+        lifetime: Duration::from_secs(600),
         later_start: None,
         health: None,
         age: Duration::from_secs(5),

@@ -1,5 +1,6 @@
 //! A task crosses the gateway in order and within its lifetime, whatever the clocks say.
 
+use embermesh_bundle::Class;
 use embermesh_gateway::agent::Transferred;
 use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id};
 use hardy_bpv7::dtn_time::DtnTime;
@@ -47,6 +48,14 @@ fn a_wrong_date_holds_a_task_back_until_the_neighbours_correct_it() {
         rig.wait(SECOND);
         assert_eq!(rig.bodies_sent_to_mesh(), [b"land"]);
     }
+}
+
+#[test]
+fn an_exported_task_keeps_its_own_lifetime() {
+    let mut rig = Rig::new("", "", "");
+    let task = delivery(Class::Task, 0, 4);
+    rig.agent.export(&task, 0, b"land".to_vec()).unwrap();
+    assert_eq!(rig.sent_to(0)[0].primary.lifetime, task.lifetime);
 }
 
 #[test]

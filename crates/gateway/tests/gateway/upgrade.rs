@@ -1,4 +1,4 @@
-//! The spool that release 0.2.0 wrote opens whole. fixtures/README.md says what is in it.
+//! The spools that earlier releases wrote open whole. fixtures/README.md says what is in them.
 
 use std::fs;
 use std::process::Command;
@@ -13,9 +13,13 @@ use crate::rig::{load, settings_text};
 
 #[test]
 fn what_was_in_the_spool_before_the_upgrade_is_sent_after_it() {
+    ["0.2.0", "0.3.0"].into_iter().for_each(send_what_was_spooled_by);
+}
+
+fn send_what_was_spooled_by(release: &str) {
     let folder = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.2.0.tar.gz");
-    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&folder).status().unwrap().success());
+    let archive = format!("{}/../../fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(&folder).status().unwrap().success());
     let written_at: i64 = fs::read_to_string(folder.path().join("written-at")).unwrap().trim().parse().unwrap();
     let settings = Arc::new(load(&settings_text("", "", ""), &[]).unwrap());
     let store = LogStore::open(FolderDisk::open(folder.path().join("spool")).unwrap(), settings.spool_bytes).unwrap();

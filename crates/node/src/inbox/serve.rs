@@ -28,7 +28,7 @@ enum EntryState {
     Skipped,
     /// It has been served, and it is too late to serve it again.
     Late,
-    /// Already acknowledged, by a read that ran out of room half way.
+    /// Already acknowledged: before its turn, or by a read that ran out of room half way.
     Passed,
     /// Its lifetime may be over.
     Stale,
@@ -77,6 +77,23 @@ impl Destination<'_> {
         Ok(())
     }
 
+    pub fn acknowledge_ahead(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
+        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
+        self.inbox.log.admit(reader, &read, now, self.vault)?;
+        let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
+        for id in messages.iter().filter(|id| id.flow.destination == self.me) {
+            let first = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).filter(|held| held.is_first);
+            first.into_iter().for_each(|first| by_flow.entry(id.flow).or_default().insert(first.onward()));
+        }
+        for (id, pieces) in by_flow {
+            let open = pieces.intersection(&self.ledger_mut(id).queued);
+            if !self.mark_delivered(id, &open) {
+                return Err(self.vault.store().limit().into());
+            }
+        }
+        Ok(())
+    }
+
     /// Has the disk say that the waiting owner's next page may have been served. If a stale entry holds that page up, the
     /// disk says that it was not, since a crash meanwhile would leave the whole page in doubt.
     pub(super) fn allow_next_page(&mut self) -> Option<()> {
@@ -104,6 +121,7 @@ impl Destination<'_> {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
+        let mut passed_end = None;
         for (index, id, pieces) in entries.take(most).collect::<Vec<_>>() {
             let skipped = Entry::Skipped(MessageId { flow: id, seq: pieces.start });
             // A position says one thing of all the open entries before it, so late ones get a page of their own.
@@ -117,7 +135,10 @@ impl Destination<'_> {
                     skipped
                 }
                 EntryState::Skipped => skipped,
-                EntryState::Passed => continue,
+                EntryState::Passed => {
+                    passed_end = Some(index + 1);
+                    continue;
+                }
                 // This read may be a mere look, and the page that served the entry may yet be acknowledged.
                 EntryState::Stale | EntryState::Damaged
                     if items.is_empty() && self.inbox.served.may_be_in_hand(index) =>
@@ -134,6 +155,10 @@ impl Destination<'_> {
             if bytes >= MOST_PAGE_BYTES {
                 break;
             }
+        }
+        // Or a page's worth of them would hide all that follows.
+        if let Some(end) = passed_end.filter(|_| items.is_empty()) {
+            return self.hand_over(Page { next: self.inbox.log.position(end), ..self.inbox.log.empty_page() }, 0);
         }
         let page_end = items.last().map_or(0, |(_, last)| last.page_end);
         items.iter_mut().for_each(|(_, position)| position.page_end = page_end);
@@ -214,6 +239,7 @@ impl Destination<'_> {
             body: is_inline.then_some(body),
             hops,
             age: self.clock.least_age(first.stamp),
+            lifetime: Duration::from_millis(first.lifetime_ms.into()),
             later_start,
             health,
         })

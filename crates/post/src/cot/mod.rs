@@ -33,15 +33,16 @@ const SEARCH_EVERY: Duration = Duration::from_millis(250);
 const NOT_KNOWN: &str = "9999999.0";
 
 pub async fn feed(post: Post, settings: Cot) -> Result<()> {
+    let mut schedule = post.with(|picture, _| Schedule::new(&settings, picture));
     loop {
-        let Err(failure) = connect_and_send(&post, &settings).await;
+        let Err(failure) = connect_and_send(&post, &settings, &mut schedule).await;
         post.troubles.begin(Part::Tak, format!("cannot send to {}: {failure:#}", settings.address));
         sleep(RECONNECT_AFTER).await;
     }
 }
 
-async fn connect_and_send(post: &Post, settings: &Cot) -> Result<Infallible> {
-    let mut schedule = Schedule::new(settings);
+async fn connect_and_send(post: &Post, settings: &Cot, schedule: &mut Schedule) -> Result<Infallible> {
+    schedule.sent.clear();
     let mut pace = interval(Duration::from_secs(1) / u32::from(settings.events_per_s.get()));
     pace.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut next_event = async || loop {
@@ -83,12 +84,23 @@ enum Subject {
     Alert(u64),
 }
 
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Moment,
+    observed: Moment,
+    point: (f64, f64),
+    /// How often it has moved with no later observation.
+    corrections: u32,
+}
+
 /// Holds subjects and not events, so what goes out is the latest state however long it waited for its turn.
 struct Schedule {
     node_every: Duration,
     stale_after: Duration,
-    /// When each was last sent, and when what was sent had been observed.
-    sent: HashMap<Subject, (Moment, Moment)>,
+    sent: HashMap<Subject, Sent>,
+    /// When each alert that has come since the post started was first seen. One that was long on its way is still news.
+    alerts_seen: HashMap<u64, Moment>,
+    newest_at_start: Option<u64>,
     /// Every node that is due has its turn before any has another.
     nodes_due: VecDeque<NodeId>,
     alerts_due: Vec<u64>,
@@ -98,11 +110,22 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn new(settings: &Cot) -> Self {
+    fn new(settings: &Cot, picture: &Picture) -> Self {
         let [node_every, stale_after] =
             [settings.node_every_s, settings.stale_after_s].map(|seconds| Duration::from_secs(seconds.get().into()));
-        let (sent, nodes_due, alerts_due, last_was_alert) = Default::default();
-        Self { node_every, stale_after, sent, nodes_due, alerts_due, searched: Moment(0), last_was_alert }
+        let (sent, alerts_seen, nodes_due, alerts_due, last_was_alert) = Default::default();
+        let (searched, newest_at_start) = (Moment(0), picture.alerts.newest_first().next().map(|(number, _)| number));
+        Self {
+            node_every,
+            stale_after,
+            sent,
+            alerts_seen,
+            newest_at_start,
+            nodes_due,
+            alerts_due,
+            searched,
+            last_was_alert,
+        }
     }
 
     fn next(&mut self, picture: &Picture, now: Moment) -> Option<String> {
@@ -116,22 +139,42 @@ impl Schedule {
             Subject::Node(self.nodes_due.pop_front()?)
         };
         // It may have gone stale while it waited for its turn.
-        let event = Event::about(subject, picture).filter(|event| now.since(event.observed) < self.stale_after)?;
-        self.sent.insert(subject, (now, event.observed));
-        Some(event.to_xml(now, self.stale_after))
+        let event = Event::about(subject, picture)?;
+        let fresh_for = self.fresh_for(subject, &event, now)?;
+        let last = self.sent.get(&subject).filter(|last| last.observed == event.observed);
+        let corrections = last.map_or(0, |last| last.corrections + u32::from(last.point != event.point()));
+        self.sent.insert(subject, Sent { at: now, observed: event.observed, point: event.point(), corrections });
+        Some(event.to_xml(now, corrections, fresh_for))
+    }
+
+    /// For how long from its observation an event is not stale. `None` once that is over.
+    fn fresh_for(&self, subject: Subject, event: &Event, now: Moment) -> Option<Duration> {
+        let seen = if let Subject::Alert(number) = subject { self.alerts_seen.get(&number) } else { None };
+        let on_its_way = seen.map_or(Duration::ZERO, |seen| seen.since(event.observed));
+        Some(on_its_way + self.stale_after).filter(|&span| now.since(event.observed) < span)
     }
 
     fn search(&mut self, picture: &Picture, now: Moment) {
         self.searched = now;
         self.sent
             .retain(|subject, _| !matches!(subject, Subject::Alert(number) if picture.alerts.get(*number).is_none()));
+        self.alerts_seen.retain(|&number, _| picture.alerts.get(number).is_some());
+        for (number, _) in picture.alerts.newest_first().take_while(|&(number, _)| Some(number) > self.newest_at_start)
+        {
+            self.alerts_seen.entry(number).or_insert(now);
+        }
         let is_due = |subject| {
             Event::about(subject, picture).is_some_and(|event| {
-                let is_wanted = self.sent.get(&subject).is_none_or(|&(at, observed)| {
-                    now.since(at)
-                        >= if event.observed > observed { self.node_every } else { REPEAT_EVERY.max(self.node_every) }
+                let is_wanted = self.sent.get(&subject).is_none_or(|last| {
+                    let has_moved = last.point != event.point();
+                    now.since(last.at)
+                        >= match subject {
+                            Subject::Alert(_) if has_moved => Duration::ZERO,
+                            _ if has_moved || event.observed > last.observed => self.node_every,
+                            _ => REPEAT_EVERY.max(self.node_every),
+                        }
                 });
-                is_wanted && now.since(event.observed) < self.stale_after
+                is_wanted && self.fresh_for(subject, &event, now).is_some()
             })
         };
         // Every node's latest goes before any node's second latest, so a flood from one holds up no other fire.
@@ -140,11 +183,11 @@ impl Schedule {
             .by_node()
             .flat_map(|alerts| alerts.enumerate().map(|(rank, (number, _))| (Reverse(rank), number)));
         let due: BTreeSet<_> = ranked.filter(|&(_, number)| is_due(Subject::Alert(number))).collect();
-        self.alerts_due = due.into_iter().map(|(_, number)| number).collect();
         if self.nodes_due.is_empty() {
             self.nodes_due =
                 picture.nodes.all().map(|known| known.node).filter(|&node| is_due(Subject::Node(node))).collect();
         }
+        self.alerts_due = due.into_iter().map(|(_, number)| number).collect();
     }
 }
 
@@ -171,7 +214,11 @@ impl<'a> Event<'a> {
         Some(Self { source, alert, place, observed })
     }
 
-    fn to_xml(&self, now: Moment, stale_after: Duration) -> String {
+    fn point(&self) -> (f64, f64) {
+        (self.place.latitude, self.place.longitude)
+    }
+
+    fn to_xml(&self, now: Moment, corrections: u32, fresh_for: Duration) -> String {
         let Known { node, name, role, reading, .. } = self.source;
         let name = name.map_or_else(|| format!("{} {node}", role.map_or("node", Role::name)), xml_text);
         let (uid, callsign, kind) = match (self.alert, role) {
@@ -182,13 +229,15 @@ impl<'a> Event<'a> {
             (None, Some(Role::Post)) => (node.to_string(), name, "a-f-G-I"),
         };
         let observed = date(now.since(self.observed));
-        let (time, stale) = (rfc3339(observed), rfc3339(observed + stale_after));
+        // A client may take an event that is no later than the last for a repeat.
+        let time = rfc3339(observed + corrections * Duration::from_secs(1));
+        let (start, stale) = (rfc3339(observed), rfc3339(observed + fresh_for));
         let Place { latitude, longitude, .. } = self.place;
         let remarks = self.alert.or(reading).map(|heard| remarks(&heard.body)).unwrap_or_default();
         format!(
             "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
              <event version=\"2.0\" uid=\"embermesh-{uid}\" type=\"{kind}\" how=\"m-r\" \
-             time=\"{time}\" start=\"{time}\" stale=\"{stale}\">\
+             time=\"{time}\" start=\"{start}\" stale=\"{stale}\">\
              <point lat=\"{latitude}\" lon=\"{longitude}\" hae=\"{NOT_KNOWN}\" ce=\"{NOT_KNOWN}\" le=\"{NOT_KNOWN}\"/>\
              <detail><contact callsign=\"{callsign}\"/><remarks>{remarks}</remarks></detail></event>"
         )
@@ -219,7 +268,8 @@ mod tests {
             ..Member::new(NodeId(node), if node == 10 { Role::Drone } else { Role::Sensor })
         };
         let picture = Picture::load([].into_iter(), &(1..=10).map(member).collect::<Vec<_>>(), &[]).unwrap();
-        (picture, Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap()))
+        let schedule = Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap(), &picture);
+        (picture, schedule)
     }
 
     fn at(seconds: u64) -> Moment {
@@ -234,6 +284,7 @@ mod tests {
                 len: 0,
                 body: Some(body.into()),
                 hops: 1,
+                lifetime: Duration::from_secs(600),
                 later_start: None,
                 health: None,
                 age: Duration::from_secs(age_s),
@@ -263,6 +314,25 @@ mod tests {
         hear(&mut picture, 9, "alert", 1, 0, "fire");
         assert!(schedule.next(&picture, at(1)).unwrap().contains("ALERT sensor 9"));
         assert_eq!((2..20).filter_map(|t| schedule.next(&picture, at(t))).count(), 8);
+    }
+
+    #[test]
+    fn an_alert_moves_when_the_position_that_it_overtook_comes() {
+        let (mut picture, mut schedule) = fleet();
+        hear(&mut picture, 10, "reading", 0, 0, r#"{"lat": 38, "lon": -122}"#);
+        hear(&mut picture, 10, "alert", 20, 0, "fire");
+        assert!(schedule.next(&picture, at(20)).unwrap().contains(r#"lat="38" "#));
+        hear(&mut picture, 10, "reading", 21, 5, r#"{"lat": 38.2, "lon": -122}"#);
+        let mut events = (21..25).filter_map(|t| schedule.next(&picture, at(t)));
+        assert!(events.any(|xml| xml.contains("ALERT") && xml.contains(r#"lat="38.2" "#)));
+    }
+
+    #[test]
+    fn an_alert_that_was_two_hours_on_its_way_has_a_marker_for_an_hour() {
+        let (mut picture, mut schedule) = fleet();
+        hear(&mut picture, 1, "alert", 0, 7200, "fire");
+        let has_marker = [0, 3500, 3900].map(|t| schedule.next(&picture, at(t)).is_some());
+        assert_eq!(has_marker, [true, true, false]);
     }
 
     #[test]

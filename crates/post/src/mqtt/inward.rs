@@ -3,26 +3,30 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::http::StatusCode;
 use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::Submission;
+use futures_util::FutureExt;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::Publish;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
-use tokio::sync::mpsc::Receiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::info;
 
 use super::packets::{MAX_PACKET_BYTES, Verdict};
-use super::session::Broker;
+use super::session::{Broker, Publications};
 use super::to_json;
+use crate::clock::Moment;
 use crate::http::groups::{NewOrder, OrderView};
 use crate::troubles::Part;
 use crate::{Post, once};
@@ -34,6 +38,9 @@ const KEY_MEMORY: Duration = Duration::from_secs(3600);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
+const CATCH_UP_EVERY: Duration = Duration::from_secs(60);
+/// Mosquitto acknowledges what a full queue drops. This count is the only sign.
+const DROPPED_TOPIC: &str = "$SYS/broker/publish/messages/dropped";
 
 /// What outlasts a connection.
 #[derive(Default)]
@@ -41,8 +48,6 @@ pub struct Lasting {
     /// The short forms of the replies to orders that the broker has not yet taken. It may refuse a long one and hang up,
     /// and yet have taken the acknowledgement behind it, so the order does not come again.
     unconfirmed: Mutex<BTreeSet<Vec<u8>>>,
-    /// The broker has sent something for the first time, so what it sends again from now on was first sent to this post.
-    is_past_repeats: AtomicBool,
 }
 
 pub struct Inward {
@@ -74,28 +79,74 @@ impl Inward {
     /// Two posts that listened on one topic would both send each task, so the first leaves its name with the broker.
     ///
     /// A rival's connection ends this one, so no claim can be written between the reading and the writing here.
-    pub async fn claim(&mut self, broker: Broker, mut publications: Receiver<Publish>) -> Result<()> {
+    pub async fn claim(&mut self, broker: Broker, mut publications: Publications) -> Result<()> {
         let topic = &self.claim_topic;
         broker.subscribe(topic).await?;
         // What the broker has retained comes before its answer to this.
         broker.unsubscribe(topic).await?;
-        if let Some(other) = publications.try_recv().ok().filter(|claim| self.is_rivals(claim)) {
-            let objection = format!(
-                "another post takes the tasks on {}: {}. Give this one its own `topic`, or clear the message that is \
-                 retained on {topic}, and restart",
-                self.send_topic,
-                String::from_utf8_lossy(&other.payload)
-            );
-            self.post.troubles.begin(Part::Sending, objection.clone());
-            (self.objection, self.is_outclaimed) = (Some(objection), true);
-        } else if broker.retain(topic, self.own_claim.clone()).await?.is_taken() {
+        if let Some(other) = publications.try_recv().filter(|claim| self.is_rivals(claim)) {
+            (self.objection, self.is_outclaimed) = (Some(self.object_to(&other)), true);
+        } else if broker.retain(topic, self.own_claim.clone()).await? {
             self.post.troubles.end(Part::Claim);
         } else {
             let trouble =
                 format!("the broker refuses {topic}, so a second fleet on this topic would take its tasks too");
             self.post.troubles.begin(Part::Claim, trouble);
+            self.post.with(|picture, _| picture.intake.is_ceded.remove(&self.topic));
         }
         Ok(())
+    }
+
+    fn object_to(&self, claim: &Publish) -> String {
+        let objection = format!(
+            "another post takes the tasks on {}: {}. Give this one its own `topic`, or clear the message that is \
+             retained on {}, and restart",
+            self.send_topic,
+            String::from_utf8_lossy(&claim.payload),
+            self.claim_topic
+        );
+        self.post.troubles.begin(Part::Rival, objection.clone());
+        objection
+    }
+
+    /// Claims come through the same queue as tasks. So another post has had the tasks that follow its claim, and no others.
+    async fn hear_claim(&self, broker: &Broker, root: &str, claim: &Publish) {
+        if !claim.payload.is_empty() {
+            let is_ceded = claim.payload != self.own_claim;
+            self.post.with(|picture, _| picture.intake.is_ceded.insert(root.to_owned(), is_ceded));
+            let _ = self.post.save().await;
+            let is_listening = root == self.topic && self.objection.is_none();
+            match (is_listening, is_ceded) {
+                (true, true) => _ = self.object_to(claim),
+                (true, false) => self.post.troubles.end(Part::Rival),
+                (false, true) => drop(broker.unsubscribe(&format!("{root}/send"))),
+                (false, false) => {}
+            }
+        }
+        broker.acknowledge(claim);
+    }
+
+    /// Whether another post answers what now comes on this topic.
+    fn is_ceded(&self, send_topic: &str) -> bool {
+        let root = send_topic.strip_suffix("/send").unwrap_or(send_topic);
+        let is_ceded = self.post.with(|picture, _| picture.intake.is_ceded.get(root).copied());
+        is_ceded.unwrap_or(self.is_outclaimed && root == self.topic)
+    }
+
+    fn hear_drops(&self, count: &[u8]) {
+        match String::from_utf8_lossy(count).parse::<u64>() {
+            Ok(count @ 1..) => self.post.troubles.begin(
+                Part::Dropped,
+                format!("it has acknowledged and then dropped {count} publications; set `max_queued_messages 0` there"),
+            ),
+            _ => self.post.troubles.end(Part::Dropped),
+        }
+    }
+
+    /// Once the broker has answered this, it has every acknowledgement before it, and so has nothing to repeat.
+    fn catch_up<'a>(&'a self, broker: &Broker) -> impl Future<Output = Result<()>> + use<'a> {
+        let (now, answered) = (self.post.now(), broker.unsubscribe(&format!("{}/reply", self.topic)));
+        async move { answered.await.map(|_| self.post.with(|picture, _| picture.intake.catch_up(now))) }
     }
 
     fn is_rivals(&self, claim: &Publish) -> bool {
@@ -104,15 +155,14 @@ impl Inward {
 
     pub async fn subscribe(&self, broker: &Broker) -> Result<()> {
         if self.is_outclaimed {
-            // Its refusals would contradict the other post's replies.
-            broker.unsubscribe(&self.send_topic).await?;
+            return broker.unsubscribe(&self.send_topic).await.map(drop);
         }
+        // Somebody may clear this post's claim, and then another may make one.
+        broker.subscribe(&self.claim_topic).await?;
         if self.objection.is_some() {
             return Ok(());
         }
-        // Somebody may clear this post's claim, and then another may make one.
-        broker.overhear(&self.claim_topic).await?;
-        if broker.subscribe(&self.send_topic).await?.is_taken() {
+        if broker.subscribe_once(&self.send_topic).await?.is_taken() {
             self.post.troubles.end(Part::Sending);
         } else {
             let trouble = format!("the broker refuses this post the topic {} at QoS 1", self.send_topic);
@@ -121,10 +171,13 @@ impl Inward {
         Ok(())
     }
 
-    pub async fn serve(&self, broker: &Broker, mut publications: Receiver<Publish>) -> Result<Infallible> {
+    pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
         let left_over = self.unconfirmed().clone();
+        let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
+            is_subscribed.store(true, Relaxed);
+            broker.overhear(DROPPED_TOPIC).await?;
             for reply in left_over {
                 self.reply_briefly(broker, reply).await?;
             }
@@ -132,17 +185,42 @@ impl Inward {
         };
         let answer = async {
             // Not awaited one by one: an acknowledgement can be behind publications that wait for this very loop.
-            let mut replies = FuturesUnordered::new();
+            let (mut replies, mut catch_up_at) = (FuturesUnordered::new(), Instant::now());
             loop {
-                tokio::select! {
+                let next = tokio::select! {
                     biased;
-                    Some(sent) = replies.next() => sent?,
-                    next = publications.recv() => match next.context("it hung up")? {
-                        claim if claim.topic.ends_with(b"/claim") => {
-                            ensure!(self.objection.is_some() || !self.is_rivals(&claim), "another post has claimed the topic");
+                    Some(sent) = replies.next() => {
+                        sent?;
+                        continue;
+                    }
+                    next = timeout(QUIET, publications.recv()) => next.ok().map(|it| it.context("it hung up")).transpose()?,
+                };
+                // A broker sends its repeats first.
+                let is_new = |it: &Publish| !it.dup && it.qos != QoS::AtMostOnce;
+                if next.as_ref().map_or(is_subscribed.load(Relaxed), is_new) && catch_up_at <= Instant::now() {
+                    catch_up_at = Instant::now() + CATCH_UP_EVERY;
+                    replies.push(self.catch_up(broker).boxed());
+                }
+                let Some(publication) = next else { continue };
+                let topic = String::from_utf8_lossy(&publication.topic).into_owned();
+                if topic == DROPPED_TOPIC {
+                    self.hear_drops(&publication.payload);
+                } else if let Some(root) = topic.strip_suffix("/claim") {
+                    self.hear_claim(broker, root, &publication).await;
+                } else if self.is_ceded(&topic) {
+                    info!("left a publication on {topic} to the post that has claimed it");
+                    broker.acknowledge(&publication);
+                } else {
+                    // A broker that refuses a reply may hang up before the next publication is dealt with.
+                    let mut taking = pin!(self.take(broker, publication));
+                    let reply = loop {
+                        tokio::select! {
+                            biased;
+                            Some(sent) = replies.next() => sent?,
+                            reply = &mut taking => break reply,
                         }
-                        publication => replies.push(self.take(broker, publication).await),
-                    },
+                    };
+                    replies.push(reply.boxed());
                 }
             }
         };
@@ -150,7 +228,7 @@ impl Inward {
     }
 
     /// Empties a session that other fleets' posts may share, so it leaves what was published on their topics.
-    pub async fn drain(&self, broker: Broker, mut publications: Receiver<Publish>) -> Result<()> {
+    pub async fn drain(&self, broker: Broker, mut publications: Publications) -> Result<()> {
         let (mut unsubscribed, mut replies) = (Box::pin(broker.unsubscribe(&self.send_topic)), FuturesUnordered::new());
         let mut has_ended = false;
         loop {
@@ -228,12 +306,23 @@ impl Inward {
         }
         let payload = crate::without_byte_order_mark(&publication.payload);
         let Heading { key, group, members, booking } = serde_json::from_slice(payload).unwrap_or_default();
-        let is_past_repeats = self.lasting.is_past_repeats.fetch_or(!publication.dup, Relaxed);
-        if self.post.is_new && publication.dup && !is_past_repeats && booking.is_none() {
+        let (caught_up, was_taken) = self.post.with(|picture, now| {
+            let caught_up = picture.intake.caught_up();
+            // The time in which the broker could not repeat it does not count against its key.
+            let was_taken = key.as_ref().filter(|_| publication.dup).is_some_and(|key| {
+                picture.bookings.renew(key, caught_up.unwrap_or(Moment(0)), now)
+                    || picture.groups.orders.contains_key(key)
+            });
+            (caught_up, was_taken)
+        });
+        if publication.dup && caught_up.is_none() && !was_taken && booking.is_none() {
             let doubt = "the broker first gave this to a post whose folder is lost, which may have sent it";
             return json!({ "key": key, "refused": Problem::from(Failure::new(StatusCode::CONFLICT, "in_doubt", doubt)) });
         }
-        let objection = if publication.topic != self.send_topic {
+        let objection = if was_taken && !publication.retain {
+            // Whatever has changed since, a refusal might be untrue.
+            None
+        } else if publication.topic != self.send_topic {
             let topic = String::from_utf8_lossy(&publication.topic);
             Some(format!("it was published on {topic}, and this post now listens on {}", self.send_topic))
         } else if publication.retain {

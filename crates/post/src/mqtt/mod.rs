@@ -2,8 +2,10 @@
 //! only after the broker has, and a publication only after the node has. So it needs no queue of its own.
 
 mod inward;
+mod items;
 mod outward;
 mod packets;
+mod publisher;
 mod session;
 
 use std::convert::Infallible;
@@ -14,7 +16,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_bundle::Class;
 use embermesh_client::Recorder;
 use embermesh_node::api::{Reply, Request};
 use embermesh_trust::Credentials;
@@ -23,7 +24,9 @@ use tokio::time::sleep;
 use tracing::info;
 
 use self::inward::Inward;
-use self::outward::{Page, Reader};
+pub use self::items::Kind;
+use self::outward::Reader;
+use self::publisher::Publisher;
 use self::session::{Door, Memory, TurnedAway};
 use crate::picture::Log;
 use crate::troubles::Part;
@@ -42,7 +45,7 @@ pub struct Bridge {
     lasting: Arc<inward::Lasting>,
     topic: String,
     may_send: bool,
-    may_drop: Vec<Class>,
+    may_drop: Vec<Kind>,
     recorder: Option<Recorder>,
 }
 
@@ -57,6 +60,7 @@ impl Bridge {
             .unwrap_or_else(|| format!("embermesh-{}-{:.8}", post.me, fleet.to_hex().as_str()));
         let earlier_id = Some(format!("embermesh-{}", post.me)).filter(|earlier| *earlier != client_id);
         let recorder = Some(Recorder::open(folder.join("mqtt.record"))?);
+        post.with(|picture, now| picture.intake.begin(!picture.bookmarks.is_empty(), now));
         let door = Door::new(settings)?;
         Ok(Self {
             post,
@@ -74,10 +78,11 @@ impl Bridge {
     pub async fn run(mut self) -> Result<()> {
         let mut readers = Log::ALL.map(|log| {
             let recorder = self.recorder.take_if(|_| log == Log::Inbox);
-            (Reader::new(self.post.clone(), log, &self.topic, self.may_drop.clone(), recorder), None)
+            let publisher = Publisher::new(self.post.clone(), log, &self.topic, self.may_drop.clone());
+            Reader::new(self.post.clone(), log, publisher, recorder)
         });
         loop {
-            for (reader, _) in readers.iter().filter(|(_, page)| page.is_none()) {
+            for reader in &mut readers {
                 reader.acknowledge().await;
             }
             let Err(failure) = self.serve(&mut readers).await;
@@ -88,7 +93,7 @@ impl Bridge {
         }
     }
 
-    async fn serve(&mut self, [inbox, reports]: &mut [(Reader, Option<Page>); 2]) -> Result<Infallible> {
+    async fn serve(&mut self, [inbox, reports]: &mut [Reader; 2]) -> Result<Infallible> {
         let mut inward =
             Inward::new(self.post.clone(), &self.topic, &self.client_id, self.may_send, self.lasting.clone());
         if self.may_send {
@@ -104,12 +109,17 @@ impl Bridge {
         }
         let inward = &inward;
         if let Some(earlier_id) = &self.earlier_id {
-            match self.door.open(earlier_id, Memory::Lasting).await {
+            match self.door.open(earlier_id, Memory::Shared).await {
                 Ok(earlier) if earlier.is_resumed => {
                     // The new subscription begins before the old one ends. Keys make the overlap harmless.
                     let session = self.door.open(&self.client_id, Memory::Lasting).await?;
+                    let is_first = !session.is_resumed;
                     session.run(|broker, _| async move { inward.subscribe(&broker).await }).await?;
                     earlier.run(|broker, publications| inward.drain(broker, publications)).await?;
+                    if is_first {
+                        // What the broker has since put in the new session, it has given to no other post.
+                        self.post.with(|picture, now| picture.intake.catch_up(now));
+                    }
                 }
                 // There was no such session, and this leaves none.
                 Ok(_) => drop(self.door.open(earlier_id, Memory::Fleeting).await?),
@@ -124,8 +134,8 @@ impl Bridge {
         self.post.troubles.end(Part::Broker);
         let serve = |broker, publications| async move {
             tokio::select! {
-                failure = inbox.0.publish_to(&broker, &mut inbox.1) => failure,
-                failure = reports.0.publish_to(&broker, &mut reports.1) => failure,
+                failure = inbox.publish_to(&broker) => failure,
+                failure = reports.publish_to(&broker) => failure,
                 failure = inward.serve(&broker, publications) => failure,
             }
         };

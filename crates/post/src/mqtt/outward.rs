@@ -1,217 +1,244 @@
 //! From the mesh to the broker: the inbox and the reports.
+//!
+//! What the broker has not taken within a round goes back to the node, and is read again. So nothing is published after
+//! its lifetime, and something urgent can pass it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
-use embermesh_client::Recorder;
-use embermesh_client::json::{self, Base64};
-use embermesh_node::api::{
-    self, Claim, Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reply, Request, Sighting, Vantage, View, Watch,
-};
-use serde::Serialize;
-use serde_json::json;
+use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_client::{Lookout, Recorder};
+use embermesh_node::api::{self, Claim, Delivery, Entry, Position, Read, Reply, Request};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::packets::Verdict;
+use super::READER;
+use super::items::{Content, Item};
+use super::publisher::Publisher;
 use super::session::Broker;
-use super::{READER, to_json};
 use crate::Post;
-use crate::clock::{Moment, date, rfc3339};
 use crate::picture::Log;
-use crate::troubles::Part as Troubled;
+use crate::troubles::Part;
 
 /// Also the most that is published twice after a failure.
 const PAGE_ITEMS: usize = 500;
 const LONG_POLL: Duration = Duration::from_secs(60);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-const LEAST_PART_BYTES: usize = 256;
+const ROUND: Duration = Duration::from_secs(1);
 
-/// Follows one log.
+/// Follows one log. It outlasts a connection.
 pub struct Reader {
     post: Post,
     log: Log,
-    topic: String,
-    may_drop: Vec<Class>,
-    /// Messages that a subscriber has had, behind one that waits for a subscriber. They are not published again.
-    ahead: BTreeMap<FlowId, Ranges>,
-    /// How far the search for such messages has got.
-    vantage: Option<Vantage>,
+    publisher: Publisher,
+    /// What is with the broker: a page and the position after it, or messages from further on.
+    in_hand: (Vec<Item>, Option<Position>),
+    ahead: Ahead,
+    /// When to look for alerts further on. `None` while the log is drained.
+    alerts_due: Option<Instant>,
+    /// One for each [`Passing`].
+    lookouts: [Lookout; 2],
     /// What the broker has had of the inbox, from which the node settles its doubts after a lost disk.
     recorder: Option<Arc<Mutex<Recorder>>>,
 }
 
-/// What was read, and is not yet acknowledged. It outlasts a connection.
-pub struct Page {
-    items: Vec<Item>,
-    next: Position,
+/// What is published before its turn.
+#[derive(Clone, Copy, PartialEq)]
+enum Passing {
+    /// They pass a backlog or a file.
+    Alerts,
+    /// They pass what the broker does not take.
+    AllButTasks,
 }
 
-struct Item {
-    topic: String,
-    content: Content,
-    /// Of an entry of the inbox.
-    id: Option<MessageId>,
-    /// What acknowledges it. An item that was only watched has none.
-    next: Option<Position>,
-    verdict: Option<Verdict>,
+/// What the broker has taken before its turn, and is not to have again.
+#[derive(Default)]
+struct Ahead {
+    entries: BTreeMap<FlowId, Ranges>,
+    reports: HashSet<Vec<u8>>,
 }
 
-impl Item {
-    fn is_taken(&self) -> bool {
-        self.verdict == Some(Verdict::Taken)
+impl Ahead {
+    fn has(&self, Item { id, content, .. }: &Item) -> bool {
+        match content {
+            Content::Report(payload) => self.reports.contains(payload),
+            _ => self.entries.get(&id.flow).is_some_and(|had| had.contains(id.seq)),
+        }
     }
-}
 
-enum Content {
-    /// With the moment at which its source accepted it.
-    Message(Delivery, Moment),
-    Notice(Vec<u8>),
-}
-
-/// A whole message, or a part of one that is too large for that.
-#[derive(Serialize)]
-struct Part<'a> {
-    id: MessageId,
-    source: NodeId,
-    class: Class,
-    observed_at: String,
-    hops: u8,
-    bytes: u64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    offset: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    text: Option<&'a str>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    base64: Option<Base64>,
-}
-
-#[derive(Serialize)]
-struct Outcome {
-    id: MessageId,
-    #[serde(flatten)]
-    outcome: json::Outcome,
+    fn insert(&mut self, Item { id, content, .. }: &Item) {
+        match content {
+            Content::Report(payload) => _ = self.reports.insert(payload.clone()),
+            _ => self.entries.entry(id.flow).or_default().insert_one(id.seq),
+        }
+    }
 }
 
 impl Reader {
-    pub fn new(post: Post, log: Log, topic: &str, may_drop: Vec<Class>, recorder: Option<Recorder>) -> Self {
+    pub fn new(post: Post, log: Log, publisher: Publisher, recorder: Option<Recorder>) -> Self {
         let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
-        Self { post, log, topic: topic.to_owned(), may_drop, ahead: BTreeMap::new(), vantage: None, recorder }
+        let (in_hand, ahead, alerts_due, lookouts) = Default::default();
+        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, recorder }
     }
 
     /// Tells the node how far the broker has got, without taking more. Until then it delivers and expires nothing.
-    pub async fn acknowledge(&self) {
-        self.read(0).await;
+    pub async fn acknowledge(&mut self) {
+        self.settle().await;
+        self.read(0, Duration::ZERO).await;
     }
 
-    pub async fn publish_to(&mut self, broker: &Broker, page: &mut Option<Page>) -> Result<Infallible> {
+    pub async fn publish_to(&mut self, broker: &Broker) -> Result<Infallible> {
         loop {
-            if page.is_none() {
-                *page = self.read(PAGE_ITEMS).await.and_then(|reply| self.page_of(reply));
+            if self.alerts_due.is_some_and(|due| due <= Instant::now()) {
+                self.publish_ahead(broker, Passing::Alerts).await?;
+                self.alerts_due = Some(Instant::now() + ROUND);
             }
-            let Some(Page { items, next }) = page else {
-                sleep(RETRY_AFTER).await;
-                continue;
+            let from = self.bookmark();
+            let has_notices = self.publish_notices(broker).await?;
+            let wait = if has_notices { ROUND } else { LONG_POLL };
+            let page = self.read(PAGE_ITEMS, if self.alerts_due.is_some() { Duration::ZERO } else { wait }).await;
+            let now = self.post.now();
+            let (items, next): (Vec<_>, _) = match page {
+                Some(Reply::Inbox(page)) => {
+                    (page.items.into_iter().map(|(it, next)| Item::of_entry(it, Some(next), now)).collect(), page.next)
+                }
+                Some(Reply::Reports(page)) => (page.items.into_iter().map(Item::of_report).collect(), page.next),
+                _ => {
+                    sleep(ROUND).await;
+                    continue;
+                }
             };
-            let has_bodies = self.publish(broker, items).await?;
-            if items.iter().all(Item::is_taken) {
-                self.post.troubles.end(Troubled::Publishing(self.log));
-                (self.log == Log::Inbox).then(|| self.post.troubles.end(Troubled::Unheard));
-                if items.is_empty() {
-                    (self.ahead, self.vantage) = Default::default();
-                }
-                self.pass(items, *next).await;
-                *page = None;
-            } else if items.iter().any(|item| item.verdict == Some(Verdict::Unheard)) {
-                // Nobody has had it, so it goes back to the node, which will not serve it once its lifetime is over.
-                let (taken, rest) = items.split_at(items.iter().take_while(|item| item.is_taken()).count());
-                self.note_ahead(rest);
-                if let Some(next) = taken.last().and_then(|item| item.next) {
-                    self.pass(taken, next).await;
-                }
-                *page = None;
-                self.publish_ahead(broker).await?;
+            if items.is_empty() && from == Some(next) {
+                (self.ahead, self.alerts_due, self.lookouts) = Default::default();
+                (!has_notices).then(|| self.publisher.handle_drained());
             } else {
-                page.take_if(|_| !has_bodies);
-                broker.forget_refusals();
-                sleep(RETRY_AFTER).await;
+                self.alerts_due.get_or_insert_with(|| Instant::now() + ROUND);
+            }
+            if self.offer(broker, items, Some(next)).await? == Progress::Stuck {
+                let until = Instant::now() + ROUND;
+                self.publish_ahead(broker, Passing::AllButTasks).await?;
+                sleep_until(until).await;
             }
         }
     }
 
-    /// The next read acknowledges these items.
-    async fn pass(&mut self, items: &[Item], next: Position) {
-        for id in items.iter().filter_map(|item| item.id) {
-            self.ahead.entry(id.flow).and_modify(|had| had.remove(id.seq..id.seq + 1));
-        }
-        self.record(next).await;
-        self.post.with(|picture, _| picture.bookmarks.insert(self.log, next));
-        // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
-        let _ = self.post.save().await;
+    /// Offers the notices that were put by. Returns whether there were any.
+    async fn publish_notices(&mut self, broker: &Broker) -> Result<bool> {
+        let mut items: Vec<_> = self.post.with(|picture, now| {
+            let ids = picture.notices.keys().take(if self.log == Log::Inbox { PAGE_ITEMS } else { 0 });
+            ids.map(|&id| Item::of_entry(Entry::Skipped(id), None, now)).collect()
+        });
+        let offered = self.publisher.offer(broker, &mut items, Instant::now() + ROUND).await;
+        let taken = items.iter().filter(|item| item.is_taken);
+        self.post.with(|picture, _| taken.for_each(|item| _ = picture.notices.remove(&item.id)));
+        offered.map(|_| !items.is_empty())
     }
 
-    /// For a while, offers the alerts and readings that are behind a message which nobody has subscribed to.
-    ///
-    /// A position acknowledges all before it, so their receipts have to wait, but their subscribers need not.
-    async fn publish_ahead(&mut self, broker: &Broker) -> Result<()> {
-        let until = Instant::now() + RETRY_AFTER;
-        while let Some(wait) = until.checked_duration_since(Instant::now()) {
-            let Some(view) = self.take_in_hand(wait).await else { break };
-            let may_overtake = |entry: &Entry| matches!(entry, Entry::Message(it) if it.body.is_some() && it.id.flow.class != Class::Task);
-            let entries = view.items.into_iter().filter(|(seen, _)| !seen.in_doubt && may_overtake(&seen.entry));
-            let mut items: Vec<_> = entries.map(|(seen, _)| self.item_of(seen.entry, None)).collect();
-            self.vantage = Some(view.next);
-            self.publish(broker, &mut items).await?;
-            self.note_ahead(&items);
+    async fn offer(&mut self, broker: &Broker, mut items: Vec<Item>, next: Option<Position>) -> Result<Progress> {
+        items.iter_mut().for_each(|item| item.is_taken = self.ahead.has(item));
+        self.in_hand = (items, next);
+        let may_go_on = self.publisher.offer(broker, &mut self.in_hand.0, Instant::now() + ROUND).await?;
+        let is_done = self.in_hand.0.iter().all(|item| item.is_taken);
+        self.settle().await;
+        Ok(if is_done {
+            Progress::Done
+        } else if may_go_on {
+            Progress::Partial
+        } else {
+            Progress::Stuck
+        })
+    }
+
+    /// Notes what the broker has taken of the items in hand, and lets go of the rest. If it is cut short, call it again.
+    async fn settle(&mut self) {
+        let (items, next) = &self.in_hand;
+        let in_turn = items.iter().take_while(|item| item.is_taken && item.next.is_some()).count();
+        let position = if in_turn == items.len() { *next } else { items[..in_turn].last().and_then(|item| item.next) };
+        let early: Vec<_> = items[in_turn..].iter().filter(|item| item.is_taken && !self.ahead.has(item)).collect();
+        let messages = early.iter().filter_map(|item| match &item.content {
+            Content::Message(message, _) => Some(Delivery { body: None, ..message.clone() }),
+            _ => None,
+        });
+        let messages: Vec<_> = messages.collect();
+        if !messages.is_empty() {
+            let ids = messages.iter().map(|message| message.id).collect();
+            self.record(|recorder| recorder.save_ahead(messages)).await;
+            // Should this fail, their receipts only wait for their turn.
+            let _ = self.post.node.call(Request::AcknowledgeAhead(self.owner(), ids)).await;
         }
-        sleep_until(until).await;
+        early.into_iter().for_each(|item| self.ahead.insert(item));
+        if let Some(position) = position {
+            self.record(move |recorder| recorder.save(position)).await;
+            if self.bookmark() != Some(position) {
+                self.post.with(|picture, _| picture.bookmarks.insert(self.log, position));
+                // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
+                let _ = self.post.save().await;
+            }
+        }
+        self.in_hand = Default::default();
+    }
+
+    /// For a round at most. Tasks never pass, since only a read keeps their order.
+    async fn publish_ahead(&mut self, broker: &Broker, passing: Passing) -> Result<()> {
+        let (until, node) = (Instant::now() + ROUND, self.post.node.clone());
+        let call = |request| {
+            let node = node.clone();
+            async move { node.call(request).await.ok() }
+        };
+        let is_wanted = |message: &Delivery| match passing {
+            Passing::Alerts => message.id.flow.class == Class::Alert,
+            Passing::AllButTasks => message.id.flow.class != Class::Task,
+        };
+        while let Some(left) = until.checked_duration_since(Instant::now()).filter(|_| self.log == Log::Inbox) {
+            let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await else { break };
+            let (owner, wait) = (self.owner(), if passing == Passing::Alerts { Duration::ZERO } else { left });
+            let lookout = &mut self.lookouts[passing as usize];
+            // Until they are all taken, in case the connection ends first.
+            let before = lookout.clone();
+            let Some(messages) = lookout.next(call, (owner, page.next), wait, is_wanted).await else { break };
+            let after = std::mem::replace(lookout, before);
+            let now = self.post.now();
+            let items = messages.into_iter().map(|it| Item::of_entry(Entry::Message(it), None, now)).collect();
+            let progress = self.offer(broker, items, None).await?;
+            let lookout = &mut self.lookouts[passing as usize];
+            if progress != Progress::Partial {
+                *lookout = after;
+            }
+            if progress == Progress::Stuck {
+                lookout.look_again();
+            }
+            if passing == Passing::Alerts && lookout.is_at_end() {
+                break;
+            }
+        }
         Ok(())
     }
 
-    /// The next entries to publish ahead. The node first learns that they are in hand, so it will never call them expired.
-    async fn take_in_hand(&self, wait: Duration) -> Option<View<Sighting>> {
-        let watch = async |max_entries, wait| {
-            let reply = self.post.node.call(Request::WatchInbox(Watch { from: self.vantage, max_entries, wait })).await;
-            if let Ok(Reply::InboxView(view)) = reply { Some(view) } else { None }
-        };
-        let view = watch(PAGE_ITEMS, wait).await?;
-        if view.items.is_empty() {
-            return Some(view);
-        }
-        let Reply::Inbox(page) = self.read(0).await? else { return None };
-        let read = Read { from: Some(page.next.having_seen(view.next)?), max_entries: 0, wait: Duration::ZERO };
-        let reader = api::Reader { name: READER.into(), claim: Claim::Own };
-        let Ok(Reply::Inbox(_)) = self.post.node.call(Request::ReadInboxAs(reader, read)).await else { return None };
-        // One of them may have expired meanwhile.
-        watch(view.items.len(), Duration::ZERO).await
+    fn bookmark(&self) -> Option<Position> {
+        self.post.with(|picture, _| picture.bookmarks.get(&self.log).copied())
     }
 
-    fn note_ahead(&mut self, items: &[Item]) {
-        for id in items.iter().filter(|item| item.is_taken()).filter_map(|item| item.id) {
-            self.ahead.entry(id.flow).or_default().insert_one(id.seq);
-        }
+    /// To turn the bridge on is to hand it the logs. After that it does not take them back from anybody.
+    fn owner(&self) -> api::Reader {
+        api::Reader { name: READER.into(), claim: if self.bookmark().is_none() { Claim::TakeOver } else { Claim::Own } }
     }
 
-    async fn read(&self, max_entries: usize) -> Option<Reply> {
-        let from = self.post.with(|picture, _| picture.bookmarks.get(&self.log).copied());
-        let read = Read { from, max_entries, wait: LONG_POLL };
-        // To turn the bridge on is to hand it the logs. After that it does not take them back from anybody.
-        let reader =
-            api::Reader { name: READER.into(), claim: if from.is_none() { Claim::TakeOver } else { Claim::Own } };
+    async fn read(&self, max_entries: usize, wait: Duration) -> Option<Reply> {
+        let from = self.bookmark();
+        let (owner, read) = (self.owner(), Read { from, max_entries, wait });
         let request = if self.log == Log::Inbox {
-            Request::ReadInboxAs(reader, read)
+            Request::ReadInboxAs(owner, read)
         } else {
-            Request::ReadReportsAs(reader, read)
+            Request::ReadReportsAs(owner, read)
         };
         let reply = self.post.node.call(request).await.ok()?;
         match &reply {
-            Reply::Refused(refusal) => self.post.troubles.begin(Troubled::Reading(self.log), refusal),
-            _ => self.post.troubles.end(Troubled::Reading(self.log)),
+            Reply::Refused(refusal) => self.post.troubles.begin(Part::Reading(self.log), refusal),
+            _ => self.post.troubles.end(Part::Reading(self.log)),
         }
         if let (Reply::Inbox(page), Some(recorder)) = (&reply, &self.recorder) {
             let wanted = recorder.lock().await.handle_page(from, page);
@@ -223,146 +250,21 @@ impl Reader {
     }
 
     /// A record that missed a save notices, and then vouches for less.
-    async fn record(&self, position: Position) {
+    async fn record(&self, save: impl FnOnce(&mut Recorder) -> io::Result<()> + Send + 'static) {
         let Some(recorder) = self.recorder.clone() else { return };
         let mut recorder = recorder.lock_owned().await;
-        match spawn_blocking(move || recorder.save(position)).await {
-            Ok(Err(failure)) => self.post.troubles.begin(Troubled::Record, failure),
-            _ => self.post.troubles.end(Troubled::Record),
+        match spawn_blocking(move || save(&mut recorder)).await {
+            Ok(Err(failure)) => self.post.troubles.begin(Part::Record, failure),
+            _ => self.post.troubles.end(Part::Record),
         }
     }
+}
 
-    fn page_of(&self, reply: Reply) -> Option<Page> {
-        match reply {
-            Reply::Inbox(page) => {
-                let items = page.items.into_iter().map(|(entry, next)| self.item_of(entry, Some(next)));
-                Some(Page { items: items.collect(), next: page.next })
-            }
-            Reply::Reports(page) => {
-                let items = page.items.into_iter().map(|report| {
-                    let json::Report { id, outcome, .. } = report.into();
-                    let content = Content::Notice(to_json(&Outcome { id, outcome }));
-                    Item {
-                        topic: self.topic_of("report", id.flow.destination),
-                        content,
-                        id: None,
-                        next: None,
-                        verdict: None,
-                    }
-                });
-                Some(Page { items: items.collect(), next: page.next })
-            }
-            _ => None,
-        }
-    }
-
-    fn item_of(&self, entry: Entry, next: Option<Position>) -> Item {
-        let (id, kind, content) = match entry {
-            Entry::Message(message) => {
-                let (id, accepted) = (message.id, self.post.now().minus(message.age));
-                (id, id.flow.class.name(), Content::Message(message, accepted))
-            }
-            Entry::Skipped(id) => (id, "skipped", Content::Notice(to_json(&json!({ "id": id, "skipped": true })))),
-        };
-        let verdict = self.ahead.get(&id.flow).is_some_and(|had| had.contains(id.seq)).then_some(Verdict::Taken);
-        Item { topic: self.topic_of(kind, id.flow.source), content, id: Some(id), next, verdict }
-    }
-
-    fn topic_of(&self, kind: &str, node: NodeId) -> String {
-        format!("{}/{kind}/{node}", self.topic)
-    }
-
-    /// Publishes what the broker has not taken yet. Returns false if the node no longer has a body to hand.
-    async fn publish(&self, broker: &Broker, items: &mut [Item]) -> Result<bool> {
-        // A payload larger than any before it goes alone, so that nothing passes it if it has to be split.
-        let (mut under_way, mut largest_taken) = (Vec::new(), 0);
-        for item in items.iter_mut().filter(|item| !item.is_taken()) {
-            let whole = match &item.content {
-                Content::Message(message, at) => message.body.as_ref().map(|body| self.part(message, *at, None, body)),
-                Content::Notice(payload) => Some(payload.clone()),
-            };
-            let whole = whole.filter(|payload| broker.may_fit(&item.topic, payload));
-            let sent = whole.map(|payload| (payload.len(), broker.publish(&item.topic, payload)));
-            let sent = match sent {
-                Some((bytes, sent)) if bytes <= largest_taken => {
-                    under_way.push((item, sent));
-                    continue;
-                }
-                alone => alone,
-            };
-            for (item, sent) in under_way.drain(..) {
-                self.note(item, sent.await?);
-            }
-            let mut verdict = Verdict::TooLarge;
-            if let Some((bytes, sent)) = sent {
-                verdict = sent.await?;
-                largest_taken = if verdict.is_taken() { bytes } else { largest_taken };
-            }
-            if let (Content::Message(message, at), Verdict::TooLarge) = (&item.content, verdict) {
-                let Some(on_parts) = self.publish_parts(broker, &item.topic, message, *at).await? else {
-                    return Ok(false);
-                };
-                verdict = on_parts;
-            }
-            self.note(item, verdict);
-        }
-        for (item, sent) in under_way {
-            self.note(item, sent.await?);
-        }
-        Ok(true)
-    }
-
-    /// Halves the parts until the broker takes them.
-    async fn publish_parts(
-        &self,
-        broker: &Broker,
-        topic: &str,
-        message: &Delivery,
-        at: Moment,
-    ) -> Result<Option<Verdict>> {
-        let (mut offset, mut max_bytes) = (0, MAX_INLINE_BYTES as usize);
-        loop {
-            let request = Request::ReadBody { id: message.id, offset, max_bytes };
-            let Ok(Reply::Body(body)) = self.post.node.call(request).await else { return Ok(None) };
-            match broker.publish(topic, self.part(message, at, Some(offset), &body)).await? {
-                Verdict::TooLarge if max_bytes > LEAST_PART_BYTES => max_bytes /= 2,
-                Verdict::Taken if offset + (max_bytes as u64) < message.len => offset += max_bytes as u64,
-                verdict => return Ok(Some(verdict)),
-            }
-        }
-    }
-
-    fn note(&self, item: &mut Item, verdict: Verdict) {
-        let (troubles, topic) = (&self.post.troubles, &item.topic);
-        let class = if let Content::Message(message, _) = &item.content { Some(message.id.flow.class) } else { None };
-        let may_drop = class.is_none_or(|class| self.may_drop.contains(&class));
-        let verdict = if verdict == Verdict::Unheard && may_drop { Verdict::Taken } else { verdict };
-        item.verdict = Some(verdict);
-        match (verdict, class) {
-            (Verdict::Taken, _) => {}
-            (Verdict::Unheard, Some(class)) => {
-                let trouble = format!(
-                    "messages wait here, since nobody has subscribed to all of {}/{class}/#; do so, or add \"{class}\" to `may_drop`",
-                    self.topic
-                );
-                troubles.begin(Troubled::Unheard, trouble);
-            }
-            _ => troubles.begin(Troubled::Publishing(self.log), format!("the broker refuses {topic}: {verdict}")),
-        }
-    }
-
-    fn part(&self, message: &Delivery, accepted: Moment, offset: Option<u64>, body: &[u8]) -> Vec<u8> {
-        let text = str::from_utf8(body).ok().filter(|_| offset.is_none());
-        to_json(&Part {
-            id: message.id,
-            source: message.id.flow.source,
-            class: message.id.flow.class,
-            observed_at: rfc3339(date(self.post.now().since(accepted))),
-            hops: message.hops,
-            bytes: message.len,
-            offset,
-            text,
-            base64: text.is_none().then(|| Base64(body.to_vec())),
-        })
-    }
+#[derive(Clone, Copy, PartialEq)]
+enum Progress {
+    Done,
+    /// The round is over.
+    Partial,
+    /// The broker takes none of the rest.
+    Stuck,
 }

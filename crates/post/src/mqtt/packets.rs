@@ -1,4 +1,4 @@
-//! Reads what a broker sends. The library does it, but for two cases in which it would end the connection.
+//! Reads what a broker sends. The library does it, but for three cases in which it would end the connection.
 
 use bytes::{Buf, BytesMut};
 use rumqttc::v5::mqttbytes::Error;
@@ -12,6 +12,8 @@ pub const MAX_PACKET_BYTES: usize = 512 << 10;
 pub enum Incoming {
     /// On the publication with this packet id.
     Verdict(u16, Verdict),
+    /// The broker ends the connection, for this reason.
+    Farewell(u8),
     Other(Packet),
 }
 
@@ -71,6 +73,10 @@ impl Decoder for Packets {
                     Some(&code) => Verdict::Refused(code),
                 };
                 Incoming::Verdict(u16::from_be_bytes(*id), verdict)
+            }
+            // The library cannot read one that has a reason and no properties.
+            Ok(header) if header.packet_type()? == PacketType::Disconnect => {
+                Incoming::Farewell(bytes.split_to(header.frame_length()).get(1 + length_bytes).copied().unwrap_or(0))
             }
             Ok(_) => Incoming::Other(Packet::read(bytes, None)?),
         };

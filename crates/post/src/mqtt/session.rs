@@ -13,12 +13,12 @@ use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
     Codec, ConnAckProperties, Connect, ConnectProperties, ConnectReturnCode, Filter, Login, Packet, PingReq, PubAck,
-    Publish, Subscribe, SubscribeReasonCode, Unsubscribe,
+    Publish, RetainForwardRule, Subscribe, SubscribeReasonCode, Unsubscribe,
 };
 use socket2::Socket;
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf, split};
 use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{interval, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
@@ -29,7 +29,11 @@ use crate::settings;
 
 const KEEP_ALIVE_S: u16 = 30;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
-const MOST_WAITING: usize = 256;
+/// The most unacknowledged publications that the broker is to send.
+const MOST_WAITING: u16 = 256;
+/// Mosquitto 2.0.11 sends its whole backlog all the same. Its answers are behind that, so reading must go on.
+const MOST_WAITING_BYTES: usize = 128 << 20;
+const WAITING_OVERHEAD_BYTES: usize = 512;
 /// The most that a publication adds to its topic and payload.
 const FRAMING_BYTES: usize = 10;
 
@@ -49,6 +53,8 @@ type RefusedBytes = Arc<AtomicUsize>;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Memory {
     Lasting,
+    /// Lasting, and with publications for others, which this client leaves unacknowledged.
+    Shared,
     Fleeting,
 }
 
@@ -81,7 +87,21 @@ pub struct Session {
 pub struct Broker {
     packets: mpsc::UnboundedSender<(Packet, Option<oneshot::Sender<Verdict>>)>,
     max_packet_bytes: usize,
+    can_retain: bool,
     refused_bytes: RefusedBytes,
+}
+
+/// What the broker sends. Each holds some of the room for such things.
+pub struct Publications(mpsc::UnboundedReceiver<(Publish, OwnedSemaphorePermit)>);
+
+impl Publications {
+    pub async fn recv(&mut self) -> Option<Publish> {
+        self.0.recv().await.map(|(publication, _)| publication)
+    }
+
+    pub fn try_recv(&mut self) -> Option<Publish> {
+        self.0.try_recv().ok().map(|(publication, _)| publication)
+    }
 }
 
 impl Door {
@@ -110,9 +130,8 @@ impl Door {
         let mut incoming = FramedRead::new(read, Packets::default());
         let mut outgoing = FramedWrite::new(write, Codec { max_incoming_size: None, max_outgoing_size: None });
         let properties = Some(ConnectProperties {
-            session_expiry_interval: (memory == Memory::Lasting).then_some(u32::MAX),
-            // What this client leaves unacknowledged must not hold back what is behind it.
-            receive_maximum: Some(u16::MAX),
+            session_expiry_interval: (memory != Memory::Fleeting).then_some(u32::MAX),
+            receive_maximum: Some(if memory == Memory::Shared { u16::MAX } else { MOST_WAITING }),
             ..ConnectProperties::new()
         });
         let (client_id, clean_start) = (client_id.to_owned(), memory == Memory::Fleeting);
@@ -137,7 +156,7 @@ impl Door {
 
 impl Session {
     /// Moves the bytes until `work` is done or the connection ends.
-    pub async fn run<T, Work>(self, work: impl FnOnce(Broker, mpsc::Receiver<Publish>) -> Work) -> Result<T>
+    pub async fn run<T, Work>(self, work: impl FnOnce(Broker, Publications) -> Work) -> Result<T>
     where
         Work: Future<Output = Result<T>>,
     {
@@ -146,8 +165,10 @@ impl Session {
         let window = Semaphore::new(terms.and_then(|it| it.receive_max).unwrap_or(u16::MAX).into());
         let keep_alive_s = terms.and_then(|it| it.server_keep_alive).filter(|s| (1..KEEP_ALIVE_S).contains(s));
         let max_packet_bytes = terms.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
+        let can_retain = terms.and_then(|it| it.retain_available) != Some(0);
         let (packets, mut to_send) = mpsc::unbounded_channel();
-        let (publications, received) = mpsc::channel(MOST_WAITING);
+        let (publications, received) = mpsc::unbounded_channel();
+        let (received, room) = (Publications(received), Arc::new(Semaphore::new(MOST_WAITING_BYTES)));
         let awaited = Mutex::new(HashMap::<u16, (usize, oneshot::Sender<Verdict>)>::new());
         let awaited = || awaited.lock().expect("nothing panics while it is held");
         let read = async {
@@ -156,8 +177,13 @@ impl Session {
                     // Otherwise Nagle's algorithm at the broker holds each page's last replies for 40 ms.
                     socket.set_tcp_quickack(true)?;
                 }
-                let packet = timeout(Duration::from_secs(KEEP_ALIVE_S.into()), incoming.next());
-                let (id, verdict) = match packet.await.context("it has fallen silent")?.context("it hung up")?? {
+                let buffered = incoming.read_buffer().len();
+                let Ok(packet) = timeout(Duration::from_secs(KEEP_ALIVE_S.into()), incoming.next()).await else {
+                    // On a slow link one packet can take longer than that.
+                    ensure!(incoming.read_buffer().len() != buffered, "it has fallen silent");
+                    continue;
+                };
+                let (id, verdict) = match packet.context("it hung up")?? {
                     Incoming::Verdict(id, verdict) => (id, verdict),
                     Incoming::Other(Packet::UnsubAck(reply)) => (reply.pkid, Verdict::Taken),
                     Incoming::Other(Packet::SubAck(reply)) => match reply.return_codes[..] {
@@ -165,10 +191,11 @@ impl Session {
                         _ => (reply.pkid, Verdict::Forbidden),
                     },
                     Incoming::Other(Packet::Publish(publication)) => {
-                        let _ = publications.send(publication).await;
+                        let bytes = publication.topic.len() + publication.payload.len() + WAITING_OVERHEAD_BYTES;
+                        let _ = publications.send((publication, room.clone().acquire_many_owned(bytes as u32).await?));
                         continue;
                     }
-                    Incoming::Other(Packet::Disconnect(farewell)) => bail!("it hung up: {:?}", farewell.reason_code),
+                    Incoming::Farewell(reason) => bail!("it hung up, with reason code {reason:#x}"),
                     Incoming::Other(_) => continue,
                 };
                 if let Some((bytes, done)) = awaited().remove(&id) {
@@ -194,7 +221,13 @@ impl Session {
                         if window.available_permits() == 0 {
                             outgoing.flush().await?;
                         }
-                        window.acquire().await?.forget();
+                        loop {
+                            tokio::select! {
+                                biased;
+                                place = window.acquire() => break place?.forget(),
+                                _ = pings.tick() => outgoing.send(Packet::PingReq(PingReq)).await?,
+                            }
+                        }
                         last_id = last_id % u16::MAX + 1;
                         *id = last_id;
                         ensure!(awaited().insert(last_id, (bytes, done)).is_none(), "it left a publication unanswered");
@@ -204,7 +237,10 @@ impl Session {
                 outgoing.flush().await?;
             }
         };
-        let mut work = pin!(work(Broker { packets, max_packet_bytes, refused_bytes: refused_bytes.clone() }, received));
+        let mut work = pin!(work(
+            Broker { packets, max_packet_bytes, can_retain, refused_bytes: refused_bytes.clone() },
+            received
+        ));
         let failure: Result<Infallible> = tokio::select! {
             done = &mut work => return done,
             failure = read => failure,
@@ -244,12 +280,22 @@ impl Broker {
         async { if let Some(asked) = asked { asked.await } else { Ok(Verdict::TooLarge) } }
     }
 
-    pub fn retain(&self, topic: &str, payload: Vec<u8>) -> impl Future<Output = Result<Verdict>> + use<> {
-        self.ask(Packet::Publish(Publish { retain: true, ..Publish::new(topic, QoS::AtLeastOnce, payload, None) }))
+    /// Returns whether the broker has it.
+    pub async fn retain(&self, topic: &str, payload: Vec<u8>) -> Result<bool> {
+        let publication = Publish { retain: true, ..Publish::new(topic, QoS::AtLeastOnce, payload, None) };
+        Ok(self.can_retain && self.ask(Packet::Publish(publication)).await?.is_taken())
     }
 
+    /// What the broker has retained comes each time.
     pub fn subscribe(&self, topic: &str) -> impl Future<Output = Result<Verdict>> + use<> {
         self.ask(Packet::Subscribe(Subscribe::new(Filter::new(topic, QoS::AtLeastOnce), None)))
+    }
+
+    /// A retained publication comes only once, and shows that it is retained.
+    pub fn subscribe_once(&self, topic: &str) -> impl Future<Output = Result<Verdict>> + use<> {
+        let (preserve_retain, retain_forward_rule) = (true, RetainForwardRule::OnNewSubscribe);
+        let filter = Filter { preserve_retain, retain_forward_rule, ..Filter::new(topic, QoS::AtLeastOnce) };
+        self.ask(Packet::Subscribe(Subscribe::new(filter, None)))
     }
 
     /// Subscribes to what is published while this client is connected, and to what is retained.

@@ -1,5 +1,7 @@
 //! The ids that the post has booked, by key. A node forgets its keys with its disk, and the post's folder may outlive that.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use embermesh_node::api::Booking;
 
@@ -7,17 +9,16 @@ use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
 const MOST_BOOKINGS: usize = 50_000;
-const FIRST_SWEEP_AT: usize = 1024;
+const RENEWED_FOR: Duration = Duration::from_secs(600);
 
 pub struct Bookings {
-    /// Each with the moment at which it is forgotten.
+    /// Each with the moment at which its key is free again.
     table: Table<String, (Booking, Moment)>,
-    sweep_at: usize,
 }
 
 impl Bookings {
     pub fn load(saved: &[Row]) -> Result<Self> {
-        Ok(Self { table: Table::load("bookings", saved)?, sweep_at: FIRST_SWEEP_AT })
+        Ok(Self { table: Table::load("bookings", saved)? })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -28,9 +29,18 @@ impl Bookings {
         self.table.get(key).filter(|(_, until)| now < *until).map(|&(booking, _)| booking)
     }
 
-    pub fn keep(&mut self, key: String, booking: Booking, until: Moment, now: Moment) {
-        if self.table.len() >= self.sweep_at {
-            self.sweep(now);
+    /// For a repeat that could not come sooner. Returns whether the key was in use at any time from `since`.
+    pub fn renew(&mut self, key: &String, since: Moment, now: Moment) -> bool {
+        let was_in_use = self.table.get(key).is_some_and(|&(_, until)| until > since);
+        if let Some((_, until)) = was_in_use.then(|| self.table.edit(key)).flatten() {
+            *until = now.plus(RENEWED_FOR).max(*until);
+        }
+        was_in_use
+    }
+
+    pub fn keep(&mut self, key: String, booking: Booking, until: Moment) {
+        if self.table.len() >= MOST_BOOKINGS {
+            self.sweep();
         }
         self.table.insert(key, (booking, until));
     }
@@ -40,11 +50,25 @@ impl Bookings {
     }
 
     /// Over the bound, those that would go soonest go now. The node's own keys still cover them on its present disk.
-    fn sweep(&mut self, now: Moment) {
+    fn sweep(&mut self) {
         let mut ends: Vec<_> = self.table.iter().map(|(key, &(_, until))| (until, key.clone())).collect();
         ends.sort_unstable();
-        let over = ends.partition_point(|&(until, _)| until <= now).max(ends.len().saturating_sub(MOST_BOOKINGS / 2));
-        ends[..over].iter().for_each(|(_, key)| self.forget(key));
-        self.sweep_at = FIRST_SWEEP_AT.max(2 * self.table.len());
+        ends[..MOST_BOOKINGS / 2].iter().for_each(|(_, key)| self.forget(key));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeat_finds_a_key_that_lapsed_while_it_could_not_come_and_no_older_one() {
+        let booking = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d".parse().unwrap();
+        let (mut bookings, cut_off, back) = (Bookings::load(&[]).unwrap(), Moment(1000), Moment(9_000_000));
+        for (key, until, is_found) in [("old", Moment(999), false), ("open", Moment(1001), true)] {
+            bookings.keep(key.into(), booking, until);
+            assert_eq!(bookings.renew(&key.into(), cut_off, back), is_found);
+            assert_eq!(bookings.get(key, back).is_some(), is_found);
+        }
     }
 }

@@ -5,11 +5,12 @@ pub mod bookings;
 pub mod files;
 pub mod groups;
 pub mod history;
+pub mod intake;
 pub mod nodes;
 pub mod tasks;
 
 use anyhow::Result;
-use embermesh_bundle::{Class, NodeId, Role};
+use embermesh_bundle::{Class, MessageId, NodeId, Role};
 use embermesh_daemon::fleet::Member;
 use embermesh_node::api::{Delivery, Outcome, Position, Report, Vantage};
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,7 @@ pub struct Picture {
     pub tasks: tasks::Tasks,
     pub groups: groups::Groups,
     pub bookings: bookings::Bookings,
+    pub intake: intake::Intake,
     pub history: history::History,
     /// Each layer's name, with the digest that names its file.
     pub layers: Table<String, String>,
@@ -37,6 +39,8 @@ pub struct Picture {
     pub missed: u64,
     /// How far the MQTT bridge has read.
     pub bookmarks: Table<Log, Position>,
+    /// The skipped messages whose notices wait for a subscriber.
+    pub notices: Table<MessageId, ()>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,11 +68,13 @@ impl Picture {
             tasks: tasks::Tasks::load(saved)?,
             groups: groups::Groups::load(saved)?,
             bookings: bookings::Bookings::load(saved)?,
+            intake: intake::Intake::load(saved)?,
             history: history::History::default(),
             layers: Table::load("layers", saved)?,
             vantages: Table::load("vantages", saved)?,
             missed: 0,
             bookmarks: Table::load("bookmarks", saved)?,
+            notices: Table::load("notices", saved)?,
         })
     }
 
@@ -80,8 +86,10 @@ impl Picture {
         self.tasks.take_rows(which, &mut rows);
         self.groups.take_rows(which, &mut rows);
         self.bookings.take_rows(which, &mut rows);
+        self.intake.take_rows(which, &mut rows);
         self.layers.take_rows(which, &mut rows);
         self.vantages.take_rows(which, &mut rows);
+        self.notices.take_rows(which, &mut rows);
         self.bookmarks.take_rows(which, &mut rows);
         rows
     }

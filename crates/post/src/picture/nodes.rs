@@ -242,6 +242,7 @@ mod tests {
             len: body.len() as u64,
             body: Some(body.into()),
             hops: 2,
+            lifetime: Duration::from_secs(600),
             later_start: None,
             health: None,
             age: Duration::from_secs(age_s),

@@ -1,0 +1,288 @@
+"""The MQTT bridge on bad links, behind backlogs, and while posts and consumers come and go."""
+
+import base64
+import os
+import shutil
+import signal
+import socket
+import threading
+import time
+from contextlib import suppress
+
+import test_mqtt
+from rig import PATIENCE_S, eventually
+from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks, troubles
+
+from embermesh import Outgoing
+
+broker, other_fleet = test_mqtt.broker, test_mqtt.other_fleet
+
+
+class Link:
+    """A way to the broker. `passes` sees what the post sends, and may lose it, or raise OSError to cut the link."""
+
+    def __init__(self, broker, passes=lambda sent, count: True):
+        self.listener, self.broker, self.passes = socket.create_server(("127.0.0.1", 0)), broker, passes
+        self.port, self.is_up, self.ends = self.listener.getsockname()[1], True, []
+        threading.Thread(target=self.accept, daemon=True).start()
+
+    def accept(self):
+        while True:
+            near = self.listener.accept()[0]
+            if not self.is_up:
+                near.close()
+                continue
+            far = socket.create_connection(("127.0.0.1", self.broker.port))
+            self.ends += [near, far]
+            for ends in (near, far, True), (far, near, False):
+                threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, sink, is_from_post):
+        count = 0
+        with suppress(OSError):
+            while sent := source.recv(65536):
+                count += len(sent)
+                if not is_from_post or self.passes(sent, count):
+                    sink.sendall(sent)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def cut(self):
+        for end in self.ends:
+            with suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+
+def outcomes(source, message):
+    return [report.outcome for report in source.read_reports(None).items if report.id == message]
+
+
+def await_published(broker, topic):
+    return eventually(lambda: broker.on(topic))
+
+
+def start_device(rig, broker, port=None):
+    """The bridge runs at the drone, which post 1 tasks."""
+    rig.secret(3, "password", "two words")
+    login = "username = 'post'\npassword_file = 'password'\ntopic = 'embermesh/1'"
+    return rig.start(1), rig.start(3, f"[post.mqtt]\nbroker = '127.0.0.1:{port or broker.port}'\n{login}")
+
+
+def test_a_report_and_the_notice_of_a_skipped_task_wait_for_a_subscriber(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    post, drone = start_device(rig, broker)
+    reading = drone.send(Outgoing(1, "smoke=4", receipt=True))
+    post.read_inbox(post.read_inbox(None, wait_s=PATIENCE_S).next, most=0)
+    missed = post.send(Outgoing(3, "land", "task", lifetime_s=3))
+    eventually(lambda: "/report/#" in troubles(drone) and "/skipped/#" in troubles(drone))
+    broker.client.subscribe("#", qos=1)
+    assert await_published(broker, "report/1") == [{"id": reading, "outcome": "delivered"}]
+    assert await_published(broker, "skipped/1") == [{"id": missed, "skipped": True}]
+
+
+def test_a_consumer_of_tasks_alone_is_not_held_up_by_a_skipped_one(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    post, drone = start_device(rig, broker)
+    post.send(Outgoing(3, "climb", "task", lifetime_s=3))
+    eventually(lambda: "/skipped/#" in troubles(drone))
+    broker.client.subscribe("embermesh/1/task/#", qos=1)
+    post.send(Outgoing(3, "land", "task"))
+    assert [one["text"] for one in await_published(broker, "task/1")] == ["land"]
+    eventually(lambda: not drone.status()["inbox_unread"] and not troubles(drone))
+
+
+def test_tasks_stay_in_order_when_their_consumer_subscribes_while_they_are_offered(rig, broker):
+    def subscribe_before_a_later_task(sent, _):
+        if (at := sent.find(b"step 5")) >= 0:
+            link.ends[-1].sendall(sent[:at])
+            subscribe_only_to(broker, "embermesh/1/#")
+            link.ends[-1].sendall(sent[at:])
+        return at < 0
+
+    subscribe_only_to(broker, "nothing")
+    link = Link(broker, subscribe_before_a_later_task)
+    link.is_up = False
+    post, drone = start_device(rig, broker, link.port)
+    steps = [f"step {number}" for number in range(10)]
+    post.send_batch([Outgoing(3, step, "task") for step in steps])
+    eventually(lambda: drone.status()["inbox_unread"] == len(steps))
+    link.is_up = True
+    eventually(lambda: "/task/#" in troubles(drone))
+    time.sleep(2)
+    subscribe_only_to(broker, "embermesh/1/#")
+    eventually(lambda: len(broker.on("task/1")) == len(steps))
+    assert [one["text"] for one in broker.on("task/1")] == steps
+
+
+def test_a_task_that_ends_while_the_link_is_silent_comes_as_skipped(rig, broker):
+    lost = threading.Event()
+    link = Link(broker, lambda sent, _: b"drop now" not in sent or lost.is_set() or lost.set())
+    post, drone = start_device(rig, broker, link.port)
+    post.send(Outgoing(3, "climb", "task"))
+    await_published(broker, "task/1")
+    late = post.send(Outgoing(3, "drop now", "task", lifetime_s=10))
+    eventually(lambda: "overdue" in outcomes(post, late))
+    time.sleep(2)
+    link.cut()
+    eventually(lambda: any(late.encode() in payload for _, payload in list(broker.seen)))
+    assert [one["text"] for one in broker.on("task/1")] == ["climb"]
+    assert drone.status()["inbox_owner"] == "mqtt"
+
+
+def test_a_file_goes_on_in_smaller_parts_on_a_link_that_no_full_part_fits_and_an_alert_passes_it(rig, broker):
+    def cut_soon(_, count):
+        if count > 60_000:
+            raise OSError
+        return True
+
+    post = broker.start_post(may_send=False, port=Link(broker, cut_soon).port)
+    drone, photograph = rig.start(3), os.urandom(400_000)
+    sent = drone.send(Outgoing(1, photograph, "bulk", receipt=True))
+    await_published(broker, "bulk/3")
+    drone.send(Outgoing(1, "fire", "alert"))
+    eventually(lambda: "delivered" in outcomes(drone, sent) and not post.status()["inbox_unread"])
+    broker.client.publish("embermesh/1/end", "0", qos=1)
+    await_published(broker, "end")
+    joined = bytearray(len(photograph))
+    for part in broker.on("bulk/3"):
+        body = base64.b64decode(part["base64"])
+        joined[part["offset"] : part["offset"] + len(body)] = body
+    assert joined == photograph
+    topics = [topic for topic, _ in broker.seen]
+    assert "embermesh/1/bulk/3" in topics[topics.index("embermesh/1/alert/3") :]
+
+
+def test_an_alert_behind_a_topic_that_the_access_list_forbids_is_published_and_receipted(rig, broker):
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/alert/#\n")
+    broker.restart(f"acl_file {rig.folder}/acl")
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    sensor.send_batch([Outgoing(1, f"smoke={number}") for number in range(1000)])
+    eventually(lambda: post.status()["inbox_unread"] == 1000)
+    alert = sensor.send(Outgoing(1, "fire", "alert", receipt=True))
+    assert eventually(lambda: outcomes(sensor, alert)) == ["delivered"]
+    assert await_published(broker, "alert/2")[0]["id"] == alert
+
+
+def test_the_record_has_what_was_published_before_its_turn(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    sensor.send(Outgoing(1, "smoke=4"))
+    eventually(lambda: "/reading/#" in troubles(post))
+    alert = sensor.send(Outgoing(1, "fire", "alert"))
+    eventually(lambda: any(alert in path.read_text() for path in rig.home(1).glob("post/mqtt.record")))
+
+
+def test_more_than_a_page_that_was_acknowledged_before_its_turn_is_passed_once_the_head_is_taken(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/reading/#")
+    post, sensor = broker.start_post(may_send=False), rig.start(2)
+    sensor.send(Outgoing(1, "fire", "alert"))
+    eventually(lambda: "/alert/#" in troubles(post))
+    sensor.send_batch([Outgoing(1, f"smoke={number}", receipt=True) for number in range(1200)])
+    eventually(lambda: sensor.status()["reports_unread"] == 1200)
+    broker.client.subscribe("embermesh/1/alert/#", qos=1)
+    eventually(lambda: not post.status()["inbox_unread"] and len(broker.on("reading/2")) >= 1200)
+    assert (len(broker.on("alert/2")), len(broker.on("reading/2"))) == (1, 1200)
+
+
+def test_a_task_that_is_published_retained_is_refused_once_and_does_not_run(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    broker.publish(task("kept"), retain=True)
+    post = rig.restart(1)
+    broker.publish(task("land"))
+    eventually(lambda: broker.replies("land"))
+    broker.await_subscription()
+    assert (len(broker.replies("kept")), texts_of_tasks(post)) == (1, ["land"])
+
+
+def test_a_broker_that_retains_nothing_still_carries_tasks_and_alerts(rig, broker):
+    broker.restart("retain_available false")
+    post = broker.start_post()
+    rig.start(2).send(Outgoing(1, "fire", "alert"))
+    await_published(broker, "alert/2")
+    broker.await_subscription()
+    assert "embermesh/1/claim" in troubles(post)
+
+
+def test_the_brokers_answers_are_not_behind_a_backlog_of_tasks(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    for number in range(1500):
+        broker.publish(task(f"task {number}"))
+    # The broker hears nothing once the post has begun to answer, so what the post then has is what it invited.
+    link = Link(broker)
+    link.passes = lambda sent, _: link.is_up and (b"/reply" not in sent or setattr(link, "is_up", False))
+    post = broker.start_post(port=link.port)
+    eventually(lambda: post.status()["counters"]["accepted"] >= 256)
+    time.sleep(3)
+    assert post.status()["counters"]["accepted"] == 256
+    link.passes, link.is_up = lambda *_: True, True
+    link.cut()
+    assert "id" in eventually(lambda: broker.replies("task 1499"))[0]
+
+
+def test_a_replacement_post_that_is_restarted_still_sends_nothing_that_the_lost_one_was_given(rig, broker):
+    link = Link(broker)
+    broker.start_post(port=link.port)
+    broker.await_subscription()
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    broker.publish(task("unanswered"))
+    eventually(lambda: broker.on("send")[-1]["key"] == "unanswered")
+    link.is_up = False
+    lose_the_nodes_disk(rig)
+    shutil.rmtree(rig.home(1) / "post")
+    rig.restart(1).set_group("wing", [3])
+    rig.kill(1)
+    link.is_up = True
+    post = rig.restart(1)
+    assert eventually(lambda: broker.replies("unanswered"))[0]["refused"]["cause"] == "in_doubt"
+    assert texts_of_tasks(post) == []
+
+
+def hand_over(broker, other_fleet):
+    broker.client.publish("embermesh/1/claim", qos=1, retain=True).wait_for_publish(PATIENCE_S)
+    second = broker.start_post(rig=other_fleet)
+    broker.seen.clear()
+    broker.await_subscription()
+    return second
+
+
+def test_a_post_that_lost_its_topic_while_down_answers_only_what_the_new_post_never_had(rig, broker, other_fleet):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    broker.publish(task("before"))
+    hand_over(broker, other_fleet)
+    broker.publish(task("after"))
+    eventually(lambda: broker.replies("after"))
+    rig.restart(1)
+    assert "refused" in eventually(lambda: broker.replies("before"))[0]
+    time.sleep(2)
+    assert ["id" in reply for reply in broker.replies("after")] == [True]
+
+
+def test_a_post_that_gets_its_topic_back_does_not_send_what_the_other_post_sent(rig, broker, other_fleet):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    hand_over(broker, other_fleet)
+    broker.publish(task("meanwhile"))
+    eventually(lambda: broker.replies("meanwhile"))
+    other_fleet.kill(1)
+    broker.client.publish("embermesh/1/claim", qos=1, retain=True).wait_for_publish(PATIENCE_S)
+    broker.seen.clear()
+    first = rig.restart(1)
+    await_published(broker, "claim")
+    broker.publish(task("land"))
+    eventually(lambda: broker.replies("land"))
+    assert texts_of_tasks(first) == ["land"]
+
+
+def test_the_post_says_when_the_broker_drops_what_it_has_acknowledged(rig, broker):
+    broker.restart("max_queued_messages 10\nsys_interval 1")
+    broker.client.disconnect()
+    post = broker.start_post(may_send=False)
+    rig.start(2).send_batch([Outgoing(1, f"smoke={number}") for number in range(100)])
+    eventually(lambda: "max_queued_messages" in troubles(post))

@@ -1,0 +1,144 @@
+//! What the bridge publishes: the entries of the inbox, and the reports.
+
+use std::fmt;
+
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_client::json::{self, Base64};
+use embermesh_node::api::{Delivery, Entry, Position, Report};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::to_json;
+use crate::clock::{Moment, date, rfc3339};
+
+/// The level of a topic before the node's number. The more urgent comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Alert,
+    Task,
+    Skipped,
+    Report,
+    Reading,
+    Bulk,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+pub struct Item {
+    pub id: MessageId,
+    pub content: Content,
+    /// What acknowledges it. An item that is not from a page has none.
+    pub next: Option<Position>,
+    /// The broker has it, or it may be dropped.
+    pub is_taken: bool,
+}
+
+pub enum Content {
+    /// With the moment at which its source accepted it.
+    Message(Delivery, Moment),
+    Skipped,
+    Report(Vec<u8>),
+}
+
+/// Items in one line must reach their subscribers in order.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Line {
+    TasksFrom(NodeId),
+    ReportsOn(MessageId),
+}
+
+impl Item {
+    pub fn of_entry(entry: Entry, next: Option<Position>, now: Moment) -> Self {
+        let (id, content) = match entry {
+            Entry::Message(message) => {
+                let accepted = now.minus(message.age);
+                (message.id, Content::Message(message, accepted))
+            }
+            Entry::Skipped(id) => (id, Content::Skipped),
+        };
+        Self { id, content, next, is_taken: false }
+    }
+
+    pub fn of_report(report: (Report, Position)) -> Self {
+        #[derive(Serialize)]
+        struct Outcome {
+            id: MessageId,
+            #[serde(flatten)]
+            outcome: json::Outcome,
+        }
+        let next = Some(report.1);
+        let json::Report { id, outcome, .. } = report.into();
+        Self { id, content: Content::Report(to_json(&Outcome { id, outcome })), next, is_taken: false }
+    }
+
+    pub fn kind(&self) -> Kind {
+        match (&self.content, self.id.flow.class) {
+            (Content::Report(_), _) => Kind::Report,
+            (Content::Skipped, _) => Kind::Skipped,
+            (_, Class::Alert) => Kind::Alert,
+            (_, Class::Task) => Kind::Task,
+            (_, Class::Bulk) => Kind::Bulk,
+            (_, Class::Reading | Class::Control) => Kind::Reading,
+        }
+    }
+
+    pub fn topic(&self, root: &str) -> String {
+        let (kind, flow) = (self.kind(), self.id.flow);
+        format!("{root}/{kind}/{}", if kind == Kind::Report { flow.destination } else { flow.source })
+    }
+
+    pub fn line(&self) -> Option<Line> {
+        match self.content {
+            Content::Report(_) => Some(Line::ReportsOn(self.id)),
+            _ => (self.id.flow.class == Class::Task).then_some(Line::TasksFrom(self.id.flow.source)),
+        }
+    }
+
+    /// `None` for a message whose body is not to hand, or has over `most_bytes`.
+    pub fn whole(&self, most_bytes: usize, now: Moment) -> Option<Vec<u8>> {
+        match &self.content {
+            Content::Message(message, accepted) => {
+                let body = message.body.as_ref().filter(|body| body.len() <= most_bytes)?;
+                Some(part(message, *accepted, now, None, body))
+            }
+            Content::Skipped => Some(to_json(&json!({ "id": self.id, "skipped": true }))),
+            Content::Report(payload) => Some(payload.clone()),
+        }
+    }
+}
+
+/// A whole message, or the part of one at `offset`.
+pub fn part(message: &Delivery, accepted: Moment, now: Moment, offset: Option<u64>, body: &[u8]) -> Vec<u8> {
+    #[derive(Serialize)]
+    struct Part<'a> {
+        id: MessageId,
+        source: NodeId,
+        class: Class,
+        observed_at: String,
+        hops: u8,
+        bytes: u64,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        offset: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        text: Option<&'a str>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        base64: Option<Base64>,
+    }
+    let text = str::from_utf8(body).ok().filter(|_| offset.is_none());
+    to_json(&Part {
+        id: message.id,
+        source: message.id.flow.source,
+        class: message.id.flow.class,
+        observed_at: rfc3339(date(now.since(accepted))),
+        hops: message.hops,
+        bytes: message.len,
+        offset,
+        text,
+        base64: text.is_none().then(|| Base64(body.to_vec())),
+    })
+}

@@ -1,0 +1,211 @@
+//! Offers items to the broker in waves, each small enough for the link to carry in a few seconds.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use anyhow::Result;
+use embermesh_bundle::MessageId;
+use embermesh_node::api::{MAX_INLINE_BYTES, Reply, Request};
+use tokio::time::Instant;
+
+use super::items::{Content, Item, Kind, part};
+use super::packets::Verdict;
+use super::session::Broker;
+use crate::Post;
+use crate::picture::Log;
+use crate::troubles::Part;
+
+const FIRST_WAVE_BYTES: usize = 128 << 10;
+const LEAST_WAVE_BYTES: usize = 8 << 10;
+const MOST_WAVE_BYTES: usize = 1 << 20;
+/// A wave that takes less than this may double, and one that takes twice as long shrinks.
+const WAVE_TIME: Duration = Duration::from_millis(2500);
+const LEAST_PART_BYTES: usize = 256;
+const MOST_NOTICES: usize = 10_000;
+const UNHEARD_REST: Duration = Duration::from_secs(1);
+/// Longer, since a broker may hang up on what it refuses.
+const REFUSED_REST: Duration = Duration::from_secs(5);
+
+/// It outlasts a connection.
+pub struct Publisher {
+    post: Post,
+    log: Log,
+    root: String,
+    may_drop: Vec<Kind>,
+    wave_bytes: usize,
+    largest_taken: HashMap<Kind, usize>,
+    /// How much the broker has of each message that goes in parts.
+    offsets: HashMap<MessageId, u64>,
+    /// The topics that are not to be tried again yet.
+    resting_until: HashMap<String, Instant>,
+    /// How many publications have had a subscriber, in all and when each topic of `skipped` notices first had none.
+    heard: u64,
+    heard_before: HashMap<String, u64>,
+}
+
+struct Publication {
+    payload: Vec<u8>,
+    /// Where the next part begins, if this is not the last.
+    more_from: Option<u64>,
+}
+
+impl Publisher {
+    pub fn new(post: Post, log: Log, root: &str, may_drop: Vec<Kind>) -> Self {
+        let (largest_taken, offsets, resting_until, heard, heard_before) = Default::default();
+        let (root, wave_bytes) = (root.to_owned(), FIRST_WAVE_BYTES);
+        Self { post, log, root, may_drop, wave_bytes, largest_taken, offsets, resting_until, heard, heard_before }
+    }
+
+    /// Nothing waits any more.
+    pub fn handle_drained(&mut self) {
+        self.offsets.clear();
+        self.heard_before.clear();
+        self.post.troubles.end(Part::Publishing(self.log));
+        self.post.troubles.end(Part::Unheard(self.log));
+    }
+
+    /// Publishes until the time is up. Returns sooner, with false, if nothing more of `items` can go for now.
+    pub async fn offer(&mut self, broker: &Broker, items: &mut [Item], until: Instant) -> Result<bool> {
+        loop {
+            let (began, mut wave, mut bytes) = (Instant::now(), Vec::new(), 0);
+            for (index, topic) in self.due(items) {
+                let Some(publication) = self.next_of(broker, &items[index], &topic).await else { continue };
+                let Publication { payload, more_from } = publication;
+                // What may be refused goes alone, since a broker that hangs up on it can lose its answers to the others.
+                let is_untried = self.largest_taken.get(&items[index].kind()).is_none_or(|&most| payload.len() > most);
+                if !wave.is_empty() && (is_untried || bytes + payload.len() > self.wave_bytes) {
+                    break;
+                } else if !broker.may_fit(&topic, &payload) {
+                    // Its settings may be mended by the next try.
+                    broker.forget_refusals();
+                    self.rest(&items[index], topic, Verdict::TooLarge);
+                    continue;
+                }
+                bytes += payload.len();
+                wave.push((index, more_from, payload.len(), broker.publish(&topic, payload), topic));
+                if is_untried {
+                    break;
+                }
+            }
+            if wave.is_empty() {
+                return Ok(false);
+            }
+            // This stands if the connection ends first.
+            let allowed_bytes = self.wave_bytes;
+            if bytes > LEAST_WAVE_BYTES {
+                self.wave_bytes = LEAST_WAVE_BYTES.max(bytes / 4);
+            }
+            for (index, more_from, len, sent, topic) in wave {
+                let verdict = sent.await?;
+                let largest = self.largest_taken.entry(items[index].kind()).or_default();
+                *largest = if verdict.is_taken() { len.max(*largest) } else { 0 };
+                self.note(&mut items[index], topic, more_from, verdict);
+            }
+            self.wave_bytes = next_wave_bytes(allowed_bytes, bytes, began.elapsed());
+            if Instant::now() >= until {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// The items that can go now, each with its topic, the most urgent first.
+    fn due(&mut self, items: &mut [Item]) -> Vec<(usize, String)> {
+        let now = Instant::now();
+        self.resting_until.retain(|_, until| *until > now);
+        let (mut due, mut begun_lines) = (Vec::new(), HashSet::new());
+        for (index, item) in items.iter_mut().enumerate().filter(|(_, item)| !item.is_taken) {
+            let topic = item.topic(&self.root);
+            let is_resting = self.resting_until.contains_key(&topic);
+            if item.line().is_some_and(|line| begun_lines.contains(&line)) {
+                continue;
+            } else if is_resting && item.kind() == Kind::Skipped && item.next.is_some() {
+                self.put_by(item);
+                continue;
+            }
+            begun_lines.extend(item.line());
+            due.extend((!is_resting).then_some((index, topic)));
+        }
+        due.sort_by_key(|&(index, _)| items[index].kind());
+        due
+    }
+
+    /// A consumer of tasks need not want notices, so one waits in the post's folder, where it holds up no task.
+    fn put_by(&self, notice: &mut Item) {
+        notice.is_taken = true;
+        self.post
+            .with(|picture, _| (picture.notices.len() < MOST_NOTICES).then(|| picture.notices.insert(notice.id, ())));
+    }
+
+    /// The whole item, or else its next part. `None` if the node no longer has the body.
+    async fn next_of(&self, broker: &Broker, item: &Item, topic: &str) -> Option<Publication> {
+        // Base64 adds a third.
+        let mut most_bytes = (MAX_INLINE_BYTES as usize).min(1 << (self.wave_bytes * 3 / 4).ilog2());
+        let offset = self.offsets.get(&item.id).copied().unwrap_or(0);
+        let whole = item.whole(most_bytes, self.post.now()).map(|payload| Publication { payload, more_from: None });
+        let Content::Message(message, accepted) = &item.content else { return whole };
+        if offset == 0 && whole.as_ref().is_some_and(|whole| broker.may_fit(topic, &whole.payload)) {
+            return whole;
+        }
+        let request = Request::ReadBody { id: item.id, offset, max_bytes: most_bytes };
+        let Ok(Reply::Body(mut body)) = self.post.node.call(request).await else { return None };
+        loop {
+            let payload = part(message, *accepted, self.post.now(), Some(offset), &body);
+            if broker.may_fit(topic, &payload) || most_bytes <= LEAST_PART_BYTES {
+                let more_from = Some(offset + body.len() as u64).filter(|&end| end < message.len);
+                return Some(Publication { payload, more_from });
+            }
+            most_bytes /= 2;
+            body.truncate(most_bytes);
+        }
+    }
+
+    fn note(&mut self, item: &mut Item, topic: String, more_from: Option<u64>, verdict: Verdict) {
+        match verdict {
+            Verdict::Taken => {
+                self.heard += 1;
+                item.is_taken = more_from.is_none();
+                self.offsets.remove(&item.id);
+                self.offsets.extend(more_from.map(|offset| (item.id, offset)));
+            }
+            Verdict::Unheard if self.may_drop(item, &topic) => item.is_taken = true,
+            // The session now knows the limit, so the next try is smaller.
+            Verdict::TooLarge => {}
+            _ => self.rest(item, topic, verdict),
+        }
+    }
+
+    fn may_drop(&mut self, item: &Item, topic: &str) -> bool {
+        self.may_drop.contains(&item.kind())
+            // A notice waits for a consumer, until one shows that it wants only other things.
+            || (item.kind() == Kind::Skipped
+                && *self.heard_before.entry(topic.to_owned()).or_insert(self.heard) < self.heard)
+    }
+
+    fn rest(&mut self, item: &Item, topic: String, verdict: Verdict) {
+        let (troubles, root, kind) = (&self.post.troubles, &self.root, item.kind());
+        let rest = if verdict == Verdict::Unheard {
+            // Whoever subscribes next has none of it.
+            self.offsets.remove(&item.id);
+            let advice = format!("do so, or add \"{kind}\" to `may_drop`");
+            let trouble =
+                format!("messages wait here, since nobody has subscribed to all of {root}/{kind}/#; {advice}");
+            troubles.begin(Part::Unheard(self.log), trouble);
+            UNHEARD_REST
+        } else {
+            troubles.begin(Part::Publishing(self.log), format!("the broker refuses {topic}: {verdict}"));
+            REFUSED_REST
+        };
+        self.resting_until.insert(topic, Instant::now() + rest);
+    }
+}
+
+fn next_wave_bytes(allowed_bytes: usize, sent_bytes: usize, took: Duration) -> usize {
+    let next = match took {
+        _ if took < WAVE_TIME => allowed_bytes.max(2 * sent_bytes),
+        _ if took > 2 * WAVE_TIME && sent_bytes > LEAST_WAVE_BYTES => {
+            (sent_bytes as f64 * WAVE_TIME.div_duration_f64(took)) as usize
+        }
+        _ => allowed_bytes,
+    };
+    next.clamp(LEAST_WAVE_BYTES, MOST_WAVE_BYTES)
+}

@@ -1,0 +1,40 @@
+//! What the MQTT bridge must remember of the publications that it has taken, since a broker repeats them.
+
+use anyhow::Result;
+
+use crate::clock::Moment;
+use crate::shelf::{Row, Table, Which};
+
+pub struct Intake {
+    /// Its one row says when the broker last had nothing more to repeat. It is `None` until that has happened.
+    caught_up: Table<(), Option<Moment>>,
+    /// For each topic, whether the last claim to come through the broker's queue was another post's.
+    pub is_ceded: Table<String, bool>,
+}
+
+impl Intake {
+    pub fn load(saved: &[Row]) -> Result<Self> {
+        Ok(Self { caught_up: Table::load("caught_up", saved)?, is_ceded: Table::load("is_ceded", saved)? })
+    }
+
+    pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
+        self.caught_up.take_rows(which, out);
+        self.is_ceded.take_rows(which, out);
+    }
+
+    /// Releases before 0.4.0 kept no row. If one `has_bridged` from this folder, it is taken to have caught up.
+    pub fn begin(&mut self, has_bridged: bool, now: Moment) {
+        if self.caught_up.is_empty() {
+            self.caught_up.insert((), has_bridged.then_some(now));
+        }
+    }
+
+    /// Whatever the broker repeats was first given to this post, and after this moment.
+    pub fn caught_up(&self) -> Option<Moment> {
+        *self.caught_up.get(&())?
+    }
+
+    pub fn catch_up(&mut self, moment: Moment) {
+        self.caught_up.insert((), Some(moment));
+    }
+}
