@@ -41,6 +41,12 @@ const RUNNING_NOTED_APART_MS: u64 = 500;
 const MOST_FORMER_RUNS: usize = 3;
 const FORMER_RUN_TOLD_MS: u64 = 86_400_000;
 
+/// The distance between an age's bounds has 31 bits. From here it counts in coarser steps, so as to reach past any lifetime.
+const COARSE_SLACK_FROM_MS: u64 = (1 << 31) - (1 << 20);
+const COARSE_SLACK_STEP_MS: u64 = 1 << 12;
+const MOST_SLACK: u32 = u32::MAX >> 1;
+const UNBOUNDED_SLACK_MS: u64 = 1 << 48;
+
 /// Bounds on how long ago something happened, in milliseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Age {
@@ -67,11 +73,17 @@ impl Age {
 
     /// The distance between the bounds, with `guessed` in its lowest bit.
     pub fn slack(self) -> u32 {
-        (u32::try_from(self.most - self.least).unwrap_or(u32::MAX).min(u32::MAX >> 1) << 1) | u32::from(self.guessed)
+        let ms = self.most - self.least;
+        let steps =
+            ms.min(COARSE_SLACK_FROM_MS) + ms.saturating_sub(COARSE_SLACK_FROM_MS).div_ceil(COARSE_SLACK_STEP_MS);
+        ((steps.min(MOST_SLACK.into()) as u32) << 1) | u32::from(self.guessed)
     }
 
     pub fn with_slack(least: u64, slack: u32) -> Self {
-        Self { least, most: least.saturating_add(u64::from(slack >> 1)), guessed: slack & 1 == 1 }
+        let steps = u64::from(slack >> 1);
+        let ms = steps.min(COARSE_SLACK_FROM_MS) + steps.saturating_sub(COARSE_SLACK_FROM_MS) * COARSE_SLACK_STEP_MS;
+        let ms = if slack >> 1 == MOST_SLACK { UNBOUNDED_SLACK_MS } else { ms };
+        Self { least, most: least.saturating_add(ms), guessed: slack & 1 == 1 }
     }
 }
 
@@ -302,6 +314,14 @@ impl Clock {
         self.read_stopwatch(Reading { owner: None, run, shown_ms, at, late_ms: 0 });
     }
 
+    /// The disk has turned out to be an old copy, so a long gap is time that has passed, and not a clock that was set.
+    pub fn believe_long_gaps(&mut self) {
+        if self.is_guessing() && !std::mem::replace(&mut self.calendar.is_attested, true) {
+            self.tell_and_save();
+            self.weigh();
+        }
+    }
+
     pub fn take_news(&mut self) -> News {
         std::mem::take(&mut self.news)
     }
@@ -376,6 +396,11 @@ impl Clock {
         (stamp.at < self.steady_at_start).then(|| stamp.age_at(self.steady_at_start))
     }
 
+    /// What the upper bound on an age can come down to, if this node's clock is put right.
+    pub fn most_age_whatever_the_date(&self, stamp: Stamp) -> u64 {
+        Age::with_slack(self.age(stamp).least, stamp.slack).most
+    }
+
     pub fn least_age(&self, stamp: Stamp) -> Duration {
         Duration::from_millis(self.age(stamp).least)
     }
@@ -385,11 +410,13 @@ impl Clock {
         self.age(Stamp { least: 0, slack: 0, ..stamp }).least
     }
 
-    /// The earliest and the latest that the Unix time can be, by this node's calendar and its wall clock.
+    /// The earliest and the latest that the Unix time can be, by this node's calendar. Until a second clock has agreed
+    /// with that, the wall clock may be the one that is right.
     pub fn date_ms(&self) -> RangeInclusive<i64> {
         let total_ms = self.calendar.starts.confirmed_floor_ms().saturating_add(self.steady_ms());
         let unix_ms = self.calendar.offset_ms.saturating_add_unsigned(total_ms);
-        unix_ms.min(self.now.wall_ms)..=unix_ms.max(self.now.wall_ms)
+        let rival_ms = if self.calendar.is_attested && !self.is_guessing() { unix_ms } else { self.now.wall_ms };
+        unix_ms.min(rival_ms)..=unix_ms.max(rival_ms)
     }
 
     /// The likeliest Unix time. It does not follow a jump of the wall clock.

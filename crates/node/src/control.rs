@@ -103,7 +103,11 @@ impl Control {
 
 impl Source<'_> {
     pub fn finish_task(&mut self, task: MessageId, result: TaskResult) -> Result<(), Refusal> {
-        if task.flow.destination != self.me || task.flow.class != Class::Task || task.flow.source == self.me {
+        if task.flow.destination != self.me
+            || task.flow.class != Class::Task
+            || task.flow.source == self.me
+            || !self.inbox.may_have_served(task)
+        {
             return Err(Refusal::UnknownMessage);
         }
         if result.text.len() > MAX_RESULT_BYTES {

@@ -67,7 +67,12 @@ impl Node {
 
     pub fn handle_request(&mut self, now: Now, id: RequestId, request: Request) {
         self.core.clock.tick(now);
+        let lost_positions = |core: &Core| [core.inbox.log().lost_position(), core.outbox.reports().lost_position()];
+        let known = lost_positions(&self.core);
         self.core.handle_request(id, request);
+        if lost_positions(&self.core) != known {
+            self.core.clock.believe_long_gaps();
+        }
         self.settle();
     }
 

@@ -2,7 +2,8 @@
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Kill, Pause, Restore, Resume, Snapshot, Start, StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, Finished, InDoubt, Overdue};
+use embermesh_node::api::TaskResult;
 
 use crate::bookings::{book, booked, try_once};
 use crate::*;
@@ -121,4 +122,26 @@ fn refused_messages_that_are_abandoned_do_not_stop_later_ones() {
         let accepted = (0..600).flat_map(|_| [lifetime_s, DAY_S]).filter(|&lifetime_s| send(lifetime_s).is_ok());
         assert!(accepted.count() >= 590, "{class}");
     }
+}
+
+#[test]
+fn a_result_is_taken_only_for_a_task_that_may_have_run() {
+    let mut mesh = pair();
+    let (ran, cancelled) = (mesh.task(1, 2, HOUR_S), mesh.task(1, 2, HOUR_S));
+    let not_issued = MessageId { seq: cancelled.seq + 1, ..cancelled };
+    mesh.call(1, Request::Cancel(cancelled));
+    mesh.connect(1, 2);
+    mesh.run_for(30.0);
+    let result = TaskResult { succeeded: true, text: String::new() };
+    let finish = |mesh: &mut Harness, task| {
+        matches!(mesh.call(2, Request::Finish { task, result: result.clone() }), Reply::Done)
+    };
+    assert_eq!([ran, cancelled, not_issued].map(|task| finish(&mut mesh, task)), [true, false, false]);
+    mesh.run_for(30.0);
+    // Now only the issuer can tell.
+    mesh.act(2, WIPE);
+    assert!([cancelled, not_issued].into_iter().all(|task| finish(&mut mesh, task)));
+    mesh.run_for(60.0);
+    let outcomes = [ran, cancelled, not_issued].map(|task| mesh.outcomes(task));
+    assert_eq!(outcomes, [vec![Delivered, Finished(result)], vec![Expired], vec![]]);
 }

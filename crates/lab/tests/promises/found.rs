@@ -71,6 +71,7 @@ cases! {
 
 cases! {
     Timings::Few,
+    an_old_disk_that_has_met_nobody_believes_a_long_gap: [72_066_961],
     a_question_crosses_a_healed_path_of_two_hops: [71_656_933],
     a_hello_from_before_this_end_was_up_does_not_shorten_the_time_off: [71_678_259],
     a_source_full_of_doubt_keeps_a_slow_reader_busy: [70_264_862],

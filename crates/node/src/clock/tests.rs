@@ -363,3 +363,13 @@ proptest! {
 fn wrong_clock() -> impl Strategy<Value = i64> {
     prop::sample::select(vec![0, 0, 30_000, -30_000, 40 * DAY_MS, -7000 * DAY_MS])
 }
+
+#[test]
+fn the_bounds_on_an_age_never_narrow_when_it_is_stored_or_sent() {
+    for days in [0, 1, 24, 25, 29, 60, 75, 4000] {
+        let age = Age { least: 5, most: 6 + days * DAY_MS as u64, guessed: days % 2 == 1 };
+        let read = Age::with_slack(age.least, age.slack());
+        assert!(read.most >= age.most && (days > 60 || read.most < age.most + 5000), "{days}: {read:?}");
+        assert_eq!((read.slack(), read.guessed), (age.slack(), age.guessed));
+    }
+}

@@ -1,4 +1,4 @@
-//! An application that books and sends one message at a time, keeps both reads waiting, and writes down all that it is told.
+//! An application that sends one message at a time, keeps both reads waiting, and writes down all that it is told.
 //! From that record it settles whatever is in doubt.
 
 use std::time::Duration;
@@ -12,6 +12,14 @@ const INBOX: usize = 1;
 const REPORTS: usize = 2;
 const SETTLE: usize = 3;
 const CALLS: usize = 4;
+
+/// How the node is to know a retry for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Naming {
+    Booking,
+    /// A key ends with the source's disk, so no schedule with keys wipes the source.
+    Key,
+}
 
 pub struct Accepted {
     pub id: MessageId,
@@ -27,6 +35,8 @@ pub struct Application {
     pub reports: Vec<(Report, Instant)>,
     /// As its node lists them now.
     pub in_doubt: Vec<MessageId>,
+    /// The messages in the inbox replies that a crash of its node took. Only the check knows these.
+    pub lost_in_replies: Vec<MessageId>,
     to_send: Vec<Submission>,
     first_tried_at: Option<Instant>,
     positions: [Option<Position>; CALLS],
@@ -36,10 +46,10 @@ pub struct Application {
 }
 
 impl Application {
-    pub fn send(&mut self, to: NodeId, messages: &[(Class, usize, u64)]) {
+    pub fn send(&mut self, to: NodeId, messages: &[(Class, usize, u64)], naming: Naming) {
         for (index, &(class, bytes, lifetime_s)) in messages.iter().enumerate() {
-            let lifetime = Duration::from_secs(lifetime_s);
-            let envelope = Envelope { to, class, lifetime, key: None, booking: None, receipt: true };
+            let (lifetime, key) = (Duration::from_secs(lifetime_s), (naming == Naming::Key).then(|| index.to_string()));
+            let envelope = Envelope { to, class, lifetime, key, booking: None, receipt: true };
             self.to_send.push(Submission { envelope, body: vec![index as u8; bytes] });
         }
     }
@@ -57,7 +67,14 @@ impl Application {
     }
 
     pub fn reconnect(&mut self) {
-        (self.is_calling, self.unread) = Default::default();
+        self.is_calling = Default::default();
+        for (_, reply) in self.unread.drain(..) {
+            let Reply::Inbox(page) = reply else { continue };
+            self.lost_in_replies.extend(page.items.iter().filter_map(|(entry, _)| match entry {
+                Entry::Message(one) => Some(one.id),
+                Entry::Skipped(_) => None,
+            }));
+        }
     }
 
     /// Takes in its replies, or if there are none makes its calls, so that a crash can fall between the two.
@@ -89,8 +106,11 @@ impl Application {
             }
             _ => {
                 let next = &mut self.to_send[self.accepted.len()];
-                let Some(booking) = &mut next.envelope.booking else { return Request::Book(vec![next.intent()]) };
-                *booking = booking.for_first_try(self.first_tried_at.is_none());
+                match &mut next.envelope.booking {
+                    Some(booking) => *booking = booking.for_first_try(self.first_tried_at.is_none()),
+                    None if next.envelope.key.is_none() => return Request::Book(vec![next.intent()]),
+                    None => {}
+                }
                 self.first_tried_at.get_or_insert(now);
                 Request::Submit(vec![next.clone()])
             }
@@ -110,7 +130,12 @@ impl Application {
                 let Submission { envelope, body } = &self.to_send[self.accepted.len()];
                 let ends_at = self.first_tried_at.take().unwrap() + envelope.lifetime;
                 let pieces = crate::piece::pieces_in(body.len() as u64);
-                self.accepted.push(Accepted { id: results.remove(0).unwrap().id, pieces, ends_at });
+                let id = results.remove(0).unwrap().id;
+                assert!(
+                    envelope.booking.is_none_or(|booking| booking.id() == id),
+                    "{id} is not the id that was booked"
+                );
+                self.accepted.push(Accepted { id, pieces, ends_at });
             }
             Reply::Inbox(page) => {
                 self.positions[call] = Some(page.next);

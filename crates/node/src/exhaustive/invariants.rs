@@ -46,10 +46,7 @@ impl World<'_> {
                 let is_true = match report.outcome {
                     Outcome::Delivered => !delivered.is_empty(),
                     Outcome::Expired => delivered.is_empty() && *at >= message.ends_at,
-                    Outcome::InDoubt => {
-                        destination_was_wiped
-                            || (id.flow.class == Class::Task && skipped.is_some() && self.lost_pages.contains(&id))
-                    }
+                    Outcome::InDoubt => destination_was_wiped || self.ended_in_a_lost_reply(message),
                     Outcome::Overdue => *at >= message.ends_at,
                     Outcome::Finished(_) => false,
                 };
@@ -96,6 +93,13 @@ impl World<'_> {
         let mut answered_for = Ranges::default();
         flows.for_each(|flow| answered_for.add(&flow.custody().union(&flow.active()).union(&flow.in_doubt)));
         answered_for.covers(message.id.seq..message.id.seq + message.pieces)
+    }
+
+    /// The device served this task, crashed before the reply was read, and gave it as skipped after its lifetime.
+    fn ended_in_a_lost_reply(&self, message: &Accepted) -> bool {
+        message.id.flow.class == Class::Task
+            && self.applications[self.hosts.len() - 1].lost_in_replies.contains(&message.id)
+            && self.skipped_at(message.id).is_some_and(|at| at >= message.ends_at)
     }
 
     /// The issuer may know an outcome a step before its application has read it.

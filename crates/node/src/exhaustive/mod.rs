@@ -14,6 +14,7 @@ use std::thread;
 
 use embermesh_bundle::{Class, Role};
 
+use application::Naming;
 use world::{Cast, World};
 
 pub struct Scenario {
@@ -63,14 +64,14 @@ const SCENARIOS: [&Scenario; 3] =
 
 #[test]
 fn every_schedule_with_one_upset_keeps_every_promise() {
-    for scenario in SCENARIOS {
-        assert!(check_all(scenario, 1) > 100);
+    for cast in casts() {
+        assert!(check_all(&cast, 1) > 100);
     }
 }
 
 #[test]
 fn a_relay_that_takes_a_task_in_doubt_twice_signals_only_for_what_it_has_synced() {
-    let (cast, wipe) = (Cast::new(&TASKS_AROUND_A_DIAMOND), (0, Upset::Wipe(3)));
+    let (cast, wipe) = (Cast::new(&TASKS_AROUND_A_DIAMOND, Naming::Booking), (0, Upset::Wipe(3)));
     let freezes: Schedule = play(&cast, &vec![wipe]).into_iter().filter(|&(_, upset)| upset == Upset::Freeze).collect();
     assert!(freezes.len() > 50);
     freezes.into_iter().for_each(|freeze| _ = play(&cast, &vec![wipe, freeze]));
@@ -79,22 +80,25 @@ fn a_relay_that_takes_a_task_in_doubt_twice_signals_only_for_what_it_has_synced(
 #[test]
 #[ignore = "takes minutes"]
 fn every_schedule_with_two_upsets_keeps_every_promise() {
-    for scenario in SCENARIOS {
-        println!("{} schedules", check_all(scenario, 2));
+    for cast in casts() {
+        println!("{} schedules", check_all(&cast, 2));
     }
 }
 
+fn casts() -> impl Iterator<Item = Cast<'static>> {
+    SCENARIOS.into_iter().flat_map(|scenario| [Naming::Booking, Naming::Key].map(|naming| Cast::new(scenario, naming)))
+}
+
 /// Returns the number of schedules.
-fn check_all(scenario: &Scenario, most_upsets: usize) -> u64 {
-    let cast = Cast::new(scenario);
-    let branches = Mutex::new(play(&cast, &Vec::new()));
+fn check_all(cast: &Cast, most_upsets: usize) -> u64 {
+    let branches = Mutex::new(play(cast, &Vec::new()));
     let count = AtomicU64::new(1);
     let work = || {
         while let Some(first) = { branches.lock().unwrap().pop() } {
             let mut open = vec![vec![first]];
             while let Some(schedule) = open.pop() {
                 count.fetch_add(1, Ordering::Relaxed);
-                let next = play(&cast, &schedule).into_iter().filter(|_| schedule.len() < most_upsets);
+                let next = play(cast, &schedule).into_iter().filter(|_| schedule.len() < most_upsets);
                 open.extend(next.map(|upset| [&schedule[..], &[upset]].concat()));
             }
         }
@@ -125,7 +129,7 @@ fn play(cast: &Cast, schedule: &Schedule) -> Schedule {
         followers
     }));
     outcome.unwrap_or_else(|panic| {
-        eprintln!("on the schedule {schedule:?}");
+        eprintln!("on the schedule {schedule:?}, with {:?} and a {:?}", cast.scenario.roles, cast.naming);
         resume_unwind(panic)
     })
 }

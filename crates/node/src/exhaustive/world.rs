@@ -8,7 +8,7 @@ use embermesh_link::{Event, Lane, Outbound};
 use embermesh_store::{Commit, LogStore, SimDisk};
 use embermesh_trust::{Authority, Credentials, Roster};
 
-use super::application::Application;
+use super::application::{Application, Naming};
 use super::{Scenario, Upset};
 use crate::config::{Config, Tuning};
 use crate::core::Core;
@@ -23,16 +23,17 @@ const PATIENCE: Duration = Duration::from_secs(200);
 /// What all schedules of a scenario share.
 pub struct Cast<'a> {
     pub scenario: &'a Scenario,
+    pub naming: Naming,
     credentials: Vec<Credentials>,
 }
 
 impl<'a> Cast<'a> {
-    pub fn new(scenario: &'a Scenario) -> Self {
+    pub fn new(scenario: &'a Scenario, naming: Naming) -> Self {
         let authority = Authority::from_seed([1; 32]);
         let nodes = || scenario.roles.iter().enumerate().map(|(index, &role)| (id_of(index), role, index == 0));
         let roster: Roster = nodes().map(|(node, role, issuer)| authority.certify(node, role, issuer, 0)).collect();
         let credentials = nodes().map(|(node, role, issuer)| authority.enrol(node, role, issuer, 0, &roster));
-        Self { scenario, credentials: credentials.collect() }
+        Self { scenario, naming, credentials: credentials.collect() }
     }
 }
 
@@ -63,8 +64,6 @@ pub struct World<'a> {
     pub hosts: Vec<Host>,
     pub applications: Vec<Application>,
     pub wiped: Option<usize>,
-    /// What a crash left on disk as served. The application may never have had it.
-    pub lost_pages: Vec<MessageId>,
     pub now: Instant,
     queues: Vec<Queue>,
     is_up: Vec<bool>,
@@ -88,7 +87,6 @@ impl<'a> World<'a> {
             hosts: Vec::new(),
             applications: roles.iter().map(|_| Application::default()).collect(),
             wiped: None,
-            lost_pages: Vec::new(),
             now: Instant::ZERO,
             queues: directions.flat_map(|way| [queue(way, Lane::Urgent), queue(way, Lane::Normal)]).collect(),
             is_up: vec![false; links.len()],
@@ -103,7 +101,7 @@ impl<'a> World<'a> {
             world.hosts.push(host);
         }
         while world.step() {}
-        world.applications[0].send(id_of(roles.len() - 1), messages);
+        world.applications[0].send(id_of(roles.len() - 1), messages, cast.naming);
         world
     }
 
@@ -114,7 +112,8 @@ impl<'a> World<'a> {
         for (node, host) in self.hosts.iter().enumerate() {
             upsets.push(Upset::Crash { node, commit_lands: false });
             upsets.extend(host.commit.as_ref().map(|_| Upset::Crash { node, commit_lands: true }));
-            upsets.extend(self.wiped.is_none().then_some(Upset::Wipe(node)));
+            let may_wipe = self.wiped.is_none() && (node != 0 || self.cast.naming == Naming::Booking);
+            upsets.extend(may_wipe.then_some(Upset::Wipe(node)));
         }
         upsets
     }
@@ -124,13 +123,15 @@ impl<'a> World<'a> {
             Upset::Delay => self.delayed.extend(self.next_step()),
             Upset::Cut(link) => self.cut(link),
             Upset::Crash { node, commit_lands } => {
-                if let Some(commit) = self.hosts[node].commit.take().filter(|_| commit_lands) {
-                    drop(commit.run());
-                }
-                for (flow, pieces) in
-                    served_on(&mut LogStore::open(self.hosts[node].disk.snapshot(), CAP_BYTES).unwrap())
-                {
-                    self.lost_pages.extend(pieces.iter().flatten().map(|seq| MessageId { flow, seq }));
+                if let Some(commit) = self.hosts[node].commit.take() {
+                    commit_lands.then(|| commit.run());
+                    // This commit would have released a page, or taken back the mark for one. Either disk is just what a
+                    // crash after the reply would have left.
+                    let mut store = LogStore::open(self.hosts[node].disk.snapshot(), CAP_BYTES).unwrap();
+                    for (flow, pieces) in served_on(&mut store) {
+                        let ids = pieces.iter().flatten().map(|seq| MessageId { flow, seq });
+                        self.applications[node].lost_in_replies.extend(ids);
+                    }
                 }
                 self.restart(node, self.hosts[node].disk.snapshot());
             }

@@ -61,7 +61,7 @@ impl Destination<'_> {
                 self.skip(id, span.each_message().filter(|message| told.contains(message.start)))
                     && self.expire(id, &untold, messages)
             };
-            if !(done && self.expire_entries(id, &pieces)) {
+            if !(done && self.expire_entries(id, &pieces.without(&self.served_in(id)))) {
                 return false;
             }
             asked.add(&pieces);
@@ -70,7 +70,11 @@ impl Destination<'_> {
             }
         }
         self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
-        self.tell_outcomes(id, &asked, &alive).is_ok()
+        let is_told = self.tell_outcomes(id, &asked, &alive).is_ok();
+        // Only the application can end what it has been served, and it may take long. Those are told of once it has.
+        let ledger = self.ledger_mut(id);
+        ledger.untold.add(&ledger.queued.intersection(&asked));
+        is_told
     }
 
     /// Enters in the ledger those of `span` that the application's record says it was handed.

@@ -126,6 +126,11 @@ impl Ledger {
         self.may_have_run.0.intersection(&self.tally.in_doubt).union(&self.tally.delivered).union(&self.queued)
     }
 
+    /// Whether a piece is over, is in doubt, or was served under an entry that it has since lost.
+    pub(super) fn has_had_its_turn(&self, seq: Seq) -> bool {
+        self.tally.arrived().contains(seq) || self.may_have_run.0.contains(seq)
+    }
+
     /// The pieces that are not to be given an entry: they have had one, or are over, or are in doubt.
     pub(super) fn placed(&self) -> Ranges {
         self.tally.arrived().without(&self.lacked).union(&self.queued)

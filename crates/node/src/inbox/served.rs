@@ -3,11 +3,29 @@
 //! The disk must know before the application does. So the mark on disk is raised ahead of a page, in the commit that
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
+use embermesh_bundle::MessageId;
+
+use super::Inbox;
 use crate::notes::Note;
 use crate::vault::{NoteSlot, Vault};
 
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;
+
+impl Inbox {
+    /// Whether the application may have been given a message for this node, by this disk or a lost one.
+    pub fn may_have_served(&self, id: MessageId) -> bool {
+        let ledger = self.ledgers.get(&id.flow);
+        let mut runs = self.log.unacknowledged().filter(|(stored, _)| stored.batch.flow == id.flow);
+        let is_in_hand = runs.any(|(stored, items)| {
+            stored.batch.pieces(0..items.end.min(self.served.end.saturating_sub(stored.index))).contains(&id.seq)
+        });
+        let may_have_forgotten =
+            !self.log.is_open() || self.lost_at.is_some() || self.ledgers.forgotten_up_to(id.flow).is_some();
+        !ledger.is_some_and(|ledger| ledger.tally.expired.contains(id.seq))
+            && (is_in_hand || may_have_forgotten || ledger.is_some_and(|ledger| ledger.has_had_its_turn(id.seq)))
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Served {

@@ -1,6 +1,7 @@
 //! Taking back entries that cannot be served, so that they hold up nothing else. Their messages are not over: a
 //! sound copy gets a new entry.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
@@ -9,18 +10,69 @@ use super::EntryRange;
 use crate::context::Destination;
 use crate::core::flows_to;
 use crate::flow::{Held, Proof};
+use crate::log::Batch;
 
 impl Destination<'_> {
-    /// Withdraws the flow's entries that only a relay's word makes too old. Returns whether there were any.
-    pub(super) fn withdraw_stale(&mut self, id: FlowId) -> bool {
+    /// The first entry, which is of flow `first`, may be stale. This gets it out of the way, and withdraws all others that
+    /// only a relay's word or a wall clock makes too old. Returns whether the log has changed.
+    pub(super) fn withdraw_stale(&mut self, first: FlowId) -> bool {
+        let flows: BTreeSet<FlowId> = self.inbox.log.unacknowledged().map(|(stored, _)| stored.batch.flow).collect();
+        // Every task from before a start is withheld until a neighbour has confirmed the time.
+        let flows = flows.into_iter().filter(|id| id.class != Class::Task || !self.clock.is_guessing());
+        flows.collect::<Vec<_>>().into_iter().filter(|&id| self.withdraw_stale_of(id)).count() > 0
+            || self.defer_tasks(first)
+    }
+
+    fn withdraw_stale_of(&mut self, id: FlowId) -> bool {
         let (Some(flow), Some(ledger)) = (self.flows.get(&id), self.inbox.ledgers.get(&id)) else { return false };
-        // Until a neighbour has confirmed the time, it may be this node's own guess that is wrong.
-        let late = flow
-            .whole_messages(&ledger.queued)
-            .filter(|held| !self.clock.is_guessing() && !held.is_in_time(id.class, self.clock));
+        // What the application may have in hand keeps its entry, so that it can still be acknowledged.
+        let in_hand = if self.inbox.served.is_disowned { Ranges::default() } else { self.served_in(id) };
+        if id.class == Class::Task && !in_hand.is_empty() {
+            return false;
+        }
+        let open = ledger.queued.without(&in_hand);
+        let late = flow.whole_messages(&open).filter(|held| !held.is_in_time(id.class, self.clock));
         let late: Vec<Held> = late.copied().collect();
         let stale = late.iter().filter(|held| !self.is_surely_ending(id.class, held)).map(Held::onward).collect();
         self.withdraw(id, stale)
+    }
+
+    /// The first entry is a task of this flow that cannot be served yet. If anything else can, this moves all of its
+    /// issuer's entries to the end of the log, in their order. Returns whether it did.
+    pub(super) fn defer_tasks(&mut self, id: FlowId) -> bool {
+        let is_theirs = |run: &EntryRange| (run.flow.source, run.flow.class) == (id.source, Class::Task);
+        let runs = self.inbox.log.unacknowledged().filter(|(stored, _)| is_theirs(&stored.batch));
+        let runs: Vec<_> =
+            runs.map(|(stored, items)| (stored.index + items.start, stored.batch.slice(items))).collect();
+        if id.class != Class::Task || !self.has_an_entry_to_serve() || !self.can_amend(id, 16 * runs.len()) {
+            return false;
+        }
+        for (index, run) in runs {
+            let (indexes, pieces) = (index..index + run.len(), run.pieces(0..run.len()));
+            self.take_out(run.flow, indexes, pieces);
+            self.inbox.log.append(run, self.vault);
+        }
+        true
+    }
+
+    /// Whether any entry is held up by nothing but its place in the log.
+    fn has_an_entry_to_serve(&self) -> bool {
+        let mut issuers = BTreeSet::new();
+        let mut entries = self
+            .inbox
+            .log
+            .unacknowledged()
+            .flat_map(|(stored, items)| items.map(|item| (stored.batch.flow, stored.batch.pieces(item..item + 1))));
+        entries
+            .any(|(id, pieces)| (id.class != Class::Task || issuers.insert(id.source)) && !self.is_withheld(id, pieces))
+    }
+
+    /// Whether an entry is open, and its message is damaged or may be stale.
+    fn is_withheld(&self, id: FlowId, pieces: Range<Seq>) -> bool {
+        let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces.clone()));
+        let first = whole.and_then(|flow| flow.get(pieces.start));
+        self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.queued.contains(pieces.start))
+            && !first.is_some_and(|first| first.is_in_time(id.class, self.clock))
     }
 
     /// Clocks that were ahead have come back, but a copy that came meanwhile keeps the age that they gave it. So those that
@@ -74,10 +126,20 @@ impl Destination<'_> {
         if !self.can_amend(id, 32) {
             return None;
         }
-        self.note_may_have_run(id, &self.served_in(id).intersection(&pieces.clone().into()));
+        self.take_out(id, indexes, pieces.clone());
+        let (now, ledger) = (self.now(), self.ledger_mut(id));
+        ledger.queued.remove(pieces.clone());
+        ledger.withdrawn.insert(pieces);
+        self.flow_mut(id).sweep_by(now);
+        Some(())
+    }
+
+    fn take_out(&mut self, id: FlowId, indexes: Range<u64>, pieces: Range<Seq>) {
+        let open = self.ledger_mut(id).queued.intersection(&pieces.clone().into());
+        self.note_may_have_run(id, &self.served_in(id).intersection(&open));
         if id.class == Class::Task && self.inbox.log.watchers.are_expected() {
             let each = (pieces.end - pieces.start) / (indexes.end - indexes.start).max(1);
-            for (index, seq) in indexes.clone().zip(pieces.clone().step_by(each as usize)) {
+            for (index, seq) in indexes.clone().zip(pieces.step_by(each as usize)) {
                 let (task, first) = (MessageId { flow: id, seq }, self.flows.get(&id).and_then(|flow| flow.get(seq)));
                 match first.is_some_and(|first| first.is_in_time(id.class, self.clock)) {
                     true => _ = self.inbox.requeued.entry(task).or_insert(index),
@@ -86,10 +148,5 @@ impl Destination<'_> {
             }
         }
         self.inbox.log.void(indexes, self.vault, EntryRange::slice);
-        let (now, ledger) = (self.now(), self.ledger_mut(id));
-        ledger.queued.remove(pieces.clone());
-        ledger.withdrawn.insert(pieces);
-        self.flow_mut(id).sweep_by(now);
-        Some(())
     }
 }

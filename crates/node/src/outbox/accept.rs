@@ -39,7 +39,7 @@ pub struct Draft {
     pub(super) next_seq: Seq,
     place: IdSource,
     origin: Origin,
-    stamp: Stamp,
+    pub(super) stamp: Stamp,
 }
 
 impl Draft {

@@ -45,17 +45,19 @@ impl Source<'_> {
         }
         open.sort_unstable_by_key(|span| (span.epoch.is_none(), span.epoch, span.first));
         let merged_until = open.len().saturating_sub(LISTED_SINGLY);
-        let mut after: Vec<Span> = Vec::new();
-        for (index, span) in open.into_iter().enumerate() {
-            // A task that ends sooner than the one before it would be waited for until that one's end.
-            let may_merge = |last: &&mut Span| index < merged_until && last.ends_in_s <= span.ends_in_s;
-            if !after.last_mut().filter(may_merge).is_some_and(|last| last.absorb(&span)) {
-                after.push(span);
+        // A task that shares a span with a longer one is waited for until that one's end, so that is the last resort.
+        let merge = |mixes_ends: bool| {
+            let mut after: Vec<Span> = Vec::new();
+            for (index, span) in open.iter().enumerate() {
+                let may_merge =
+                    |last: &&mut Span| index < merged_until && (mixes_ends || last.ends_in_s <= span.ends_in_s);
+                if !after.last_mut().filter(may_merge).is_some_and(|last| last.absorb(span)) {
+                    after.push(*span);
+                }
             }
-        }
-        if after.len() > MOST_SPANS {
-            return Err(Refusal::TooManyUnsettled);
-        }
+            (after.len() <= MOST_SPANS).then_some(after)
+        };
+        let after = merge(false).or_else(|| merge(true)).ok_or(Refusal::TooManyUnsettled)?;
         let issued_s = u32::try_from(self.clock.date_ms().end() / 1000).unwrap_or(u32::MAX);
         Ok(Order { uptime_s: 0, follows, issued_s, after, ..Order::default() })
     }

@@ -66,5 +66,6 @@ impl Source<'_> {
         self.outbox.remember_reported_outcomes();
         self.withhold_outdated();
         self.forget_warnings();
+        self.recover_uploaded();
     }
 }

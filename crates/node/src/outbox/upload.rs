@@ -1,15 +1,19 @@
 //! Large messages, written piece by piece as the application streams them in.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 
-use embermesh_bundle::{Class, FlowId, MessageId};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 use sha2::{Digest as _, Sha256};
 
 use super::Draft;
 use super::identity::Identity;
 use crate::api::{Accepted, Envelope, MAX_INLINE_BYTES, Refusal, Reply, RequestId, Submission};
+use crate::clock::Age;
 use crate::context::Source;
+use crate::flow::Held;
 use crate::keys::digest;
+use crate::notes::Origin;
 use crate::piece::MAX_SEQ;
 use crate::status::PIECE_BYTES;
 
@@ -118,8 +122,29 @@ impl Source<'_> {
             return self.repeat(first, envelope);
         }
         self.vault.room_to_note(PIECE_BYTES + self.outbox.keys.note_bytes())?;
+        draft.stamp = self.clock.stamp(Age::default());
         self.write_piece(draft, &upload.partial)?;
+        self.date_from_last_piece(draft.id.flow, draft.pieces());
         self.accept(draft, key, Some(body))
+    }
+
+    /// The disk has the earlier pieces of each upload with the stamp of its beginning.
+    pub(super) fn recover_uploaded(&mut self) {
+        let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
+        let large = own.flat_map(|(&id, flow)| {
+            flow.whole_messages(flow.held()).filter(|first| first.to_end > 1).map(move |first| (id, first.onward()))
+        });
+        large.collect::<Vec<_>>().into_iter().for_each(|(id, pieces)| self.date_from_last_piece(id, pieces));
+    }
+
+    /// A lifetime begins when the last piece is written. A message that has come back, even in part, keeps its ages.
+    fn date_from_last_piece(&mut self, id: FlowId, message: Range<Seq>) {
+        let (now, flow) = (self.now(), self.flow_mut(id));
+        let pieces: Vec<Held> = flow.among(&Ranges::from(message).without(flow.damaged())).copied().collect();
+        if let Some(last) = pieces.last().filter(|_| pieces.iter().all(|held| held.origin != Origin::Received)) {
+            pieces.iter().for_each(|&held| _ = flow.holdings.replace(Held { stamp: last.stamp, ..held }));
+            flow.sweep_by(now);
+        }
     }
 
     fn gather(&mut self, request: RequestId, id: MessageId, mut gathering: Gathering, bytes: &[u8]) -> Option<Reply> {

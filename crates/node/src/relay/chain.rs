@@ -2,11 +2,11 @@
 //!
 //! This keeps that so when a holder goes or loses its copy. [Queries](super::queries) check it.
 
-use embermesh_bundle::{FlowId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 
 use crate::context::Context;
 use crate::core::Core;
-use crate::flow::{Flow, Proof};
+use crate::flow::{Flow, Held, Proof};
 use crate::neighbour::lane_of;
 use crate::wire::{MOST_RANGES, Record};
 
@@ -46,8 +46,21 @@ impl Core {
         let (succeeded, mirrored) = (exchange.succeeds.intersection(pieces), exchange.mirrors.intersection(pieces));
         let answered_for = exchange.answers_for.intersection(pieces);
         exchange.forget(pieces);
+        self.disown_stale(id, from, &succeeded.union(&answered_for));
         self.mend_chain(id, &succeeded, &answered_for);
         self.miss_partner(id, from, mirrored);
+    }
+
+    /// A copy keeps the age that it came with. If that rules out its delivery, only its source can send a better one.
+    fn disown_stale(&mut self, id: FlowId, from: NodeId, returned: &Ranges) {
+        let Some(flow) = self.flows.get(&id).filter(|_| id.source != self.me && id.class != Class::Control) else {
+            return;
+        };
+        let is_stale = |held: &&Held| self.clock.most_age_whatever_the_date(held.stamp) >= held.lifetime_ms.into();
+        let stale: Ranges = flow.among(returned).filter(is_stale).map(|held| held.seq).collect();
+        if !stale.is_empty() {
+            self.dispute(id, from, &stale);
+        }
     }
 }
 

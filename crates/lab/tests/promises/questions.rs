@@ -1,0 +1,49 @@
+//! A source learns how each message ended, however slow the carrier and whatever the application has in hand.
+
+use embermesh_lab::faults::Action::StopApplication;
+use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_node::api::{Page, Position, Read};
+
+use crate::*;
+
+fn read_one(mesh: &mut Harness, from: Option<Position>) -> Page<Entry> {
+    let read = Read { from, max_entries: 1, wait: Duration::from_secs(5) };
+    let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
+    page
+}
+
+/// The device's application has a task of 20 s in hand.
+fn with_a_task_in_hand() -> (Harness, MessageId, Position) {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    mesh.act(2, [StopApplication]);
+    let task = mesh.task(1, 2, 20.0);
+    let next = read_one(&mut mesh, None).next;
+    (mesh, task, next)
+}
+
+#[test]
+fn a_task_in_hand_does_not_hold_back_the_expiry_of_the_next() {
+    let (mut mesh, first, next) = with_a_task_in_hand();
+    let second = mesh.task(1, 2, 60.0);
+    mesh.run_for(90.0);
+    assert_eq!((mesh.outcomes(first), mesh.outcomes(second)), (vec![Overdue], vec![Overdue, Expired]));
+    mesh.run_for(HOUR_S);
+    read_one(&mut mesh, Some(next));
+    mesh.run_for(10.0);
+    assert_eq!(mesh.outcomes(first), [Overdue, Delivered]);
+}
+
+#[test]
+fn a_cancellation_that_shares_its_question_with_a_task_in_hand_is_obeyed() {
+    let (mut mesh, _, next) = with_a_task_in_hand();
+    let second = mesh.task(1, 2, HOUR_S);
+    mesh.run_for(10.0);
+    mesh.cut(1, 2);
+    mesh.run_for(30.0);
+    mesh.act(1, POWER_CUT);
+    mesh.call(1, Request::Cancel(second));
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(read_one(&mut mesh, Some(next)).items[0].0, Entry::Skipped(second));
+}
