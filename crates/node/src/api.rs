@@ -264,6 +264,10 @@ pub enum Refusal {
     UnknownMessage,
     #[error("{} owns this log; watch it, or take it over on purpose", reader_called(owner))]
     NotOwner { owner: String },
+    #[error(
+        "that position is from another log or another node; keep one for the inbox and one for the reports of each"
+    )]
+    WrongPosition,
     #[error("more bytes were sent than were announced")]
     UploadOverrun,
     #[error("the upload was interrupted, and none of it is kept; send it again")]

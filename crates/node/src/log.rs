@@ -10,11 +10,11 @@ mod watchers;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, Instant, Wire, wire_enum, wire_struct};
+use embermesh_bundle::{Epoch, Instant, NodeId, Wire, wire_enum, wire_struct};
 
 use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use crate::notes::Note;
-use crate::position::Place;
+use crate::position::{Origin, Place};
 use crate::vault::{NoteSlot, Ticket, Vault};
 pub use history::History;
 pub use owner::Owner;
@@ -23,6 +23,8 @@ pub use watchers::Watcher;
 use watchers::Watchers;
 
 const MOST_STARTS: usize = 24;
+/// The first start is never forgotten, and nor is the second while its position is presented. All from here on are recent.
+const ELDER: usize = 2;
 /// Room for the marks at their largest.
 pub const MARKS_BYTES: usize = MOST_STARTS * 26 + 64;
 const MOST_PER_PAGE: usize = 10_000;
@@ -30,7 +32,7 @@ const MOST_PER_PAGE: usize = 10_000;
 /// What a note takes in the store besides its contents, at the most.
 const NOTE_OVERHEAD: u64 = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Inbox,
     Reports,
@@ -88,6 +90,7 @@ pub struct Waiter {
 
 #[derive(Debug)]
 pub struct Log<B> {
+    node: NodeId,
     epoch: Epoch,
     marks: Marks,
     marks_slot: NoteSlot,
@@ -106,9 +109,10 @@ pub struct Log<B> {
 }
 
 impl<B: Batch> Log<B> {
-    pub fn new(epoch: Epoch) -> Self {
+    pub fn new(node: NodeId, epoch: Epoch) -> Self {
         let (marks, marks_slot, batches, ready, ownership) = Default::default();
         Self {
+            node,
             epoch,
             marks,
             marks_slot,
@@ -190,7 +194,14 @@ impl<B: Batch> Log<B> {
     }
 
     pub fn admit(&mut self, reader: &Reader, read: &Read, now: Instant, vault: &mut Vault) -> Result<(), Refusal> {
-        self.ownership.handle_read(B::KIND, reader, read, now, vault)
+        let origin = read.from.and_then(|position| position.origin);
+        if origin.is_some_and(|origin| (origin.log, origin.node) != (B::KIND, self.node)) {
+            return Err(Refusal::WrongPosition);
+        }
+        let gets_entries = read.max_entries > 0 && self.unacknowledged().next().is_some();
+        let new_owner = self.ownership.handle_read(B::KIND, reader, read, gets_entries, now, vault)?;
+        self.ready = new_owner.unwrap_or(self.ready);
+        Ok(())
     }
 
     /// A new watcher begins with what is unacknowledged, or at an `earlier` index.
@@ -226,7 +237,9 @@ impl<B: Batch> Log<B> {
 
     /// Whether `position` is one that this disk cannot have handed out, and that has not been seen before.
     pub fn is_foreign(&self, position: Position) -> bool {
-        self.marks.forgiven != Some(position.reach()) && !self.recognises(position.reach())
+        self.marks.forgiven != Some(position.reach())
+            && !self.recognises(position.reach())
+            && !self.is_from_long_ago(position)
     }
 
     /// The last start that served a reader.
@@ -297,7 +310,9 @@ impl<B: Batch> Log<B> {
     }
 
     pub fn position(&self, index: u64) -> Position {
-        Position { place: self.place(index), is_late: false, page_end: index }
+        let start = |at: usize| self.marks.starts.get(at).map_or(self.epoch, |start| start.epoch);
+        let origin = Origin { log: B::KIND, node: self.node, first: start(0), elder: start(ELDER) };
+        Position { place: self.place(index), is_late: false, page_end: index, origin: Some(origin) }
     }
 
     fn place(&self, index: u64) -> Place {
@@ -402,13 +417,25 @@ impl<B: Batch> Log<B> {
         position.index <= furthest.index && position.revision <= furthest.revision
     }
 
+    /// Whether `position` is from a start of this disk that has been forgotten. One from a later start, which went with a
+    /// newer copy of the disk, would name an elder that is still remembered, or lie beyond what the oldest had reached.
+    fn is_from_long_ago(&self, position: Position) -> bool {
+        let (starts, reach) = (&self.marks.starts, position.reach());
+        position.origin.filter(|_| starts.len() == MOST_STARTS).is_some_and(|origin| {
+            origin.first == starts[0].epoch
+                && starts[ELDER..].iter().all(|start| start.epoch != origin.elder)
+                && reach.index <= starts[ELDER].index
+                && reach.revision <= starts[ELDER].revision
+        })
+    }
+
     fn begin_start(&mut self, presented: Option<Place>) {
         let furthest = self.place(self.marks.end);
         self.marks.is_sealed = false;
         let starts = &mut self.marks.starts;
         starts.push(furthest);
         if starts.len() > MOST_STARTS {
-            starts.remove(usize::from(presented.is_some_and(|position| position.epoch == starts[0].epoch)));
+            starts.remove(if presented.is_some_and(|position| position.epoch == starts[1].epoch) { ELDER } else { 1 });
         }
     }
 

@@ -62,8 +62,16 @@ pub struct Retried(u8);
 wire_struct!(Retried { 0 });
 
 impl Retried {
+    /// Up to here a value counts the bits of the age, as all did in release 0.3.0. Those above are a small floating-point
+    /// number, since an age that is doubled puts in doubt a retry from well after a loss.
+    const LAST_COARSE: u8 = 32;
+    const STEPS_A_DOUBLING: u32 = 16;
+
     pub fn of(retry: Option<Retry>) -> Self {
-        Self(retry.map_or(0, |retry| retry.booked_s_ago.max(1).ilog2() as u8 + 1))
+        Self(retry.map_or(0, |Retry { booked_s_ago, .. }| {
+            let fine = (Self::LAST_COARSE + 1..=u8::MAX).find(|&value| Self(value).earlier_s() >= booked_s_ago);
+            fine.unwrap_or(booked_s_ago.max(1).ilog2() as u8 + 1)
+        }))
     }
 
     pub fn is_one(self) -> bool {
@@ -72,7 +80,12 @@ impl Retried {
 
     /// How long before the message a first try of it can have been accepted, rounded up.
     pub fn earlier_s(self) -> u32 {
-        1u32.checked_shl(self.0.into()).map_or(u32::MAX, |above| above - 1)
+        let steps = Self::STEPS_A_DOUBLING;
+        match u32::from(self.0.saturating_sub(Self::LAST_COARSE)) {
+            0 => 1u32.checked_shl(self.0.into()).map_or(u32::MAX, |above| above - 1),
+            fine if fine < steps => fine,
+            fine => (steps + fine % steps) << (fine / steps - 1),
+        }
     }
 }
 
@@ -262,5 +275,18 @@ impl<'a> Piece<'a> {
 
     pub fn seal(&self) -> &'a [u8] {
         &self.sealed[self.body().len()..]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_age_of_a_booking_is_never_rounded_down_and_within_a_day_hardly_up() {
+        for booked_s_ago in (1..100_000).chain([1 << 20, u32::MAX]) {
+            let kept_s = Retried::of(Some(Retry { start: Epoch::new(1), booked_s_ago })).earlier_s();
+            assert!(kept_s >= booked_s_ago && (booked_s_ago > 86_400 || kept_s <= booked_s_ago + booked_s_ago / 16));
+        }
     }
 }

@@ -3,8 +3,10 @@
 use std::fmt;
 use std::str::FromStr;
 
-use embermesh_bundle::{BadName, Epoch, wire_struct};
+use embermesh_bundle::{BadName, Epoch, NodeId, wire_struct};
 use serde::{Deserialize, Serialize};
+
+use crate::log::Kind;
 
 /// A place in the inbox or the reports. Applications treat its text form as opaque.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -15,6 +17,36 @@ pub struct Position {
     pub(crate) is_late: bool,
     /// Where its page ended. The application may have the entries up to there in hand, which an old disk cannot know.
     pub(crate) page_end: u64,
+    /// Releases before 0.4.0 gave none.
+    pub(crate) origin: Option<Origin>,
+}
+
+/// Which log a position is in, and enough of that log's past to know the position once its start has been forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Origin {
+    pub log: Kind,
+    pub node: NodeId,
+    /// The first start that served a reader on this disk.
+    pub first: Epoch,
+    /// One of the oldest starts that the log remembered.
+    pub elder: Epoch,
+}
+
+impl Origin {
+    const LOGS: [(Kind, char); 2] = [(Kind::Inbox, 'i'), (Kind::Reports, 'r')];
+
+    fn parse([log, first, elder]: [&str; 3]) -> Option<Self> {
+        let (log, node) = Self::LOGS.into_iter().find_map(|(kind, letter)| Some((kind, log.strip_prefix(letter)?)))?;
+        Some(Self { log, node: NodeId(node.parse().ok()?), first: first.parse().ok()?, elder: elder.parse().ok()? })
+    }
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let letter: String =
+            Self::LOGS.iter().filter(|(kind, _)| *kind == self.log).map(|(_, letter)| letter).collect();
+        write!(f, "{letter}{}.{}.{}", self.node.0, self.first, self.elder)
+    }
 }
 
 /// How far a watcher has seen. Its text form is opaque too.
@@ -58,6 +90,7 @@ impl Position {
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Place { epoch, revision, index } = self.place;
+        self.origin.iter().try_for_each(|origin| write!(f, "{origin}."))?;
         write!(f, "{epoch}.{revision}.{}{index}", if self.is_late { "late" } else { "" })?;
         if self.page_end > index { write!(f, "of{}", self.page_end) } else { Ok(()) }
     }
@@ -70,13 +103,17 @@ impl FromStr for Position {
         let parse = || {
             // 0.2.0 added six fields for each of two recent messages. They are no longer read.
             let parts: Vec<&str> = text.split('.').collect();
+            let (origin, parts) = match parts.split_first_chunk() {
+                Some((&origin, rest)) if rest.len() == 3 => (Some(Origin::parse(origin)?), rest),
+                _ => (None, &parts[..]),
+            };
             let ([epoch, revision, index], _) =
                 parts.split_first_chunk().filter(|_| [3, 9, 15].contains(&parts.len()))?;
             let (index, is_late) = index.strip_prefix("late").map_or((*index, false), |index| (index, true));
             let (index, page_end) = index.split_once("of").unwrap_or((index, index));
             let place =
                 Place { epoch: epoch.parse().ok()?, revision: revision.parse().ok()?, index: index.parse().ok()? };
-            Some(Self { place, is_late, page_end: page_end.parse().ok().filter(|&end| end >= place.index)? })
+            Some(Self { place, is_late, origin, page_end: page_end.parse().ok().filter(|&end| end >= place.index)? })
         };
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected: "a position from an earlier read" })
     }
@@ -135,11 +172,14 @@ mod tests {
     #[test]
     fn a_position_survives_its_text_form_and_one_that_is_cut_short_is_refused() {
         let place = Place { epoch: Epoch::new(7), index: 3, revision: 2 };
-        let late = Position { place, is_late: true, page_end: 5 };
+        let origin = Some(Origin { log: Kind::Reports, node: NodeId(4), first: Epoch::new(5), elder: Epoch::new(6) });
+        let late = Position { place, is_late: true, page_end: 5, origin };
         assert_eq!(late.to_string().parse().ok(), Some(late));
-        let text = Position { place, is_late: false, page_end: 3 }.to_string();
+        let text = late.to_string();
+        assert!(text.match_indices('.').all(|(at, _)| text[..at].parse::<Position>().is_err()));
+        let text = Position { place, is_late: false, page_end: 3, origin: None }.to_string();
         for text in [format!("{text}.task.9.000000000008.10203040506ff.1.4294967295"), text] {
-            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false, page_end: 3 }));
+            assert_eq!(text.parse().ok(), Some(Position { place, is_late: false, page_end: 3, origin: None }));
             assert!(text.rsplit_once('.').unwrap().0.parse::<Position>().is_err());
         }
     }

@@ -165,4 +165,7 @@ cases! {
     a_source_is_not_asked_to_hold_more_than_its_store_can: [109_698, 426_701, 683_158, 2_186_102, 5_673_388, 6_530_386, 8_428_907],
     a_flow_that_waited_for_a_neighbour_that_left_finds_another_mirror: [9_097_719],
     a_mirror_whose_link_carries_no_answer_is_passed_over: [8_984_859],
+    a_retry_from_soon_after_a_loss_is_not_in_doubt: [73_045_866, 72_085_593],
+    a_retry_on_a_clock_that_is_ahead_is_cleared_of_doubt: [71_419_912, 74_015_341],
+    a_task_is_cleared_of_doubt_over_a_slow_and_lossy_link: [71_697_686],
 }

@@ -29,7 +29,7 @@ mod withdraw;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use embermesh_bundle::{Epoch, FlowId, MessageId, Seq, wire_struct};
+use embermesh_bundle::{Epoch, FlowId, MessageId, NodeId, Seq, wire_struct};
 
 use crate::api::RequestId;
 use crate::clock::Stamp;
@@ -112,10 +112,10 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(epoch: Epoch) -> Self {
+    pub fn new(me: NodeId, epoch: Epoch) -> Self {
         let (ledgers, issuers, lost_at, enrolment_slot, arriving, turned_away) = Default::default();
         Self {
-            log: Log::new(epoch),
+            log: Log::new(me, epoch),
             ledgers,
             issuers,
             waits: Waits::new(),

@@ -53,6 +53,8 @@ impl Destination<'_> {
             self.unqueue_since_loss();
             self.pass_entries(self.inbox.log.end(), Self::cast_doubt)?;
         }
+        // A read that this one displaces is told of itself, and not of this one.
+        let continuity = self.continuity();
         let read = &self.note_read(reader, read);
         let index = self.inbox.log.present(read, self.vault);
         let is_late = read.from.is_some_and(|position| position.is_late);
@@ -71,7 +73,7 @@ impl Destination<'_> {
             }
         }
         if let Some(displaced) = self.inbox.log.wait(request, read, now) {
-            self.reply_when_synced(displaced.request, Reply::Inbox(self.inbox.log.empty_page()));
+            self.reply_when_synced(displaced.request, Reply::Inbox(Page { continuity, ..self.inbox.log.empty_page() }));
         }
         self.serve_inbox();
         Ok(())

@@ -7,7 +7,7 @@ use embermesh_bundle::{Instant, wire_struct};
 use super::Kind;
 use crate::api::{Claim, MAX_READER_NAME_BYTES, Read, Reader, Refusal};
 use crate::notes::Note;
-use crate::vault::{NoteSlot, Vault};
+use crate::vault::{NoteSlot, Ticket, Vault};
 
 /// A stand-in that follows the log counts as present this long after its wait, so that it keeps it between pages.
 const BETWEEN_READS: Duration = Duration::from_secs(10);
@@ -36,15 +36,16 @@ impl Ownership {
         self.owner.as_ref().map(|owner| owner.name.as_str())
     }
 
-    /// Lets `reader` read as the owner, or says who is.
+    /// Lets `reader` read as the owner, or says who is. A new owner is answered only once the ticket is synced.
     pub fn handle_read(
         &mut self,
         log: Kind,
         reader: &Reader,
         read: &Read,
+        gets_entries: bool,
         now: Instant,
         vault: &mut Vault,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<Ticket>, Refusal> {
         if reader.name.len() > MAX_READER_NAME_BYTES {
             return Err(Refusal::TooLarge { limit_bytes: MAX_READER_NAME_BYTES as u64 });
         }
@@ -54,23 +55,24 @@ impl Ownership {
                 if !owner.is_stand_in || heir.is_stand_in || now < self.present_until {
                     return Err(Refusal::NotOwner { owner: owner.name.clone() });
                 }
-                // With no name and no position it may be only a look, and it acknowledges nothing.
-                if heir.name.is_empty() && read.from.is_none() {
-                    return Ok(());
+                // With no name, no position and no wait it may be only a look, which matters only if it is given something.
+                if heir.name.is_empty() && read.from.is_none() && read.wait.is_zero() && !gets_entries {
+                    return Ok(None);
                 }
             }
             _ => {}
         }
         self.present_until = if read.wait.is_zero() { now } else { now + read.wait + BETWEEN_READS };
+        let is_new = self.owner.as_ref() != Some(&heir);
         // Reading is what frees a full store, so it cannot wait for this note. A later read writes it.
-        if (self.owner.as_ref() != Some(&heir) || !self.slot.is_written()) && vault.can_note(heir.name.len()) {
+        if (is_new || !self.slot.is_written()) && vault.can_note(heir.name.len()) {
             vault.rewrite(&mut self.slot, &Note::LogOwner { log, owner: heir.clone() });
             vault.sync();
-        } else if self.owner.as_ref() != Some(&heir) {
+        } else if is_new {
             vault.erase(std::mem::take(&mut self.slot));
         }
         self.owner = Some(heir);
-        Ok(())
+        Ok(is_new.then(|| vault.sync()))
     }
 
     pub fn handle_hang_up(&mut self) {

@@ -120,7 +120,7 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(epoch: Epoch) -> Self {
+    pub fn new(me: NodeId, epoch: Epoch) -> Self {
         Self {
             outflows: BTreeMap::new(),
             keys: Keys::default(),
@@ -139,7 +139,7 @@ impl Outbox {
             read_at_chores: [0; 2],
             unsent: UnsentFlows::default(),
             ended: EndedFlows::default(),
-            reports: Log::new(epoch),
+            reports: Log::new(me, epoch),
             withheld: Ranges::default(),
             safekeeping: Safekeeping::default(),
             outdated: Default::default(),

@@ -105,8 +105,8 @@ impl Source<'_> {
         let mut open: BTreeMap<Epoch, Ranges> =
             self.flows.range(every_epoch_of(id)).map(|(other, flow)| (other.epoch, flow.held().clone())).collect();
         self.awaited_tasks(id).for_each(|one| open.entry(one.id.flow.epoch).or_default().insert(one.pieces()));
-        let flows = self.flows.range(every_epoch_of(id));
-        let since_loss = flows.map(|(&other, _)| (other.epoch, self.since_loss(other, &query, asked)));
+        let flows: Vec<FlowId> = self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).collect();
+        let since_loss = flows.into_iter().map(|other| (other.epoch, self.since_loss(other, &query, asked)));
         let since_loss = since_loss.collect();
         let over =
             self.ended_in(id).intersection(&query.tasks).without(open.get(&id.epoch).unwrap_or(&Ranges::default()));
@@ -133,14 +133,30 @@ impl Source<'_> {
     }
 
     /// The messages of a flow that were surely accepted after the loss of the node that has asked.
-    fn since_loss(&self, id: FlowId, query: &Query, asked: Stamp) -> Ranges {
+    fn since_loss(&mut self, id: FlowId, query: &Query, asked: Stamp) -> Ranges {
+        let Some(((_, ago_ms), flow)) = query.loss.zip(self.flows.get(&id)) else { return Ranges::default() };
+        let messages: Vec<Held> = flow.whole_messages(flow.held()).copied().collect();
         let is_since_loss = |held: &&Held| {
             let (question, message) = self.clock.ages_together(asked, held.stamp);
             let first_try = message.plus(u64::from(held.retried.earlier_s()) * 1000);
-            query.loss.is_some_and(|(_, ago_ms)| question.plus(ago_ms).is_surely_older_than(first_try))
+            question.plus(ago_ms).is_surely_older_than(first_try)
+                || self
+                    .booked_ms_ago(id, held)
+                    .is_some_and(|ms| ms < self.clock.age(asked).least.saturating_add(ago_ms))
         };
-        let messages = self.flows.get(&id).into_iter().flat_map(|flow| flow.whole_messages(flow.held()));
-        messages.filter(is_since_loss).map(Held::onward).collect()
+        messages.iter().filter(is_since_loss).map(Held::onward).collect()
+    }
+
+    /// A retried task dates its booking by the latest that any clock then said. Neighbours may have put that right since.
+    fn booked_ms_ago(&mut self, id: FlowId, task: &Held) -> Option<u64> {
+        let is_own_retry = id.class == Class::Task && task.retried.is_one() && !self.had_lost(id, task);
+        if !is_own_retry || self.clock.is_guessing() || !self.outbox.lineage.is_unbroken_since(id.epoch) {
+            return None;
+        }
+        let head = self.vault.get_piece(task.record)?.piece.head;
+        let booked_s = head.order?.issued_s.checked_sub(head.retry?.booked_s_ago)?;
+        let ago_ms = u64::try_from(self.clock.likely_date_ms() - i64::from(booked_s) * 1000).ok()?;
+        (ago_ms >= self.clock.age(task.stamp).least).then_some(ago_ms)
     }
 
     /// Whether one of this node's own pieces is here only because a neighbour brought it back.
