@@ -322,6 +322,46 @@ fn a_lack_of_capacity_does_not_excuse_a_late_task() {
 }
 
 #[test]
+fn a_late_reading_does_not_excuse_a_late_alert() {
+    let late = faultless().moved(191.0, Delivered, READING).with(|run| {
+        run.workload.capacity_bound = true;
+        run.workload.traffic.push(Traffic { at_s: 14.0, ..run.workload.traffic[0] });
+        run.workload.traffic[0].kind = Class::Alert;
+    });
+    let late = late.add(14.0, Accepted, 4).edit(Accepted, Some(4), |event| event.value = 14.0).add(192.0, Delivered, 4);
+    assert_eq!(late.broken(), ["alert late on a connected path"]);
+}
+
+#[test]
+fn a_slow_radio_excuses_only_the_paths_that_need_it() {
+    let late = |radio| {
+        faultless().moved(191.0, Delivered, READING).with(|run| {
+            run.workload.radios.push(run.workload.radios[0].clone());
+            run.workload.radios[1].rate_bps = 20_000;
+            (run.workload.traffic[0].bytes, run.workload.contacts[1].radio) = (8000, radio);
+        })
+    };
+    assert_eq!(late(0).broken(), ["reading late on a connected path"]);
+    assert_eq!(late(1).broken(), NOTHING);
+}
+
+#[test]
+fn a_link_whose_loss_changes_is_still_one_link() {
+    let late = faultless().moved(191.0, Delivered, READING).with(|run| {
+        let whole = run.workload.contacts.pop().unwrap();
+        let part = |n: u32| (100.0 + 20.0 * f64::from(n), 0.01 * f64::from(n % 2));
+        let row = |(start_s, loss)| Contact { start_s, end_s: start_s + 20.0, loss, ..whole };
+        run.workload.contacts.extend((0..25).map(part).map(row));
+    });
+    assert_eq!(late.broken(), ["reading late on a connected path"]);
+}
+
+#[test]
+fn a_late_receipt_is_caught() {
+    assert_eq!(faultless().moved(191.0, ReportDelivered, NEXT_TASK).broken(), ["receipt late on a connected path"]);
+}
+
+#[test]
 fn a_path_that_changes_still_counts() {
     let late = faultless().moved(191.0, Delivered, READING).with(|run| {
         run.workload.contacts[1].end_s = 150.0;

@@ -5,7 +5,7 @@ use embermesh_bundle::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::topology::{HOPELESS_LOSS, sending_s, working_spans};
+use super::topology::{HOPELESS_LOSS, joined, sending_s, working_spans};
 use super::{Case, Findings, Promise, SLACK_S};
 use crate::Script;
 
@@ -96,7 +96,9 @@ fn last_chance_s(case: &Case, node: NodeId, lost_s: f64, bytes: u64) -> f64 {
     };
 
     let mut latest_s = f64::NEG_INFINITY;
-    for contact in workload.contacts.iter().filter(|contact| contact.loss < HOPELESS_LOSS) {
+    let own = workload.contacts.iter().filter(|it| it.loss < HOPELESS_LOSS && [it.a, it.b].contains(&node));
+    // One row may be cleaner than the whole that it is part of.
+    for contact in own.clone().chain(&joined(own)) {
         if (contact.a == node && has_room(contact.b)) || (contact.b == node && has_room(contact.a)) {
             let radio = &workload.radios[contact.radio];
             let sending_s = 2.0 * sending_s(radio, own_bytes, contact.loss);

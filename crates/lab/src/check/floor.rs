@@ -23,7 +23,7 @@ pub(super) fn fill_in(script: &Script, troubles: &Troubles, lives: &mut [Life]) 
     let nodes = script.workload.nodes.len();
     let seconds = script.workload.duration_s.ceil() as i64;
     let (mut inbound, mut outbound) = journeys(script, lives, seconds);
-    let links = links(script, troubles, 1.0, 0.0);
+    let links = links(script, troubles, |contact| contact.loss < 1.0, 0.0);
     let mut arrive = |journey: Journey, second: i64| {
         let life = &mut lives[journey.msg as usize];
         life.floor_s = life.accepted_s.max(second as f64);

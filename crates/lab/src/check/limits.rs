@@ -30,7 +30,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
     let workload = &case.script.workload;
     for (node, peak) in workload.nodes.iter().zip(&case.peak_disk_bytes) {
         match *peak {
-            None => _ = findings.add(Promise::Storage, "no disk figure", || format!("node {}", node.id)),
+            None => findings.add(Promise::Storage, "no disk figure", || format!("node {}", node.id)),
             Some(peak) if peak > node.storage_bytes => {
                 let example = || format!("node {}: {peak} of {} bytes", node.id, node.storage_bytes);
                 findings.add(Promise::Storage, "store over its cap", example);

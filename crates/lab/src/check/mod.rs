@@ -76,9 +76,21 @@ pub struct Finding {
 pub struct Findings(pub Vec<Finding>);
 
 impl Findings {
-    pub fn add(&mut self, promise: Promise, what: &'static str, example: impl FnOnce() -> String) -> &mut Finding {
-        let index = self.0.iter().position(|finding| finding.what == what).unwrap_or_else(|| {
-            self.0.push(Finding { promise, what, count: 0, examples: Vec::new(), over_capacity: false });
+    pub fn add(&mut self, promise: Promise, what: &'static str, example: impl FnOnce() -> String) {
+        self.add_with(promise, what, false, example);
+    }
+
+    /// What is over capacity is counted apart from what is not.
+    fn add_with(
+        &mut self,
+        promise: Promise,
+        what: &'static str,
+        over_capacity: bool,
+        example: impl FnOnce() -> String,
+    ) {
+        let known = self.0.iter().position(|finding| (finding.what, finding.over_capacity) == (what, over_capacity));
+        let index = known.unwrap_or_else(|| {
+            self.0.push(Finding { promise, what, count: 0, examples: Vec::new(), over_capacity });
             self.0.len() - 1
         });
         let finding = &mut self.0[index];
@@ -86,7 +98,6 @@ impl Findings {
         if finding.examples.len() < MOST_EXAMPLES {
             finding.examples.push(example());
         }
-        finding
     }
 }
 

@@ -1,11 +1,12 @@
 //! Once a path has existed for 60 s, what is queued along it arrives within 30 s.
 //!
-//! The path may change, as long as at every moment there is one whose links each last 5 s or more. Files, and
-//! messages that take seconds on a single hop, are not held to it.
+//! The path may change, as long as at every moment there is one whose links each last 5 s or more. Files are not held
+//! to it, and a link on which a message takes seconds is no part of its path.
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::status::PIECE_BYTES;
-use rustc_hash::FxHashMap;
+use embermesh_workload::{Contact, Radio};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::delivery::lost_its_page;
 use super::history::Story;
@@ -37,7 +38,8 @@ struct Duty {
     needs_capacity: bool,
 }
 
-type Route = (Option<NodeId>, NodeId);
+/// From where, to where, and the rate of the slowest radio that counts.
+type Route = (Option<NodeId>, NodeId, u64);
 
 /// Returns the limits that it set on deliveries, whether they were met or not.
 pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
@@ -46,7 +48,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     let trouble_s = |story: &Story| {
         own_trouble_s(case, story).min(held_up.get(&story.msg).map_or(f64::INFINITY, |one| one.trouble_s))
     };
-    for story in case.stories().filter(|story| !is_large(case, story)) {
+    for story in case.stories().filter(|story| slowest_fit_bps(case, story).is_some()) {
         let full_s = out_of_room_s.get(&story.msg).copied().unwrap_or(f64::INFINITY);
         source_duties(case, &story, trouble_s(&story).min(full_s), &mut duties);
         duties.extend(orphan_duty(case, &story));
@@ -57,12 +59,12 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     for sighting in &case.inside.sightings {
         let story = case.story(sighting.msg);
         let its_turn = held_up.get(&story.msg).is_none_or(|one| one.turn_s <= sighting.t_s);
-        if its_turn && !is_large(case, &story) {
+        if its_turn && slowest_fit_bps(case, &story).is_some() {
             duties.push(Duty {
-                what: if story.sent.kind == Class::Task {
-                    "task late from a holder"
-                } else {
-                    "reading late from a holder"
+                what: match story.sent.kind {
+                    Class::Task => "task late from a holder",
+                    Class::Alert => "alert late from a holder",
+                    _ => "reading late from a holder",
                 },
                 from: Some(sighting.holder),
                 begins: sighting.t_s..sighting.t_s,
@@ -72,8 +74,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     }
     duties.retain(|duty| duty.done_s.min(duty.until_s) > duty.begins.start + WITHIN_S);
 
-    let route = |duty: &Duty| (duty.from, case.script.message(duty.msg).to);
-    let paths = lasting_paths(case, duties.iter().map(route));
+    let route = |duty: &Duty| {
+        let story = case.story(duty.msg);
+        (duty.from, story.sent.to, slowest_fit_bps(case, &story).unwrap_or(u64::MAX))
+    };
+    let routes: FxHashSet<Route> = duties.iter().map(route).collect();
+    let rates: FxHashSet<u64> = routes.iter().map(|route| route.2).collect();
+    let paths_at = |bps| lasting_paths(case, routes.iter().copied().filter(|route| route.2 == bps), bps);
+    let paths: FxHashMap<_, _> = rates.into_iter().flat_map(paths_at).collect();
     let (mut found, mut limits) = (FxHashMap::default(), Vec::new());
     for duty in &duties {
         let Some(limit_s) = duty.limit_s(&paths[&route(duty)]) else { continue };
@@ -83,8 +91,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
         if duty.done_s.min(duty.until_s) > limit_s && found.insert(duty.msg, duty.what).is_none() {
             let from = duty.from.map_or("anywhere".to_owned(), |node| format!("node {node}"));
             let example = || format!("by {limit_s:.1} s from {from}, {}", case.story(duty.msg).describe());
-            findings.add(Promise::Prompt, duty.what, example).over_capacity =
-                duty.needs_capacity && case.script.workload.capacity_bound;
+            let over_capacity = duty.needs_capacity && case.script.workload.capacity_bound;
+            findings.add_with(Promise::Prompt, duty.what, over_capacity, example);
         }
     }
     limits
@@ -98,15 +106,21 @@ impl Duty {
     }
 }
 
-fn is_large(case: &Case, story: &Story) -> bool {
-    let slowest_bps = case.script.workload.radios.iter().map(|radio| radio.rate_bps).min().unwrap_or(u64::MAX);
-    story.sent.kind == Class::Bulk || 8.0 * story.sent.bytes as f64 >= LARGE_S * slowest_bps as f64
+fn takes_seconds(story: &Story, radio: &Radio) -> bool {
+    story.sent.kind == Class::Bulk || 8.0 * story.sent.bytes as f64 >= LARGE_S * radio.rate_bps as f64
+}
+
+fn slowest_fit_bps(case: &Case, story: &Story) -> Option<u64> {
+    case.script.workload.radios.iter().filter(|radio| !takes_seconds(story, radio)).map(|radio| radio.rate_bps).min()
 }
 
 fn delivery_duty(story: &Story, trouble_s: f64) -> Duty {
-    let is_task = story.sent.kind == Class::Task;
     Duty {
-        what: if is_task { "task late on a connected path" } else { "reading late on a connected path" },
+        what: match story.sent.kind {
+            Class::Task => "task late on a connected path",
+            Class::Alert => "alert late on a connected path",
+            _ => "reading late on a connected path",
+        },
         msg: story.msg,
         from: Some(story.sent.from),
         begins: story.life.accepted_s..f64::INFINITY,
@@ -119,28 +133,26 @@ fn delivery_duty(story: &Story, trouble_s: f64) -> Duty {
 /// The source keeps its copy, so a path from it is always a path from a holder.
 fn source_duties(case: &Case, story: &Story, trouble_s: f64, duties: &mut Vec<Duty>) {
     let life = story.life;
-    let mut owe = |what, since_s: f64, done_s: f64, needs_capacity| {
+    let mut owe = |what, since_s: f64, done_s: f64| {
         let begins = since_s..f64::INFINITY;
-        duties.push(Duty {
-            what,
-            begins,
-            done_s,
-            until_s: trouble_s,
-            needs_capacity,
-            ..delivery_duty(story, trouble_s)
-        });
+        duties.push(Duty { what, begins, done_s, until_s: trouble_s, ..delivery_duty(story, trouble_s) });
     };
     if life.accepted_s.is_infinite() {
         if fits_an_empty_store(case, &story.sent) {
-            owe("never accepted on a connected path", story.sent.at_s.max(0.0) + PATH_AGE_S, f64::INFINITY, true);
+            owe("never accepted on a connected path", story.sent.at_s.max(0.0) + PATH_AGE_S, f64::INFINITY);
         }
         return;
     }
     if !story.delivered() && life.expired_s.is_infinite() && !(life.in_doubt && lost_its_page(case, story)) {
         let over_s = story.latest_end_s() + WITHIN_S + case.troubles.unmeasured_s;
-        owe("no final expiry report on a connected path", over_s, f64::INFINITY, true);
-    } else if story.delivered() && story.sent.kind == Class::Task && life.receipt_s.is_infinite() {
-        owe("no receipt on a connected path", life.delivered_s, f64::INFINITY, false);
+        owe("no final expiry report on a connected path", over_s, f64::INFINITY);
+    } else if story.delivered() && story.sent.kind == Class::Task {
+        let what = if life.receipt_s.is_finite() {
+            "receipt late on a connected path"
+        } else {
+            "no receipt on a connected path"
+        };
+        owe(what, life.delivered_s, life.receipt_s);
     }
     if life.delivered_s > life.accepted_s + WITHIN_S {
         duties.push(delivery_duty(story, trouble_s));
@@ -205,6 +217,7 @@ struct HeldUp {
 
 fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
     let mut held_up = FxHashMap::default();
+    let radios_in_use: FxHashSet<_> = case.script.workload.contacts.iter().map(|contact| contact.radio).collect();
     for queue in case.task_queues() {
         let (mut trouble_s, mut turn_s, mut free_s) = (f64::INFINITY, f64::NEG_INFINITY, f64::NEG_INFINITY);
         for task in queue {
@@ -216,7 +229,7 @@ fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
                 trouble_s = trouble_s.min(own_trouble_s(case, &task));
                 free_s = free_s.max(stops_blocking_s(case, &task));
             }
-            if is_large(case, &task) {
+            if radios_in_use.iter().any(|&radio| takes_seconds(&task, &case.script.workload.radios[radio])) {
                 trouble_s = f64::NEG_INFINITY;
             }
         }
@@ -225,21 +238,19 @@ fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
 }
 
 /// For each route, the spans in which it was connected, with its applications up, for long enough to matter.
-fn lasting_paths(case: &Case, routes: impl Iterator<Item = Route>) -> FxHashMap<Route, Vec<Span>> {
+fn lasting_paths(case: &Case, routes: impl Iterator<Item = Route>, least_bps: u64) -> FxHashMap<Route, Vec<Span>> {
     let (script, troubles) = (case.script, &case.troubles);
     let mut paths: FxHashMap<Route, Vec<Span>> = routes.map(|route| (route, Vec::new())).collect();
-    if paths.is_empty() {
-        return paths;
-    }
+    let counts = |it: &Contact| it.loss < HOPELESS_LOSS && script.workload.radios[it.radio].rate_bps >= least_bps;
     let nodes = &script.workload.nodes;
     let survives = |&index: &usize| troubles.outages(nodes[index].id).all(|outage| outage.end.is_finite());
     let survivors: Vec<usize> = (0..nodes.len()).filter(survives).collect();
 
-    let index = |&(from, to): &Route| (from.map(|from| script.index_of(from)), script.index_of(to));
+    let index = |&(from, to, _): &Route| (from.map(|from| script.index_of(from)), script.index_of(to));
     let mut watched: Vec<_> = paths.keys().map(|route| (index(route), None, *route)).collect();
     // One era past the last link ends every path that is still up.
     let seconds = 0..script.workload.duration_s as i64 + 1;
-    for_each_era(nodes.len(), links(script, troubles, HOPELESS_LOSS, HANDOVER_S), seconds, |era, islands| {
+    for_each_era(nodes.len(), links(script, troubles, counts, HANDOVER_S), seconds, |era, islands| {
         let whole = survivors.windows(2).all(|pair| islands[pair[0]] == islands[pair[1]]);
         for ((from, to), since, route) in &mut watched {
             if from.map_or(whole, |from| islands[from] == islands[*to]) {

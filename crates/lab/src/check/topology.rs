@@ -36,10 +36,25 @@ pub(super) fn working_spans(contact: &Contact, troubles: &Troubles) -> Vec<Span>
     without(contact.start_s.max(0.0)..contact.end_s, troubles.outages(contact.a).chain(troubles.outages(contact.b)))
 }
 
-/// The contacts with less than `most_loss`, each shortened by `trim_s` at both ends.
-pub(crate) fn links(script: &Script, troubles: &Troubles, most_loss: f64, trim_s: f64) -> Vec<Link> {
+/// Joins the contacts of a pair that touch, since each change of loss starts a new one. The worst loss stands for all.
+pub(super) fn joined<'a>(contacts: impl Iterator<Item = &'a Contact>) -> Vec<Contact> {
+    let link = |it: &Contact| (it.a.min(it.b), it.a.max(it.b), it.radio);
+    let mut contacts: Vec<_> = contacts.copied().collect();
+    contacts.sort_by(|one, other| link(one).cmp(&link(other)).then(one.start_s.total_cmp(&other.start_s)));
+    contacts.dedup_by(|next, last| {
+        let touches = link(next) == link(last) && next.start_s <= last.end_s;
+        if touches {
+            (last.end_s, last.loss) = (last.end_s.max(next.end_s), last.loss.max(next.loss));
+        }
+        touches
+    });
+    contacts
+}
+
+/// The contacts that `counts` picks, each shortened by `trim_s` at both ends.
+pub(crate) fn links(script: &Script, troubles: &Troubles, counts: impl Fn(&Contact) -> bool, trim_s: f64) -> Vec<Link> {
     let mut links = Vec::new();
-    for contact in script.workload.contacts.iter().filter(|contact| contact.loss < most_loss) {
+    for contact in &joined(script.workload.contacts.iter().filter(|contact| counts(contact))) {
         let ends = [contact.a, contact.b].map(|node| script.index_of(node) as u32);
         for span in working_spans(contact, troubles) {
             let end_s = span.end.min(script.workload.duration_s);

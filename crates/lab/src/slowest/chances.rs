@@ -29,7 +29,7 @@ impl Chances {
         let mut tables: Vec<_> = followed.iter().map(|_| Self((0..nodes).map(none).collect())).collect();
         let mut found = vec![Vec::new(); followed.len()];
         let first_s = followed.iter().filter_map(|one| Some(one.moments.first()?.0 as i64)).min().unwrap_or(seconds);
-        let mirrored = links(script, troubles, 1.0, 0.0).iter().map(Link::mirrored).collect();
+        let mirrored = links(script, troubles, |contact| contact.loss < 1.0, 0.0).iter().map(Link::mirrored).collect();
         for_each_era(nodes, mirrored, -seconds..-first_s, |era, islands| {
             let (start_s, end_s) = (-era.end as f64, -era.start as f64);
             for ((one, table), found) in followed.iter().zip(&mut tables).zip(&mut found) {
