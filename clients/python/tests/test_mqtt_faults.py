@@ -163,6 +163,23 @@ def test_an_alert_behind_a_topic_that_the_access_list_forbids_is_published_and_r
     assert await_published(broker, "alert/2")[0]["id"] == alert
 
 
+def test_an_alert_behind_a_backlog_is_offered_again_after_a_cut(rig, broker):
+    def cut_once(sent, _):
+        if b"fire" in sent and not was_cut.is_set():
+            was_cut.set()
+            raise OSError
+        return True
+
+    was_cut = threading.Event()
+    subscribe_only_to(broker, "embermesh/1/alert/#")
+    post, sensor = broker.start_post(may_send=False, port=Link(broker, cut_once).port), rig.start(2)
+    sensor.send_batch([Outgoing(1, f"smoke={number}") for number in range(1000)])
+    eventually(lambda: post.status()["inbox_unread"] == 1000)
+    sensor.send(Outgoing(1, "fire", "alert"))
+    await_published(broker, "alert/2")
+    assert was_cut.is_set()
+
+
 def test_the_record_has_what_was_published_before_its_turn(rig, broker):
     subscribe_only_to(broker, "embermesh/1/alert/#")
     post, sensor = broker.start_post(may_send=False), rig.start(2)

@@ -27,7 +27,7 @@ use hardy_bpv7::dtn_time::DtnTime;
 
 pub use self::arrivals::Sender;
 use self::custodian::Custodian;
-use self::labels::{class_of, describe, identity, is_export, slot};
+use self::labels::{describe, identity, is_export, slot};
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
 pub use self::to_mesh::Batch;
@@ -327,9 +327,8 @@ impl Agent {
         if let (Some(slot), Some((parcel, bundle))) = (self.queues.slot(ticket), self.load(ticket)) {
             let subject = Subject::of(&bundle);
             self.report(&subject, Event::Forwarded);
-            // Of exports only an alert can come again, in its turn.
-            let is_alert = class_of(parcel.origin, &bundle) == Some(Class::Alert);
-            if parcel.origin != Origin::Gateway && (is_alert || !is_export(&parcel, &bundle)) {
+            // The mesh delivers a message once, but a bundle can reach another gateway twice.
+            if parcel.origin != Origin::Gateway && !is_export(&parcel, &bundle) {
                 let awaits = message.filter(|_| self.settings.status_reports && subject.wants_outcome());
                 let seen = Seen { digest: parcel.digest, until_ms: slot.expires_ms, awaits: awaits.zip(Some(subject)) };
                 self.spool.remember(seen, matches!(slot.lane, Lane::Mesh(_, Class::Task)));

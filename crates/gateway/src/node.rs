@@ -1,6 +1,6 @@
 //! The gateway as its node's application: it submits messages, and reads the inbox and the reports.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,9 @@ struct Application<'a> {
     submitting: Mutex<()>,
     /// What has been spooled, from which a node that loses its disk settles its doubts.
     recorder: Mutex<Recorder>,
-    lookout: Mutex<Lookout>,
+    /// One for alerts alone, and one for all that may pass.
+    lookouts: Mutex<[Lookout; 2]>,
+    spooling: RefCell<Fault>,
     clocks_heard: Cell<Option<Instant>>,
 }
 
@@ -36,7 +38,8 @@ pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> In
         client,
         submitting: Mutex::default(),
         recorder: recorder.into(),
-        lookout: Mutex::default(),
+        lookouts: Mutex::default(),
+        spooling: Fault::new("spooling the node's messages").into(),
         clocks_heard: Cell::default(),
     };
     tokio::select! {
@@ -116,7 +119,7 @@ impl Application<'_> {
                 && !self.take(message, read.from).await?
             {
                 // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
-                self.export_alerts_ahead(read.from).await?;
+                self.export_ahead(read.from).await?;
                 sleep(RETRY).await;
                 return Ok(());
             }
@@ -127,23 +130,29 @@ impl Application<'_> {
     }
 
     /// For while the head of the inbox waits for room. `from` is the position that was last presented.
-    async fn export_alerts_ahead(&self, from: Option<Position>) -> Result<(), Error> {
-        let mut lookout = self.lookout.lock().await;
+    async fn export_ahead(&self, from: Option<Position>) -> Result<(), Error> {
+        // With room in the share, the head is too large for the spool, and may stay for days.
+        let has_room = self.gateway.with(|agent| agent.has_room_for_the_mesh());
+        let lookout = &mut self.lookouts.lock().await[usize::from(has_room)];
         let call = |request| async { self.client.call(request).await.ok() };
-        let is_alert = |message: &Delivery| message.id.flow.class == Class::Alert;
+        let may_pass = |message: &Delivery| match message.id.flow {
+            flow if self.gateway.with(|agent| agent.is_gateway(flow.source)) => false,
+            flow if flow.class == Class::Alert => true,
+            flow => has_room && flow.class != Class::Task && message.body.is_some(),
+        };
         let position = self.client.inbox(Read { from, max_entries: 0, wait: Duration::ZERO }).await?.next;
-        while let Some(mut alerts) = lookout.next(call, (owner(), position), Duration::ZERO, is_alert).await {
-            let found = alerts.len();
+        while let Some(mut messages) = lookout.next(call, (owner(), position), Duration::ZERO, may_pass).await {
+            let found = messages.len();
             let commits = self.gateway.with(|agent| {
-                alerts.retain(|it| it.body.clone().is_some_and(|body| agent.export(it, 0, body).is_ok()));
+                messages.retain(|message| agent.export_ahead(message));
                 agent.commits_needed()
             });
-            if alerts.len() < found {
+            if messages.len() < found {
                 lookout.look_again();
             }
-            if !alerts.is_empty() {
+            if !messages.is_empty() {
                 self.gateway.committed(commits).await;
-                self.recorder.lock().await.save_ahead(alerts).map_err(Error::Local)?;
+                self.recorder.lock().await.save_ahead(messages).map_err(Error::Local)?;
             }
             if lookout.is_at_end() {
                 break;
@@ -186,17 +195,26 @@ impl Application<'_> {
     /// Returns false if the spool has no room yet. The message then stays in the mesh's custody.
     async fn take(&self, message: Delivery, from: Option<Position>) -> Result<bool, Error> {
         let flow = message.id.flow;
-        if self.gateway.with(|agent| agent.is_gateway(flow.source)) {
+        let is_bundle = self.gateway.with(|agent| agent.is_gateway(flow.source));
+        let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
+        let bytes = if is_bundle { message.len } else { step };
+        // A small one may have been spooled already.
+        if message.body.is_none() && !self.gateway.with(|agent| agent.has_room_to_export(bytes)) {
+            let id = message.id;
+            self.spooling.borrow_mut().fail(format!("{id} needs {bytes} bytes; raise `spool_bytes`, or free the disk"));
+            return Ok(false);
+        }
+        self.spooling.borrow_mut().clear();
+        if is_bundle {
             let bundle = self.body(&message, 0, message.len).await?;
             let outcome = self.gateway.with(|agent| agent.receive(Sender::Gateway { transit: message.age }, &bundle));
             return Ok(outcome != Err(Rejection::Full));
         }
-        let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
         for offset in (0..message.len.max(1)).step_by(step as usize) {
             // Starting again would resend the fragments that have left, so a begun message waits here for room.
             let room = || self.gateway.when(|agent| agent.has_room_for_the_mesh().then_some(()));
             while offset > 0 && timeout(RETRY, room()).await.is_err() {
-                self.export_alerts_ahead(from).await?;
+                self.export_ahead(from).await?;
             }
             let part = self.body(&message, offset, step.min(message.len - offset)).await?;
             if self.gateway.with(|agent| agent.export(&message, offset, part)).is_err() {

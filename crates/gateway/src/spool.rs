@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use embermesh_bundle::{MessageId, Wire};
 use embermesh_node::api::Booking;
-use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Store};
+use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 pub use self::queues::{Lane, Queues, Slot};
 pub use self::records::{Booked, Digest, Moment, Origin, Parcel, Part, Seen, State, Ticket};
@@ -18,6 +18,7 @@ use self::seen::SeenIndex;
 /// Added to what each record counts against a share, so that tiny bundles cannot fill memory with their index.
 const INDEX_BYTES: u64 = 1 << 10;
 const ALERT_CHARGE_BYTES: u64 = 4 * INDEX_BYTES;
+const LEAST_MEMORY_BYTES: u64 = 48;
 const BYTES_PER_RECORD: usize = MAX_RECORD_BYTES / 2;
 /// Kept free of bundles, for the bookings, memories and positions without which none could leave.
 const MOST_RESERVE_BYTES: u64 = 256 << 10;
@@ -146,13 +147,17 @@ impl Spool {
         self.held.is_empty()
     }
 
+    /// Whether the cap and the disk leave room for it, whatever the shares say.
+    pub fn fits(&self, origin: Origin, len: u64) -> bool {
+        let reserve_bytes = MOST_RESERVE_BYTES.min(self.store.capacity_bytes() / 16);
+        // Reports tell of what has been taken already, so they may use half of the reserve.
+        self.store.free_bytes() >= len + if origin == Origin::Gateway { reserve_bytes / 2 } else { reserve_bytes }
+    }
+
     /// Stores all of the bundle or none of it.
     pub fn put(&mut self, parcel: Parcel, bundle: &[u8]) -> Result<(), Full> {
         let ticket = parcel.ticket;
-        let reserve_bytes = MOST_RESERVE_BYTES.min(self.store.capacity_bytes() / 16);
-        // Reports tell of what has been taken already, so they may use half of the reserve.
-        let reserve_bytes = if parcel.origin == Origin::Gateway { reserve_bytes / 2 } else { reserve_bytes };
-        if self.store.free_bytes() < bundle.len() as u64 + reserve_bytes {
+        if !self.fits(parcel.origin, bundle.len() as u64) {
             return Err(self.store.limit());
         }
         for (index, part) in (0..).zip(bundle.chunks(BYTES_PER_RECORD)) {
@@ -199,7 +204,9 @@ impl Spool {
     }
 
     pub fn book(&mut self, booked: Booked) -> Result<(), Full> {
-        let record = self.store.put(&Record::Booked(booked.clone()).to_bytes())?;
+        // Each booked bundle will need a memory in its turn.
+        let owed_bytes = (self.booked_ids.len() as u64 + 1) * 2 * LEAST_MEMORY_BYTES;
+        let record = put_freeing(&mut *self.store, &Record::Booked(booked.clone()).to_bytes(), owed_bytes)?;
         self.index_booking(record, booked);
         self.dirty = true;
         Ok(())
@@ -230,7 +237,7 @@ impl Spool {
     pub fn remember(&mut self, seen: Seen, is_task: bool) {
         let memory = Memory { number: self.seen.next_number(), is_task, seen };
         let bytes = Record::Memory(memory.clone()).to_bytes();
-        self.seen.insert(self.store.put(&bytes).ok(), bytes.len() as u64 + RECORD_OVERHEAD, memory);
+        self.seen.insert(put_freeing(&mut *self.store, &bytes, 0).ok(), bytes.len() as u64 + RECORD_OVERHEAD, memory);
         self.dirty = true;
     }
 
@@ -327,9 +334,15 @@ fn booked_id(booked: &Booked) -> Option<MessageId> {
     booked.booking.parse().ok().map(|booking: Booking| booking.id())
 }
 
+/// For the records without which no bundle could leave, even when another program has filled the disk.
+fn put_freeing(store: &mut dyn Store, record: &[u8], leave_bytes: u64) -> Result<RecordId, Full> {
+    let has_room = store.free_bytes_for(Reserve::Freeing) >= record.len() as u64 + RECORD_OVERHEAD + leave_bytes;
+    if has_room { Ok(store.put_reserved(record)) } else { Err(store.limit()) }
+}
+
 /// With no room, the older record stands.
 fn replace(store: &mut dyn Store, place: &mut Option<RecordId>, record: &Record) {
-    if let Some(older) = store.put(&record.to_bytes()).ok().and_then(|id| place.replace(id)) {
+    if let Some(older) = put_freeing(store, &record.to_bytes(), 0).ok().and_then(|id| place.replace(id)) {
         store.remove(older);
     }
 }

@@ -7,9 +7,11 @@ use std::process::Command;
 
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::Submission;
+use embermesh_node::api::{Submission, Watch};
 
-use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually, reading};
+use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually};
+
+const FIRST: Watch = Watch { from: None, max_entries: 1, wait: PATIENCE };
 
 /// Begins a TCPCL session as `ipn:8.0`, with no keepalives and segments and transfers of 64 KiB.
 fn dial(address: SocketAddr) -> Option<TcpStream> {
@@ -21,27 +23,49 @@ fn dial(address: SocketAddr) -> Option<TcpStream> {
 
 #[tokio::test]
 async fn an_alert_passes_a_file_and_a_backlog_for_which_the_spool_has_no_room() {
+    passes_a_file("", Class::Alert, Class::Reading, 1000).await;
+}
+
+#[tokio::test]
+async fn a_reading_passes_a_file_that_is_larger_than_the_spool() {
+    passes_a_file(", custody = true", Class::Reading, Class::Bulk, 10).await;
+}
+
+/// Files go to a peer that is down, and `class` goes to one that is up.
+async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count: usize) {
     let rig = Rig::new(&[Post, Sensor]);
     let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
     let sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
-    let file = Submission { envelope: envelope(1, Class::Bulk), body: vec![7; 600_000] };
+    let file = Submission { envelope: envelope(1, Class::Bulk), body: vec![7; 1_200_000] };
     sensor.client.submit(file).await.unwrap();
-    let peer = |node| format!("{{ id = 'ipn:{node}.0', accept_from = ['127.0.0.1'], plaintext = true }}");
+    eventually(async || post.client.watch_inbox(FIRST).await.is_ok_and(|view| !view.items.is_empty())).await;
+    let peer =
+        |node| format!("{{ id = 'ipn:{node}.0', accept_from = ['127.0.0.1'], plaintext = true{peer_settings} }}");
     let settings = format!(
         "socket = 'api.sock'\nspool = 'spool'\nspool_bytes = 1000000\nmax_bundle_bytes = 20000\nlisten = '{}'\n\
-         export = {{ to = 'ipn:7.3', alert = 'ipn:8.2' }}\npeers = [{}, {}]",
+         export = {{ to = 'ipn:7.3', {class} = 'ipn:8.3' }}\npeers = [{}, {}]",
         rig.address(1),
         peer(7),
         peer(8)
     );
     fs::write(rig.path(1, "gateway.toml"), settings).unwrap();
+    sensor
+        .client
+        .submit_batch(vec![Submission { envelope: envelope(1, backlog), body: b"smoke=4".to_vec() }; count])
+        .await
+        .unwrap();
+    eventually(async || post.client.status().await.unwrap().inbox_unread > count as u64).await;
+    sensor.client.submit(Submission { envelope: envelope(1, class), body: b"fire".to_vec() }).await.unwrap();
     let mut command = Command::new(BINARY);
     let _gateway = Process(command.arg("gateway").arg("--settings").arg(rig.path(1, "gateway.toml")).spawn().unwrap());
-    sensor.client.submit_batch(vec![reading(1, b"smoke=4"); 1000]).await.unwrap();
-    eventually(async || post.client.status().await.unwrap().inbox_unread > 700).await;
-    sensor.client.submit(Submission { envelope: envelope(1, Class::Alert), body: b"fire".to_vec() }).await.unwrap();
 
-    let (mut stream, mut received) = (dial(rig.address(1)).unwrap(), Vec::new());
+    let mut stream = None;
+    eventually(async || {
+        stream = dial(rig.address(1));
+        stream.is_some()
+    })
+    .await;
+    let (mut stream, mut received) = (stream.unwrap(), Vec::new());
     while !received.ends_with(b"fire") {
         let mut byte = [0];
         stream.read_exact(&mut byte).unwrap();

@@ -10,7 +10,7 @@ use super::{Agent, Rejection, dating, identity};
 use crate::bp::{Bundle, CreationTimestamp, Eid, FragmentInfo, HopInfo, Id, Type};
 use crate::routes::class_endpoint;
 use crate::settings::Peer;
-use crate::spool::{Digest, Origin};
+use crate::spool::{Digest, Origin, Seen};
 
 const EXPORT_HOP_LIMIT: u64 = 64;
 const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
@@ -27,8 +27,26 @@ impl Agent {
         if len <= limit || needs_whole { len } else { EXPORT_FRAGMENT_BYTES.min(limit) }
     }
 
+    pub fn has_room_to_export(&self, len: u64) -> bool {
+        self.spool.fits(Origin::Mesh, len)
+    }
+
+    /// Exports a whole message before its turn, and remembers not to do so again then. Returns whether it did.
+    pub fn export_ahead(&mut self, message: &Delivery) -> bool {
+        let spooled = message.body.clone().map(|body| self.spool_export(message, 0, body));
+        if let Some(Ok(Some(digest))) = spooled {
+            self.spool.remember(Seen { digest, until_ms: self.clock_ms, awaits: None }, false);
+        }
+        matches!(spooled, Some(Ok(_)))
+    }
+
     /// Expands a mesh message into a bundle, or the `part` of it at `offset` into a fragment.
     pub fn export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<(), Rejection> {
+        self.spool_export(message, offset, part).map(drop)
+    }
+
+    /// Returns the bundle's name, unless the spool knew it.
+    fn spool_export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<Option<Digest>, Rejection> {
         let flow = message.id.flow;
         let is_fragment = part.len() as u64 != message.len;
         let created = if is_fragment { self.date_fragments_of(message) } else { None };
@@ -46,12 +64,12 @@ impl Agent {
         bundle.primary.flags.do_not_fragment = self.export_peer(flow.class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
         if self.spool.knows(&identity(&bundle)) {
-            return Ok(());
+            return Ok(None);
         }
         self.require_room(Origin::Mesh, Some(flow.class))?;
         let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
         let age = if stays_undated { dating::leave_undated(&mut bundle, message.age) } else { message.age };
-        self.hold(Origin::Mesh, &bundle, age, None)
+        self.hold(Origin::Mesh, &bundle, age, None).map(|()| Some(identity(&bundle)))
     }
 
     fn date_fragments_of(&mut self, message: &Delivery) -> Option<DtnTime> {

@@ -10,6 +10,7 @@ use embermesh_node::api::{Booking, Outcome, Refusal, Report};
 use crate::rig::*;
 
 const SMALL_SPOOL: &str = "max_bundle_bytes = 20000\nspool_bytes = 1000000";
+const BOOKING: &str = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d";
 const EVERY_CLASS: &str = r#"classes = ["task", "alert", "reading", "bulk"]"#;
 
 fn reading(number: u64) -> Bundle {
@@ -128,6 +129,35 @@ fn a_task_that_could_not_be_remembered_is_refused() {
 }
 
 #[test]
+fn a_spool_that_is_over_its_cap_drains_into_the_mesh() {
+    let booking: Booking = BOOKING.parse().unwrap();
+    let mut rig = Rig::new("", "", "");
+    (0..200).for_each(|number| rig.receive(0, &bundle("ipn:100.1", "ipn:41.3", number, &payload(10_000))).unwrap());
+    rig.wait(SECOND);
+    rig.restart_with(load(&settings_text(SMALL_SPOOL, "", ""), &[]).unwrap());
+    let mut submitted = 0;
+    for _ in 0..200 {
+        let batch = rig.agent.next_for_mesh();
+        let booked = rig.agent.booked(batch, std::iter::repeat(Ok(booking)));
+        submitted += booked.len();
+        rig.agent.submitted(booked.into_iter().map(|(ticket, _)| (ticket, Ok(booking.id()))));
+        rig.wait(SECOND);
+    }
+    assert_eq!(submitted, 200);
+}
+
+#[test]
+fn a_message_that_was_exported_before_its_turn_is_not_exported_again() {
+    let mut rig = Rig::new("", "", "");
+    let mut alert = delivery(Class::Alert, 0, 4);
+    alert.body = Some(b"fire".to_vec());
+    assert!(rig.agent.export_ahead(&alert));
+    assert_eq!(rig.sent_to(0).len(), 1);
+    rig.agent.export(&alert, 0, b"fire".to_vec()).unwrap();
+    assert_eq!(rig.sent_to(0), []);
+}
+
+#[test]
 fn an_alert_gets_into_a_share_that_is_full() {
     let mut rig = Rig::new(SMALL_SPOOL, "", "");
     rig.agent.export(&delivery(Class::Bulk, 0, 300_000), 0, payload(300_000)).unwrap();
@@ -152,7 +182,7 @@ fn half_joined_bundles_that_fill_a_share_still_finish() {
 
 #[test]
 fn a_report_that_comes_before_the_nodes_answer_is_passed_on() {
-    let booking: Booking = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d".parse().unwrap();
+    let booking: Booking = BOOKING.parse().unwrap();
     let mut rig = Rig::new("status_reports = true", "", "");
     let mut asking = reading(1);
     asking.primary.flags.delivery_report_requested = true;
