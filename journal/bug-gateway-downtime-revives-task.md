@@ -13,8 +13,9 @@ or larger task was overtaken, so tasks from one source to one destination leave 
 
 **Test.** In `crates/gateway/tests/gateway/`: `tasks.rs`.
 
-**Cost.** Each such task takes a round trip to the peer, and this holds for any forwarded bundle of up to 64 KiB for service 1. A dated task
-from a source whose clock is slow by more than its lifetime is refused.
+**Cost.** In a first run on a link of 1 Mbit/s each task waited for a whole window of a file, and the last for 45 s. So files now wait while
+tasks are in line. Each such task still takes a round trip to the peer, and this holds for any forwarded bundle of up to 64 KiB for service
+1. A dated task from a source whose clock is slow by more than its lifetime is refused.
 
 **Left.** Tasks that go by way of a second gateway in the same mesh travel as readings, which keep no order. As tasks they would need the
 first gateway to be an issuer.

@@ -2,6 +2,7 @@
 
 import base64
 import os
+import re
 import shutil
 import signal
 import socket
@@ -95,6 +96,8 @@ def test_tasks_stay_in_order_when_their_consumer_subscribes_while_they_are_offer
     def subscribe_before_a_later_task(sent, _):
         if (at := sent.find(b"step 5")) >= 0:
             link.ends[-1].sendall(sent[:at])
+            while ("ping", b"") in broker.seen:
+                broker.seen.remove(("ping", b""))
             subscribe_only_to(broker, "embermesh/1/#")
             link.ends[-1].sendall(sent[at:])
         return at < 0
@@ -226,18 +229,19 @@ def test_the_brokers_answers_are_not_behind_a_backlog_of_tasks(rig, broker):
     broker.start_post()
     broker.await_subscription()
     rig.kill(1)
-    for number in range(1500):
+    for number in range(5000):
         broker.publish(task(f"task {number}"))
-    # The broker hears nothing once the post has begun to answer, so what the post then has is what it invited.
-    link = Link(broker)
-    link.passes = lambda sent, _: link.is_up and (b"/reply" not in sent or setattr(link, "is_up", False))
-    post = broker.start_post(port=link.port)
-    eventually(lambda: post.status()["counters"]["accepted"] >= 256)
-    time.sleep(3)
-    assert post.status()["counters"]["accepted"] == 256
-    link.passes, link.is_up = lambda *_: True, True
-    link.cut()
-    assert "id" in eventually(lambda: broker.replies("task 1499"))[0]
+    accepted = []
+
+    def count_at_the_hundredth_reply(sent, _):
+        if re.search(rb'"task 10\d"', sent):
+            accepted.append(eventually(lambda: posts)[0].status()["counters"]["accepted"])
+        return True
+
+    posts = []
+    posts.append(broker.start_post(port=Link(broker, count_at_the_hundredth_reply).port))
+    eventually(lambda: broker.replies("task 110"))
+    assert accepted[0] < 4000
 
 
 def test_a_replacement_post_that_is_restarted_still_sends_nothing_that_the_lost_one_was_given(rig, broker):

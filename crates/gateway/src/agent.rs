@@ -31,7 +31,7 @@ use self::labels::{describe, identity, is_export, slot};
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
 pub use self::to_mesh::Batch;
-pub use self::to_peers::{Outgoing, Transferred};
+pub use self::to_peers::{Outgoing, Transferred, Waiting};
 use crate::Settings;
 use crate::bp::custody::Signal;
 use crate::bp::status::{Event, Subject};

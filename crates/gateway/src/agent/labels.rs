@@ -10,7 +10,7 @@ use crate::spool::{Digest, Lane, Origin, Parcel, Slot};
 /// The ranks in a peer's lane. They are odd, and a bundle's parts have the even rank before it.
 const ALERT_RANK: u64 = 1;
 pub const URGENT_RANK: u64 = 3;
-const SMALL_RANK: u64 = 5;
+pub const SMALL_RANK: u64 = 5;
 const LARGE_RANK: u64 = 7;
 
 /// Where a bundle waits. It follows from the settings, so a restart with new ones reroutes the spool.

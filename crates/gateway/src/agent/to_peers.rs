@@ -1,6 +1,6 @@
 //! What goes out to peers.
 
-use super::labels::{URGENT_RANK, is_export};
+use super::labels::{SMALL_RANK, URGENT_RANK, is_export};
 use super::{Agent, dating, expired};
 use crate::bp::custody::CUSTODY_BLOCK;
 use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
@@ -19,6 +19,16 @@ pub struct Outgoing {
     pub bytes: Vec<u8>,
     /// Whether it could go as fragments.
     pub may_be_cut: bool,
+    /// Later tasks wait for its acknowledgement.
+    pub heads_a_line: bool,
+}
+
+/// What would go next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Waiting {
+    Urgent,
+    Small,
+    Other,
 }
 
 /// How an [`Outgoing`] ended.
@@ -46,9 +56,12 @@ impl Agent {
         self.queues.retry(Lane::Peer(peer));
     }
 
-    pub fn has_urgent_for(&self, peer: PeerIndex) -> bool {
-        let first = self.queues.ready_in(Lane::Peer(peer)).next();
-        first.is_some_and(|(rank, _)| rank <= URGENT_RANK)
+    pub fn waiting_for(&self, peer: PeerIndex) -> Option<Waiting> {
+        self.queues.ready_in(Lane::Peer(peer)).next().map(|(rank, _)| match rank {
+            ..=URGENT_RANK => Waiting::Urgent,
+            _ if rank <= SMALL_RANK => Waiting::Small,
+            _ => Waiting::Other,
+        })
     }
 
     /// The next bundle for a peer that takes transfers of up to `limit_bytes`. Tell [`Self::transferred`] how it went.
@@ -167,6 +180,7 @@ impl Agent {
         if bytes.len() > limit_bytes {
             return Err(format!("it is over its peer's {limit_bytes} bytes, and {why}"));
         }
-        Ok(Some(Outgoing { ticket, bytes, may_be_cut }))
+        let heads_a_line = self.queues.behind(whole).next().is_some();
+        Ok(Some(Outgoing { ticket, bytes, may_be_cut, heads_a_line }))
     }
 }

@@ -17,6 +17,7 @@ use super::Error;
 use super::handshake::{Connection, Terms};
 use super::message::{Codec, Message};
 use crate::Gateway;
+use crate::agent::Waiting;
 
 /// Answers that wait for the disk or the socket. When they are this many, reading stops.
 const MOST_UNSENT_ANSWERS: usize = 1024;
@@ -63,7 +64,9 @@ impl Session<'_> {
     async fn must_give_way(&self) {
         loop {
             sleep(LOOK_FOR_URGENT_EVERY).await;
-            if self.gateway.with(|agent| agent.has_urgent_for(self.terms.peer)) && self.window(Window::gives_way) {
+            if self.gateway.with(|agent| agent.waiting_for(self.terms.peer)) == Some(Waiting::Urgent)
+                && self.window(Window::gives_way)
+            {
                 return;
             }
         }

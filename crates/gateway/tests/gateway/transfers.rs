@@ -138,3 +138,17 @@ async fn a_transfer_that_holds_up_an_alert_is_ended_and_goes_on_in_fragments() {
     assert_eq!(receiver.collect().await.payload.data, b"fire");
     assert!(receiver.collect().await.primary.flags.is_fragment);
 }
+
+#[tokio::test]
+async fn no_file_goes_between_tasks_that_wait_for_one_another() {
+    let address = start_plain("").await;
+    let mut sender = Peer::join(address, "ipn:100.0").await;
+    for (number, to, len) in [(1, "ipn:200.4", 100_000), (2, "ipn:200.1", 1), (3, "ipn:200.1", 1), (4, "ipn:200.1", 1)]
+    {
+        sender.hand_over(&bundle("ipn:100.1", to, number, &payload(len))).await;
+    }
+    let mut receiver = Peer::join(address, "ipn:200.0").await;
+    for number in [2, 3, 4, 1] {
+        assert_eq!(receiver.collect().await.primary.id.timestamp.sequence_number(), number);
+    }
+}

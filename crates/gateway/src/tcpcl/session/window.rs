@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use crate::agent::{Outgoing, SHORT_TRANSFER_BYTES, Ticket, Transferred};
+use crate::agent::{Outgoing, SHORT_TRANSFER_BYTES, Ticket, Transferred, Waiting};
 use crate::tcpcl::message::{END, START, Segment};
 
 const MOST_TRANSFERS: usize = 128;
@@ -21,6 +21,7 @@ struct Unanswered {
     len: u64,
     acknowledged: u64,
     may_be_cut: bool,
+    heads_a_line: bool,
     began: Instant,
 }
 
@@ -42,9 +43,17 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn is_open(&mut self) -> bool {
+    pub fn is_open_to(&mut self, next: Waiting) -> bool {
         let bytes: u64 = self.unanswered.values().map(|it| it.len - it.acknowledged).sum();
-        self.unanswered.len() < MOST_TRANSFERS && bytes < self.backlog_bytes().clamp(LEAST_BYTES, MOST_BYTES)
+        let most_bytes = self.backlog_bytes().clamp(LEAST_BYTES, MOST_BYTES);
+        // Tasks go one at a time, and each would wait for a whole window.
+        let has_line = self.unanswered.values().any(|it| it.heads_a_line);
+        let most_bytes = match next {
+            Waiting::Small if has_line => most_bytes / 16,
+            Waiting::Other if has_line => 0,
+            _ => most_bytes,
+        };
+        self.unanswered.len() < MOST_TRANSFERS && bytes < most_bytes
     }
 
     /// Looks for a transfer that will take much longer yet, and could go as fragments. If there is one, the caller
@@ -73,13 +82,14 @@ impl Window {
         self.last_progress.filter(|_| !self.unanswered.is_empty()).map_or(Duration::ZERO, |then| then.elapsed())
     }
 
-    pub fn add(&mut self, Outgoing { ticket, bytes, may_be_cut }: Outgoing) {
+    pub fn add(&mut self, Outgoing { ticket, bytes, may_be_cut, heads_a_line }: Outgoing) {
         if self.unanswered.is_empty() {
             self.handle_progress();
         }
         self.next_transfer += 1;
         let (len, began) = (bytes.len() as u64, Instant::now());
-        self.unanswered.insert(self.next_transfer, Unanswered { ticket, len, acknowledged: 0, may_be_cut, began });
+        self.unanswered
+            .insert(self.next_transfer, Unanswered { ticket, len, acknowledged: 0, may_be_cut, heads_a_line, began });
         self.unsent = Some(Unsent { transfer: self.next_transfer, rest: bytes.into(), started: false });
     }
 

@@ -7,8 +7,8 @@ use tokio::time::{Instant, timeout};
 use tokio_util::codec::FramedWrite;
 
 use super::{Answer, PATIENCE, Session};
-use crate::agent::Agent;
 use crate::tcpcl::Error;
+use crate::tcpcl::handshake::Terms;
 use crate::tcpcl::message::{Codec, Message, Segment, ending};
 
 impl Session<'_> {
@@ -57,8 +57,11 @@ impl Session<'_> {
     fn next_segment(&self) -> Option<Segment> {
         self.window(|window| {
             window.next_segment(self.terms.segment_bytes).or_else(|| {
-                let next = |agent: &mut Agent| agent.next_for_peer(self.terms.peer, self.terms.transfer_limit_bytes);
-                let outgoing = window.is_open().then(|| self.gateway.with(next))??;
+                let Terms { peer, transfer_limit_bytes, .. } = self.terms;
+                let outgoing = self.gateway.with(|agent| {
+                    let is_open = window.is_open_to(agent.waiting_for(peer)?);
+                    is_open.then(|| agent.next_for_peer(peer, transfer_limit_bytes))?
+                })?;
                 window.add(outgoing);
                 window.next_segment(self.terms.segment_bytes)
             })
