@@ -48,23 +48,29 @@ pub(super) fn lost_its_page(case: &Case, story: &Story) -> bool {
 fn check_warnings(case: &Case, findings: &mut Findings) {
     let mut final_s = vec![f64::INFINITY; case.lives.len()];
     for (event, msg) in case.record.events.iter().filter_map(|event| Some((event, event.msg?))) {
-        let has_lost = |node, since_s| {
-            case.troubles.disk_losses.iter().any(|&(at_s, one)| one == node && (since_s..=event.t_s).contains(&at_s))
-        };
+        let has_lost = |node| case.troubles.disk_losses.iter().any(|&(at_s, one)| one == node && at_s <= event.t_s);
         let final_s = &mut final_s[msg as usize];
         let what = match event.kind {
+            EventKind::ReportDelivered | EventKind::ReportExpired
+                if final_s.is_finite() && !case.troubles.crashes(event.node).any(|at_s| at_s <= event.t_s) =>
+            {
+                "a second final report with no restart"
+            }
             EventKind::ReportDelivered | EventKind::ReportExpired => {
                 *final_s = event.t_s;
                 continue;
             }
             EventKind::ReportOverdue if final_s.is_finite() => "overdue after a final report",
             EventKind::ReportInDoubt
-                if !(has_lost(case.story(msg).sent.to, f64::NEG_INFINITY) || lost_its_page(case, &case.story(msg))) =>
+                if !(has_lost(case.story(msg).sent.to) || lost_its_page(case, &case.story(msg))) =>
             {
                 "in doubt with no disk lost"
             }
-            EventKind::ReportInDoubt if final_s.is_finite() && !has_lost(event.node, *final_s) => {
-                "in doubt after a final report"
+            EventKind::ReportInDoubt if final_s.is_finite() => "in doubt after a final report",
+            EventKind::ReportInDoubt
+                if case.troubles.destination_lost_s(&case.story(msg)).is_infinite() && !lost_its_page(case, &case.story(msg)) =>
+            {
+                "in doubt though newer than the loss"
             }
             _ => continue,
         };
@@ -94,23 +100,27 @@ fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 6] {
 }
 
 fn delivered_late(case: &Case, story: &Story) -> bool {
-    let limit_s = story.latest_end_s() + SLACK_S + case.troubles.unmeasured_s;
+    let unmeasured_s = case.troubles.unmeasured_within(story.life.offered_s..story.life.delivered_s);
+    let limit_s = story.latest_end_s() + SLACK_S + unmeasured_s;
     story.life.delivered_s > limit_s
         && case.troubles.written_as_early_as(story.sent.to, story.life.delivered_s) > limit_s
 }
 
 fn expired_early(case: &Case, story: &Story) -> bool {
     let early = |at_s: f64| at_s < story.earliest_end_s() - SLACK_S;
+    let until_overdue = story.life.offered_s..story.life.overdue_s;
+    let was_off = || case.troubles.unmeasured_outages(story.sent.from, until_overdue).next().is_some();
     let gave_up = early(story.life.expired_s)
         || early(story.life.skipped_s)
         // A source that cannot tell how long it was off must warn as soon as the lifetime may be over.
-        || (early(story.life.overdue_s) && !case.troubles.was_off_with_a_wrong_clock(story.sent.from));
+        || (early(story.life.overdue_s) && !was_off());
     gave_up && !case.superseded(story)
 }
 
 fn expiry_unreported(case: &Case, story: &Story) -> bool {
     let troubles = &case.troubles;
-    let limit_s = troubles.after_peace(story.sent.from, story.latest_end_s() + troubles.unmeasured_s, OVERDUE_WITHIN_S);
+    let unmeasured_s = troubles.unmeasured_within(story.life.offered_s..f64::INFINITY);
+    let limit_s = troubles.after_peace(story.sent.from, story.latest_end_s() + unmeasured_s, OVERDUE_WITHIN_S);
     let source_remembers = limit_s < troubles.source_lost_s(story).min(case.script.workload.duration_s);
     source_remembers && story.life.overdue_s.min(story.life.expired_s) > limit_s
 }

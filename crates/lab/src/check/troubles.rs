@@ -54,11 +54,7 @@ impl Troubles {
             troubles.disk_losses.extend(trouble.loses_disk().then_some((at_s, node)));
             troubles.by_node.entry(node).or_default().push(trouble);
         }
-        for fault in faults.iter().filter(|fault| !matches!(fault.kind, FaultKind::Clock | FaultKind::AppDown)) {
-            if troubles.clock_was_wrong(fault.node, fault.at_s..fault.at_s + fault.for_s) {
-                troubles.unmeasured_s += fault.for_s;
-            }
-        }
+        troubles.unmeasured_s = troubles.unmeasured_within(f64::NEG_INFINITY..f64::INFINITY);
         troubles
     }
 
@@ -97,8 +93,16 @@ impl Troubles {
         self.of(node).any(|trouble| trouble.kind == FaultKind::Clock && overlaps(&trouble.span))
     }
 
-    pub fn was_off_with_a_wrong_clock(&self, node: NodeId) -> bool {
-        self.outages(node).any(|outage| self.clock_was_wrong(node, outage))
+    /// The node's outages on a wrong clock that touch `during`.
+    pub fn unmeasured_outages(&self, node: NodeId, during: Span) -> impl Iterator<Item = Span> {
+        let touching = self.outages(node).filter(move |outage| outage.start <= during.end && during.start <= outage.end);
+        touching.filter(move |outage| outage.end.is_finite() && self.clock_was_wrong(node, outage.clone()))
+    }
+
+    /// The part of `unmeasured_s` that can have touched a message which was alive `during` this time.
+    pub fn unmeasured_within(&self, during: Span) -> f64 {
+        let outages = self.by_node.keys().flat_map(|&node| self.unmeasured_outages(node, during.clone()));
+        outages.map(|outage| outage.end - outage.start).sum()
     }
 
     /// When the source first lost a disk that may have held the message; infinite if it never did.
