@@ -189,7 +189,7 @@ fn a_doubt_needs_an_earlier_loss_and_no_warning_follows_a_final_report() {
     assert_eq!(doubted(103.0).fault(200.0, SENSOR, FaultKind::Wipe, 1.0).broken(), ["in doubt with no disk lost"]);
     let late = || doubted(300.0).fault(200.0, SENSOR, FaultKind::Wipe, 1.0);
     assert_eq!(late().broken(), ["in doubt after a final report"]);
-    assert_eq!(late().fault(200.0, POST, FaultKind::Rollback, 1.0).broken(), NOTHING);
+    assert_eq!(late().fault(200.0, POST, FaultKind::Rollback, 1.0).broken(), ["in doubt after a final report"]);
     assert!(late().fault(5.0, POST, FaultKind::Rollback, 1.0).broken().contains(&"in doubt after a final report"));
     let again = faultless().add(300.0, ReportOverdue, SHORT_TASK).fault(200.0, POST, FaultKind::Rollback, 1.0);
     assert_eq!(again.broken(), ["overdue after a final report"]);
@@ -282,9 +282,12 @@ fn untrue_reports_are_caught() {
     assert_eq!(faultless().moved(20.0, ReportOverdue, SHORT_TASK).broken(), ["expired early"]);
     assert_eq!(
         faultless().add(200.0, ReportExpired, TASK).broken(),
-        ["expired early", "reported expired but delivered"]
+        ["a second final report with no restart", "expired early", "reported expired but delivered"]
     );
-    assert_eq!(faultless().add(200.0, ReportDelivered, SHORT_TASK).broken(), ["reported delivered but not"]);
+    assert_eq!(
+        faultless().add(200.0, ReportDelivered, SHORT_TASK).broken(),
+        ["a second final report with no restart", "reported delivered but not"]
+    );
     assert_eq!(faultless().without(ReportOverdue, SHORT_TASK).broken(), ["no expiry report"]);
     let stale = faultless().without(ReportExpired, SHORT_TASK).add(103.5, Delivered, SHORT_TASK);
     let stale = stale.add(107.0, ReportDelivered, SHORT_TASK);

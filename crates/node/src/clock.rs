@@ -362,7 +362,7 @@ impl Clock {
     }
 
     /// Has the disk show that the node was still running now.
-    pub fn note_running(&mut self) {
+    fn note_running(&mut self) {
         self.needs_saving |= self.steady_ms() >= self.calendar.saved_at + RUNNING_NOTED_APART_MS;
     }
 
@@ -389,11 +389,6 @@ impl Clock {
     pub fn age(&self, stamp: Stamp) -> Age {
         let off = self.time_off(stamp.at, self.steady_ms());
         stamp.age_at(self.steady_ms()).widened(off.proven_ms, off.most_ms, off.is_guessed)
-    }
-
-    /// The age when the start before this one ended, if `stamp` is from an earlier start. It leaves out time off.
-    pub fn age_at_last_stop(&self, stamp: Stamp) -> Option<Age> {
-        (stamp.at < self.steady_at_start).then(|| stamp.age_at(self.steady_at_start))
     }
 
     /// What the upper bound on an age can come down to, if this node's clock is put right.

@@ -87,14 +87,6 @@ impl Core {
                 _ => wake_in(warning_in_ms),
             }
         }
-        if id.class != Class::Task
-            && !said_to_be_over.is_empty()
-            && self.destination().has_served_any(id, &said_to_be_over)
-        {
-            // After a crash, only what was in time when the node stopped is served again.
-            self.clock.note_running();
-            self.save_calendar();
-        }
         for held in said_to_be_over {
             // Later tasks pass one in doubt as soon as it is dropped.
             let is_doubted = id.class == Class::Task && self.flows[&id].in_doubt.contains(held.seq);

@@ -67,15 +67,19 @@ fn check_warnings(case: &Case, findings: &mut Findings) {
                 "in doubt with no disk lost"
             }
             EventKind::ReportInDoubt if final_s.is_finite() => "in doubt after a final report",
-            EventKind::ReportInDoubt
-                if case.troubles.destination_lost_s(&case.story(msg)).is_infinite() && !lost_its_page(case, &case.story(msg)) =>
-            {
-                "in doubt though newer than the loss"
+            EventKind::ReportInDoubt if stays_in_needless_doubt(case, &case.story(msg)) => {
+                "stays in doubt though newer than the loss"
             }
             _ => continue,
         };
         findings.add(Promise::TrueReports, what, || format!("at {:.2} s, {}", event.t_s, case.story(msg).describe()));
     }
+}
+
+/// A doubt that comes of a guessed age may be reported, but it must be cleared once the age is known.
+fn stays_in_needless_doubt(case: &Case, story: &Story) -> bool {
+    let is_cleared = story.delivered() || story.life.expired_s.is_finite();
+    !(is_cleared || case.troubles.destination_lost_s(story).is_finite() || lost_its_page(case, story))
 }
 
 fn untruths(case: &Case, story: &Story) -> [(&'static str, bool); 6] {

@@ -95,7 +95,8 @@ impl Troubles {
 
     /// The node's outages on a wrong clock that touch `during`.
     pub fn unmeasured_outages(&self, node: NodeId, during: Span) -> impl Iterator<Item = Span> {
-        let touching = self.outages(node).filter(move |outage| outage.start <= during.end && during.start <= outage.end);
+        let touching =
+            self.outages(node).filter(move |outage| outage.start <= during.end && during.start <= outage.end);
         touching.filter(move |outage| outage.end.is_finite() && self.clock_was_wrong(node, outage.clone()))
     }
 

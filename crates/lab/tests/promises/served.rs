@@ -152,8 +152,8 @@ fn a_task_whose_reply_a_crash_cut_off_never_starts_late() {
 }
 
 #[test]
-fn a_reading_whose_reply_a_crash_cut_off_is_given_again() {
-    for off_s in [40.0, HOUR_S] {
+fn a_reading_whose_reply_a_crash_cut_off_is_given_again_only_within_its_lifetime() {
+    for off_s in [5.0, 40.0, DAY_S] {
         let mut mesh = pair();
         mesh.connect(1, 2);
         mesh.act(2, [Action::StopApplication]);
@@ -164,6 +164,10 @@ fn a_reading_whose_reply_a_crash_cut_off_is_given_again() {
         mesh.run_for(off_s);
         mesh.act(2, [Action::Start, Action::StartApplication]);
         mesh.run_for(120.0);
-        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![id], vec![Outcome::Overdue, Outcome::Delivered]));
+        let expected = match off_s < 20.0 {
+            true => (vec![id], vec![Outcome::Delivered]),
+            false => (vec![], vec![Outcome::Overdue, Outcome::InDoubt]),
+        };
+        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), expected);
     }
 }

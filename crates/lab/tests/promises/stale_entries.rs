@@ -3,6 +3,7 @@
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start, StartApplication, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired};
+use embermesh_node::api::{Read, Record};
 
 use crate::*;
 
@@ -145,4 +146,34 @@ fn tasks_of_mixed_lifetimes_are_accepted_and_run_in_order() {
     let tasks: Vec<_> = (0..500).flat_map(|_| [HOUR_S, DAY_S]).map(|lifetime_s| mesh.task(1, 2, lifetime_s)).collect();
     mesh.meet(1, 2, 120.0);
     assert!(mesh.delivered(2) == tasks);
+}
+
+#[test]
+fn entries_that_are_never_shown_do_not_fill_a_small_page() {
+    let mut mesh = pair();
+    let had = [(); 3].map(|()| mesh.task(1, 2, HOUR_S));
+    mesh.connect(1, 2);
+    assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == had));
+    mesh.cut(1, 2);
+    let mut record = Record::default();
+    mesh.inbox(2).iter().for_each(|entry| record.note(entry));
+    mesh.act(2, [StopApplication]);
+    mesh.act(2, WIPE);
+    had.into_iter().for_each(|task| _ = mesh.call(1, Request::Cancel(task)));
+    let new = mesh.task(1, 2, HOUR_S);
+    mesh.connect(1, 2);
+    mesh.run_for(30.0);
+    let (mut from, mut messages) = (None, Vec::new());
+    for max_entries in [0, 1, 1, 1, 1, 1, 1] {
+        let read = Read { from, max_entries, wait: Duration::from_secs(5) };
+        let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
+        from = Some(page.next);
+        messages.extend(page.items.into_iter().filter(|(entry, _)| matches!(entry, Entry::Message(_))));
+        if max_entries == 0 {
+            mesh.run_for(1.0);
+            mesh.call(2, Request::PresentRecord(Box::new(record.clone())));
+            mesh.run_for(120.0);
+        }
+    }
+    assert!(matches!(&messages[..], [(Entry::Message(task), _)] if task.id == new), "{messages:?}");
 }

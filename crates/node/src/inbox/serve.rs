@@ -2,13 +2,12 @@
 //!
 //! An entry that was served, and is asked for again after its lifetime, is shown as skipped so that it never starts
 //! late. Acknowledging the first serving delivers it. Acknowledging the second leaves it in doubt, never expired.
-//! Only what is not a task is given again as it was, if a crash of the node may have cut off the reply.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
 
 use super::RECORDED;
 use crate::api::{Delivery, Entry, Health, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
@@ -19,8 +18,6 @@ use crate::piece::pieces_in;
 use crate::status::PIECE_BYTES;
 
 pub(super) const MOST_PAGE_BYTES: u64 = 2 << 20;
-/// An application that was reading when its node crashed has asked again this soon after the start.
-const BACK_WITHIN: Duration = Duration::from_secs(10);
 
 /// What an entry is at this moment.
 enum EntryState {
@@ -149,7 +146,11 @@ impl Destination<'_> {
                     page.next.is_late = true;
                     return self.hand_over(page, 0);
                 }
-                EntryState::Damaged if items.is_empty() && self.withdraw(id, pieces.into()) => return None,
+                EntryState::Damaged
+                    if items.is_empty() && (self.withdraw(id, pieces.into()) || self.defer_tasks(id)) =>
+                {
+                    return None;
+                }
                 EntryState::Stale if items.is_empty() && self.withdraw_stale(id) => return None,
                 EntryState::Ready(_) | EntryState::Late | EntryState::Stale | EntryState::Damaged => break,
             };
@@ -178,11 +179,6 @@ impl Destination<'_> {
     /// The pieces of the flow's unacknowledged entries that the application may have had.
     pub(super) fn served_in(&self, id: FlowId) -> Ranges {
         self.entries_before(self.inbox.served.end()).filter(|(flow, _)| *flow == id).map(|(_, pieces)| pieces).collect()
-    }
-
-    pub fn has_served_any(&self, id: FlowId, pieces: &[Held]) -> bool {
-        let served = self.served_in(id);
-        pieces.iter().any(|held| served.contains(held.seq))
     }
 
     /// The unacknowledged entries before `index`, a run at a time.
@@ -259,22 +255,14 @@ impl Destination<'_> {
         let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces));
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return EntryState::Damaged };
         let was_served = index < self.inbox.served.end();
-        let was_cut_off = was_served && id.class != Class::Task && self.may_have_been_cut_off(&first);
         let is_over = self.clock.age(first.stamp).least >= first.lifetime_ms.into();
-        if first.is_in_time(id.class, self.clock) || was_cut_off {
+        if first.is_in_time(id.class, self.clock) {
             self.delivery_of(MessageId { flow: id, seq }).map_or(EntryState::Damaged, EntryState::Ready)
         } else if was_served && is_over && self.is_surely_ending(id.class, &first) {
             EntryState::Late
         } else {
             EntryState::Stale
         }
-    }
-
-    /// Whether a crash may have cut off the reply that served a message in time, and this is the read that makes up for it.
-    fn may_have_been_cut_off(&self, first: &Held) -> bool {
-        let lifetime_ms = u64::from(first.lifetime_ms);
-        self.clock.uptime() < BACK_WITHIN
-            && self.clock.age_at_last_stop(first.stamp).is_some_and(|age| age.most < lifetime_ms)
     }
 
     /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.
