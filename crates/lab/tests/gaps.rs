@@ -137,7 +137,11 @@ fn copies_left_blindly(rate_bps: u64) -> usize {
     meet(&mut mesh, source, drone, 4.0);
     assert!(holds(&mesh, drone, id));
     sensors.clone().for_each(|sensor| meet(&mut mesh, drone, sensor, 4.0));
-    sensors.filter(|&sensor| holds(&mesh, sensor, id)).count()
+    // Its source had no time for a mirror, so the drone makes one.
+    let (mirrors, copies): (Vec<_>, Vec<_>) =
+        sensors.flat_map(|sensor| mesh.holdings(sensor)).partition(|holding| holding.owed.contains(id.seq));
+    assert_eq!(mirrors.len(), 1);
+    copies.len()
 }
 
 #[test]

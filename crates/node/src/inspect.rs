@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use crate::Node;
 use crate::api::{Reply, RequestId};
 use crate::core::{Core, Effect};
-use crate::flow::Flow;
+use crate::flow::{Flow, Held};
 use crate::outbox::Told;
 use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;
@@ -109,10 +109,11 @@ impl Core {
         let held = flow.and_then(|flow| flow.get(id.seq));
         let awaited = self.outbox.awaited().get(&id).map(|(awaited, _)| awaited);
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
+        let pieces = held.map_or(id.seq..id.seq + 1, Held::onward);
         let exchanges = flow.iter().flat_map(|flow| &flow.exchanges);
-        let present = exchanges.filter(|exchange| exchange.has.contains(id.seq)).map(|exchange| exchange.peer);
+        let present = exchanges.filter(|exchange| exchange.has.covers(pieces.clone())).map(|exchange| exchange.peer);
         let absences = flow.iter().flat_map(|flow| &flow.absences);
-        let absent = absences.filter(|absence| absence.pieces.contains(id.seq)).map(|absence| absence.peer);
+        let absent = absences.filter(|absence| absence.pieces.covers(pieces.clone())).map(|absence| absence.peer);
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
             Some(flow) => self.state_of_held(id, flow),
             None if awaited.is_some_and(|one| one.told == Told::GivenUp) => (State::InDoubt, None),
@@ -178,19 +179,18 @@ impl Core {
             };
             return (State::Arrived, Some(reason.into()));
         }
-        let successor = flow.exchanges.iter().find(|exchange| exchange.succeeds.contains(seq));
+        let pieces = flow.get(seq).map_or(seq..seq + 1, Held::onward);
+        let successor = flow.exchanges.iter().find(|exchange| exchange.succeeds.covers(pieces.clone()));
         let reason = match (successor, self.router.route(destination)) {
             (Some(exchange), _) => format!("a receipt; node {} has custody", exchange.peer),
             (None, Some(hop)) => format!("its turn on the link to node {}, or for room there", hop.via),
             (None, None) => format!("a path to node {destination}, or a carrier"),
         };
         // Only a neighbour's word counts: a piece that was sent may have gone into a dead link.
-        let has_gone_on = !flow.custody().contains(seq) && !flow.embargoed().contains(seq)
-            || flow
-                .exchanges
-                .iter()
-                .any(|one| [&one.succeeds, &one.answers_for, &one.mirrors].iter().any(|set| set.contains(seq)))
-            || flow.absences.iter().any(|absence| absence.pieces.contains(seq));
+        let promised = flow.exchanges.iter().flat_map(|one| [&one.succeeds, &one.answers_for, &one.mirrors]);
+        let promised = promised.chain(flow.absences.iter().map(|absence| &absence.pieces));
+        let here = flow.custody().union(flow.embargoed()).intersection(&pieces.into());
+        let has_gone_on = promised.fold(here, |only_here, set| only_here.without(set)).is_empty();
         let state = if flow.overdue.contains(seq) {
             State::Overdue
         } else if has_gone_on {
@@ -209,8 +209,10 @@ fn describe_blockers(tasks: &[MessageId]) -> String {
     format!("earlier tasks to run, end or be cancelled: {}{more}", names.join(", "))
 }
 
+/// How many messages have any of `pieces`.
 fn messages_in(flow: &Flow, pieces: &Ranges) -> u64 {
-    flow.among(pieces).filter(|held| held.is_first).count() as u64
+    let mut end = None;
+    flow.among(pieces).filter(|held| end.replace(held.onward().end) != end).count() as u64
 }
 
 fn state_in(tally: &Tally, id: MessageId) -> State {

@@ -43,7 +43,7 @@ impl NoteSlot {
 pub struct Vault {
     store: Box<dyn Store>,
     pub escape_buffer: EscapeBuffer,
-    /// The records of this node's own tasks, each with its [`Outline`].
+    /// The records of the pieces that have an [`Outline`], each with that of its outline.
     outlines: BTreeMap<RecordId, RecordId>,
     begun: Ticket,
     synced: Ticket,
@@ -130,8 +130,7 @@ impl Vault {
             let bytes = self.buffer.len();
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
-            if stored.flow.class == Class::Task && stored.origin != Origin::Received {
-                let outline = Note::Outline(Outline::of(stored.flow, Held::new(stored, record, bytes)));
+            if let Some(outline) = Outline::of(stored.flow, Held::new(stored, record, bytes)).map(Note::Outline) {
                 self.outlines.extend(self.store.put(&outline.to_bytes()).map(|outline| (record, outline)));
             }
             return Ok((record, bytes));

@@ -1,5 +1,7 @@
 //! What is accepted is kept, moves on, and arrives once.
 
+mod second_copies;
+
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{Class, NodeId};
 use embermesh_lab::faults::Action::{Kill, StartApplication, StopApplication};

@@ -4,6 +4,7 @@ use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_store::Disk;
 
 use crate::*;
 
@@ -23,7 +24,7 @@ fn damage_anywhere_on_a_source_is_reported_and_mended_from_its_mirror() {
         spoil(&mesh, 2, place, 64);
         if restarts {
             mesh.act(2, [Kill, Start]);
-            assert!(place == PLACES - 1 || mesh.status(2).damaged_records > 0, "{place}");
+            assert!(mesh.status(2).damaged_records > 0, "{place}");
         }
         mesh.meet(1, 2, 120.0);
         assert_eq!(mesh.received(1), ids, "{place} {restarts}");
@@ -74,7 +75,6 @@ fn with_a_damaged_task(bytes: usize, place: u64, is_mirrored: bool) -> (Harness,
     let before = mesh.disk(1).data_bytes();
     let task = mesh.send(1, 2, Class::Task, &vec![1; bytes], HOUR_S).unwrap();
     mesh.meet(1, 3, if is_mirrored { 40.0 } else { 0.0 });
-    // Damage to the last commit would be an old disk.
     mesh.reading(1, 3, DAY_S);
     mesh.act(1, [Kill]);
     mesh.disk(1).scramble_at(before + place, 16);
@@ -110,5 +110,83 @@ fn a_damaged_task_with_no_second_copy_is_reported_and_can_be_cancelled() {
         mesh.meet(1, 2, if cancels { 30.0 } else { HOUR_S + 60.0 });
         assert!(mesh.inbox(2)[0] == Entry::Skipped(damaged) && mesh.delivered(2) == [later]);
         assert_eq!(mesh.outcomes(damaged), outcomes);
+    }
+}
+
+/// Spoils the piece that holds `bytes`, which are on the disk once.
+fn spoil_bytes(mesh: &Harness, node: u32, bytes: &[u8]) {
+    let disk = mesh.disk(node);
+    for file in disk.list().unwrap() {
+        let mut all = vec![0; disk.length(file).unwrap() as usize];
+        disk.read(file, 0, &mut all).unwrap();
+        if let Some(at) = all.windows(bytes.len()).position(|window| window == bytes) {
+            disk.write(file, at as u64, &[0; 8]).unwrap();
+            return disk.sync(file).unwrap();
+        }
+    }
+    panic!("they are not on the disk")
+}
+
+/// No run of eight bytes comes twice.
+fn numbered(len: u32) -> Vec<u8> {
+    (0..len / 4).flat_map(|number| (number | 0xAB << 24).to_le_bytes()).collect()
+}
+
+#[test]
+fn a_file_arrives_if_each_piece_is_sound_on_its_source_or_its_mirror() {
+    for at_source in [100, 20_000] {
+        let (mut mesh, body) = (Harness::new(&[Post, Sensor, Sensor]), numbered(20_480));
+        mesh.connect(2, 3);
+        let id = mesh.send(2, 1, Class::Bulk, &body, DAY_S).unwrap();
+        mesh.run_for(40.0);
+        for (node, at) in [(2, at_source), (3, 7000)] {
+            mesh.act(node, [Kill]);
+            spoil_bytes(&mesh, node, &body[at..][..16]);
+            mesh.act(node, [Start]);
+        }
+        mesh.meet(1, 2, 120.0);
+        assert_eq!(mesh.delivered(1), [id], "{at_source}");
+    }
+}
+
+#[test]
+fn a_message_that_is_damaged_at_its_source_is_reported() {
+    let places = [(Class::Reading, 300, 100), (Class::Bulk, 20_480, 100), (Class::Bulk, 20_480, 20_000)];
+    for ((class, len, at), is_mirrored) in places.into_iter().flat_map(|place| [(place, false), (place, true)]) {
+        let (mut mesh, body) = (Harness::new(&[Post, Sensor, Sensor]), numbered(len));
+        let envelope =
+            Envelope { lifetime: Duration::from_secs(200), receipt: is_mirrored, ..envelope(1, class, None) };
+        let id = accepted(mesh.call(2, Request::Submit(vec![Submission { envelope, body: body.clone() }])));
+        if is_mirrored {
+            mesh.connect(2, 3);
+            mesh.run_for(40.0);
+        }
+        mesh.act(2, [Kill]);
+        spoil_bytes(&mesh, 2, &body[at..][..16]);
+        mesh.act(2, [Start]);
+        assert_eq!(mesh.status(2).damaged_records, 1);
+        mesh.meet(1, 2, 300.0);
+        assert_eq!(mesh.outcomes(id), if is_mirrored { vec![Delivered] } else { vec![Overdue, Expired] }, "{len} {at}");
+    }
+}
+
+#[test]
+fn a_few_bad_bytes_anywhere_take_back_no_report_and_skip_no_task() {
+    for (node, place) in (0..4 * PLACES).flat_map(|place| [(1, place), (2, place)]) {
+        let mut mesh = pair();
+        mesh.connect(1, 2);
+        let mut tasks: Vec<_> = (0..3).map(|_| (mesh.task(1, 2, 60.0), mesh.run_for(20.0)).0).collect();
+        mesh.cut(1, 2);
+        mesh.run_for(60.0);
+        mesh.act(node, [Kill]);
+        mesh.disk(node).scramble_at(mesh.disk(node).data_bytes() * place / PLACES / 4, 2);
+        if node == 2 {
+            tasks.push(mesh.task(1, 2, HOUR_S));
+        }
+        mesh.act(node, [Start]);
+        mesh.run_for(20.0);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!(mesh.delivered(2), tasks, "{node} {place}");
+        assert!(tasks.iter().all(|&task| mesh.outcomes(task) == [Delivered]), "{node} {place}");
     }
 }

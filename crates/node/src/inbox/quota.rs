@@ -22,6 +22,9 @@ const MOST_RANGES: u64 = 16_384;
 /// Well beyond what a source lets its floor rise before it says so.
 const FRONT_PIECES: u64 = 256;
 const STORE_BYTES_PER_RANGE: u64 = 256;
+/// The part of the store that each copy of a ledger may take, however many ranges that is.
+const STORE_PER_LEDGER: u64 = 24;
+const MOST_LEDGER_BYTES: u64 = 512 << 10;
 /// A control message is read into memory whole.
 const MOST_CONTROL_BYTES: u64 = 1 << 20;
 
@@ -32,6 +35,13 @@ pub fn largest_of(class: Class) -> u64 {
         Class::Reading | Class::Bulk => MAX_MESSAGE_BYTES,
         Class::Control => MOST_CONTROL_BYTES,
     }
+}
+
+/// It takes no scan. Gaps and lengths are varints, which are longest when they are all alike.
+fn most_encoded_bytes(set: &Ranges) -> u64 {
+    let (numbers, span) = (2 * set.iter().len() as u64, set.last().unwrap_or(0) - set.first().unwrap_or(0));
+    let bits = u64::BITS - (span / numbers.max(1)).leading_zeros();
+    numbers * (7 + u64::from(bits)) / 7
 }
 
 impl Destination<'_> {
@@ -89,7 +99,10 @@ impl Destination<'_> {
         let extends_front = || tally.arrived().union(held.unwrap_or(&Ranges::default())).covers(front_end - 1..seq);
         // A question about what is here already adds nothing.
         let is_known = || sets.clone().any(|set| set.contains(seq));
+        // Only its source can close a flow's gaps, and that may be gone for good.
+        let most_bytes = (self.vault.store().capacity_bytes() / STORE_PER_LEDGER).min(MOST_LEDGER_BYTES);
         ranges < most
+            || sets.clone().map(most_encoded_bytes).sum::<u64>() < most_bytes
             || seq < front_end
             || is_known()
             || (ranges < 2 * most && follows_on())

@@ -1,7 +1,7 @@
-//! Later tasks must list an earlier one, and its issuer must report it, even if damage has taken its record. So the
-//! issuer writes the index entry of each of its pieces too.
+//! A source must report a message, and later tasks must list an earlier one, even if damage has taken its record. So a
+//! source writes the index entries of its pieces too.
 
-use embermesh_bundle::{FlowId, Seq, wire_struct};
+use embermesh_bundle::{Class, FlowId, Seq, wire_struct};
 use embermesh_store::RecordId;
 
 use crate::clock::Stamp;
@@ -27,9 +27,12 @@ pub struct Outline {
 wire_struct!(Outline { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin });
 
 impl Outline {
-    pub fn of(flow: FlowId, held: Held) -> Self {
+    /// Reports hang on a message's first piece, and the last shows that it was accepted. Only a task needs the rest.
+    pub fn of(flow: FlowId, held: Held) -> Option<Self> {
         let Held { seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin, .. } = held;
-        Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin }
+        let is_own = origin != Origin::Received && flow.class != Class::Control;
+        let is_needed = is_own && (is_first || to_end == 1 || flow.class == Class::Task);
+        is_needed.then_some(Self { flow, seq, stamp, lifetime_ms, to_end, bytes, is_first, retried, origin })
     }
 
     /// The entry of a piece that is lost. Its `record` is the outline's, which reads as a damaged piece.

@@ -16,7 +16,10 @@ impl Core {
         let (Terms { flow: id, purpose, .. }, now) = (answer.terms, self.now());
         let (neighbour, lane) =
             (self.neighbours.get_mut(&from).expect("records come only within a meeting"), lane_of(id.class));
-        neighbour.mirror_asked_at = None;
+        // One whose disk hangs still asks for what it is offered.
+        if answer.wanted.is_empty() || !answer.taken.is_empty() {
+            neighbour.mirror_asked_at = None;
+        }
         neighbour.turns.note_answered(lane, answer.offered_bytes.into());
         self.link_calls.push(LinkCall::Wake(from, lane));
         // A notice may have ended the flow, or a parting the exchange, while the answer was on its way.
@@ -37,6 +40,8 @@ impl Core {
             flow.sole_copy.subtract(&taken);
             if purpose.moves_custody() {
                 flow.holdings.hand_over_to_neighbour(&taken);
+                // The right to make a first mirror has gone with them.
+                flow.holdings.set_mirrors(&taken.without(flow.kept()), |_| 0);
             } else if purpose == Purpose::Mirror {
                 self.gain_mirror(id, from, &taken);
             }

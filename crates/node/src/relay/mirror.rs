@@ -52,6 +52,13 @@ impl Outlook<'_> {
         Some((self.best_mirror(due.first()?)?, due))
     }
 
+    /// The chosen mirror, if it cannot be asked because it has yet to answer for the same pieces.
+    pub(super) fn busy_mirror(&self) -> Option<NodeId> {
+        let (peer, pieces) = self.mirror.as_ref()?;
+        let sent = self.flow.exchange(*peer)?.open(|purpose| purpose != Purpose::Mirror);
+        (!sent.intersection(pieces).is_empty()).then_some(*peer)
+    }
+
     fn due_for_mirror(&self) -> Option<Ranges> {
         let (core, flow) = (self.core, self.flow);
         if flow.repairable.is_empty() {
@@ -176,8 +183,19 @@ impl Core {
         self.neighbours.len() < MOST_MIRRORS_TRIED && kept.any(|(&id, flow)| is_lacking(Outlook::new(self, id, flow)))
     }
 
-    /// Promises to keep `pieces` until they are settled, as the partner of `peer`. Returns whether it could.
+    /// Becomes a keeper of `pieces`, as the partner of `peer`. Returns whether it could.
     pub(super) fn become_mirror(&mut self, id: FlowId, peer: NodeId, pieces: &Ranges, mirrors: Option<u8>) -> bool {
+        if !self.become_keeper(id, pieces, mirrors) {
+            return false;
+        }
+        let flow = self.flows.get_mut(&id).expect("it keeps them");
+        flow.absences.iter_mut().filter(|absence| absence.peer == peer).for_each(|one| one.pieces.subtract(pieces));
+        flow.open_exchange(peer, self.relay.rounds).mirrors.add(pieces);
+        true
+    }
+
+    /// Promises to keep `pieces` until they are settled. Returns whether it could.
+    pub(super) fn become_keeper(&mut self, id: FlowId, pieces: &Ranges, mirrors: Option<u8>) -> bool {
         let Some(flow) = self.flows.get_mut(&id) else { return false };
         if id.source != self.me && !flow.keeping.is_written() {
             if !self.vault.can_note(0) {
@@ -190,8 +208,6 @@ impl Core {
         let repairable = flow.holdings.set_mirrors(&new, |own| mirrors.unwrap_or(own).min(mirrors_for(id.class)));
         flow.repairable.add(&repairable);
         flow.holdings.keep(pieces);
-        flow.absences.iter_mut().filter(|absence| absence.peer == peer).for_each(|one| one.pieces.subtract(pieces));
-        flow.open_exchange(peer, self.relay.rounds).mirrors.add(pieces);
         true
     }
 

@@ -43,7 +43,7 @@ pub struct Outlook<'a> {
     /// Its destination is in earshot and is being called, so no other way is sought or taken just yet.
     awaits_meeting: bool,
     pub uplink: Option<NodeId>,
-    mirror: Option<(NodeId, Ranges)>,
+    pub(super) mirror: Option<(NodeId, Ranges)>,
     /// The soonest time at which something that is ruled out now would not be.
     wake_at: Cell<Option<Instant>>,
 }

@@ -117,18 +117,18 @@ impl Core {
             }
         }
         let (wake_at, demand) = (outlook.wake_at(), outlook.demand());
+        let busy = outlook.busy_mirror();
         drop(outlook);
+        busy.into_iter().for_each(|peer| self.await_mirror(id, peer));
         for (peer, tier, action, purpose) in turns {
             if purpose == Purpose::Forward {
                 // It must be ahead of the pieces, or the next hop passes them on before it has a trail to leave.
                 self.router.leave_trail(id.source, peer);
             }
-            let neighbour = self.neighbours.get_mut(&peer).expect("turns are found only for neighbours");
-            // A stalled link takes no record, so a mirror's time runs from now. One that is paced may yet wait for its share.
-            if purpose == Purpose::Mirror && neighbour.contenders == 0 && neighbour.mirror_asked_at.is_none() {
-                neighbour.mirror_asked_at = Some(now);
-                self.dirty.insert(id);
+            if purpose == Purpose::Mirror {
+                self.await_mirror(id, peer);
             }
+            let neighbour = self.neighbours.get_mut(&peer).expect("turns are found only for neighbours");
             if neighbour.turns.enlist(tier, action, id) {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
@@ -137,6 +137,15 @@ impl Core {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), demand, now);
         }
         [wake_at, suspicion_at, answer_by, ripe_at, query_at, retry_at].into_iter().flatten().min()
+    }
+
+    /// A stalled link takes no record, so a mirror's time runs from now. One that is paced may yet wait for its share.
+    fn await_mirror(&mut self, id: FlowId, peer: NodeId) {
+        let neighbour = self.neighbours.get_mut(&peer).expect("a mirror is chosen among the neighbours");
+        if neighbour.contenders == 0 && neighbour.mirror_asked_at.is_none() {
+            neighbour.mirror_asked_at = Some(self.clock.now());
+            self.dirty.insert(id);
+        }
     }
 
     /// Updates what depends on age: which pieces are still fresh, and which may be split again.

@@ -1,0 +1,45 @@
+//! A source can be lost after it has handed a piece on and before it has made a mirror. No keeper is then left.
+//!
+//! So a piece that has no mirror yet travels with the right to make one, and that right moves with its custody. A
+//! custodian that is left alone with such a piece, and cannot move it on, becomes its keeper.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Ranges};
+
+use super::mirrors_for;
+use crate::core::Core;
+use crate::flow::{Flow, Held};
+use crate::wire::Purpose;
+
+/// Most are delivered sooner. With the wait for the chores, the second disk comes within two minutes.
+const ADOPTED_AFTER: Duration = Duration::from_secs(60);
+
+impl Flow {
+    /// How many mirrors the taker of a piece may make.
+    pub(super) fn mirrors_to_give(&self, id: FlowId, held: &Held, purpose: Purpose, is_source: bool) -> u8 {
+        match purpose {
+            Purpose::Mirror => held.mirrors.saturating_sub(1),
+            _ if !purpose.moves_custody() || id.class == Class::Control || held.mirrors == 0 => 0,
+            _ if self.kept().contains(held.seq) => u8::from(is_source && held.mirrors == mirrors_for(id.class)),
+            _ => 1,
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn adopt_orphans(&mut self) {
+        let orphans_in = |flow: &Flow| -> Ranges {
+            let alone = flow.custody().without(flow.kept()).without(&flow.counted_on());
+            let is_orphan = |held: &&Held| held.mirrors > 0 && self.clock.least_age(held.stamp) >= ADOPTED_AFTER;
+            flow.among(&alone).filter(is_orphan).map(|held| held.seq).collect()
+        };
+        let is_stuck = |id: &FlowId| id.destination != self.me && self.router.route(id.destination).is_none();
+        let all = self.flows.iter().filter(|(id, _)| is_stuck(id)).map(|(&id, flow)| (id, orphans_in(flow)));
+        for (id, orphans) in all.filter(|(_, orphans)| !orphans.is_empty()).collect::<Vec<_>>() {
+            if self.may_keep(id, &orphans) && self.become_keeper(id, &orphans, None) {
+                self.dirty.insert(id);
+            }
+        }
+    }
+}
