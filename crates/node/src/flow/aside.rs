@@ -17,6 +17,7 @@ struct Message {
     /// The piece that is offered for the whole, to learn whether there is room now.
     probe: Seq,
     since: Instant,
+    refused_at: Instant,
 }
 
 /// In order of number.
@@ -29,10 +30,15 @@ impl Aside {
         self.0.retain(|message| holdings.held().contains(message.probe));
         for held in holdings.among(refused).filter(|held| !held.is_first || held.to_end > 1) {
             let at = self.0.partition_point(|message| message.pieces.end <= held.seq);
-            if self.0.len() < MOST_MESSAGES && !self.0.get(at).is_some_and(|known| known.pieces.contains(&held.seq)) {
+            if let Some(known) = self.0.get_mut(at).filter(|known| known.pieces.contains(&held.seq)) {
+                known.refused_at = now;
+            } else if self.0.len() < MOST_MESSAGES {
                 let (end, earlier) = (held.onward().end, Ranges::from(0..held.seq));
                 let first = holdings.among(&earlier).rev().take_while(|one| one.onward().end == end).last();
-                self.0.insert(at, Message { pieces: first.unwrap_or(held).seq..end, probe: held.seq, since: now });
+                self.0.insert(
+                    at,
+                    Message { pieces: first.unwrap_or(held).seq..end, probe: held.seq, since: now, refused_at: now },
+                );
             }
         }
     }
@@ -54,13 +60,21 @@ impl Aside {
 
     /// The pieces to leave out of offers, and the probes to offer for them: the smallest message's and the oldest's.
     ///
-    /// A message whose probe is no longer `waiting` here has gone another way, and is offered like any other.
-    pub fn with_probes(&self, waiting: impl FnOnce() -> Ranges) -> (Ranges, [Option<Seq>; 2]) {
+    /// A message whose probe is neither `waiting` here nor `open` has gone another way, and is offered like any other. So
+    /// is one whose probe gets no answer, since a neighbour that has it only in memory signals nothing until the rest comes.
+    pub fn with_probes(
+        &self,
+        waiting: &Ranges,
+        open: impl FnOnce() -> Ranges,
+        has_come: impl Fn(Instant) -> bool,
+    ) -> (Ranges, [Option<Seq>; 2]) {
         if self.0.is_empty() {
             return Default::default();
         }
-        let waiting = waiting();
-        let messages = self.0.iter().filter(|message| waiting.contains(message.probe));
+        let open = open();
+        let is_awaited =
+            |message: &Message| open.contains(message.probe) && !has_come(message.refused_at + STUCK_AFTER);
+        let messages = self.0.iter().filter(|message| waiting.contains(message.probe) || is_awaited(message));
         let smallest = messages.clone().min_by_key(|message| message.pieces.end - message.pieces.start);
         let probes = [smallest, messages.clone().next()].map(|message| Some(message?.probe));
         (messages.map(|message| message.pieces.clone()).collect(), probes)

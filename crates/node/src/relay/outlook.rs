@@ -169,7 +169,8 @@ impl<'a> Outlook<'a> {
                 return attempt(purpose, &pieces, Duration::ZERO);
             };
             let (refusals, offer) = (&exchange.refusals, |pieces: &Ranges| attempt(purpose, pieces, Duration::ZERO));
-            let (aside, probes) = refusals.aside.with_probes(|| pieces.union(&exchange.open(Purpose::moves_custody)));
+            let (aside, probes) =
+                refusals.aside.with_probes(&pieces, || exchange.open(Purpose::moves_custody), |at| self.has_come(at));
             let blocked = refusals.blocked(self.core.now());
             if aside.is_empty() && blocked.is_empty() {
                 return offer(&pieces);
