@@ -1,5 +1,7 @@
 //! The data folder: opening the node that is in it, and only that one.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::Now;
 use embermesh_node::{Config, Node, OpenError};
@@ -19,12 +21,10 @@ pub struct DataFolder {
 
 impl DataFolder {
     pub fn new(settings: &Settings, credentials: &Credentials) -> Result<Self> {
-        // A mistyped path must not pass for a lost disk.
-        ensure!(
-            settings.data.is_dir(),
-            "{}: there is no such data folder; mount its disk, or move there the one that enrolment made, or if that is lost for good, create it empty",
-            settings.data.display()
-        );
+        let mut site = Site::new(&settings.data, &settings.credentials)?;
+        if !matches!(site.look(), Err(Away::Unmounted { .. })) {
+            ensure_exists(&settings.data)?;
+        }
         let radios = settings.radios.values().map(|radio| radio.spec()).collect();
         let config = Config {
             credentials: credentials.clone(),
@@ -32,7 +32,7 @@ impl DataFolder {
             tuning: settings.tuning,
             memory_bytes: crate::memory::budget_bytes(),
         };
-        Ok(Self { site: Site::new(&settings.data, &settings.credentials)?, settings: settings.clone(), config })
+        Ok(Self { site, settings: settings.clone(), config })
     }
 
     pub fn open_node(&mut self, now: Now) -> Result<Node> {
@@ -46,6 +46,7 @@ impl DataFolder {
 
     fn recover(&mut self, now: Now) -> Result<Node> {
         self.site.look()?;
+        ensure_exists(&self.settings.data)?;
         let mut disk = FolderDisk::open(&self.settings.data)?;
         if let Some(journal) = &self.settings.faults.undo_journal {
             disk = disk.with_undo_journal(journal)?;
@@ -68,6 +69,17 @@ impl DataFolder {
         };
         check().with_context(|| format!("cannot use the data folder {}", self.settings.data.display()))
     }
+}
+
+/// A mistyped path must not pass for a lost disk.
+fn ensure_exists(folder: &Path) -> Result<()> {
+    ensure!(
+        folder.is_dir(),
+        "{}: there is no such data folder; mount its disk, or move there the one that enrolment made, or if that is lost \
+         for good, create it empty",
+        folder.display()
+    );
+    Ok(())
 }
 
 /// Whether the disk is at fault, and so worth waiting for. Anything else is a mistake, and stops a starting node.

@@ -138,6 +138,23 @@ async fn a_post_with_a_console_starts_on_a_blank_card() {
 }
 
 #[tokio::test]
+async fn a_node_waits_for_the_card_that_its_data_folder_is_in() {
+    if !is_inside("procedures::a_node_waits_for_the_card_that_its_data_folder_is_in") {
+        return;
+    }
+    let (rig, settings) = (Rig::new(&[Post]), "data = \"slot/data\"");
+    let home = rig.path(1, "");
+    sh(&home, "mkdir card slot; mount -t tmpfs flash card; mv data card; mount --bind card slot");
+    drop(rig.start(1, settings).await);
+    sh(&home, "umount slot");
+    let post = rig.start(1, settings).await;
+    assert!(run(&home, "status").contains("nothing is mounted"));
+    sh(&home, "mount --bind card slot");
+    eventually(async || post.client.submit(reading(2, b"back")).await.is_ok()).await;
+    sh(&home, "umount --lazy slot card");
+}
+
+#[tokio::test]
 async fn the_status_goes_on_counting_while_the_disk_is_away() {
     let rig = Rig::new(&[Post, Sensor]);
     let sensor = rig.start(2, &rig.radio(2, 1_000_000, &[1])).await;

@@ -41,6 +41,44 @@ fn a_message_that_is_made_to_lapse_in_the_inbox_is_still_delivered() {
     }
 }
 
+/// A known failure: journal/bug-understated-age-delivers-twice.md.
+#[test]
+#[should_panic(expected = "delivered twice")]
+fn a_replay_that_is_made_to_look_new_is_not_delivered_again_after_a_lost_disk() {
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
+    let mut kept = None;
+    mesh.capture(&[1, 2], move |voice: &mut Voice, from: NodeId, record: &Record, pieces: &[Piece]| {
+        voice.swallow(from, record, pieces);
+        if let (Record::Run(run), [piece]) = (record, pieces) {
+            kept = Some((run.terms.flow, piece.seq, piece.head.clone(), piece.sealed.to_vec()));
+        }
+        if let Some((flow, seq, head, sealed)) =
+            kept.clone().filter(|_| from == NodeId(1) && !matches!(record, Record::Answer(_) | Record::Notice(_)))
+        {
+            voice.pass(
+                from,
+                flow,
+                Purpose::Forward,
+                Piece { seq, head, travel: Default::default(), sealed: &sealed },
+                Age::default(),
+            );
+        }
+    });
+    mesh.cut(1, ROGUE);
+    let id = mesh.send(2, 1, Reading, b"fire");
+    mesh.run_for(60);
+    mesh.connect(1, 2);
+    mesh.run_for(200);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+    mesh.cut(1, 2);
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.run_for(120);
+    mesh.connect(1, ROGUE);
+    mesh.run_for(60);
+    assert!(mesh.bodies(1).is_empty(), "delivered twice");
+}
+
 #[test]
 fn a_task_that_is_made_to_look_old_does_not_have_its_predecessor_skipped() {
     let mut mesh = Mesh::new(&[Post, Sensor], &[]);
