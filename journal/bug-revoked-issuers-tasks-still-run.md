@@ -12,6 +12,8 @@ Found by the tester of the operator's tools, a model, with real processes.
 
 **Cost.** A start reads and checks the stored pieces of each source that has a revocation. Unread messages of a rotated source cross the mesh again. A message in doubt under the revoked key stays in doubt and can no longer be handed over. Credentials with revocations have format 2, which 0.3.0 refuses by name.
 
+**Wrong guess.** Withdrawing an entry seemed to need nothing new. But it was refused once a later start of the issuer had a task in the inbox, which every rotation and successor causes, and the inbox then stood still. Those entries are now taken back too, and the issuer's place goes back to the earlier start (`inbox/withdraw.rs`). A successor's tasks then need one more round trip.
+
 **Left as it is.** A post does not drop the unread readings that were tagged under its *own* revoked key. It took them on this disk while that key was valid, and their source may have burnt since.
 
 **What cannot be mended.** A message whose source has burnt, and whose key is then revoked, is lost. Its mirror's copy is byte for byte what a captor could have made, dates included, so no node can deliver the one and refuse the other.

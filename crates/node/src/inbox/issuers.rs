@@ -107,6 +107,12 @@ impl Issuers {
         self.put_first(task.issuer, task.start, vault);
     }
 
+    /// The entries of all later starts have been taken back unread. What came before `start` is no longer known, and it names
+    /// itself so that no task passes for following the rest.
+    pub fn go_back(&mut self, issuer: NodeId, start: Epoch, vault: &mut Vault) {
+        self.save(issuer, start, [start].iter(), vault);
+    }
+
     fn put_first(&mut self, issuer: NodeId, start: Epoch, vault: &mut Vault) {
         if let Some((last, _)) = self.0.get(&issuer).filter(|(last, _)| last.earlier.first() != Some(&start)) {
             let Issuer { epoch, earlier, .. } = last.clone();

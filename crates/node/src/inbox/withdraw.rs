@@ -107,11 +107,42 @@ impl Destination<'_> {
     pub(super) fn withdraw(&mut self, id: FlowId, mut pieces: Ranges) -> bool {
         if let Some(first) = pieces.first().filter(|_| id.class == Class::Task) {
             // Once a later start of its issuer has a task in the inbox, a task that lost its place would be skipped.
-            if self.inbox.issuers.later_than(id).is_some() {
+            if self.inbox.issuers.later_than(id).is_some() && !self.withdraw_later_starts(id, first, &pieces) {
                 return false;
             }
             pieces.insert(first..Seq::MAX);
         }
+        self.void_entries(id, &pieces)
+    }
+
+    /// The `task` at the head of the inbox has lost some of its `pieces`, which may never come again. This takes back the
+    /// entries of its issuer's later starts too, so that all can take their turns afresh. Returns whether it did.
+    fn withdraw_later_starts(&mut self, id: FlowId, task: Seq, pieces: &Ranges) -> bool {
+        if self.flows.get(&id).is_some_and(|flow| pieces.without(flow.held()).is_empty()) {
+            return false;
+        }
+        let behind = self.entries_before(u64::MAX).skip_while(|(flow, run)| !(*flow == id && run.contains(&task)));
+        let later: Vec<_> =
+            behind.filter(|(flow, _)| *flow != id && FlowId { epoch: id.epoch, ..*flow } == id).collect();
+        let mut has_one_run = false;
+        for (flow, run) in later.into_iter().rev() {
+            let run = Ranges::from(run);
+            self.void_entries(flow, &run);
+            let ledger = self.ledger_mut(flow);
+            if !ledger.queued.intersection(&run).is_empty() {
+                return false;
+            }
+            has_one_run |= !ledger.tally.delivered.intersection(&run).is_empty();
+        }
+        let fits = self.can_amend(id, 64);
+        if fits && !has_one_run {
+            let start = self.ledger_mut(id).vouching.retry_of(task).map_or(id.epoch, |retry| retry.start);
+            self.inbox.issuers.go_back(id.source, start, self.vault);
+        }
+        fits
+    }
+
+    fn void_entries(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let (pieces, mut entries) = (pieces.intersection(&self.ledger_mut(id).queued), Vec::new());
         for (stored, items) in self.inbox.log.unacknowledged().filter(|(stored, _)| stored.batch.flow == id) {
             let item_of = |seq| stored.index + (seq - stored.batch.first) / u64::from(stored.batch.pieces_each);

@@ -40,6 +40,8 @@ fn a_revoked_nodes_unread_messages_are_not_served() {
         stop_reading(&mut mesh, 3, 1);
         mesh.send(2, 3, class, b"stand down");
         mesh.run_for(10);
+        // The second is from a later start, which has its own place in the order.
+        mesh.start(2);
         let last = mesh.send(2, 3, class, b"stand down again");
         mesh.run_for(30);
         assert!(mesh.owes(3, last));
@@ -77,12 +79,31 @@ fn unread_tasks_of_a_rotated_issuer_still_run_in_order() {
         mesh.run_for(60);
         mesh.set_application_stuck(2, false);
         mesh.run_for(60);
+        mesh.start(2);
         mesh.connect(1, 2);
         mesh.run_for(120);
         let tasks: Vec<_> = mesh.bodies(2).into_iter().filter(|&body| body != "first").collect();
         assert_eq!(tasks, ["before", "after"], "{is_in_reach}");
         assert_eq!([mesh.outcomes(before), mesh.outcomes(after)], [[Delivered], [Delivered]]);
     }
+}
+
+#[test]
+fn a_successors_task_runs_though_it_is_behind_a_captured_posts_in_the_inbox() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Post], &[(1, 2), (2, 3)]);
+    stop_reading(&mut mesh, 2, 3);
+    mesh.send(1, 2, Task, b"stand down");
+    mesh.run_for(5);
+    mesh.burn(1);
+    let new = rotate(&mut mesh, 1);
+    mesh.publish(2, Ruling::Announce(new));
+    let honest = mesh.send(1, 2, Task, b"carry on");
+    mesh.run_for(90);
+    assert_eq!(mesh.status(2).inbox_unread, 3);
+    mesh.publish(2, revocation(1));
+    mesh.set_application_stuck(2, false);
+    mesh.run_for(90);
+    assert_eq!((mesh.bodies(2), mesh.outcomes(honest)), (vec!["first", "carry on"], vec![Delivered]));
 }
 
 #[test]
