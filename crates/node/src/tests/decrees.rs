@@ -1,6 +1,6 @@
 //! Storing and spreading the decrees of a whole fleet.
 
-use embermesh_bundle::Class::{Reading, Task};
+use embermesh_bundle::Class::{Alert, Reading, Task};
 use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_trust::{Authority, Ruling};
@@ -100,12 +100,17 @@ fn neighbours_send_only_the_decrees_that_differ() {
 
 #[test]
 fn messages_do_not_wait_for_a_flood_of_decrees() {
-    let mut mesh = Mesh::new(&[Post, Sensor], &[(1, 2)]);
-    mesh.run_for(30);
-    let ids = [mesh.send(1, 2, Task, b"first"), mesh.send(2, 1, Reading, b"first")];
+    let mut mesh = Mesh::new(&[Post, Sensor], &[]);
     rotations(&mesh, FLEET).into_iter().for_each(|ruling| mesh.publish(1, ruling));
-    let ids = [ids, [mesh.send(1, 2, Task, b"second"), mesh.send(2, 1, Reading, b"second")]].concat();
-    mesh.run_for(3);
+    let ids = [(1, 2, Task), (2, 1, Alert), (2, 1, Reading)]
+        .map(|(from, to, class)| mesh.send(from, to, class, &[b'x'; 2000]));
+    // After a restart a node must offer what it has, and the answers come the way of the decrees.
+    mesh.start(2);
+    mesh.connect(1, 2);
+    while mesh.neighbours(2).is_empty() {
+        mesh.run_for(1);
+    }
+    mesh.run_for(4);
     assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]));
     let all = mesh.core(1).decrees.digest();
     assert_ne!(mesh.core(2).decrees.digest(), all, "the flood is over already");
