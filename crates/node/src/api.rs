@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, wire_enum, wire_struct};
+use embermesh_bundle::{Class, Epoch, FlowId, MessageId, NodeId, Ranges, Role, wire_enum, wire_struct};
 pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,8 @@ pub enum Request {
     TakeHealth,
     /// Replies `Revoked`.
     ListRevoked,
+    /// Replies `Announced`.
+    ListAnnounced,
     /// Replies `Posts`.
     Posts,
     /// Replies `Status`.
@@ -116,6 +118,7 @@ pub enum Reply {
     Posts(Posts),
     Health(Vec<HealthReport>),
     Revoked(Vec<Revocation>),
+    Announced(Vec<(NodeId, Role)>),
     Status(Box<Status>),
     Done,
     Refused(Refusal),

@@ -153,6 +153,7 @@ impl Core {
             Request::SetGauges(gauges) => self.source().set_gauges(gauges).map(|()| Some(Reply::Done)),
             Request::TakeHealth => at_once(Reply::Health(self.source().take_health_reports())),
             Request::ListRevoked => at_once(Reply::Revoked(self.keyring.revocations())),
+            Request::ListAnnounced => at_once(Reply::Announced(self.keyring.announced_nodes())),
             Request::Posts => self.source().posts().map(|posts| Some(Reply::Posts(posts))),
             Request::Status => at_once(Reply::Status(Box::new(self.status()))),
         };

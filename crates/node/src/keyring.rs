@@ -228,6 +228,10 @@ impl Keyring {
         self.announced.insert(certificate);
     }
 
+    pub fn announced_nodes(&self) -> Vec<(NodeId, Role)> {
+        self.announced.iter().map(|one| (one.node, one.role)).collect()
+    }
+
     pub fn revoke(&mut self, node: NodeId, up_to_generation: u16) {
         let highest = self.revoked.entry(node).or_default();
         *highest = up_to_generation.max(*highest);

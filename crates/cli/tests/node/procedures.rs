@@ -10,7 +10,7 @@ use embermesh_node::api::Submission;
 
 use crate::namespace::{is_inside, sh};
 use crate::rig::{BINARY, Rig, envelope, eventually, reading};
-use crate::shell::{fails, run};
+use crate::shell::{attempt, fails, run};
 
 const CHECK: &str = "check --settings node.toml";
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
@@ -90,6 +90,15 @@ fn settings_that_would_pass_over_the_marked_folder_enrol_nobody() {
     fails(rig.root(), line, "leave `data` out");
     fs::write(rig.root().join("template.toml"), "data = \"data\"").unwrap();
     assert!(run(rig.root(), line).starts_with("enrolled node 2"));
+}
+
+#[tokio::test]
+async fn an_announced_newcomer_can_join_a_group_before_it_is_heard() {
+    let rig = Rig::new(&[Post]);
+    let (_post, home) = (rig.start(1, "[post]").await, rig.path(1, ""));
+    run(rig.root(), "enrol . --node 2 --role drone");
+    run(&home, "publish ../../decrees/announce-2-0");
+    eventually(async || attempt(&home, "group set north 2").status.success()).await;
 }
 
 #[test]

@@ -177,10 +177,19 @@ impl Nodes {
         sighting.alive = sighting.alive.max(Some(at));
     }
 
+    pub fn note_announced(&mut self, node: NodeId, role: Role) {
+        self.enrolled.entry(node).or_insert(Enrolled { role, place: None, name: None });
+    }
+
     pub fn note_revoked(&mut self, Revocation { node, up_to_generation, has_successor }: Revocation, now: Moment) {
         let known = self.sightings.get(&node).and_then(|seen| seen.revoked);
-        let known = known.filter(|known| known.up_to_generation == up_to_generation);
-        if known.is_none_or(|known| known.has_successor != has_successor) {
+        let (was_revoked, known) = (known.is_some(), known.filter(|known| known.up_to_generation == up_to_generation));
+        if known.is_none() && has_successor {
+            // Its new keys were known before the old ones ended, as in a rotation, so it was never shut out.
+            if was_revoked {
+                self.sightings.edit_or_default(node).revoked = None;
+            }
+        } else if known.is_none_or(|known| known.has_successor != has_successor) {
             let at = known.map_or(now, |known| known.at);
             self.sightings.edit_or_default(node).revoked = Some(Revoked { up_to_generation, has_successor, at });
         }
@@ -272,6 +281,7 @@ mod tests {
         assert!(is_revoked_after(0, false, 0, 0) && is_revoked_after(0, true, 1, 0));
         assert!(!is_revoked_after(0, true, 3, 2));
         assert!(is_revoked_after(1, false, 4, 5));
+        assert!(!is_revoked_after(2, true, 7, 6), "a rotation");
     }
 
     #[test]
