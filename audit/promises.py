@@ -211,7 +211,7 @@ def reports_are_true(history: History) -> Findings:
             or history.was_passed_over(story)
         ):
             yield "in doubt, with no disk lost", story
-        yield from _retractions(history, story)
+        yield from _retractions(story)
         for event in story.events:
             if (
                 event.get("outcome") == "finished"
@@ -229,18 +229,11 @@ def _is_cancelled_unseen(history: History, story: Story) -> bool:
     ) and not may_end_early(history, story)
 
 
-def _retractions(history: History, story: Story) -> Findings:
-    """Only the loss of both disks can bring doubt on a final report."""
-    final = story.reported("delivered", "expired")
+def _retractions(story: Story) -> Findings:
     for event in story.after_final_report():
         if event.get("outcome") == "overdue":
             yield "overdue after a final report", story
-        elif event.get("outcome") == "in_doubt" and not (
-            history.faults.losses(story.source, final, event["t"])
-            and history.faults.losses(
-                story.destination, story.tried - DOUBT_MARGIN_S, event["t"]
-            )
-        ):
+        elif event.get("outcome") == "in_doubt":
             yield "in doubt after a final report", story
 
 
@@ -258,6 +251,14 @@ def _lapsed_in_doubt(history: History, story: Story) -> bool:
     )
 
 
+def _untold(history: History, story: Story) -> float:
+    """From when its source keeps a doubt to itself, as a lost disk may have reported its end."""
+    since = story.tried - DOUBT_MARGIN_S
+    losses = history.faults.losses(story.source, story.tried)
+    is_doubted = history.faults.losses(story.destination, since)
+    return losses[0].start if losses and is_doubted else inf
+
+
 def reports_come(history: History) -> Findings:
     """The source hears of each expiry, each task's fate and each receipt asked for."""
     for story in history.stories:
@@ -269,7 +270,7 @@ def reports_come(history: History) -> Findings:
         )
         if outlasted or history.was_passed_over(story):
             # A doubt that outlasts its message's lifetime, or is cancelled, is never settled.
-            final = min(final, story.reported("in_doubt"))
+            final = min(final, story.reported("in_doubt"), _untold(history, story))
         if story.delivered == inf:
             if min(story.earliest_end, story.skipped) < history.ended and final == inf:
                 yield "no final expiry report", story

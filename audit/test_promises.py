@@ -152,13 +152,15 @@ class Checks(unittest.TestCase):
         later = findings([doubt, fault("wipe", SENSOR, 40, 41)], [])
         self.assertEqual(later, {"in doubt, with no disk lost"})
 
-    def test_only_a_loss_at_each_end_excuses_a_doubt_after_a_final_report(self) -> None:
+    def test_no_loss_excuses_a_doubt_after_a_final_report(self) -> None:
         doubt = report(50, "first", "in_doubt")
         losses = [
             fault("rollback", POST, 40, 41) | {"since": 5},
             fault("wipe", SENSOR, 40, 41),
         ]
-        self.assertEqual(findings([doubt, *losses], []), set())
+        self.assertEqual(
+            findings([doubt, *losses], []), {"in doubt after a final report"}
+        )
         for loss in losses:
             self.assertIn("in doubt after a final report", findings([doubt, loss], []))
 
