@@ -113,6 +113,7 @@ impl Source<'_> {
         if result.text.len() > MAX_RESULT_BYTES {
             return Err(Refusal::TooLarge { limit_bytes: MAX_RESULT_BYTES as u64 });
         }
+        self.admit_lasting_control(task.flow.source, result.text.len() as u64)?;
         self.send_control(task.flow.source, &Control::Finished { task, result }).map(|_| ())
     }
 

@@ -5,12 +5,14 @@
 
 mod history;
 mod owner;
+mod packing;
 mod watchers;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use embermesh_bundle::{Epoch, Instant, NodeId, Wire, wire_enum, wire_struct};
+use embermesh_store::RECORD_OVERHEAD;
 
 use crate::api::{Continuity, Page, Position, Read, Reader, Refusal, RequestId, Watch};
 use crate::notes::Note;
@@ -28,9 +30,6 @@ const ELDER: usize = 2;
 /// Room for the marks at their largest.
 pub const MARKS_BYTES: usize = MOST_STARTS * 26 + 64;
 const MOST_PER_PAGE: usize = 10_000;
-
-/// What a note takes in the store besides its contents, at the most.
-const NOTE_OVERHEAD: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
@@ -76,7 +75,7 @@ impl<B: Batch> Stored<B> {
     }
 
     fn bytes(&self) -> u64 {
-        2 * (self.batch.to_bytes().len() as u64 + NOTE_OVERHEAD)
+        2 * (self.batch.to_note(self.index).to_bytes().len() as u64 + RECORD_OVERHEAD)
     }
 }
 

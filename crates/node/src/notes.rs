@@ -14,7 +14,7 @@ use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
-use crate::outbox::{Awaited, Ended, Holdup, Tasked, Unsent};
+use crate::outbox::{Alike, Awaited, Ended, Fold, Holdup, Tasked, Unsent};
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
 pub use outline::{OUTLINE_BYTES, Outline};
@@ -37,6 +37,7 @@ pub enum Note {
     Keeping(FlowId),
     Keys(KeyBatch),
     Awaited(Awaited),
+    Fold(Fold),
     Ledger {
         flow: FlowId,
         tally: Tally,
@@ -53,6 +54,8 @@ pub enum Note {
         index: u64,
         reports: Vec<Report>,
     },
+    /// A large batch of reports, with their indexes.
+    PackedReports(Vec<Alike>),
     LogOwner {
         log: Kind,
         owner: Owner,
@@ -149,6 +152,8 @@ wire_enum!(Note {
     81 => Tasked(tasked),
     82 => HeldUp { device, holdup },
     90 => Ended(ended),
+    100 => Fold(fold),
+    101 => PackedReports(reports),
     110 => RevokedKeys(page),
 });
 
@@ -179,6 +184,7 @@ impl Note {
             Self::Enrolment { lost_at, .. } => lost_at.map(|stamp| stamp.at),
             Self::Keys(batch) => Some(batch.steady_ms),
             Self::Awaited(awaited) => Some(awaited.stamp.at),
+            Self::Fold(fold) => Some(fold.newest_at),
             Self::Unsent(unsent) => Some(unsent.noted.at),
             Self::Ended(ended) => Some(ended.noted.at),
             Self::Pack(pack) => Some(pack.packed.at),

@@ -131,6 +131,7 @@ fn past_of(pieces: &BTreeMap<FlowId, Vec<Held>>, notes: &[(Note, NoteSlot)]) -> 
         match note {
             Note::Calendar(calendar) => _ = past.calendar.get_or_insert_with(|| calendar.clone()),
             Note::MergedStarts(totals) => past.totals.push(totals.clone()),
+            Note::Fold(fold) => _ = past.stamps.insert(fold.oldest.at),
             Note::Awaited(awaited) => _ = past.stamps.insert(awaited.stamp.at),
             _ => {}
         }

@@ -14,7 +14,7 @@ use crate::control::{Control, QUESTION_LIFETIME};
 use crate::core::flows_to;
 use crate::flow::Held;
 use crate::notes::Note;
-use crate::piece::{Retried, Span};
+use crate::piece::{MAX_SEQ, Retried, Span};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// Well within the time in which a cancellation is to have a second disk.
@@ -28,6 +28,8 @@ const MOST_DOUBLINGS: u32 = 6;
 const MOST_QUESTIONS_OPEN: usize = 32;
 /// Room for a report and the note that stands in for its message.
 pub const AWAITED_BYTES: usize = 128;
+/// Each takes memory while its answer is reported.
+pub const MOST_UNFOLDED_AT_ONCE: usize = 1 << 15;
 const SPANS_PER_QUESTION: usize = 60;
 /// Spans stay this narrow, so that a destination can tell which side of a lost disk they fall on.
 const SPAN_WIDTH_S: u32 = 3;
@@ -104,7 +106,7 @@ impl Source<'_> {
     }
 
     pub(super) fn is_given_up(&self, id: MessageId) -> bool {
-        self.outbox.awaited.get(&id).is_some_and(|(one, _)| one.told != Told::Hearsay)
+        self.outbox.awaiting(id).is_some_and(|one| one.told != Told::Hearsay)
     }
 
     pub(super) fn inquire_within(&mut self, id: FlowId, delay: Duration) {
@@ -139,7 +141,8 @@ impl Source<'_> {
         let Some((one, _)) = self.outbox.awaited.get(&id).filter(|_| !self.clock.is_guessing_alone()) else { return };
         let spans = vec![self.span_of(id.flow, id, one.pieces, one.stamp, one.retried, one.lifetime_ms)];
         if let Ok(question) = self.send_control(id.flow.destination, &Control::Close { flow: id.flow, spans }) {
-            let (now, is_outdated) = (self.now(), self.outbox.awaited_in(id.flow).nth(1).is_some());
+            let has_folds = self.outbox.folds.lowest(id.flow).is_some();
+            let (now, is_outdated) = (self.now(), has_folds || self.outbox.awaited_in(id.flow).nth(1).is_some());
             let (question, repeat_at) = (Some(question), now + REVIEW_EVERY);
             let inquiry = self.outbox.inquiries.entry(id.flow).or_default();
             (inquiry.question, inquiry.times_asked) = (question, 1);
@@ -169,7 +172,7 @@ impl Source<'_> {
         let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
         let mut open: BTreeMap<NodeId, usize> = BTreeMap::new();
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-            if self.outbox.awaited_in(id).next().is_none() {
+            if self.outbox.lowest_awaited(id).is_none() {
                 self.outbox.inquiries.remove(&id);
                 continue;
             }
@@ -269,7 +272,9 @@ impl Source<'_> {
             Told::GivenUp => false,
             _ => true,
         };
-        let spans = self.spans_of(id, self.outbox.awaited_in(id).filter(is_due).cloned());
+        let all = Ranges::from(0..MAX_SEQ);
+        let folded = self.outbox.folds.among(id, &all).take(MOST_UNFOLDED_AT_ONCE);
+        let spans = self.spans_of(id, folded.chain(self.outbox.awaited_in(id).filter(is_due).cloned()));
         (!spans.is_empty()).then_some(Control::Close { flow: id, spans })
     }
 
@@ -298,5 +303,6 @@ impl Source<'_> {
         if let Some((_, replaced)) = self.outbox.awaited.insert(awaited.id, (awaited, slot)) {
             self.vault.erase(replaced);
         }
+        self.fold_if_due();
     }
 }

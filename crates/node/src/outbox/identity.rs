@@ -217,14 +217,14 @@ impl Source<'_> {
 
     fn knows_of(&self, id: MessageId, pieces: Range<Seq>) -> bool {
         self.flows.get(&id.flow).is_some_and(|flow| flow.held().covers(pieces))
-            || self.outbox.awaited.contains_key(&id)
+            || self.outbox.awaiting(id).is_some()
             || self.outbox.ended.has_reported(id)
             || matches!(self.outcome_of(id), Some(Outcome::Delivered | Outcome::Expired))
     }
 
     /// The latest news of one of this node's messages.
     fn outcome_of(&self, id: MessageId) -> Option<Outcome> {
-        if let Some((awaited, _)) = self.outbox.awaited.get(&id) {
+        if let Some(awaited) = self.outbox.awaiting(id) {
             return match awaited.told {
                 Told::Overdue => Some(Outcome::Overdue),
                 Told::Expired => Some(Outcome::Expired),

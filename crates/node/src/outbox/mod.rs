@@ -8,6 +8,7 @@ mod cancel;
 mod checkups;
 mod devices;
 mod ended;
+mod folded;
 mod health;
 mod holdups;
 mod identity;
@@ -36,6 +37,7 @@ use crate::piece::messages_of;
 use crate::tally::Tally;
 use crate::vault::{NoteSlot, Vault};
 pub use accept::{Draft, PIECE_OVERHEAD};
+pub use alike::Alike;
 use awaited::Inquiry;
 pub use awaited::{Awaited, Told};
 pub use booking::{Booking, Fingerprint, Intent};
@@ -45,6 +47,8 @@ use devices::Devices;
 pub use devices::Tasked;
 pub use ended::Ended;
 use ended::EndedFlows;
+pub use folded::Fold;
+use folded::Folds;
 use health::Pulse;
 pub use health::{Gauges, Health};
 use holdups::Holdups;
@@ -90,6 +94,8 @@ pub struct Outbox {
     uploads_begun: u64,
     /// Messages whose lifetime is over and whose outcome is not yet known.
     awaited: BTreeMap<MessageId, (Awaited, NoteSlot)>,
+    /// More of those, once there are many.
+    folds: Folds,
     inquiries: BTreeMap<FlowId, Inquiry>,
     close_at: Option<Instant>,
     /// How recent messages ended, for a trace or a repeat.
@@ -133,6 +139,7 @@ impl Outbox {
             gatherings: BTreeMap::new(),
             uploads_begun: 0,
             awaited: BTreeMap::new(),
+            folds: Folds::default(),
             inquiries: BTreeMap::new(),
             close_at: None,
             remembered: BTreeMap::new(),
@@ -158,6 +165,21 @@ impl Outbox {
         self.uploads.values().map(Upload::bytes_to_come).sum()
     }
 
+    /// One awaited message, folded or not.
+    pub fn awaiting(&self, id: MessageId) -> Option<Awaited> {
+        self.awaited.get(&id).map(|(one, _)| one.clone()).or_else(|| self.folds.get(id))
+    }
+
+    fn lowest_awaited(&self, flow: FlowId) -> Option<Seq> {
+        self.awaited_in(flow).next().map(|one| one.id.seq).into_iter().chain(self.folds.lowest(flow)).min()
+    }
+
+    /// How many notes stand for the awaited messages.
+    pub fn awaited_notes(&self) -> usize {
+        self.awaited.len() + self.folds.len()
+    }
+
+    /// Those that are not folded, which include all tasks and all whose lifetime may not be over.
     pub fn awaited_in(&self, flow: FlowId) -> impl Iterator<Item = &Awaited> {
         self.awaited.range(messages_of(flow)).map(|(_, (one, _))| one)
     }
@@ -182,7 +204,7 @@ impl Outbox {
         let uploading = self.uploads.values().filter_map(|upload| upload.draft.as_ref().map(|draft| draft.id));
         let uploading = uploading.filter(|id| id.flow == flow).map(|id| id.seq).min();
         let lowest_open = self.outflows.get(&flow).map_or(0, |outflow| outflow.numbering.lowest_open());
-        let awaited = self.awaited_in(flow).next().map(|awaited| awaited.id.seq);
+        let awaited = self.lowest_awaited(flow);
         [held.and_then(Ranges::first), uploading, awaited].into_iter().flatten().fold(lowest_open, Seq::min)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire};
 
 use super::CONCLUDED;
-use super::awaited::{AWAITED_BYTES, Awaited, Told};
+use super::awaited::{AWAITED_BYTES, Awaited, MOST_UNFOLDED_AT_ONCE, Told};
 use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Clock;
@@ -43,6 +43,7 @@ impl Source<'_> {
         let early = self.outbox.awaited_in(id).filter(may_be_early);
         early.filter(|one| ended.contains(one.id.seq)).for_each(|one| tally.expired.remove(one.pieces()));
         self.outbox.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
+        tally.in_doubt.subtract(&self.outbox.folds.pieces(id));
         self.conclude(id, &tally)
     }
 
@@ -62,7 +63,7 @@ impl Source<'_> {
             && self.send_control(id.destination, &Control::Floor { flow: id, floor }).is_ok()
         {
             self.outbox.floor_told = Some((id, floor));
-            if self.outbox.awaited_in(id).next().is_some() {
+            if self.outbox.lowest_awaited(id).is_some() {
                 // Its last question may have found no room in the ledger.
                 self.inquire_afresh(id);
             }
@@ -71,7 +72,7 @@ impl Source<'_> {
 
     /// The lowest piece of an open flow whose outcome is not known, if this start can vouch for that.
     fn sure_floor(&self, id: FlowId) -> Option<Seq> {
-        let awaited = self.outbox.awaited_in(id).next().map(|awaited| awaited.id.seq);
+        let awaited = self.outbox.lowest_awaited(id);
         let lowest = self.flows.get(&id).and_then(|flow| flow.all().next());
         if id.epoch == self.epoch {
             return (lowest.is_some() || awaited.is_some()).then(|| self.floor_of(id));
@@ -104,7 +105,7 @@ impl Source<'_> {
         let mut reports = Vec::new();
         if let Some(flow) = self.flows.get(&id) {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
-            let is_awaited = |seq| self.outbox.awaited.contains_key(&MessageId { flow: id, seq });
+            let is_awaited = |seq| self.outbox.awaiting(MessageId { flow: id, seq }).is_some();
             for held in flow.among(&news).filter(|held| held.is_first && !is_awaited(held.seq)) {
                 // Whoever was told `overdue` or `in doubt` is owed the end of the story, receipts or not.
                 let was_warned = flow.overdue.contains(held.seq) || told_in_doubt.contains(held.seq);
@@ -119,7 +120,8 @@ impl Source<'_> {
             Told::GivenUp => tally.delivered.contains(one.id.seq),
             _ => arrived.contains(one.id.seq),
         };
-        let answered: Vec<_> = self.outbox.awaited_in(id).filter(is_answered).cloned().collect();
+        let folded = self.outbox.folds.among(id, &arrived).take(MOST_UNFOLDED_AT_ONCE);
+        let answered: Vec<_> = folded.chain(self.outbox.awaited_in(id).filter(is_answered).cloned()).collect();
         for awaited in answered.iter().filter(|awaited| awaited.told != Told::Expired) {
             let outcome = outcome_of(
                 awaited.id.seq,
@@ -143,7 +145,7 @@ impl Source<'_> {
         }
         // These had nothing to report.
         for awaited in answered {
-            if self.outbox.awaited.get(&awaited.id).is_some_and(|(one, _)| one.told == awaited.told) {
+            if self.outbox.awaiting(awaited.id).is_some_and(|one| one.told == awaited.told) {
                 self.retire(awaited.id, awaited.told == Told::InDoubtEarly && !closed.contains(awaited.id.seq));
             }
         }
@@ -169,6 +171,14 @@ impl Source<'_> {
 
     /// Drops a message whose outcome has been reported. One in doubt keeps its pieces.
     pub(super) fn retire(&mut self, id: MessageId, in_doubt: bool) {
+        if let Some(folded) = self.outbox.folds.remove(id, self.vault) {
+            // A doubt that a second question may clear needs a note of its own, and only so many have one.
+            if in_doubt && self.outbox.awaited.len() < 2 * self.most_unfolded() && self.vault.can_note(AWAITED_BYTES) {
+                let slot = self.vault.write(&Note::Awaited(folded.clone()));
+                self.outbox.awaited.insert(id, (folded, slot)).into_iter().for_each(|(_, old)| self.vault.erase(old));
+            }
+            self.note_more_to_ask(id.flow);
+        }
         if let Some((mut awaited, mut slot)) = self.outbox.awaited.remove(&id) {
             let may_be_cleared = in_doubt && id.flow.epoch != self.epoch && awaited.told != Told::InDoubtEarly;
             if may_be_cleared {

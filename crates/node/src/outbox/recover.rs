@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::alike::in_log_order;
 use crate::context::Source;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
@@ -27,6 +28,14 @@ impl Source<'_> {
                 self.inquire_within(awaited.id.flow, Duration::ZERO);
                 self.outbox.awaited.insert(awaited.id, (awaited, slot));
             }
+            Note::Fold(fold) => {
+                let flow = self.outbox.folds.push(fold, slot);
+                self.inquire_within(flow, Duration::ZERO);
+            }
+            Note::PackedReports(packed) => {
+                let (indexes, reports): (Vec<u64>, _) = in_log_order(&packed).into_iter().unzip();
+                self.outbox.reports.recover_batch(indexes.first().copied().unwrap_or(0), reports, slot);
+            }
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, slot, self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, slot),
             Note::LogOwner { owner, .. } => self.outbox.reports.ownership.recover(owner, slot, self.vault),
@@ -50,7 +59,10 @@ impl Source<'_> {
     }
 
     pub fn finish_recovery(&mut self) {
+        self.fold_awaited();
+        self.outbox.reports.drop_replaced(self.vault);
         self.outbox.reports.finish_recovery(self.vault);
+        self.outbox.reports.pack(0, self.vault);
         self.outbox.reports.last_served_in().into_iter().for_each(|start| self.outbox.lineage.follow(start));
         if self.outbox.reports.awaits_its_reader() && self.outbox.unread_since.is_none() && self.vault.can_note(1024) {
             let at = self.clock.start_stamp().at;

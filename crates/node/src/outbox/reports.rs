@@ -7,6 +7,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Epoch, FlowId, MessageId, Seq, Wire};
 
 use super::Awaited;
+use super::alike::as_ranges;
 use super::numbering::BookingState;
 use super::safekeeping::is_warning;
 use crate::api::{Page, Read, Reader, Refusal, Reply, Report, RequestId, Watch};
@@ -26,7 +27,10 @@ impl Batch for Vec<Report> {
     }
 
     fn to_note(&self, index: u64) -> Note {
-        Note::Reports { index, reports: self.clone() }
+        match Vec::len(self) {
+            ..=PER_BATCH => Note::Reports { index, reports: self.clone() },
+            _ => Note::PackedReports(as_ranges((index..).zip(self.iter().cloned()).collect())),
+        }
     }
 
     fn marks_note(marks: Marks) -> Note {
@@ -51,6 +55,7 @@ impl Source<'_> {
         let fits = self.vault.can_settle(reports.to_bytes().len());
         if fits {
             self.outbox.reports.append(reports.clone(), self.vault);
+            self.outbox.reports.pack_if_due(self.vault);
             self.outbox.safekeeping.handle_unread(self.clock.now());
             self.note_ended(&reports);
         }
@@ -73,7 +78,7 @@ impl Source<'_> {
     /// Only the first, if the message is no longer here.
     fn pieces_of(&self, id: MessageId) -> Range<Seq> {
         let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(Held::onward);
-        let awaited = || self.outbox.awaited.get(&id).map(|(one, _)| one).map(Awaited::pieces);
+        let awaited = || self.outbox.awaiting(id).as_ref().map(Awaited::pieces);
         held.or_else(awaited).unwrap_or(id.seq..id.seq.saturating_add(1))
     }
 
@@ -168,7 +173,7 @@ impl Source<'_> {
     /// The steady time at which an open message was stored.
     fn stored_at(&self, id: MessageId) -> Option<u64> {
         let held = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).map(|held| held.stamp);
-        self.outbox.awaited.get(&id).map(|(one, _)| one.stamp).or(held).map(|stamp| stamp.at)
+        self.outbox.awaiting(id).map(|one| one.stamp).or(held).map(|stamp| stamp.at)
     }
 
     /// The application will never acknowledge what it is not shown, unless something follows it.
@@ -200,7 +205,8 @@ impl Source<'_> {
         let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));
         let later = self.outbox.unread_since.as_ref().filter(|_| is_a_copy);
         let is_later = |id: &MessageId| later.is_some_and(|&(at, _)| self.stored_at(*id) >= Some(at));
-        let open = held.chain(self.outbox.awaited.keys().copied()).filter(|&id| !self.is_new_here(id));
+        let awaited = self.outbox.awaited.keys().copied().chain(self.outbox.folds.samples());
+        let open = held.chain(awaited).filter(|&id| !self.is_new_here(id));
         let unread = self.outbox.reports.unacknowledged().flat_map(|(stored, _)| &stored.batch).map(|one| one.id);
         let epochs: BTreeSet<Epoch> = open.chain(unread).filter(|id| !is_later(id)).map(|id| id.flow.epoch).collect();
         self.outbox.lineage.handle_old_disk(&since, self.vault);

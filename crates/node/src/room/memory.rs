@@ -43,6 +43,6 @@ impl Room<'_> {
             Class::Bulk => flow.whole_messages(flow.held()).count(),
             _ => flow.piece_count(),
         });
-        (counts.sum::<usize>() + self.outbox.awaited().len()) as u64
+        (counts.sum::<usize>() + self.outbox.awaited_notes()) as u64
     }
 }

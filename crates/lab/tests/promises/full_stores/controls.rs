@@ -34,6 +34,7 @@ fn unread_results_that_a_small_neighbour_cannot_keep_hold_up_no_cancellation() {
     mesh.act(1, [StopApplication]);
     for _ in 0..400 {
         let task = mesh.task(1, 2, DAY_S);
+        assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2).last() == Some(&task)));
         mesh.run_for(0.2);
         assert!(finish(&mut mesh, task));
     }
@@ -48,4 +49,17 @@ fn unread_results_that_a_small_neighbour_cannot_keep_hold_up_no_cancellation() {
     mesh.act(2, [Action::StartApplication]);
     mesh.run_for(5.0);
     assert!(mesh.was_skipped(task));
+}
+
+#[test]
+fn results_for_a_post_that_is_away_leave_room_for_messages_to_another() {
+    let mut mesh = with_small_stores(&[Post, Post, Sensor], &[3]);
+    let tasks = batch(&mut mesh, 1, 3, Class::Task, 20, DAY_S, 300);
+    mesh.meet(1, 3, 30.0);
+    assert!(!tasks.into_iter().all(|task| finish(&mut mesh, task)));
+    mesh.connect(2, 3);
+    mesh.run_for(30.0);
+    let sent = [Class::Alert, Class::Reading].map(|class| mesh.send(3, 2, class, &READING, DAY_S).unwrap());
+    mesh.run_for(30.0);
+    assert_eq!(mesh.received(2), sorted(sent));
 }

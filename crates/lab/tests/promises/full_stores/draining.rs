@@ -1,6 +1,6 @@
 //! Freeing room never needs room.
 
-use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
 use embermesh_node::api::{Outcome, Read};
 
@@ -142,4 +142,40 @@ fn a_post_on_a_full_disk_is_read_one_entry_at_a_time() {
         }
         assert_eq!(read_one_by_one(&mut mesh, 5000), 5000);
     }
+}
+
+#[test]
+fn readings_for_a_post_that_is_lost_leave_room_and_are_still_reported_if_it_returns() {
+    let mut mesh = with_small_stores(&[Post, Post, Truck, Sensor], &[4]);
+    mesh.connect(3, 4);
+    mesh.run_for(10.0);
+    let mut ids = Vec::new();
+    for round in 0..300 {
+        ids.extend(batch(&mut mesh, 4, 1, Class::Reading, [300, 3000][round % 2], 25.0, [19, 1][round % 2]));
+        mesh.run_for(15.0);
+    }
+    assert_eq!(ids.len(), 3000);
+    mesh.run_for(60.0);
+    mesh.act(4, POWER_CUT);
+    mesh.run_for(10.0);
+    assert!(mesh.fill(4, 2).0.len() > 180);
+    mesh.meet(1, 4, 120.0);
+    assert!(all_end_as(&mesh, &ids, Outcome::Expired));
+}
+
+#[test]
+fn reports_that_nobody_reads_leave_room_and_are_all_kept() {
+    let mut mesh = with_small_stores(&[Post, Sensor], &[2]);
+    mesh.act(2, [StopApplication]);
+    let mut ids = Vec::new();
+    for _ in 0..6000 {
+        ids.push(mesh.reading(2, 1, 5.0));
+        mesh.run_for(1.0);
+    }
+    mesh.run_for(60.0);
+    assert!(mesh.fill(2, 1).0.len() > 180);
+    mesh.act(2, POWER_CUT);
+    mesh.act(2, [StartApplication]);
+    mesh.run_for(10.0);
+    assert_eq!(mesh.reports(2).iter().map(|report| report.id).collect::<Vec<_>>(), ids);
 }
