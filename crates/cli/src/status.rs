@@ -28,6 +28,12 @@ fn describe(status: &Status) -> String {
     let mut row = |name: &str, value: String| lines.push(format!("{name:<12}{value}"));
     let (free, capacity, counters) = (status.store_free_bytes, status.store_capacity_bytes, &status.counters);
     row("store", format!("{} free of {}", ByteSize(free), ByteSize(capacity)));
+    let mut parts = status.store_use.parts().to_vec();
+    parts.retain(|&(_, bytes)| bytes > capacity / 100);
+    parts.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
+    if !parts.is_empty() {
+        row("filled by", list(parts.iter().map(|(what, bytes)| format!("{what} ({})", ByteSize(*bytes)))));
+    }
 
     let owed = status.owed.iter().filter(|it| it.messages > 0);
     let owed = list(owed.map(|it| format!("{} {} ({})", it.messages, it.class, ByteSize(it.bytes))));

@@ -81,6 +81,7 @@ impl Core {
             uptime_s: self.clock.uptime().as_secs_f64(),
             store_capacity_bytes: store.capacity_bytes(),
             store_free_bytes: store.free_bytes(),
+            store_use: self.room().store_use(),
             damaged_records: store.damaged_records(),
             owed,
             oldest_owed_s: oldest_ms.map(|ms| ms as f64 / 1000.0),
@@ -107,7 +108,8 @@ impl Core {
     pub fn trace(&self, id: MessageId) -> Trace {
         let flow = self.flows.get(&id.flow);
         let held = flow.and_then(|flow| flow.get(id.seq));
-        let awaited = self.outbox.awaited().get(&id).map(|(awaited, _)| awaited);
+        let awaited = self.outbox.awaiting(id);
+        let awaited = awaited.as_ref();
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
         let pieces = held.map_or(id.seq..id.seq + 1, Held::onward);
         let exchanges = flow.iter().flat_map(|flow| &flow.exchanges);

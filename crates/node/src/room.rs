@@ -6,6 +6,7 @@
 
 mod memory;
 mod own;
+mod usage;
 
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 use embermesh_routing::Router;

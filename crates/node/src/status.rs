@@ -15,6 +15,8 @@ pub struct Status {
     pub uptime_s: f64,
     pub store_capacity_bytes: u64,
     pub store_free_bytes: u64,
+    #[serde(default)]
+    pub store_use: StoreUse,
     /// Stored records that failed their checksum since this start.
     pub damaged_records: u64,
     /// What this node must keep, by class.
@@ -59,6 +61,7 @@ impl Status {
             uptime_s: 0.0,
             store_capacity_bytes: 0,
             store_free_bytes: 0,
+            store_use: StoreUse::default(),
             damaged_records: 0,
             owed: Vec::new(),
             oldest_owed_s: None,
@@ -89,6 +92,43 @@ pub struct FaultStatus {
     pub part: String,
     pub cause: String,
     pub for_s: f64,
+}
+
+/// What fills the store, in bytes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StoreUse {
+    /// They stay until their receipts come.
+    pub own_messages: u64,
+    /// Messages for this node that are unread, unfinished or in doubt.
+    pub inbox: u64,
+    /// Other nodes' messages, owed or spare.
+    pub carried: u64,
+    /// Results, cancellations, questions and second copies of reports.
+    pub control_messages: u64,
+    /// Notes of overdue or cancelled messages whose destination has not said how they ended.
+    pub awaited_outcomes: u64,
+    pub unread_reports: u64,
+    pub keys: u64,
+    pub kept_for_watchers: u64,
+    /// Ledgers and the other notes.
+    pub other: u64,
+}
+
+impl StoreUse {
+    /// Each part, with its name in words.
+    pub fn parts(&self) -> [(&'static str, u64); 9] {
+        [
+            ("own messages", self.own_messages),
+            ("inbox", self.inbox),
+            ("carried for others", self.carried),
+            ("control messages", self.control_messages),
+            ("awaited outcomes", self.awaited_outcomes),
+            ("unread reports", self.unread_reports),
+            ("keys", self.keys),
+            ("kept for watchers", self.kept_for_watchers),
+            ("other notes", self.other),
+        ]
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

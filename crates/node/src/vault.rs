@@ -196,6 +196,10 @@ impl Vault {
         if self.can_note(extra_bytes) { Ok(()) } else { Err(self.store().limit().into()) }
     }
 
+    pub fn room_to_settle(&self, extra_bytes: usize) -> Result<(), Refusal> {
+        if self.can_settle(extra_bytes) { Ok(()) } else { Err(self.store().limit().into()) }
+    }
+
     /// Checks that an acknowledgement fits. It only rewrites a log's marks, so any room at all will do.
     pub fn room_to_acknowledge(&self) -> Result<(), Refusal> {
         if self.has_room_for(0) { Ok(()) } else { Err(self.store().limit().into()) }

@@ -11,6 +11,10 @@ const MOST_PACKED: u64 = 256;
 const PACKED_EVERY: usize = 32;
 
 impl Log<Vec<Report>> {
+    pub fn unread_bytes(&self) -> u64 {
+        self.unacknowledged().map(|(stored, _)| stored.bytes()).sum()
+    }
+
     /// Call it after each append. A reader that keeps up never has so many batches waiting.
     pub fn pack_if_due(&mut self, vault: &mut Vault) {
         if self.batches.len().is_multiple_of(PACKED_EVERY) {

@@ -39,7 +39,7 @@ impl Source<'_> {
 
     /// Ends a message early. Even if no copy has left, an old disk could bring it back, so the destination decides.
     pub(super) fn give_up(&mut self, id: FlowId, first: &Held) -> Result<(), Refusal> {
-        self.vault.room_to_note(AWAITED_BYTES)?;
+        self.vault.room_to_settle(AWAITED_BYTES)?;
         let told = match first.origin {
             Origin::Received => Told::Unknown,
             _ if self.flow_mut(id).overdue.contains(first.seq) => Told::Overdue,
@@ -92,7 +92,7 @@ impl Source<'_> {
 
     /// Nothing is known of the task's age, so it may be of any.
     fn cancel_forgotten(&mut self, id: MessageId, pieces: u32) -> Result<(), Refusal> {
-        self.vault.room_to_note(AWAITED_BYTES)?;
+        self.vault.room_to_settle(AWAITED_BYTES)?;
         let stamp = self.clock.stamp(Age { guessed: true, ..Age::default() });
         let lifetime_ms = MAX_LIFETIME.as_millis() as u32;
         self.save_awaited(Awaited {

@@ -216,10 +216,6 @@ impl Outbox {
         &self.keys
     }
 
-    pub fn awaited(&self) -> &BTreeMap<MessageId, (Awaited, NoteSlot)> {
-        &self.awaited
-    }
-
     pub fn remembered(&self) -> &BTreeMap<FlowId, Tally> {
         &self.remembered
     }

@@ -10,12 +10,13 @@ use std::time::Duration;
 use embermesh_bundle::{Epoch, Instant, MessageId, NodeId, Ranges, Wire, wire_struct};
 use embermesh_trust::Signature;
 
+use super::Outbox;
 use super::alike::{Alike, as_ranges, in_log_order};
 use super::reports::{PER_BATCH, one_by_one};
-use super::{Outbox, PIECE_OVERHEAD};
 use crate::api::{Outcome, Report};
 use crate::context::Source;
 use crate::control::Control;
+use crate::flow::Flow;
 
 /// An application that is reading has had a report by now. The wait grows while more and more go unread.
 const LODGED_AFTER: Duration = Duration::from_secs(1);
@@ -214,7 +215,8 @@ impl Source<'_> {
     /// Returns whether the neighbour need keep them no longer.
     pub fn hear_own_reports(&mut self, message: MessageId, Lodged { epoch, reports, signature }: Lodged) -> bool {
         let is_genuine = self.keyring.has_signed(&digest(epoch, &reports), &signature);
-        let bytes = (reports.to_bytes().len() + signature.to_bytes().len()) as u64 + PIECE_OVERHEAD / 2;
+        let stored = |flow: &Flow| Some(flow.bytes_of(&flow.get(message.seq)?.onward().into()));
+        let bytes = self.flows.get(&message.flow).and_then(|flow| stored(flow)).unwrap_or(0);
         let reports = if is_genuine { in_log_order(&reports) } else { Vec::new() };
         let Some((last, report)) = reports.last() else { return true };
         let (log, keeping) = (&self.outbox.reports, &mut self.outbox.safekeeping);

@@ -179,3 +179,20 @@ fn reports_that_nobody_reads_leave_room_and_are_all_kept() {
     mesh.run_for(10.0);
     assert_eq!(mesh.reports(2).iter().map(|report| report.id).collect::<Vec<_>>(), ids);
 }
+
+#[test]
+fn the_status_says_what_fills_a_store() {
+    let largest = |mesh: &mut Harness, node| {
+        let status = mesh.status(node);
+        let (what, bytes) = status.store_use.parts().into_iter().max_by_key(|&(_, bytes)| bytes).unwrap();
+        assert!(bytes > status.store_capacity_bytes / 2, "{:?}", status.store_use);
+        what
+    };
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor], &[1, 2, 3]);
+    mesh.act(1, [StopApplication]);
+    mesh.fill(2, 1);
+    mesh.meet(2, 3, 60.0);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!([1, 2].map(|node| largest(&mut mesh, node)), ["inbox", "own messages"]);
+    assert!(mesh.status(3).store_use.carried > 30_000);
+}
