@@ -134,7 +134,9 @@ fn one_issuers_doubts_hold_up_no_others_tasks_even_in_a_small_store() {
     mesh.run_for(20.0);
     (0..100).for_each(|_| _ = mesh.send(1, 2, Class::Task, &[0; 1500], DAY_S).unwrap());
     mesh.meet(1, 2, 120.0);
-    let other = mesh.task(3, 2, DAY_S);
+    let status = mesh.status(2);
+    assert!(status.store_free_bytes > status.store_capacity_bytes / 4, "{}", status.store_free_bytes);
+    let other = mesh.send(3, 2, Class::Task, &[0; 10_000], DAY_S).unwrap();
     mesh.meet(2, 3, 30.0);
     assert_eq!(mesh.delivered(2), [other]);
     mesh.reading(2, 3, DAY_S);

@@ -66,9 +66,15 @@ fn a_position_from_after_the_copy_of_a_disk_shows_it_to_be_old_however_many_star
 
 #[test]
 fn a_take_over_that_was_answered_outlives_a_power_cut() {
-    let mut mesh = unread_post();
+    let slow_disk = Options { commit_time: Duration::from_millis(500), ..Options::default() };
+    let mut mesh = Harness::of(Harness::workload(&[Role::Post, Role::Sensor]), slow_disk);
+    mesh.act(1, [Action::StopApplication]);
     let next = read_as(&mut mesh, "first", Claim::Own, None).unwrap().next;
+    mesh.run_for(5.0);
+    let asked_s = mesh.mesh().now_s();
     read_as(&mut mesh, "second", Claim::TakeOver, Some(next)).unwrap();
+    // A power cut may spare a write that is not synced, so only the time shows that it waited.
+    assert!(mesh.mesh().now_s() >= asked_s + 0.25);
     mesh.act(1, POWER_CUT);
     assert_eq!(mesh.status(1).inbox_owner.as_deref(), Some("second"));
 }
