@@ -12,6 +12,9 @@ setting that prevents it.
 
 **Test.** In `clients/python/tests/test_mqtt_faults.py`: `test_the_post_says_when…`.
 
+The same holds for a subscriber that the access list lets read nothing: of 1,500 that were reported `delivered`, it had none, and nothing
+shows it to the bridge.
+
 **Why the bridge cannot prevent it.** The acknowledgement of a dropped message is byte for byte that of a kept one. The count comes only
 every 10 s, is for all clients together, and names no message. Holding every receipt until the count had stood still would let one abandoned
 session stop the bridge, and repeat each page to every other consumer for ever. MQTT tells a client nothing of a broker's disk either. Only

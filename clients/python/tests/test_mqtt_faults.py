@@ -204,6 +204,23 @@ def test_more_than_a_page_that_was_acknowledged_before_its_turn_is_passed_once_t
     assert (len(broker.on("alert/2")), len(broker.on("reading/2"))) == (1, 1200)
 
 
+def test_what_was_acknowledged_before_its_turn_stays_so_through_a_crash(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/task/#")
+    post, drone = start_device(rig, broker)
+    post.send(Outgoing(3, "smoke=4"))
+    eventually(lambda: "/reading/#" in troubles(drone))
+    first = post.send(Outgoing(3, "climb", "task"))
+    eventually(lambda: outcomes(post, first))
+    rig.kill(3)
+    drone, second = rig.restart(3), post.send(Outgoing(3, "land", "task"))
+    eventually(lambda: outcomes(post, second))
+    broker.client.subscribe("embermesh/1/reading/#", qos=1)
+    await_published(broker, "reading/1")
+    eventually(lambda: not drone.status()["inbox_unread"])
+    assert [one["text"] for one in broker.on("task/1")] == ["climb", "land"]
+    assert set(outcomes(post, first) + outcomes(post, second)) == {"delivered"}
+
+
 def test_a_task_that_is_published_retained_is_refused_once_and_does_not_run(rig, broker):
     broker.start_post()
     broker.await_subscription()

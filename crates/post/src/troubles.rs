@@ -40,7 +40,7 @@ impl Display for Part {
             Self::Publishing(Log::Reports) => "publishing reports to MQTT",
             Self::Unheard(Log::Inbox) => "reaching a subscriber over MQTT",
             Self::Unheard(Log::Reports) => "reaching a subscriber to reports over MQTT",
-            Self::Dropped => "the MQTT broker's queues",
+            Self::Dropped => "queueing at the MQTT broker",
             Self::Rival => "holding the MQTT topic",
             Self::Claim => "claiming the MQTT topic",
             Self::Sending => "taking tasks from MQTT",

@@ -120,7 +120,8 @@ fn an_alert_passes_between_the_fragments_of_a_file() {
     export_file(&mut rig, 9000);
     rig.offer(0, 2000, Transferred::Acknowledged);
     rig.agent.export(&delivery(Class::Alert, 0, 4), 0, b"fire".to_vec()).unwrap();
-    assert_eq!(rig.sent_within(0, 2000)[0].payload.data, b"fire");
+    let sent = rig.sent_within(0, 2000);
+    assert_eq!((&sent[0].payload.data[..], sent.len()), (&b"fire"[..], 5));
 }
 
 #[tokio::test]
