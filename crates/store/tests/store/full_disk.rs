@@ -122,3 +122,25 @@ fn a_record_whose_room_was_found_is_taken_while_a_commit_uses_the_disk() {
     commit(&mut store);
     assert_eq!(contents(&mut open(&disk, LARGE_CAP)).len(), count + 2);
 }
+
+#[test]
+fn a_note_that_is_rewritten_for_each_removal_never_uses_up_the_reserve() {
+    for is_filled_by_another in [false, true] {
+        let disk = SimDisk::new();
+        disk.set_size_limit(Some(8 << 20));
+        let mut store = open(&disk, LARGE_CAP);
+        fill_disk(&mut store, 50);
+        let mut ids = Vec::new();
+        store.scan(&mut |id, _| ids.push(id));
+        let mut note = store.put_reserved(&record(0, 6000));
+        for (count, id) in ids.into_iter().step_by(7).enumerate() {
+            if is_filled_by_another {
+                disk.set_size_limit(Some(0));
+            }
+            assert!(store.free_bytes_for(Reserve::Freeing) > 6100, "after {count}");
+            let new = store.put_reserved(&record(0, 6000));
+            [id, std::mem::replace(&mut note, new)].into_iter().for_each(|id| store.remove(id));
+            settle(&mut store);
+        }
+    }
+}
