@@ -234,7 +234,9 @@ impl<'a> Driver<'a> {
             self.outgoing.clear();
             let now = self.world.clock.now();
             let Some(transmit) = self.node.poll_transmit(now, &mut self.outgoing) else { return };
-            self.world.radios[transmit.radio].send(now.mono, transmit.to, &self.outgoing);
+            if let Some(copies) = self.world.radios[transmit.radio].send(now.mono, transmit.to, &self.outgoing) {
+                self.node.handle_copies(transmit.radio, self.outgoing.len(), copies);
+            }
         }
     }
 

@@ -72,6 +72,16 @@ pub struct Transmit {
     pub to: Option<SocketAddr>,
 }
 
+/// What became of a beacon on a network where each neighbour needs a copy of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Copies {
+    /// How many datagrams it took, with those that the network sends to find an address.
+    pub datagrams: u32,
+    /// How many neighbours expect beacons, and how many beacons it takes for each to get one.
+    pub listeners: u32,
+    pub turns: u32,
+}
+
 /// Supplies records at the last moment, so that the caller never has to take one back.
 pub trait Outbound {
     /// Appends one record to `out`, or nothing: then the lane sleeps until woken.

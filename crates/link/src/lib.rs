@@ -28,8 +28,8 @@ mod strangers;
 mod wire;
 
 pub use api::{
-    Event, Heard, Lane, LinkReport, MAX_BANNER_BYTES, MAX_PEERS, MAX_RECORD_BYTES, MIN_MTU, Outbound, RadioReport,
-    RadioSpec, Transmit,
+    Copies, Event, Heard, Lane, LinkReport, MAX_BANNER_BYTES, MAX_PEERS, MAX_RECORD_BYTES, MIN_MTU, Outbound,
+    RadioReport, RadioSpec, Transmit,
 };
 pub use link::Link;
 #[cfg(feature = "fuzzing")]

@@ -217,7 +217,8 @@ impl Peer {
         if radio == meeting.send_radio {
             meeting.review_loss(session.certificate.node, &radios[radio]);
         }
-        let is_better = radio != meeting.send_radio && radios[radio].is_better_than(&radios[meeting.send_radio]);
+        let is_better = radio != meeting.send_radio
+            && radios[radio].is_better_than(&radios[meeting.send_radio], now, session.certificate.node);
         if meeting.liveness.probes > 0 && (radio == meeting.send_radio || meeting.liveness.suspects_cut()) {
             meeting.liveness.stir();
             meeting.liveness.trial_radio = Some(radio);

@@ -50,7 +50,7 @@ mod vault;
 mod wire;
 
 pub use config::{Config, Custody, Tuning};
-pub use embermesh_link::{RadioSpec, Transmit};
+pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
 pub use invariants::Broken;
 pub use node::Node;

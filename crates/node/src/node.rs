@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, Instant, Now};
-use embermesh_link::{Event, Link, Transmit};
+use embermesh_link::{Copies, Event, Link, Transmit};
 use embermesh_store::{Commit, Committed, Failed, Full, Store};
 
 use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
@@ -115,6 +115,11 @@ impl Node {
                 return transmit;
             }
         }
+    }
+
+    /// Call it at once if a broadcast had to be sent to each neighbour by itself.
+    pub fn handle_copies(&mut self, radio: usize, datagram_bytes: usize, copies: Copies) {
+        self.link.handle_copies(radio, datagram_bytes, copies);
     }
 
     /// The kind and length of each record that has gone to the link since the last call. The first call starts the list.

@@ -1,21 +1,30 @@
 //! Who gets a copy of each beacon, on a radio that has to address them one by one.
 //!
 //! A copy for an absent peer costs air, and holds the socket's buffer while the kernel asks for its hardware address.
-//! So those who have been heard lately get every beacon, and the rest take turns within a fixed share of the radio.
+//! So those who have been heard lately come first, and the rest take turns within a share of the radio.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
+use embermesh_node::Copies;
 
 /// A peer is present for this long after it was heard, and for at least [`PRESENT_FOR_BEACONS`].
 const PRESENT_FOR: Duration = Duration::from_secs(60);
 const PRESENT_FOR_BEACONS: u32 = 4;
-/// A beacon and three address requests, with their headers.
-const BITS_PER_SEARCH: f64 = 2400.0;
-const SEARCHING_SHARE: f64 = 0.02;
-const MOST_SEARCHES_PER_S: f64 = 25.0;
+/// A beacon or an address request, with its headers.
+const BITS_PER_DATAGRAM: f64 = 600.0;
+/// A beacon and three address requests.
+const DATAGRAMS_PER_SEARCH: u32 = 4;
+/// Searches take the lesser share of the radio, and up to the greater if a round of them would take longer than this.
+const SEARCHING_SHARE: [f64; 2] = [0.02, 0.2];
+const ROUND_S: f64 = 50.0;
+/// More would hold half of the socket's buffer.
+const MOST_SEARCHES_PER_S: f64 = 35.0;
+/// The copies of one beacon must fit in the radio's queue beside its frames, so many who are present take turns too.
+const BURST_S: f64 = 0.06;
+const PRESENT_PER_BEACON: [f64; 2] = [4.0, 50.0];
 /// So many absent peers get each beacon whatever the rate, and no more than the second number.
 const SEARCHES_PER_BEACON: [f64; 2] = [4.0, 50.0];
 /// Anybody can forge a source address, so the callers who are answered are bounded.
@@ -26,7 +35,8 @@ pub struct Audience {
     peers: HashMap<(IpAddr, u16), Peer>,
     /// A node that is not listed gets beacons once it has called, so that one end's list is enough.
     room_for_callers: usize,
-    searches_per_s: f64,
+    /// What the whole radio could carry.
+    datagrams_per_s: f64,
     last_beacon: Option<Instant>,
 }
 
@@ -50,7 +60,7 @@ impl Audience {
         Self {
             peers: listed.map(|address| ((address.ip(), address.port()), peer(address))).collect(),
             room_for_callers: if answers_callers { MOST_CALLERS } else { 0 },
-            searches_per_s: (rate_bps as f64 * SEARCHING_SHARE / BITS_PER_SEARCH).min(MOST_SEARCHES_PER_S),
+            datagrams_per_s: rate_bps as f64 / BITS_PER_DATAGRAM,
             last_beacon: None,
         }
     }
@@ -58,6 +68,8 @@ impl Audience {
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr) {
         let key = (from.ip(), from.port());
         if let Some(peer) = self.peers.get_mut(&key) {
+            // One who has just come gets the next beacon.
+            peer.sent_at = peer.sent_at.filter(|_| peer.is_present(now));
             (peer.heard_at, peer.unanswered) = (Some(now), 0);
         } else if self.room_for_callers > 0 {
             self.room_for_callers -= 1;
@@ -67,20 +79,29 @@ impl Audience {
     }
 
     /// Offers one beacon to each peer that is due, those who are present first, until `send` has no more room.
-    pub fn beacon(&mut self, now: Instant, mut send: impl FnMut(SocketAddr) -> bool) {
+    pub fn beacon(&mut self, now: Instant, mut send: impl FnMut(SocketAddr) -> bool) -> Copies {
         self.room_for_callers += self.peers.extract_if(|_, peer| !peer.is_listed && !peer.is_present(now)).count();
         let since_s = self.last_beacon.replace(now).map_or(1.0, |last| (now - last).as_secs_f64());
-        let searches = (since_s * self.searches_per_s).clamp(SEARCHES_PER_BEACON[0], SEARCHES_PER_BEACON[1]) as usize;
-
         let (mut present, mut absent): (Vec<_>, Vec<_>) = self.peers.values_mut().partition(|it| it.is_present(now));
-        present.sort_unstable_by_key(|peer| peer.sent_at);
+        present.sort_unstable_by_key(|peer| (peer.sent_at, peer.address));
         absent.sort_unstable_by_key(|peer| (peer.sent_at, peer.address));
-        for peer in present.into_iter().chain(absent.into_iter().take(searches)) {
-            if !send(peer.address) {
-                return;
-            }
+
+        let [least, most] = SEARCHING_SHARE.map(|share| share * self.datagrams_per_s / f64::from(DATAGRAMS_PER_SEARCH));
+        let searches_per_s = (absent.len() as f64 / ROUND_S).clamp(least, most).min(MOST_SEARCHES_PER_S);
+        let searches = (since_s * searches_per_s).clamp(SEARCHES_PER_BEACON[0], SEARCHES_PER_BEACON[1]) as usize;
+        let burst =
+            (BURST_S * self.datagrams_per_s).round().clamp(PRESENT_PER_BEACON[0], PRESENT_PER_BEACON[1]) as usize;
+        let turns = present.len().div_ceil(burst).max(1);
+        let mut copies = Copies { datagrams: 0, listeners: present.len() as u32, turns: turns as u32 };
+
+        let in_turn = present.len().div_ceil(turns);
+        let present = present.into_iter().take(in_turn).map(|peer| (peer, 1));
+        let absent = absent.into_iter().take(searches).map(|peer| (peer, DATAGRAMS_PER_SEARCH));
+        for (peer, datagrams) in present.chain(absent).take_while(|(peer, _)| send(peer.address)) {
             (peer.sent_at, peer.unanswered) = (Some(now), peer.unanswered.saturating_add(1));
+            copies.datagrams += datagrams;
         }
+        copies
     }
 }
 
@@ -117,10 +138,27 @@ mod tests {
     }
 
     #[test]
+    fn a_long_list_is_searched_within_a_minute() {
+        let mut audience = Audience::new((0..2000).map(address), true, 1_000_000);
+        assert_eq!((0..60).flat_map(|at_s| beacon(&mut audience, at_s)).collect::<HashSet<_>>().len(), 2000);
+    }
+
+    #[test]
+    fn many_who_are_present_take_turns_and_every_copy_is_counted() {
+        let mut audience = Audience::new((0..221).map(address), true, 50_000);
+        (0..220).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number)));
+        let copies = audience.beacon(Instant::ZERO, |_| true);
+        assert_eq!(copies, Copies { datagrams: 5 + DATAGRAMS_PER_SEARCH, listeners: 220, turns: 44 });
+        assert_eq!((0..44).flat_map(|at_s| beacon(&mut audience, at_s)).collect::<HashSet<_>>().len(), 221);
+    }
+
+    #[test]
     fn callers_are_answered_while_they_call_and_only_so_many() {
         let mut audience = Audience::new([].into_iter(), true, 1_000_000);
         (0..1000).for_each(|number| audience.handle_datagram(Instant::ZERO, address(number)));
-        assert_eq!([0, 1, 2, 3, 61].map(|at_s| beacon(&mut audience, at_s).len()), [256, 256, 256, 256, 0]);
+        let answered: Vec<_> = (0..24).flat_map(|at_s| beacon(&mut audience, at_s)).collect();
+        assert_eq!(answered.into_iter().collect::<HashSet<_>>().len(), 256);
+        assert_eq!(beacon(&mut audience, 61), []);
         audience.handle_datagram(Instant::ZERO + Duration::from_secs(62), address(999));
         assert_eq!(beacon(&mut audience, 63), [address(999)]);
     }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use embermesh_bundle::{Instant, NodeId};
+use embermesh_node::Copies;
 use embermesh_node::status::FaultStatus;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 use tracing::warn;
@@ -44,12 +45,13 @@ impl Radio {
     }
 
     /// `None` broadcasts. A datagram that cannot be sent is lost, as it might have been on air.
-    pub fn send(&mut self, now: Instant, to: Option<SocketAddr>, datagram: &[u8]) {
+    pub fn send(&mut self, now: Instant, to: Option<SocketAddr>, datagram: &[u8]) -> Option<Copies> {
         match (self, to) {
             (Self::Emulated(radio), _) => radio.send(to, datagram),
             (Self::Real(radio), Some(to)) => radio.send(to, datagram),
-            (Self::Real(radio), None) => radio.beacon(now, datagram),
+            (Self::Real(radio), None) => return radio.beacon(now, datagram),
         }
+        None
     }
 
     /// Passes on the datagrams that wait. Returns whether there were any; if not, the task is woken when there are.
@@ -127,19 +129,20 @@ impl RealRadio {
     }
 
     /// The radio is at fault only if no copy leaves, since a single peer may just have no route.
-    fn beacon(&mut self, now: Instant, datagram: &[u8]) {
-        let Some((at, sockets)) = &self.open else { return };
+    fn beacon(&mut self, now: Instant, datagram: &[u8]) -> Option<Copies> {
+        let (at, sockets) = self.open.as_ref()?;
         let mut outcome: Option<io::Result<usize>> = None;
         let mut send = |to| {
             let sent = sockets.sender().send_to(datagram, on_link(to, at.index));
             outcome = outcome.take().filter(Result::is_ok).or(Some(sent));
         };
-        self.settings.group().map(&mut send);
-        self.audience.beacon(now, |to| sockets.have_room_to_spare().then(|| send(to)).is_some());
+        let to_group = u32::from(self.settings.group().map(&mut send).is_some());
+        let copies = self.audience.beacon(now, |to| sockets.have_room_to_spare().then(|| send(to)).is_some());
         if let Some(outcome) = outcome.filter(|it| !it.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock))
         {
             self.fault.note(outcome.context("cannot send beacons"));
         }
+        Some(Copies { datagrams: copies.datagrams + to_group, ..copies })
     }
 
     fn receive(

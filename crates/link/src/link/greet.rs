@@ -13,6 +13,7 @@ use std::time::Duration;
 use embermesh_bundle::NodeId;
 
 use super::Link;
+use crate::earshot::FEW;
 use crate::greeting::{Greeting, REOPENING_BYTES, Step};
 use crate::handshake::Party;
 use crate::meeting::PATIENCE;
@@ -62,13 +63,17 @@ impl Link {
                 radio.beacons.defer(now, &call, &radio.channel, &mut self.dice);
             }
             let Some(path) = self.locate(id, route, Some(call.crowd())) else { return };
-            let lost_beacons = path.called(now, &call);
+            let (lost_beacons, heard_for) = (path.called(now, &call), now - path.heard_since);
             if call.is_beacon() {
                 if path.banner != banner && banner.len() <= MAX_BANNER_BYTES {
                     banner.clone_into(&mut path.banner);
                     self.has_heard_news = true;
                 }
-                self.radios[route.radio].heard_beacon(now, &call, lost_beacons);
+                let radio = &mut self.radios[route.radio];
+                radio.heard_beacon(now, &call, lost_beacons);
+                if !in_meeting && call.crowd() <= FEW {
+                    radio.beacons.beckon(now, heard_for, &radio.channel, radio.crowd, &mut self.dice);
+                }
             }
         }
         // Before the greeting is prompted, so that it heeds the latest crowd, and again in case it is new.
@@ -144,7 +149,7 @@ impl Link {
     /// Greets a peer on the best radio that it is heard on, without waiting for its next beacon.
     pub(super) fn greet_where_heard(&mut self, id: NodeId) {
         let paths = self.peers.get(&id).into_iter().flat_map(|peer| &peer.paths).filter(|path| path.present);
-        let best = paths.min_by_key(|path| self.radios[path.route.radio].channel.cost(0.0));
+        let best = paths.min_by_key(|path| self.radios[path.route.radio].rank(self.now, id));
         if let Some((route, incarnation)) = best.and_then(|path| Some((path.route, path.incarnation()?))) {
             self.greet(id, route, incarnation, Step::Calling);
         }

@@ -7,7 +7,7 @@ use embermesh_bundle::{Instant, NodeId};
 use super::Link;
 use crate::meeting::Supply;
 use crate::radio::Turn;
-use crate::{Outbound, Transmit};
+use crate::{Copies, Outbound, Transmit};
 
 impl Link {
     /// Replaces `out` with the next datagram that may be sent now. Call it until it returns `None`.
@@ -26,6 +26,14 @@ impl Link {
         tracing::trace!(first = out[0], len = out.len(), to = ?transmit.to, "sending");
         self.radios[transmit.radio].sent(self.now, out.len());
         Some(transmit)
+    }
+
+    /// Counts the airtime of a broadcast that went as several datagrams, and spaces the next ones to suit.
+    pub fn handle_copies(&mut self, radio: usize, datagram_bytes: usize, copies: Copies) {
+        let radio = &mut self.radios[radio];
+        let more = u64::from(copies.datagrams.saturating_sub(1));
+        radio.airtime.sent(self.now, more * radio.channel.airtime(datagram_bytes));
+        (radio.beacons.listeners, radio.beacons.turns) = (copies.listeners, copies.turns.max(1));
     }
 
     fn write_for_peer(&mut self, source: &mut impl Outbound, out: &mut Vec<u8>) -> Option<Transmit> {

@@ -51,7 +51,9 @@ impl Meeting {
     ) -> Result<bool, Malformed> {
         let peer = session.certificate.node;
         let newest = number > self.receipts.largest;
-        if frame.ack.is_some() && self.should_move_to(radio, radios) {
+        if frame.ack.is_some() && self.should_move_to(now, peer, radio, radios) {
+            let Radio { links, channel, .. } = &mut radios[radio];
+            links.take_up(now, peer, channel);
             self.move_to(radio);
         }
         // One that was overtaken says nothing new, and its number could be misread.
@@ -181,9 +183,9 @@ impl Meeting {
     }
 
     /// Given an acknowledgement on it, which shows that it works both ways.
-    fn should_move_to(&self, radio: usize, radios: &[Radio]) -> bool {
+    fn should_move_to(&self, now: Instant, peer: NodeId, radio: usize, radios: &[Radio]) -> bool {
         self.tried_radio == Some(radio)
-            && (radios[radio].is_better_than(&radios[self.send_radio]) || self.liveness.suspects_cut())
+            && (radios[radio].is_better_than(&radios[self.send_radio], now, peer) || self.liveness.suspects_cut())
     }
 
     fn move_to(&mut self, radio: usize) {

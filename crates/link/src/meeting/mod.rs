@@ -7,6 +7,7 @@ mod arrival;
 mod compose;
 mod credit;
 mod lane;
+mod lateness;
 mod liveness;
 mod receipts;
 mod recovery;

@@ -7,16 +7,20 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 
 use super::lane::SendLane;
+use super::lateness::{Lateness, Sample};
 use super::receipts::LEISURE;
+use crate::earshot::FEW;
 use crate::radio::{Channel, LONG_ROUND_TRIP, Radio};
 use crate::wire::{Ack, Reply};
 
 /// More than the longest delay both ways and a full queue on the slowest radio.
 const LONGEST_SAMPLE: Duration = Duration::from_secs(6);
-/// A steady delay that outlasts this, though the governor has slowed the radio, is the path's own and no queue.
-const LONGEST_QUEUE: Duration = Duration::from_secs(30);
+/// A link's own shortest round trip is believed after this long, however it varies.
+const BELIEVED_AFTER: Duration = Duration::from_secs(30);
 /// A queue that many share varies, so this many round trips alike are the path's own.
 const STEADY_SAMPLES: u8 = 4;
+/// One who hears more than this may be in a grid, and contend with hundreds that it does not hear.
+const SECLUDED: u32 = 3;
 
 /// On a path that reorders, a missing frame is first echoed, and is taken for lost after this many times as long.
 const LATENESS: u32 = 4;
@@ -43,8 +47,7 @@ pub struct RoundTrip {
     pub min: Duration,
     pub smoothed: Duration,
     variation: Duration,
-    /// When a sample last came near `min`.
-    prompt_at: Instant,
+    lateness: Lateness,
     /// The link's own shortest, and how many samples in a row have come near it. It stands as `min` once it is believed.
     own_min: Duration,
     steady: u8,
@@ -61,6 +64,8 @@ pub struct Recovery {
     pub round_trip: Option<RoundTrip>,
     /// The radio that these estimates are for.
     radio: usize,
+    /// How many share the peer's radio, as it last said.
+    peer_crowd: u32,
 }
 
 impl Recovery {
@@ -140,7 +145,7 @@ impl Recovery {
         // Data that went down with a probe may have been lost to a cut, which says nothing of the link. So may several probes.
         let lost_probes = self.in_flight.range(..covered).filter(|frame| frame.reply == Reply::Now && !arrived(frame));
         let lost_probes = lost_probes.count();
-        let (mut kept, mut arrived_bytes) = (0, 0);
+        let (mut kept, mut arrived_bytes, mut any_data_arrived) = (0, 0, None);
         for place in 0..covered {
             let frame = &self.in_flight[place];
             let lost = !arrived(frame);
@@ -159,9 +164,15 @@ impl Recovery {
             }
             self.bytes_in_flight -= frame.bytes;
             arrived_bytes += if lost { 0 } else { frame.bytes };
+            if frame.radio == index && frame.reply != Reply::Now {
+                any_data_arrived = any_data_arrived.max(Some(!lost));
+            }
             if frame.radio == index && lost_probes < if frame.reply == Reply::Now { 3 } else { 1 } {
                 radio.note_frame(now, peer, frame.bytes, lost);
             }
+        }
+        if let Some(any_arrived) = any_data_arrived {
+            radio.links.to(now, peer).tried(now, any_arrived);
         }
         self.in_flight.drain(kept..covered);
         if self.in_flight.is_empty() {
@@ -186,11 +197,11 @@ impl Recovery {
             min: elapsed,
             smoothed: elapsed,
             variation: elapsed / 4,
-            prompt_at: now,
+            lateness: Lateness::default(),
             own_min: elapsed,
             steady: 0,
             steady_at: sent_at,
-            believed_at: now + LONGEST_QUEUE,
+            believed_at: now + BELIEVED_AFTER,
         });
         let is_steady = elapsed.saturating_sub(least_held).abs_diff(estimate.own_min) < tolerance / 2;
         let is_same_flight = is_steady && sent_at < estimate.steady_at;
@@ -212,15 +223,18 @@ impl Recovery {
             estimate.smoothed = (7 * estimate.smoothed + net) / 8;
         }
         // The governor need not wait for as much proof, since one more sample can put it right.
-        let delay = shortest.saturating_sub(if estimate.steady > 1 { estimate.own_min } else { estimate.min });
-        if delay < tolerance {
-            estimate.prompt_at = now;
-        } else if now > estimate.prompt_at + LONGEST_QUEUE && estimate.variation < tolerance / 4 {
-            (estimate.own_min, estimate.prompt_at) = (net.min(estimate.smoothed), now);
-        }
-        // One flight is one witness of a queue that may yet turn out to be the path.
-        if !is_same_flight || delay < tolerance {
-            radio.answered(now, sent_at, bytes, delay, ack.detail.as_ref().is_some_and(|detail| detail.full));
+        let path = if estimate.steady > 1 { estimate.own_min } else { estimate.min };
+        let delay = shortest.saturating_sub(path.max(estimate.lateness.usual));
+        let queueing = radio.unexplained(now, bytes, delay, ack.detail.as_ref().is_some_and(|detail| detail.full));
+        self.peer_crowd = ack.detail.as_ref().map_or(self.peer_crowd, |detail| detail.crowd.get());
+        let is_secluded = radio.crowd <= SECLUDED && self.peer_crowd <= FEW;
+        let sample = Sample { sent_at, round_trip: shortest, min: path, is_late: queueing > tolerance, is_secluded };
+        if let Some(min) = estimate.lateness.note(now, sample) {
+            (estimate.min, estimate.own_min, estimate.believed_at) = (min, min, now);
+            radio.answered(now, sent_at, Duration::ZERO);
+        } else if !is_same_flight || delay < tolerance {
+            // One flight is one witness of a queue that may yet turn out to be the path.
+            radio.answered(now, sent_at, queueing);
         }
     }
 }

@@ -40,6 +40,13 @@ const FRAME_PRICE: Duration = Duration::from_millis(1);
 const SENSOR_STRETCH: u32 = 1667;
 const SENSOR_BYTES_PER_S: u32 = 35;
 
+/// A neighbour is met in time by beacons that are no further apart than this, even if several are lost.
+const TIMELY_INTERVAL: Duration = Duration::from_secs(10);
+/// One who hears few of a crowd for this long is at its edge. In its midst, it would have heard more by then.
+const EDGE_AFTER: Duration = Duration::from_secs(8);
+/// It may be deaf, so beacons for its sake are this part apart of the time for which it has been heard.
+const BECKONS: u32 = 8;
+
 pub struct Beacons {
     pub due: Instant,
     /// When the next is due unless it goes early.
@@ -54,6 +61,9 @@ pub struct Beacons {
     bytes: usize,
     /// How many of the crowd are posts, and how many carriers.
     pub hubs: [u32; 2],
+    /// Where there is no broadcast: how many need a copy, and how many beacons it takes to go round them.
+    pub listeners: u32,
+    pub turns: u32,
     /// When a beacon last spoke of a crowd like this node's.
     crowd_told_at: Option<Instant>,
     /// The next interval, while it is shorter than the settled one. It doubles each time.
@@ -75,6 +85,8 @@ impl Beacons {
             role,
             bytes: CALL_BYTES,
             hubs: [0; 2],
+            listeners: 0,
+            turns: 1,
             crowd_told_at: None,
             // Nothing is known of the crowd yet, and all of it may be starting too.
             hurried: Some((QUICK_INTERVAL / 2).max(Duration::from_nanos(channel.airtime(CALL_BYTES)) * 200)),
@@ -116,6 +128,15 @@ impl Beacons {
         }
     }
 
+    /// Beacons sooner for a neighbour that hears few and is not met. It calls whoever it hears, and this node may be the
+    /// only one of a slow crowd in its reach.
+    pub fn beckon(&mut self, now: Instant, heard_for: Duration, channel: &Channel, crowd: u32, dice: &mut impl Rng) {
+        if heard_for >= EDGE_AFTER && self.regular - self.sent_at > TIMELY_INTERVAL {
+            let pause = self.shortest(now, channel, crowd).max(heard_for / BECKONS);
+            self.set(self.due.min(now.max(self.sent_at + pause) + (pause / 2).mul_f32(dice.random())));
+        }
+    }
+
     /// Looks for a neighbour that was lost and is as slow to beacon as this node.
     pub fn hurry(&mut self, now: Instant, channel: &Channel, crowd: u32) {
         if self.role == Role::Sensor && self.hurried.is_none() {
@@ -141,7 +162,7 @@ impl Beacons {
         self.hurried = hurried.map(|hurried| 2 * hurried);
         (self.sent_at, self.interval) = (now, tenths(settled));
         let usual = if crowd == 0 && settled == SENSOR_INTERVAL { LONE_SENSOR_INTERVAL.max(shortest) } else { settled };
-        self.set(now + hurried.unwrap_or(settled).min(usual).mul_f32(0.95 + 0.1 * jitter));
+        self.set(now + hurried.unwrap_or(settled).min(usual).mul_f32(0.95 + 0.1 * jitter) / self.turns);
     }
 
     fn set(&mut self, due: Instant) {
@@ -151,11 +172,12 @@ impl Beacons {
     fn shortest(&self, now: Instant, channel: &Channel, crowd: u32) -> Duration {
         let leading = beacon_airtime(channel, self.bytes) * POST_STRETCH * (self.hubs[0] + 1);
         let (own, theirs) = (self.bearable(channel, crowd), self.bearable(channel, self.any_crowd.get(now)));
-        match self.role {
+        let copied = beacon_airtime(channel, self.bytes) * CROWD_STRETCH * self.listeners;
+        copied.max(match self.role {
             Role::Post => leading.min(own.max(theirs)),
             // The hub of a crowd that cannot hear one another is like a post to them.
             _ => leading.min(own).max(theirs),
-        }
+        })
     }
 
     fn bearable(&self, channel: &Channel, crowd: u32) -> Duration {

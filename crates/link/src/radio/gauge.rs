@@ -59,10 +59,11 @@ impl Samples {
     }
 
     /// The middle of the three samples whose `key` agrees best. Failing agreement it is the median, erring on the slow side.
-    fn mode(&self, key: impl Fn((f64, f64)) -> f64) -> Option<(f64, f64)> {
+    /// Long ones that were wrongly timed may have shortened the frames, so a full frame's length always counts.
+    fn mode(&self, frame_bytes: usize, key: impl Fn((f64, f64)) -> f64) -> Option<(f64, f64)> {
         let mut lengths = self.ring.map(|(bytes, _)| bytes);
         lengths.sort_unstable();
-        let mut sorted: Vec<_> = self.as_long_as(lengths[MEMORY - 2].into()).collect();
+        let mut sorted: Vec<_> = self.as_long_as(frame_bytes.min(lengths[MEMORY - 2].into())).collect();
         sorted.sort_by(|one, other| key(*one).total_cmp(&key(*other)));
         let spread = |three: &[(f64, f64)]| key(three[2]) - key(three[0]);
         let closest = sorted.windows(3).min_by(|one, other| spread(one).total_cmp(&spread(other)));
@@ -87,6 +88,8 @@ impl Samples {
 pub struct Gauge {
     /// What the settings say. The radio is never taken to be faster.
     told: Channel,
+    /// The length of a full frame, as last measured.
+    frame_bytes: usize,
     short: Samples,
     long: Samples,
     /// When the slowest radio would have sent all that this one was given before it was timed.
@@ -96,7 +99,8 @@ pub struct Gauge {
 impl Gauge {
     pub fn new(spec: RadioSpec) -> Self {
         let (short, long) = Default::default();
-        Self { told: Channel::new(spec), short, long, blind_until: Instant::ZERO }
+        let told = Channel::new(spec);
+        Self { told, frame_bytes: told.frame_bytes, short, long, blind_until: Instant::ZERO }
     }
 
     pub fn told(&self) -> &Channel {
@@ -142,10 +146,10 @@ impl Gauge {
         }
         let on_air = |bytes| bytes + Channel::FRAMING_BYTES as f64;
         let at_least_told = |(bytes, excess): (f64, f64)| (bytes, excess.max(0.0));
-        let short = self.short.mode(|(_, excess)| excess).map(at_least_told);
+        let short = self.short.mode(self.frame_bytes, |(_, excess)| excess).map(at_least_told);
         let (short_bytes, floor) = short.unwrap_or_default();
         let per_byte = |(bytes, excess): (f64, f64)| (excess - floor) / (bytes - short_bytes);
-        let (price, per_byte) = match (short, self.long.mode(per_byte).map(at_least_told)) {
+        let (price, per_byte) = match (short, self.long.mode(self.frame_bytes, per_byte).map(at_least_told)) {
             (None, None) => (0.0, 0.0),
             (Some((bytes, excess)), None) | (None, Some((bytes, excess))) => {
                 let price = excess.min(USUAL_PRICE as f64);
@@ -156,7 +160,9 @@ impl Gauge {
                 (excess - per_byte * on_air(bytes), per_byte)
             }
         };
-        self.told.slowed(price as Nanos, (per_byte.min(SLOWEST_BYTE as f64) * 1000.0) as u64)
+        let channel = self.told.slowed(price as Nanos, (per_byte.min(SLOWEST_BYTE as f64) * 1000.0) as u64);
+        self.frame_bytes = channel.frame_bytes;
+        channel
     }
 
     fn samples(&mut self, bytes: usize) -> &mut Samples {

@@ -140,8 +140,13 @@ impl Radio {
     }
 
     /// By a margin, so that chance in their measures cannot swap two radios.
-    pub fn is_better_than(&self, other: &Self) -> bool {
-        self.channel.cost(0.0) < other.channel.cost(0.0) / 8 * 7
+    pub fn is_better_than(&self, other: &Self, now: Instant, peer: NodeId) -> bool {
+        self.rank(now, peer) < other.rank(now, peer) / 8 * 7
+    }
+
+    /// Of the radios that reach a neighbour, the one with the lowest is best.
+    pub fn rank(&self, now: Instant, peer: NodeId) -> u32 {
+        self.links.rank(now, peer, &self.channel)
     }
 
     /// Microseconds of airtime to get 1,000 bytes to a neighbour, repeats included.
@@ -206,15 +211,22 @@ impl Radio {
         if self.gauge.knows_rate() { bytes } else { bytes.min(MIN_MTU) }
     }
 
+    pub fn knows_rate(&self) -> bool {
+        self.gauge.knows_rate()
+    }
+
     pub fn needs_survey(&self, peer: NodeId) -> bool {
         self.links.needs_survey(peer, &self.channel)
     }
 
     /// A frame of `bytes` has been answered `delay` later than the promptest on its link. Credit deals with a queue
     /// that the link's own two radios explain, so the governor hears only of others.
-    pub fn answered(&mut self, now: Instant, sent_at: Instant, bytes: usize, delay: Duration, peer_is_full: bool) {
+    pub fn unexplained(&self, now: Instant, bytes: usize, delay: Duration, peer_is_full: bool) -> Duration {
         let queueing = delay.saturating_sub(Duration::from_nanos(self.channel.airtime_of_frames(bytes)));
-        let queueing = if peer_is_full || self.is_full(now) { Duration::ZERO } else { queueing };
+        if peer_is_full || self.is_full(now) { Duration::ZERO } else { queueing }
+    }
+
+    pub fn answered(&mut self, now: Instant, sent_at: Instant, queueing: Duration) {
         self.airtime.governor.answered(now, sent_at, queueing, &self.conditions());
         if queueing <= self.channel.tolerance() {
             self.strain.answered_in_time();

@@ -29,6 +29,13 @@ const HEAVY_SHORT_LOSS: f32 = 0.15;
 /// Weather changes, so a poor link that has carried nothing for this long is untried again. So is any that was not heard.
 const MEMORY: Duration = Duration::from_secs(1800);
 
+/// A link that costs more than this many times a clean one is failing, and another radio may be better.
+const FAILING: u32 = 3;
+/// So is one on which this many answers in a row tell only of lost data. A cut explains one, however much it took.
+const FRUITLESS: u8 = 8;
+/// A radio that was left for another is tried again after this long. Only data can show that it works again.
+const RETRY_AFTER: Duration = Duration::from_secs(60);
+
 /// A share of frames lost. It starts as a guess that counts for a few frames, and spans the last `memory`.
 #[derive(Clone, Copy)]
 struct Loss {
@@ -60,6 +67,9 @@ pub struct Quality {
     until_trial: u16,
     trials_apart: u16,
     used_at: Instant,
+    /// When an answer last told of data, and how many in a row have told only of its loss.
+    tried_at: Instant,
+    fruitless: u8,
 }
 
 impl Quality {
@@ -76,6 +86,8 @@ impl Quality {
             until_trial: 0,
             trials_apart: *TRIALS_APART.start(),
             used_at: now,
+            tried_at: now,
+            fruitless: 0,
         }
     }
 
@@ -119,6 +131,15 @@ impl Quality {
         let shortfall = channel.frame_bytes as f32 / self.frame_bytes(channel) as f32;
         let poor = channel.cost(0.0) as f32 * (shortfall * shortfall * shortfall).min(POOR);
         channel.cost(self.data.share).max(poor as u32)
+    }
+
+    /// An answer has told of frames with data or padding, and whether any of them arrived.
+    pub fn tried(&mut self, now: Instant, any_arrived: bool) {
+        (self.tried_at, self.fruitless) = (now, if any_arrived { 0 } else { self.fruitless.saturating_add(1) });
+    }
+
+    fn is_failing(&self, channel: &Channel) -> bool {
+        self.fruitless >= FRUITLESS || self.cost(channel) > FAILING * channel.cost(0.0)
     }
 
     fn is_untried(&self, passes: u8) -> bool {
@@ -227,6 +248,25 @@ impl Links {
     pub fn prospect(&self, peer: NodeId, channel: &Channel) -> u32 {
         let cost = self.get(peer).map_or(channel.cost(0.0), |quality| quality.cost(channel));
         if self.is_wary && self.needs_survey(peer, channel) { cost.saturating_mul(HOPE) } else { cost }
+    }
+
+    /// What the radio costs when it is clean, unless the link has lately been failing. Unlike a price it has no ceiling,
+    /// so a link that passes nothing comes after the slowest that works.
+    pub fn rank(&self, now: Instant, peer: NodeId, channel: &Channel) -> u32 {
+        let failing = self.get(peer).filter(|one| one.is_failing(channel) && now < one.tried_at + RETRY_AFTER);
+        failing.map_or(channel.cost(0.0), |quality| {
+            // Where most frames are lost, the time goes to waiting for answers.
+            let stalls = (0.6 / (1.0 - quality.data.share)).max(1.0);
+            let rank = (quality.cost(channel) as f32 * (stalls * stalls) * (stalls * stalls)) as u32;
+            if quality.fruitless >= FRUITLESS { u32::MAX } else { rank }
+        })
+    }
+
+    /// A meeting moves to this radio. If the link failed it long ago, it starts afresh.
+    pub fn take_up(&mut self, now: Instant, peer: NodeId, channel: &Channel) {
+        if self.get(peer).is_some_and(|one| one.is_failing(channel) && now >= one.tried_at + RETRY_AFTER) {
+            self.known.remove(&peer);
+        }
     }
 
     /// On a slow radio a padded frame would hold up too much, so it takes a failure elsewhere to call for one.

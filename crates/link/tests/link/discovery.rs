@@ -4,6 +4,8 @@ use embermesh_bundle::Role;
 use embermesh_radio::{Contact, Profile};
 
 use crate::mesh::*;
+use embermesh_bundle::NodeId;
+use embermesh_link::{Copies, Lane, Link, Outbound, RadioSpec};
 
 /// Sorted seconds from the start of a contact until both ends are up, for 200 settled pairs.
 fn meeting_times(profile: Profile, roles: [Role; 2], loss: f64) -> Vec<f64> {
@@ -115,4 +117,50 @@ fn strangers_whose_answers_come_seconds_late_meet_once() {
         mesh.run_until(60.0);
         assert!(mesh.nodes.iter().all(|node| node.ups.len() == 1 && node.downs.is_empty()), "{delay_ms} ms");
     }
+}
+
+#[test]
+fn one_who_hears_a_single_member_of_a_large_crowd_meets_it_in_time() {
+    let (mut mesh, radio, crowd) = (Mesh::new(1), profile(250_000, 5, 1200), 200);
+    for member in 0..crowd {
+        mesh.add(Role::Sensor, &[radio]);
+        (0..member).for_each(|other| mesh.connect(member, other, 0.0..FOREVER, 0.0));
+    }
+    // Every other one comes with a companion, and so does not say that it hears nobody.
+    let newcomers = (0..30).map(|member| {
+        let newcomer = mesh.add(Role::Sensor, &[radio]);
+        mesh.connect(newcomer, member, 200.0..FOREVER, 0.2);
+        if member % 2 == 0 {
+            let companion = mesh.add(Role::Sensor, &[radio]);
+            mesh.connect(newcomer, companion, 0.0..FOREVER, 0.0);
+        }
+        (newcomer, member)
+    });
+    let newcomers: Vec<_> = newcomers.collect();
+    mesh.run_until(280.0);
+    let unmet = newcomers.iter().filter(|(newcomer, member)| !mesh.nodes[*newcomer].met.contains(member));
+    assert_eq!(unmet.count(), 0);
+}
+
+#[test]
+fn beacons_that_go_to_each_neighbour_by_itself_keep_to_their_share() {
+    let spec = RadioSpec { rate_bps: 50_000, mtu: 240 };
+    let mut link = Link::new(enrol(0, 0, Role::Post, 0), &[spec], at(0.0), [0; 32]);
+    let (copies, mut beacon, mut bits) = (Copies { datagrams: 5, listeners: 220, turns: 44 }, Vec::new(), 0);
+    let mut beacons = 0;
+    while let Some(now) = link.poll_deadline().filter(|now| *now < at(60.0)) {
+        link.poll_transmit(now, &mut Silent, &mut beacon).unwrap();
+        link.handle_copies(0, beacon.len(), copies);
+        (beacons, bits) = (beacons + 1, bits + 5 * 8 * (beacon.len() + 16));
+    }
+    within("rounds in a minute", f64::from(beacons) / 44.0, 2.0..);
+    let share = bits as f64 / 60.0 / 50_000.0;
+    within("the share sent", share, ..0.05);
+    within("the share counted", link.radio_reports(at(60.0)).map(|report| f64::from(report.load)).sum(), 0.8 * share..);
+}
+
+struct Silent;
+
+impl Outbound for Silent {
+    fn pull(&mut self, _: NodeId, _: Lane, _: &mut Vec<u8>) {}
 }

@@ -3,6 +3,7 @@
 mod airtime;
 mod crowds;
 mod cuts;
+mod delays;
 mod discovery;
 mod lanes;
 mod mesh;

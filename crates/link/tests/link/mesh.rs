@@ -120,6 +120,8 @@ impl Node {
     }
 }
 
+type Detour = Box<dyn FnMut(RadioId, usize) -> Option<Duration>>;
+type Delayed = VecDeque<(Instant, Vec<u8>)>;
 type Filter = Box<dyn FnMut(&Datagram) -> bool>;
 
 pub struct Mesh {
@@ -132,6 +134,10 @@ pub struct Mesh {
     pub tape: Option<Vec<Datagram>>,
     /// Loses the datagrams that it returns `false` for.
     pub filter: Option<Filter>,
+    /// Given the receiver and the length of a datagram that has crossed the air, delays it further or loses it.
+    /// Each link keeps its order.
+    pub detour: Option<Detour>,
+    detoured: BTreeMap<(RadioId, RadioId), Delayed>,
     owners: Vec<(usize, usize)>,
     deadlines: BinaryHeap<Reverse<(Instant, usize)>>,
     seed: u64,
@@ -148,6 +154,8 @@ impl Mesh {
             sent_datagrams: 0,
             tape: None,
             filter: None,
+            detour: None,
+            detoured: BTreeMap::new(),
             owners: Vec::new(),
             deadlines: BinaryHeap::new(),
             seed,
@@ -267,12 +275,22 @@ impl Mesh {
         let (end, mut bytes) = (at(seconds), Vec::new());
         loop {
             let timer = self.deadlines.peek().map(|Reverse((at, _))| *at);
-            let Some(next) = timer.into_iter().chain(self.air.poll_deadline()).min().filter(|next| *next <= end) else {
-                break;
-            };
+            let detoured = self.detoured.values().filter_map(|queue| Some(queue.front()?.0));
+            let next = detoured.chain(timer).chain(self.air.poll_deadline()).min();
+            let Some(next) = next.filter(|next| *next <= end) else { break };
             self.now = self.now.max(next);
             while let Some(arrival) = self.air.poll_arrival(self.now, &mut bytes) {
-                self.inject(arrival.from, arrival.to, &mut bytes);
+                let Some(detour) = &mut self.detour else {
+                    self.inject(arrival.from, arrival.to, &mut bytes);
+                    continue;
+                };
+                let delayed = detour(arrival.to, bytes.len()).map(|delay| (self.now + delay, bytes.clone()));
+                self.detoured.entry((arrival.from, arrival.to)).or_default().extend(delayed);
+            }
+            while let Some((from, to, (_, mut bytes))) = (self.detoured.iter_mut())
+                .find_map(|(&(from, to), queue)| Some((from, to, queue.pop_front_if(|(at, _)| *at <= self.now)?)))
+            {
+                self.inject(from, to, &mut bytes);
             }
             while let Some(&Reverse((due, index))) = self.deadlines.peek().filter(|Reverse((at, _))| *at <= self.now) {
                 self.deadlines.pop();

@@ -1,8 +1,12 @@
 //! Two nodes with several radios hold one meeting, on the best radio that works.
 
+use std::time::Duration;
+
 use embermesh_bundle::Role;
 use embermesh_link::Lane;
 use embermesh_radio::Contact;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use crate::mesh::*;
 
@@ -74,4 +78,49 @@ fn cost_follows_loss_but_is_seldom_reported() {
     let costs = &mesh.nodes[0].costs;
     assert!(costs.len() <= 6, "{costs:?}");
     within("cost", f64::from(*costs.last().unwrap()), 10_000.0..14_000.0);
+}
+
+/// Two nodes share a clean radio, and a faster one on which each byte may spoil its datagram.
+fn with_a_failing_radio(seed: u64, fast_bps: u64, spoilt: f64, longest: usize) -> Mesh {
+    let mut mesh = Mesh::new(seed);
+    let profiles = [250_000, fast_bps].map(|rate_bps| profile(rate_bps, 2, 1200));
+    [Role::Sensor, Role::Post].into_iter().for_each(|role| _ = mesh.add(role, &profiles));
+    (0..2).for_each(|radio| mesh.air.add_contact(mesh.contact(0, 1, radio, 0.0..FOREVER, 0.0)));
+    let (fast, mut dice) = ([0, 1].map(|node| mesh.nodes[node].radios[1]), ChaCha20Rng::seed_from_u64(seed));
+    mesh.detour = Some(Box::new(move |to, bytes| {
+        let passes = bytes <= longest && dice.random_bool((1.0 - spoilt).powi(bytes as i32));
+        (passes || !fast.contains(&to)).then_some(Duration::ZERO)
+    }));
+    mesh
+}
+
+#[test]
+fn a_meeting_leaves_a_fast_radio_that_fails_its_data() {
+    for fast_bps in [500_000, 20_000_000] {
+        for (spoilt, longest) in [(0.005, 1200), (0.015, 1200), (0.03, 1200), (0.0, 90)] {
+            let waits = (0..20).map(|seed| {
+                let mut mesh = with_a_failing_radio(seed, fast_bps, spoilt, longest);
+                mesh.run_until(60.0 + 5.0 * seed as f64);
+                (0..2).for_each(|node| mesh.send(node, 1 - node, Lane::Normal, 315, 240));
+                mesh.run_until(260.0);
+                let last = |node: &Node| node.waits(Lane::Normal).get(239).copied().unwrap_or(f64::INFINITY);
+                mesh.nodes.iter().map(last).fold(0.0, f64::max)
+            });
+            within(&format!("{fast_bps} bit/s, {spoilt} spoilt, up to {longest} B"), waits.fold(0.0, f64::max), ..30.0);
+        }
+    }
+}
+
+#[test]
+fn a_fast_radio_that_has_failed_is_used_again_once_it_works() {
+    let mut mesh = with_a_failing_radio(1, 20_000_000, 0.0, 90);
+    let failure = mesh.detour.take();
+    mesh.flood(0, 1, Lane::Normal);
+    mesh.run_until(10.0);
+    mesh.detour = failure;
+    mesh.run_until(100.0);
+    within("kbit/s while it fails", mesh.nodes[1].bytes_from(0, 11.0..100.0) as f64 * 8e-3 / 89.0, 120.0..);
+    mesh.detour = None;
+    mesh.run_until(170.0);
+    within("Mbit/s afterwards", mesh.nodes[1].bytes_from(0, 165.0..170.0) as f64 * 8e-6 / 5.0, 15.0..);
 }
