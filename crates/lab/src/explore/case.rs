@@ -68,6 +68,11 @@ pub(super) enum Twist {
     Meddle(NodeId, Manners),
     FailWrite(NodeId),
     FailSync(NodeId),
+    /// A few bytes of its store go bad.
+    Spoil {
+        node: NodeId,
+        place: u32,
+    },
     FillDisk {
         node: NodeId,
         for_s: f64,
@@ -204,6 +209,7 @@ impl Case {
                 Twist::Meddle(node, manners) => mesh.meddle(node, manners)?,
                 Twist::FailWrite(node) => mesh.disk(node).fail_next_write(),
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
+                Twist::Spoil { node, place } => super::damage::spoil(mesh.disk(node), node, place, &self.workload),
                 Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
                 Twist::Bottleneck { datagrams_per_s, .. } => {
                     mesh.airspace().set_limit(begins.then_some(datagrams_per_s))

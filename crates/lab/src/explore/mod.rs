@@ -1,6 +1,7 @@
 //! The fault search: small random meshes go through a storm of faults, are healed, and must then settle.
 
 mod case;
+mod damage;
 mod drill;
 mod generate;
 mod operator;
@@ -28,6 +29,8 @@ pub const FIRST_BEST_POST: u64 = 950_000_000;
 pub const FIRST_DRILL: u64 = 1_000_000_000;
 /// The seeds from here on give meshes of 30 to 300 nodes that must recover from an overload.
 pub const FIRST_OVERLOAD: u64 = 2_000_000_000;
+/// The seeds from here on give ordinary cases with damaged stores.
+pub const FIRST_DAMAGE: u64 = 3_000_000_000;
 /// One ordinary seed in this many is tried as a drill too, under its number plus [`FIRST_DRILL`].
 const SEEDS_A_DRILL: u64 = 3;
 const SEEDS_LISTED: usize = 12;

@@ -1,8 +1,10 @@
 //! A damaged store starts, says so, gets what it lost from the second copy, and delivers nothing twice.
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_lab::explore::{Case, FIRST_DAMAGE};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
+use embermesh_node::Tuning;
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_store::Disk;
 
@@ -48,24 +50,33 @@ fn a_damaged_entry_of_the_inbox_is_fetched_again() {
     }
 }
 
+/// Post 1 has had some messages, been damaged, and been offered them again. It has delivered each once.
+fn with_a_damaged_destination(place: u64, length: usize) -> Harness {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone, Sensor]);
+    let ids = mesh.readings(2, 1, 3);
+    mesh.meet(2, 3, 30.0);
+    mesh.meet(1, 3, 30.0);
+    let later = mesh.reading(4, 1, DAY_S);
+    mesh.meet(1, 4, 30.0);
+    mesh.act(1, [Kill]);
+    spoil(&mesh, 1, place, length);
+    mesh.act(1, [Start]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.received(1), sorted(ids.into_iter().chain([later])), "{place}");
+    mesh
+}
+
 #[test]
-fn a_bad_sector_anywhere_on_a_destination_never_delivers_a_message_twice() {
-    let mut doubts = 0;
+fn a_bad_sector_anywhere_on_a_destination_causes_no_doubt_and_no_second_delivery() {
     for place in 0..PLACES {
-        let mut mesh = Harness::new(&[Post, Sensor, Drone, Sensor]);
-        let ids = mesh.readings(2, 1, 3);
-        mesh.meet(2, 3, 30.0);
-        mesh.meet(1, 3, 30.0);
-        let later = mesh.reading(4, 1, DAY_S);
-        mesh.meet(1, 4, 30.0);
-        mesh.act(1, [Kill]);
-        spoil(&mesh, 1, place, 512);
-        mesh.act(1, [Start]);
-        mesh.meet(1, 2, 60.0);
-        assert_eq!(mesh.received(1), sorted(ids.into_iter().chain([later])), "{place}");
-        doubts += u64::from(!mesh.in_doubt(1).is_empty());
+        assert_eq!(with_a_damaged_destination(place, 512).in_doubt(1), [], "{place}");
     }
-    assert!((1..PLACES / 2).contains(&doubts), "only the loss of a ledger may cause doubt, and {doubts} places did");
+}
+
+#[test]
+fn damage_that_takes_both_copies_of_a_ledger_never_delivers_a_message_twice() {
+    let doubts = (0..PLACES).filter(|&place| !with_a_damaged_destination(place, 2048).in_doubt(1).is_empty()).count();
+    assert!(doubts > 0, "no ledger was lost");
 }
 
 /// Post 1 has restarted, and found its last task damaged. Node 3 has a copy if it `is_mirrored`.
@@ -188,5 +199,12 @@ fn a_few_bad_bytes_anywhere_take_back_no_report_and_skip_no_task() {
         mesh.meet(1, 2, 30.0);
         assert_eq!(mesh.delivered(2), tasks, "{node} {place}");
         assert!(tasks.iter().all(|&task| mesh.outcomes(task) == [Delivered]), "{node} {place}");
+    }
+}
+
+#[test]
+fn the_first_cases_with_damaged_stores_keep_every_promise() {
+    for seed in FIRST_DAMAGE..FIRST_DAMAGE + 20 {
+        assert_eq!(Case::from_seed(seed, Tuning::default()).symptoms(), [], "seed {seed}");
     }
 }

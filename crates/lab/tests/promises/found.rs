@@ -39,6 +39,7 @@ macro_rules! cases {
 
 cases! {
     Timings::Many,
+    a_mirror_that_asks_for_pieces_and_never_signals_is_passed_over: [11],
     a_jump_that_is_taken_back_after_a_restart_is_no_time_off: [71_608_083, 960_002_784],
     a_crash_while_a_stale_task_holds_up_a_page_leaves_no_doubt: [71_459_489],
     a_copy_of_a_new_disk_is_known_for_old_after_another_loss: [70_263_041],

@@ -1,5 +1,5 @@
-//! Lays out a commit: tombstones, the survivors of the segments that it retires, the new records, the same tombstones again,
-//! and a mark.
+//! Lays out a commit: tombstones, the survivors of the segments that it retires, the new records, second copies, the same
+//! tombstones again, and a mark.
 
 use std::mem;
 
@@ -9,12 +9,15 @@ use super::entry::{self, Address, Kind, MAX_TOMBSTONE_BYTES, Tombstone};
 use super::index::Place;
 use super::reader::Reader;
 use super::segments::merge_tombstones;
+use super::twins::{APART_BYTES, Twins};
 use crate::RecordId;
 
 /// Few enough to fit the smallest segment, and to bound what comes back if one entry is destroyed.
 const TOMBSTONES_PER_ENTRY: usize = 128;
 /// Room for a mark and a few tombstones, so that the usual batch is allocated once.
 const FRAMING_BYTES: usize = 64;
+/// Padding is garbage, so a store that is short of room goes without. There compaction must gain from every commit.
+const PADDED_FROM_BYTES: u64 = 32 * APART_BYTES;
 
 impl LogStore {
     pub(super) fn lay_out_commit(&mut self) -> Batch {
@@ -30,20 +33,24 @@ impl LogStore {
         if retired.contains(&self.head.address.segment()) {
             batch.end_segment();
         }
-        self.append_spare_tombstones(&retired, available_bytes, &mut batch);
-        let mut placed = self.copy_survivors(&retired, &mut batch);
+        let spare_bytes = self.free_below(u64::MAX).min(self.free_on_disk(available_bytes));
+        self.append_spare_tombstones(&retired, spare_bytes, &mut batch);
+        let mut twins = Twins::default();
+        let mut placed = self.copy_survivors(&retired, &mut twins, &mut batch);
         if self.failure.is_some() {
             return Batch::new(self.head, 0, 0);
         }
         let pending = mem::take(&mut self.pending);
         for (id, offset) in pending.puts {
             if let Some(slot) = self.index.find(id).filter(|slot| slot.place() == Place::Pending(offset)) {
-                let address = batch.append(Kind::Record, &pending.bytes[offset..][..slot.length()]);
+                let address = twins.append(id, &pending.bytes[offset..][..slot.length()], &mut batch);
                 // At once: an empty record can share both its id and its offset with an earlier put.
-                self.index.set_place(id, Place::Logged(address));
-                placed.push((id, address));
+                self.index.set_place(id, address.map_or(Place::Lost, Place::Logged));
+                placed.extend(address.map(|address| (id, address)));
             }
         }
+        let may_pad = spare_bytes >= PADDED_FROM_BYTES + batch.bytes();
+        placed.extend(twins.finish(may_pad, &mut batch));
         let tombstones = self.tombstones_for(&retired, pending.tombstones);
         let holders = append_tombstones(&tombstones, &mut batch);
         if batch.bytes() == 0 {
@@ -72,16 +79,16 @@ impl LogStore {
 
     /// Damage to a tombstone would bring its records back, so each is also written at the other end of its commit. Removal
     /// must work in a full store too, and there it goes without.
-    fn append_spare_tombstones(&self, retired: &[u64], available_bytes: u64, batch: &mut Batch) {
+    fn append_spare_tombstones(&self, retired: &[u64], spare_bytes: u64, batch: &mut Batch) {
         let tombstones = self.tombstones_for(retired, self.pending.tombstones.clone());
         let most_bytes = tombstones.len() as u64 * MAX_TOMBSTONE_BYTES + FRAMING_BYTES as u64;
-        if 2 * most_bytes <= self.free_below(u64::MAX).min(self.free_on_disk(available_bytes)) {
+        if 2 * most_bytes <= spare_bytes {
             append_tombstones(&tombstones, batch);
         }
     }
 
     /// Appends the live records of the retiring segments, in their old order, and returns their new addresses.
-    fn copy_survivors(&mut self, retired: &[u64], batch: &mut Batch) -> Vec<(RecordId, Address)> {
+    fn copy_survivors(&mut self, retired: &[u64], twins: &mut Twins, batch: &mut Batch) -> Vec<(RecordId, Address)> {
         if !retired.iter().any(|&segment| self.segments.has_live_records(segment)) {
             return Vec::new();
         }
@@ -90,7 +97,7 @@ impl LogStore {
         survivors.sort_unstable();
 
         let mut reader = Reader::new(self.budget.floor_bytes);
-        let copy = |(_, id)| Some((id, self.read(id, &mut reader, |record| batch.append(Kind::Record, record)).ok()?));
+        let copy = |(_, id)| Some((id, self.read(id, &mut reader, |record| twins.append(id, record, batch)).ok()??));
         survivors.into_iter().filter_map(copy).collect()
     }
 

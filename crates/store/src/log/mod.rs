@@ -14,6 +14,7 @@ mod reader;
 mod recovery;
 mod segments;
 mod space;
+mod twins;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

@@ -89,6 +89,25 @@ fn an_unreadable_sector_costs_what_the_same_sector_of_zeros_would() {
 }
 
 #[test]
+fn one_bad_sector_never_takes_both_copies_of_a_record_even_after_compaction() {
+    let disk = SimDisk::new();
+    let mut store = open(&disk, SMALL_CAP);
+    for serial in 0..60 {
+        let [.., passing] = [30, 30, 900].map(|length| store.put(&record(serial, length)).unwrap());
+        commit(&mut store);
+        store.remove(passing);
+    }
+    settle(&mut store);
+    assert!(disk.list().unwrap()[0] > 0, "nothing was compacted");
+    for position in (0..disk.data_bytes()).step_by(64) {
+        let damaged = disk.snapshot();
+        damaged.scramble_at(position, 512);
+        let found = contents(&mut open(&damaged, SMALL_CAP));
+        assert!((0..60).all(|serial| found.contains(&record(serial, 30))), "byte {position}");
+    }
+}
+
+#[test]
 fn a_disk_that_can_read_nothing_is_left_as_it_is() {
     let (disk, states) = history();
     for file in disk.list().unwrap() {
