@@ -50,8 +50,9 @@ impl Core {
             if id.destination == self.me {
                 let cleared = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&flow.in_doubt));
                 let waiting = flow.held().without(&cleared.unwrap_or_default());
-                tasks_behind_a_gap +=
-                    if id.class == Class::Task { flow.whole_messages(&waiting).count() as u64 } else { 0 };
+                // One that may be stale is withheld for its own age, and not for another task.
+                let is_behind = |task: &&Held| id.class == Class::Task && task.is_in_time(id.class, &self.clock);
+                tasks_behind_a_gap += flow.whole_messages(&waiting).filter(is_behind).count() as u64;
                 continue;
             }
             if id.source == self.me && id.class != Class::Control {

@@ -168,5 +168,6 @@ cases! {
     a_mirror_whose_link_carries_no_answer_is_passed_over: [8_984_859],
     a_retry_from_soon_after_a_loss_is_not_in_doubt: [73_045_866, 72_085_593],
     a_retry_on_a_clock_that_is_ahead_is_cleared_of_doubt: [71_419_912, 74_015_341],
+    a_task_that_may_be_stale_is_not_counted_as_behind_a_gap: [450_000_055],
     a_task_is_cleared_of_doubt_over_a_slow_and_lossy_link: [71_697_686],
 }
