@@ -4,6 +4,7 @@
 //! counts toward the lower bound of an age, which deletes, only if a [monotonic clock](stopwatches) ran through it.
 //! Wall clocks move only the upper bound, which withholds, and that can be taken back.
 
+mod dates;
 mod merged;
 mod starts;
 mod stopwatches;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId, Now, Role, Wire, wire_struct};
 
+pub use self::dates::{Dater, Dates};
 use self::merged::MergedStarts;
 pub use self::merged::Totals;
 pub use self::starts::{Basis, Start, Starts};
@@ -185,6 +187,7 @@ pub struct Clock {
 #[derive(Default)]
 pub struct Past {
     pub calendar: Option<Calendar>,
+    pub dates: Dates,
     pub totals: Vec<Totals>,
     /// The latest steady time in anything that was recovered.
     pub latest_stamp: u64,
@@ -201,7 +204,7 @@ impl Clock {
         let wall_ms = now.wall_ms.saturating_sub_unsigned(steady_at_start);
         let (mut merged, mut totals) = (MergedStarts::default(), None);
         past.totals.iter().for_each(|totals| merged.recover(totals));
-        let mut calendar = match past.calendar {
+        let mut calendar = match past.calendar.or_else(|| past.dates.to_calendar()) {
             Some(mut calendar) => {
                 let pairs = calendar.starts.begin(steady_at_start, &past.precious);
                 // Such a reading would prove time off from before the forgotten start to what was stamped in it.
@@ -211,6 +214,7 @@ impl Clock {
                 totals = merged.keep(pairs.concat(), &past.stamps);
                 calendar
             }
+            None if past.latest_stamp > 0 => Calendar::after_a_gap(steady_at_start, wall_ms, 0),
             None => Calendar::new(wall_ms, Starts::new(Vec::new())),
         };
         let moment = ((now.mono.as_millis(), now.wall_ms), steady_at_start).to_bytes();
@@ -412,6 +416,13 @@ impl Clock {
         let unix_ms = self.calendar.offset_ms.saturating_add_unsigned(total_ms);
         let rival_ms = if self.calendar.is_attested && !self.is_guessing() { unix_ms } else { self.now.wall_ms };
         unix_ms.min(rival_ms)..=unix_ms.max(rival_ms)
+    }
+
+    pub fn dater(&self) -> Dater {
+        Dater {
+            since: self.steady_at_start,
+            offset_ms: self.likely_date_ms().saturating_sub_unsigned(self.steady_ms()),
+        }
     }
 
     /// The likeliest Unix time. It does not follow a jump of the wall clock.

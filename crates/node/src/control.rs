@@ -16,8 +16,10 @@ use crate::piece::{Marked, SealKind, Span};
 use crate::relay::mirrors_for;
 use crate::wire::{MOST_RANGES, SharedNotice};
 
-/// A question that has had no answer by now is asked again.
-pub const QUESTION_LIFETIME: Duration = Duration::from_secs(3600);
+/// A question and its answer may each go by a carrier that comes only every few days.
+pub const QUESTION_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
+/// For what is soon out of date, and is said again if need be.
+pub const BRIEF_LIFETIME: Duration = Duration::from_secs(3600);
 const CHASED_FOR: Duration = Duration::from_secs(1500);
 const RESULT_MIRRORS: u8 = 2;
 
@@ -121,12 +123,11 @@ impl Source<'_> {
         let cancels_for = control.cancels_for();
         let (lifetime, mirrors) = match control {
             // A cancellation must outlive its source's disk, and last as long as what it cancels.
-            _ if !cancels_for.is_zero() => {
-                (cancels_for.clamp(QUESTION_LIFETIME, MAX_LIFETIME), mirrors_for(Class::Task))
-            }
+            _ if !cancels_for.is_zero() => (cancels_for.clamp(BRIEF_LIFETIME, MAX_LIFETIME), mirrors_for(Class::Task)),
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
             Control::Returned(_) => (MAX_LIFETIME, 0),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
+            Control::Lodge(_) => (BRIEF_LIFETIME, 0),
             _ => (QUESTION_LIFETIME, 0),
         };
         let body = control.to_bytes();

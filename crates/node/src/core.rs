@@ -228,6 +228,7 @@ impl Core {
     }
 
     pub fn save_calendar(&mut self) {
+        self.vault.dater = self.clock.dater();
         if let Some(calendar) = self.clock.unsaved().filter(|_| self.vault.can_note(1024)) {
             self.vault.rewrite(&mut self.calendar_slot, &Note::Calendar(calendar));
             self.vault.sync();

@@ -230,8 +230,18 @@ impl<'a> StoredPiece<'a> {
         out.extend_from_slice(self.piece.sealed);
     }
 
-    pub fn decode(record: &'a [u8]) -> Result<Self, Malformed> {
+    /// The Unix time of its stamp, which follows the piece in case the calendar is lost. Releases up to 0.3.0 stored none.
+    pub fn date_s(record: &'a [u8]) -> Option<u32> {
         let mut input = Reader::new(record);
+        Self::read(&mut input).ok()?;
+        input.get().ok().map(u32::from_be_bytes).filter(|&unix_s| unix_s > 0)
+    }
+
+    pub fn decode(record: &'a [u8]) -> Result<Self, Malformed> {
+        Self::read(&mut Reader::new(record))
+    }
+
+    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
         let ((_, flow), (stamp, origin)): ((u8, _), _) = input.get()?;
         let (seq, travel) = input.get()?;
         let head: Head = input.get()?;

@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, Epoch, FlowId, Malformed, NodeId, Now, Ranges, Rea
 use embermesh_routing::Router;
 use embermesh_store::{Failed, Full, RecordId, Store};
 
-use crate::clock::{Clock, Past};
+use crate::clock::{Clock, Dates, Past};
 use crate::config::Config;
 use crate::core::Core;
 use crate::decrees::Decrees;
@@ -89,6 +89,7 @@ struct DiskContents {
     outlined: Vec<(RecordId, RecordId)>,
     /// The pieces of which only an outline is left.
     damaged: Vec<(FlowId, Seq)>,
+    dates: Dates,
     survey: Survey,
 }
 
@@ -103,6 +104,7 @@ impl DiskContents {
                 return contents.surplus.extend(contents.notes.entry(bytes.to_vec()).or_default().adopt(record));
             }
             if let Some(stored) = contents.survey.note(bytes, StoredPiece::decode(bytes)) {
+                StoredPiece::date_s(bytes).into_iter().for_each(|unix_s| contents.dates.note(stored.stamp.at, unix_s));
                 contents.pieces.entry(stored.flow).or_default().push(Held::new(&stored, record, bytes.len()));
             }
         });
@@ -143,7 +145,8 @@ fn past_of(pieces: &BTreeMap<FlowId, Vec<Held>>, notes: &[(Note, NoteSlot)]) -> 
 
 impl Core {
     pub fn open(config: Config, mut store: Box<dyn Store>, now: Now, seed: &[u8; 32]) -> Result<Self, OpenError> {
-        let DiskContents { pieces, notes, surplus, outlined, damaged, mut survey } = DiskContents::read(&mut *store);
+        let DiskContents { pieces, notes, surplus, outlined, damaged, dates, mut survey } =
+            DiskContents::read(&mut *store);
         let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
             slot.fingerprint = note.fingerprint(&bytes);
@@ -151,7 +154,7 @@ impl Core {
         };
         let notes: Vec<_> = notes.into_iter().filter_map(decode).collect();
         let version = survey.verdict()?;
-        let past = past_of(&pieces, &notes);
+        let past = Past { dates, ..past_of(&pieces, &notes) };
         let is_spent = |note: &Note| matches!(note, Note::MergedStarts(totals) if !totals.holds_any(&past.stamps));
         let (spent, notes): (Vec<_>, Vec<_>) = notes.into_iter().partition(|(note, _)| is_spent(note));
         let notes_checksum = notes.iter().fold(0, |sum: u32, (_, slot)| sum.wrapping_add(slot.fingerprint));

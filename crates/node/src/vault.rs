@@ -7,6 +7,7 @@ use embermesh_bundle::{Class, Instant, MessageId, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 use crate::api::Refusal;
+use crate::clock::Dater;
 use crate::escape_buffer::EscapeBuffer;
 use crate::flow::Held;
 use crate::notes::{Note, Origin, Outline, StoredPiece};
@@ -43,6 +44,7 @@ impl NoteSlot {
 pub struct Vault {
     store: Box<dyn Store>,
     pub escape_buffer: EscapeBuffer,
+    pub dater: Dater,
     /// The records of the pieces that have an [`Outline`], each with that of its outline.
     outlines: BTreeMap<RecordId, RecordId>,
     begun: Ticket,
@@ -63,6 +65,7 @@ impl Vault {
         Self {
             store,
             escape_buffer: EscapeBuffer::default(),
+            dater: Dater::default(),
             outlines: BTreeMap::new(),
             begun: none,
             synced: none,
@@ -127,6 +130,7 @@ impl Vault {
         stored.encode(&mut self.buffer);
         self.untidy = true;
         if !self.escape_buffer.pieces_of(stored.flow).contains(stored.piece.seq) {
+            self.buffer.extend(self.dater.date_s(stored.stamp).to_be_bytes());
             let bytes = self.buffer.len();
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;

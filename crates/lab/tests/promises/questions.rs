@@ -1,5 +1,6 @@
 //! A source learns how each message ended, however slow the carrier and whatever the application has in hand.
 
+use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::StopApplication;
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 use embermesh_node::api::{Page, Position, Read};
@@ -46,4 +47,43 @@ fn a_cancellation_that_shares_its_question_with_a_task_in_hand_is_obeyed() {
     mesh.call(1, Request::Cancel(second));
     mesh.meet(1, 2, 60.0);
     assert_eq!(read_one(&mut mesh, Some(next)).items[0].0, Entry::Skipped(second));
+}
+
+/// Truck 3 goes from node 1 to node 2 and back.
+fn round_trip(mesh: &mut Harness, leg_s: f64) {
+    for node in [1, 2] {
+        mesh.meet(node, 3, 30.0);
+        mesh.run_for(leg_s);
+    }
+    mesh.meet(1, 3, 30.0);
+}
+
+#[test]
+fn an_expiry_is_settled_in_one_round_trip_of_a_slow_carrier() {
+    let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+    mesh.connect(1, 3);
+    let task = mesh.task(1, 2, 30.0);
+    mesh.run_for(60.0);
+    mesh.cut(1, 3);
+    round_trip(&mut mesh, 5.0 * HOUR_S);
+    assert_eq!(mesh.outcomes(task), [Overdue, Expired]);
+}
+
+#[test]
+fn one_round_trip_settles_hundreds_of_readings_that_expired_one_by_one() {
+    for restart in [&[][..], &POWER_CUT] {
+        let mut mesh = Harness::new(&[Sensor, Post, Truck, Sensor]);
+        mesh.meet(2, 3, 30.0);
+        mesh.connect(1, 4);
+        let mut readings = Vec::new();
+        for count in 0..300 {
+            readings.push(mesh.reading(1, 2, 25.0));
+            mesh.run_for(30.0);
+            mesh.act(1, restart.iter().copied().filter(|_| count % 100 == 50));
+        }
+        mesh.run_for(1.2 * HOUR_S);
+        round_trip(&mut mesh, 60.0);
+        let expired = readings.iter().filter(|&&id| mesh.outcomes(id) == [Overdue, Expired]).count();
+        assert_eq!(expired, readings.len());
+    }
 }

@@ -4,6 +4,7 @@ use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start, StartApplication, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired};
 use embermesh_node::api::{Read, Record};
+use embermesh_store::{LogStore, Store};
 
 use crate::*;
 
@@ -176,4 +177,28 @@ fn entries_that_are_never_shown_do_not_fill_a_small_page() {
         }
     }
     assert!(matches!(&messages[..], [(Entry::Message(task), _)] if task.id == new), "{messages:?}");
+}
+
+/// As in a copy of a running node's folder that has missed a segment.
+#[test]
+fn a_node_whose_calendar_is_missing_delivers_only_what_is_alive() {
+    const CALENDAR_TAG: u8 = 60;
+    for class in [Class::Reading, Class::Task] {
+        let mut mesh = pair();
+        mesh.meet(1, 2, 10.0);
+        let [_, alive] = [600.0, DAY_S].map(|lifetime_s| mesh.send(1, 2, class, &READING, lifetime_s).unwrap());
+        mesh.run_for(60.0);
+        mesh.act(1, [Kill]);
+        let (mut store, mut calendars) = (LogStore::open(mesh.disk(1).clone(), 4_000_000).unwrap(), Vec::new());
+        store.scan(&mut |record, bytes| calendars.extend((bytes[0] == CALENDAR_TAG).then_some(record)));
+        assert!(!calendars.is_empty());
+        calendars.into_iter().for_each(|record| store.remove(record));
+        let commit = store.begin_commit();
+        store.end_commit(commit.run()).unwrap();
+        drop(store);
+        mesh.run_for(HOUR_S);
+        mesh.act(1, [Start]);
+        mesh.meet(1, 2, 700.0);
+        assert_eq!(mesh.delivered(2), [alive], "{class}");
+    }
 }

@@ -51,7 +51,14 @@ impl Bench {
         let saved = Calendar { saved_at, ..self.clock.unsaved().unwrap() };
         let saved = Calendar::from_bytes(&saved.to_bytes()).unwrap();
         let (totals, stamps, precious) = (self.totals.clone(), self.stamps.clone(), self.precious.clone());
-        let past = Past { calendar: Some(saved), totals, latest_stamp: self.latest_stamp, stamps, precious };
+        let past = Past {
+            calendar: Some(saved),
+            dates: Dates::default(),
+            totals,
+            latest_stamp: self.latest_stamp,
+            stamps,
+            precious,
+        };
         let totals;
         (self.clock, totals) = Clock::start(past, self.now());
         self.totals.extend(totals.map(|totals| Totals::from_bytes(&totals.to_bytes()).unwrap()));
@@ -371,5 +378,24 @@ fn the_bounds_on_an_age_never_narrow_when_it_is_stored_or_sent() {
         let read = Age::with_slack(age.least, age.slack());
         assert!(read.most >= age.most && (days > 60 || read.most < age.most + 5000), "{days}: {read:?}");
         assert_eq!((read.slack(), read.guessed), (age.slack(), age.guessed));
+    }
+}
+
+#[test]
+fn stamps_that_outlive_the_calendar_are_as_old_as_their_dates_say_or_of_any_age() {
+    for is_dated in [true, false] {
+        let mut bench = Bench::new(0);
+        bench.run(5000, 0);
+        let (stamp, mut dates) = (bench.clock.stamp(Age::default()), Dates::default());
+        if is_dated {
+            dates.note(stamp.at, bench.clock.dater().date_s(stamp));
+        }
+        bench.true_ms += DAY_MS as u64;
+        bench.clock = Clock::start(Past { dates, latest_stamp: stamp.at, ..Past::default() }, bench.now()).0;
+        bench.meet(0, true);
+        let (old, new) = (bench.clock.age(stamp), bench.clock.age(bench.clock.stamp(Age::default())));
+        let expected = if is_dated { DAY_MS..DAY_MS + 2000 } else { 30 * DAY_MS..i64::MAX };
+        assert!(old.least < 1000 && expected.contains(&(old.most as i64)), "{old:?}");
+        assert_eq!((old.guessed, new), (!is_dated, Age::default()));
     }
 }

@@ -25,7 +25,12 @@ impl Destination<'_> {
         self.make_room_for_ledger(id);
         let (mut asked, mut alive): (Ranges, Ranges) = Default::default();
         for span in spans {
-            if !self.may_record(id, span.first) {
+            let holds_up_nothing = span.ends_in_s == 0 && id.class != Class::Task;
+            if !(if holds_up_nothing {
+                self.may_record_expiry(id, span.first)
+            } else {
+                self.may_record(id, span.first)
+            }) {
                 // An honest source asks again about the rest.
                 break;
             }

@@ -3,6 +3,7 @@
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
+use super::Ledger;
 use super::ledgers::LOOSE_BYTES;
 use crate::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use crate::clock::{Age, Stamp};
@@ -21,6 +22,8 @@ const STORE_FOR_DOUBT: u64 = 100;
 const MOST_RANGES: u64 = 16_384;
 /// Well beyond what a source lets its floor rise before it says so.
 const FRONT_PIECES: u64 = 256;
+/// The part of those that questions about what has expired may use.
+const RANGES_PER_EXPIRY: u64 = 4;
 const STORE_BYTES_PER_RANGE: u64 = 256;
 /// The part of the store that each copy of a ledger may take, however many ranges that is.
 const STORE_PER_LEDGER: u64 = 24;
@@ -86,6 +89,21 @@ impl Destination<'_> {
             || bytes() < self.vault.store().capacity_bytes() / STORE_FOR_DOUBT
     }
 
+    /// Noting that a message has expired frees nothing, so it may not use the room that live ones need. Its source asks
+    /// again once the front of the flow has come near.
+    pub(super) fn may_record_expiry(&self, id: FlowId, seq: Seq) -> bool {
+        let is_affordable = |Ledger { tally, .. }: &Ledger| {
+            (tally.expired.iter().len() as u64) < self.most_ranges() / RANGES_PER_EXPIRY
+                || seq < tally.floor.saturating_add(FRONT_PIECES)
+                || tally.arrived().contains(seq)
+        };
+        self.may_record(id, seq) && self.inbox.ledgers.get(&id).is_none_or(is_affordable)
+    }
+
+    fn most_ranges(&self) -> u64 {
+        (self.vault.store().capacity_bytes() / STORE_BYTES_PER_RANGE).min(MOST_RANGES)
+    }
+
     /// A ledger that is full of holes takes only what follows on from something, which is how they get filled. It also
     /// takes the front of the flow, since only that lets its source raise the floor.
     pub(super) fn may_record(&self, id: FlowId, seq: Seq) -> bool {
@@ -94,7 +112,7 @@ impl Destination<'_> {
         let sets = [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().chain(held);
         let ranges: u64 = sets.clone().map(|set| set.iter().len() as u64).sum();
         let follows_on = || sets.clone().any(|set| set.contains(seq - 1));
-        let most = (self.vault.store().capacity_bytes() / STORE_BYTES_PER_RANGE).min(MOST_RANGES);
+        let most = self.most_ranges();
         let front_end = tally.floor.saturating_add(FRONT_PIECES);
         let extends_front = || tally.arrived().union(held.unwrap_or(&Ranges::default())).covers(front_end - 1..seq);
         // A question about what is here already adds nothing.

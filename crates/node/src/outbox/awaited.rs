@@ -10,8 +10,8 @@ use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Stamp;
 use crate::context::Source;
-use crate::control::{Control, QUESTION_LIFETIME};
-use crate::core::flows_to;
+use crate::control::{BRIEF_LIFETIME, Control, QUESTION_LIFETIME};
+use crate::core::{every_epoch_of, flows_to};
 use crate::flow::Held;
 use crate::notes::Note;
 use crate::piece::{MAX_SEQ, Retried, Span};
@@ -93,6 +93,18 @@ pub struct Inquiry {
     cancelled: Ranges,
 }
 
+/// What came of one turn at asking.
+struct Asked {
+    count: usize,
+    /// The latest question that has yet to arrive.
+    latest: Option<MessageId>,
+    has_more: bool,
+}
+
+fn lasts(held: &Held, lifetime: Duration) -> bool {
+    u128::from(held.lifetime_ms) == lifetime.as_millis()
+}
+
 impl Source<'_> {
     /// Writes the short note that takes the place of a message. The caller drops its pieces.
     pub(super) fn note_awaited(&mut self, flow: FlowId, first: &Held, told: Told, ask_after: Duration) {
@@ -166,7 +178,7 @@ impl Source<'_> {
         }
     }
 
-    /// Asks each destination about what is awaited from it, one question at a time.
+    /// Asks each destination about what is awaited from it, one question at a time while it has a route.
     pub(super) fn ask_for_outcomes(&mut self) {
         let now = self.now();
         let due = self.outbox.inquiries.iter().filter(|(_, inquiry)| inquiry.due <= now);
@@ -179,21 +191,26 @@ impl Source<'_> {
             self.warn_of_cancelled(id);
             self.tell_cancelled(id);
             let mut inquiry = self.outbox.inquiries[&id].clone();
-            let is_time = inquiry.repeat_at <= now && !inquiry.question.is_some_and(|one| self.is_holding(one));
+            let is_near = self.router.route(id.destination).is_some();
+            let is_on_its_way = inquiry.question.is_some_and(|one| self.is_holding(one));
+            let is_time = inquiry.repeat_at <= now && (!is_on_its_way || (inquiry.is_outdated && !is_near));
             let open = open.entry(id.destination).or_insert_with(|| self.questions_open(id.destination));
             if is_time && *open >= MOST_QUESTIONS_OPEN {
-                let is_near = self.router.route(id.destination).is_some();
                 let wait = self.next_review_in(id).min(if is_near { TURN_SOUGHT_EVERY } else { REVIEW_EVERY });
                 self.outbox.inquiries.insert(id, Inquiry { due: now + wait, ..inquiry });
                 continue;
             }
             // A question with guessed ages would put in doubt what one with true ages settles.
-            let close = (is_time && !self.clock.is_guessing_alone()).then(|| self.question_about(id));
-            if let Some(Ok(question)) = close.flatten().map(|close| self.send_control(id.destination, &close)) {
-                inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
-                (inquiry.question, inquiry.times_asked) = (Some(question), inquiry.times_asked + 1);
-                (inquiry.is_answered, inquiry.is_outdated) = (false, false);
-                *open += 1;
+            if is_time && !self.clock.is_guessing_alone() {
+                let most = if is_near { 1 } else { MOST_QUESTIONS_OPEN - *open };
+                let asked = self.ask_about(id, is_near, most);
+                *open += asked.count;
+                if asked.latest.is_some() {
+                    inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
+                    inquiry.times_asked += u32::from(asked.count > 0);
+                    (inquiry.question, inquiry.is_answered, inquiry.is_outdated) =
+                        (asked.latest, false, asked.has_more);
+                }
             }
             self.outbox.inquiries.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
         }
@@ -221,14 +238,53 @@ impl Source<'_> {
         }
     }
 
+    /// Writes up to `most` questions about what those that are still here leave out.
+    ///
+    /// A carrier takes all that are ready, so with no route another is added once it is full or the last is old.
+    fn ask_about(&mut self, id: FlowId, is_near: bool, most: usize) -> Asked {
+        let (latest, mut covered) = if is_near { Default::default() } else { self.questions_about(id) };
+        let mut asked = Asked { count: 0, latest: latest.map(|(_, question)| question), has_more: false };
+        let mut takes_any = latest.is_none_or(|(age, _)| age >= BRIEF_LIFETIME);
+        loop {
+            let spans = self.spans_to_ask(id, &covered);
+            asked.has_more = !spans.is_empty();
+            takes_any |= spans.len() == SPANS_PER_QUESTION;
+            if !(asked.has_more && takes_any && asked.count < most) {
+                return asked;
+            }
+            spans.iter().for_each(|span| covered.insert(span.pieces()));
+            let Ok(question) = self.send_control(id.destination, &Control::Close { flow: id, spans }) else {
+                return asked;
+            };
+            (asked.latest, asked.count) = (Some(question), asked.count + 1);
+        }
+    }
+
+    /// Of the questions about a flow that have yet to arrive, from any start: the latest, and all that they ask about.
+    fn questions_about(&mut self, id: FlowId) -> (Option<(Duration, MessageId)>, Ranges) {
+        let (mut questions, mut covered) = (Vec::new(), Ranges::default());
+        for (question, held) in self.controls_to(id.destination).collect::<Vec<_>>() {
+            let control = self.vault.get_piece(held.record).map(|stored| Control::read(stored.piece.body()));
+            if let Some(Ok(Control::Close { flow, spans })) = control
+                && flow == id
+            {
+                questions.push((self.clock.least_age(held.stamp), question));
+                spans.iter().for_each(|span| covered.insert(span.pieces()));
+            }
+        }
+        (questions.into_iter().min(), covered)
+    }
+
+    fn controls_to(&self, destination: NodeId) -> impl Iterator<Item = (MessageId, Held)> {
+        let controls = FlowId { destination, source: self.me, class: Class::Control, epoch: self.epoch };
+        let flows = self.flows.range(every_epoch_of(controls));
+        flows.flat_map(|(&flow, pieces)| pieces.all().map(move |&held| (MessageId { flow, seq: held.seq }, held)))
+    }
+
     /// The questions to `destination` that are on their way, from any start, and those whose answers may be.
     fn questions_open(&self, destination: NodeId) -> usize {
-        let own = self
-            .flows
-            .range(flows_to(destination))
-            .filter(|(id, _)| (id.source, id.class) == (self.me, Class::Control));
-        let held = own.flat_map(|(_, flow)| flow.all());
-        let leaving = held.filter(|held| u128::from(held.lifetime_ms) == QUESTION_LIFETIME.as_millis()).count();
+        let is_a_question = |(_, held): &(_, Held)| lasts(held, QUESTION_LIFETIME) || lasts(held, BRIEF_LIFETIME);
+        let leaving = self.controls_to(destination).filter(is_a_question).count();
         let awaits_its_answer = |one: &&Inquiry| {
             let has_arrived = one.question.is_some_and(|question| !self.is_holding(question));
             has_arrived && !one.is_answered && one.repeat_at > self.now()
@@ -265,17 +321,17 @@ impl Source<'_> {
         }
     }
 
-    fn question_about(&self, id: FlowId) -> Option<Control> {
+    fn spans_to_ask(&self, id: FlowId, covered: &Ranges) -> Vec<Span> {
         let is_due = |one: &&Awaited| match one.told {
             Told::Hearsay => self.clock.held_for_ms(one.stamp) >= one.lifetime_ms.into(),
             Told::InDoubt | Told::InDoubtEarly => !self.clock.is_unsure_of(one.stamp),
             Told::GivenUp => false,
             _ => true,
         };
-        let all = Ranges::from(0..MAX_SEQ);
-        let folded = self.outbox.folds.among(id, &all).take(MOST_UNFOLDED_AT_ONCE);
-        let spans = self.spans_of(id, folded.chain(self.outbox.awaited_in(id).filter(is_due).cloned()));
-        (!spans.is_empty()).then_some(Control::Close { flow: id, spans })
+        let unasked = Ranges::from(0..MAX_SEQ).without(covered);
+        let folded = self.outbox.folds.among(id, &unasked).take(MOST_UNFOLDED_AT_ONCE);
+        let single = self.outbox.awaited_in(id).filter(|one| unasked.contains(one.id.seq)).filter(is_due);
+        self.spans_of(id, folded.chain(single.cloned()))
     }
 
     /// As many of `messages` as one question can name.
