@@ -10,6 +10,6 @@
 
 **Test.** `a_store_full_of_short_readings_that_expire_reports_them_and_takes_more` and `a_store_full_of_short_readings_lets_each_be_cancelled` in `crates/lab/tests/promises/full_stores/draining.rs`. `histories.rs` beside it drains stores that seeded random histories have filled.
 
-**Cost.** A 128 kB store holds 1,073 readings of 8 bytes where it held about 1,300. Longer readings are not padded.
+**Cost.** A 128 kB store holds 1,073 readings of 8 bytes where it held 1,313, before the outlines that guard against damage took that to 705. Longer readings are not padded.
 
 **What failed.** Settling and acknowledging first shared one depth, and the random histories found a read refused on a full disk. Asking less room for a report then let a result be reported and not recorded as obeyed, so that it came twice. Recording now has the deepest room.

@@ -107,6 +107,8 @@ impl Destination<'_> {
             predecessors.clone().any(|span| may_have_run(span) && !self.is_past(span.flow(id), span));
         // One that a lost disk may have run may never come. If it finds no room, its issuer is told to cancel it.
         let awaited = predecessors.clone().filter(|span| !(self.has_placed(span.flow(id), span) || may_have_run(span)));
+        // Nor does one whose lifetime is over need room.
+        let awaited = awaited.filter(|span| u64::from(span.ends_in_s) * 1000 > age.least);
         let largest_awaited = awaited.map(|span| u64::from(span.pieces_each)).max().unwrap_or(0);
         if pieces == 1 && largest_awaited == 0 && !is_doubtful && !is_behind_a_doubt {
             return Ok(());

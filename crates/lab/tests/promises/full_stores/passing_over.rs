@@ -1,6 +1,7 @@
 //! One message that does not fit holds up no other.
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_lab::explore::Case;
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
 
 use crate::*;
@@ -75,4 +76,10 @@ fn room_that_is_kept_for_a_file_that_has_stopped_arriving_is_given_back() {
     mesh.act(2, [StartApplication]);
     mesh.meet(1, 2, 60.0);
     assert_eq!(mesh.delivered(2), [second, first]);
+}
+
+#[test]
+fn a_full_device_keeps_no_room_for_a_task_that_has_expired() {
+    let case = Case::from_script(include_str!("../cases/851009054.jsonl"), Default::default()).unwrap();
+    assert_eq!(case.symptoms(), []);
 }
