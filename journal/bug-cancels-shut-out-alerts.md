@@ -6,7 +6,7 @@
 
 **Cause.** Each cancellation was a signed message of its own, admitted up to 94%.
 
-**Fix.** Once those for one destination take 3% of the store, more are gathered for 2 s and share a message. They stop where a node's own readings do.
+**Fix.** Once those for one destination take 3% of the store or 12 KiB, more are gathered for 2 s and share a message. They stop where a node's own readings do.
 
 **Test.** `cancelling_takes_little_room_and_still_outlives_the_sources_disk` in `crates/lab/tests/promises/full_stores/controls.rs`.
 

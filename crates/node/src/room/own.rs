@@ -23,6 +23,8 @@ const QUESTION_BYTES: u64 = 256;
 const NOTES_BYTES: u64 = 4 << 10;
 /// What small tasks leave for the keys of a trickle, which stay for an hour: about 200.
 const KEYS_BYTES: u64 = 10 << 10;
+/// Each needs an answer, and the smallest destination must have room for both.
+const FEW_CONTROLS_BYTES: u64 = 12 << 10;
 const MOST_BEYOND_LEVELS: usize = 32;
 const RECENT_MS: u64 = 30_000;
 
@@ -53,7 +55,8 @@ impl Room<'_> {
     pub fn has_few_controls_for(&self, destination: NodeId) -> bool {
         let controls = self.flows.range(flows_to(destination));
         let own = controls.filter(|(id, _)| (id.source, id.class) == (self.me, Class::Control));
-        own.map(|(_, flow)| flow.bytes()).sum::<u64>() < self.share(PASSING_SHARE) && self.fits(OWN, 0).is_ok()
+        own.map(|(_, flow)| flow.bytes()).sum::<u64>() < self.share(PASSING_SHARE).min(FEW_CONTROLS_BYTES)
+            && self.fits(OWN, 0).is_ok()
     }
 
     fn urgent_bytes(&self) -> u64 {

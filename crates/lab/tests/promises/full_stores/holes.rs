@@ -25,8 +25,10 @@ fn live_readings_arrive_among_thousands_that_have_expired() {
 
 #[test]
 fn live_tasks_run_among_thousands_that_are_cancelled() {
-    for (count, is_relayed) in [(2000, false), (3000, false), (2000, true), (3000, true)] {
-        let mut mesh = with_small_stores(&[Post, Sensor, Truck], &[2]);
+    for (count, is_relayed) in [(2000, false), (3000, false), (2000, true), (3000, true), (6000, true)] {
+        let mut workload = Harness::workload(&[Post, Sensor, Truck]);
+        workload.nodes.iter_mut().zip([1 << 30, 128_000, 1 << 30]).for_each(|(node, cap)| node.storage_bytes = cap);
+        let mut mesh = Harness::of(workload, Options::default());
         if is_relayed {
             mesh.connect(1, 3);
         }
