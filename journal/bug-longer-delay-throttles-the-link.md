@@ -25,4 +25,13 @@ plus the run's spread, counts as timely until 32 flights show less.
   instead of 53,000. A trace showed why: [its queues stand for minutes](shared-channel-gridlock.md). Of its 6,708 link ends, 5,700 have such a run, and 3,100 have one of 30 s.
   So waiting longer is no cure. But only 50 have a run that varies by under a quarter, and only 55 have one while they hear three or fewer.
 
-**Cost.** None in format. A queue that three neighbours keep up for 10 s is believed, and then drains more slowly.
+**Cost.** None in format. A queue that three neighbours keep up for 10 s is believed, and then drains more slowly. In `sim`:
+
+| | 0.3.0 | just before this fix and its fellows | with them |
+| --- | --- | --- | --- |
+| `scenarios/heal-storm.toml`, drain on seeds 1 to 4, s | 121, 125, 109, 136 | 122, 131, 116, 126 | 135, 120, 119, 140 |
+| `scenarios/copy-pressure.toml`, seed 1: MB; readings late | 279; 14,154 | 320; 14,893 | 310; 13,506 |
+| the reference `copy-pressure`, seed 1, MB | 98 | 102 | 104 |
+
+The storm's mean is 4 s longer, which is within the spread of its seeds. With the new belief switched off it matches the middle column exactly.
+On seed 1 of eleven other reference workloads, from `camp` to `fire-day`, bytes are within 0.4% of 0.3.0's, and the p99 waits that we compared are at most 1.1% or 0.11 s longer.
