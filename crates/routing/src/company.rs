@@ -141,7 +141,8 @@ pub fn leader(me: Rank, candidates: &[Candidate]) -> Rank {
 }
 
 /// A node calls one neighbour at a time, each after a wait of about one round, so a whole crowd cannot ask for more
-/// meetings than its radio can make. A call that goes unanswered doubles the wait.
+/// meetings than its radio can make. A call that goes unanswered doubles the wait. On a radio with air to spare it
+/// doubles the number that are called at once, too.
 #[derive(Debug, Default)]
 pub struct Company {
     /// Those that there is a use for, and when there last was.
@@ -150,11 +151,12 @@ pub struct Company {
     lost: BTreeMap<NodeId, Option<Instant>>,
     pace: Pace,
     setbacks: u32,
-    /// Those that did not answer, and until when they are passed over.
-    shunned: BTreeMap<NodeId, Instant>,
+    /// Those that did not answer, and when. Each is passed over for a while, and then comes after all that were tried
+    /// before it or never, so no number of deaf neighbours can hide one that hears.
+    unanswered: BTreeMap<NodeId, Instant>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 enum Pace {
     #[default]
     Content,
@@ -163,7 +165,7 @@ enum Pace {
         until: Instant,
     },
     Calling {
-        peer: NodeId,
+        peers: Vec<NodeId>,
         until: Instant,
     },
 }
@@ -171,8 +173,8 @@ enum Pace {
 impl Company {
     /// The neighbours with which there should be a meeting.
     pub fn wanted(&self) -> BTreeSet<NodeId> {
-        let called = if let Pace::Calling { peer, .. } = self.pace { Some(peer) } else { None };
-        self.useful.keys().copied().chain(called).collect()
+        let called = if let Pace::Calling { peers, .. } = &self.pace { &peers[..] } else { &[] };
+        self.useful.keys().chain(called).copied().collect()
     }
 
     /// When to review again even if nothing is heard.
@@ -196,27 +198,37 @@ impl Company {
 
     pub fn review(&mut self, situation: &Situation) {
         let (now, candidates) = (situation.now, situation.candidates);
-        self.shunned.retain(|_, until| *until > now);
+        let unmet: BTreeSet<_> = candidates.iter().filter(|one| !one.is_met).map(|one| one.node).collect();
+        self.unanswered.retain(|peer, at| now - *at < SHUNNED_FOR || unmet.contains(peer));
         self.useful.retain(|_, at| now - *at < MISSED_FOR);
         self.follow_call(situation);
 
-        let open = |one: &&Candidate| one.is_met || !self.shunned.contains_key(&one.node);
-        let mut choice = Choice { situation, open: candidates.iter().filter(open).collect(), useful: Vec::new() };
+        let open =
+            |one: &&Candidate| one.is_met || self.unanswered.get(&one.node).is_none_or(|&at| now - at >= SHUNNED_FOR);
+        let open = candidates.iter().filter(open).collect();
+        let mut choice = Choice { situation, open, unanswered: &self.unanswered, useful: Vec::new() };
         let missing = choice.make();
-        self.useful.extend(choice.useful.into_iter().map(|peer| (peer, now)));
+        self.useful.extend(choice.useful.drain(..).map(|peer| (peer, now)));
 
         let round = missing.map_or(Duration::ZERO, |one| one.round.min(LONGEST_ROUND));
-        let call = |one: &Candidate| Pace::Calling { peer: one.node, until: now + ANSWER_WITHIN + 3 * one.round };
+        let most_called = 1 << self.setbacks;
+        let mut call = |one: &Candidate| {
+            let affordable = ANSWER_WITHIN.div_duration_f32(one.round * most_called) as u32;
+            let peers = choice.with_runners_up(one.node, affordable.min(most_called) as usize);
+            Pace::Calling { peers, until: now + ANSWER_WITHIN + 3 * one.round }
+        };
         let is_post = |peer| candidates.iter().any(|one| one.node == peer && one.role == Role::Post);
         // A post paces its own crowd, and nothing that is heard later could be a better choice.
         let is_first_post = |one: &Candidate| is_post(one.node) && situation.nearest_post().is_none();
-        self.pace = match (self.pace, missing) {
-            (Pace::Calling { peer, .. }, Some(one)) if is_first_post(one) && !is_post(peer) => call(one),
-            (Pace::Calling { .. }, _) => self.pace,
+        self.pace = match (std::mem::take(&mut self.pace), missing) {
+            (Pace::Calling { peers, .. }, Some(one)) if is_first_post(one) && !peers.iter().copied().any(is_post) => {
+                call(one)
+            }
+            (pace @ Pace::Calling { .. }, _) => pace,
             (_, None) => Pace::Content,
             (_, Some(one)) if is_first_post(one) => call(one),
             (Pace::Waiting { until }, Some(one)) if until <= now => call(one),
-            (Pace::Waiting { .. }, _) => self.pace,
+            (pace @ Pace::Waiting { .. }, _) => pace,
             (Pace::Content, _) => {
                 let spread = scatter(situation.me.node, now.as_micros()) as f32 / u32::MAX as f32;
                 let receipts_may_come = situation.lacks_mirror && situation.nearest_post().is_some();
@@ -233,12 +245,12 @@ impl Company {
     }
 
     fn follow_call(&mut self, situation: &Situation) {
-        let Pace::Calling { peer, until } = self.pace else { return };
-        if situation.candidates.iter().any(|one| one.node == peer && one.is_met) {
-            self.useful.insert(peer, situation.now);
+        let Pace::Calling { peers, until } = &self.pace else { return };
+        if let Some(met) = situation.candidates.iter().find(|one| one.is_met && peers.contains(&one.node)) {
+            self.useful.insert(met.node, situation.now);
             (self.pace, self.setbacks) = (Pace::Content, 0);
-        } else if until <= situation.now {
-            self.shunned.insert(peer, situation.now + SHUNNED_FOR);
+        } else if *until <= situation.now {
+            self.unanswered.extend(peers.iter().map(|&peer| (peer, situation.now)));
             (self.pace, self.setbacks) = (Pace::Content, MOST_SETBACKS.min(self.setbacks + 1));
         }
     }
@@ -260,6 +272,7 @@ struct Choice<'a> {
     situation: &'a Situation<'a>,
     /// Those that are met, or may be called.
     open: Vec<&'a Candidate>,
+    unanswered: &'a BTreeMap<NodeId, Instant>,
     useful: Vec<NodeId>,
 }
 
@@ -273,10 +286,21 @@ impl<'a> Choice<'a> {
         };
         self.useful.extend(situation.candidates.iter().filter(is_destination).map(|one| one.node));
         let (next_hop, leader, carrier) = (self.next_hops(), self.leaders(), self.carriers());
-        let mirror = || {
-            self.best_unmet(|one| situation.lacks_mirror.then_some((one.cost.max(1).ilog2(), one.role == Role::Sensor)))
-        };
-        next_hop.or(leader).or_else(mirror).or(carrier).or_else(|| self.spare())
+        let mirror = self
+            .best_unmet(|one| situation.lacks_mirror.then_some((one.cost.max(1).ilog2(), one.role == Role::Sensor)));
+        let wanted = [next_hop, leader, mirror, carrier, self.spare()];
+        wanted.into_iter().flatten().min_by_key(|one| self.unanswered.get(&one.node))
+    }
+
+    /// `best`, and those that would be called after it, up to `count` in all.
+    fn with_runners_up(&mut self, best: NodeId, count: usize) -> Vec<NodeId> {
+        let mut peers = vec![best];
+        while peers.len() < count {
+            self.open.retain(|one| !peers.contains(&one.node));
+            let Some(next) = self.make() else { break };
+            peers.push(next.node);
+        }
+        peers
     }
 
     /// Any way will do to a post that nothing is sent to, except the nearest.
@@ -350,14 +374,18 @@ impl<'a> Choice<'a> {
 
     /// The one that scores lowest. Of equals each node picks another, so that a crowd does not fall on one.
     fn best_unmet<T: Ord>(&self, score: impl Fn(&Candidate) -> Option<T>) -> Option<&'a Candidate> {
-        let scored = self.open.iter().filter(|one| !one.is_met).filter_map(|&one| Some((score(one)?, one)));
+        let scored = self
+            .open
+            .iter()
+            .filter(|one| !one.is_met)
+            .filter_map(|&one| Some(((self.unanswered.get(&one.node), score(one)?), one)));
         let lot = |one: &Candidate| scatter(self.situation.me.node, one.node.0.into());
         scored.min_by(|(a, one), (b, other)| a.cmp(b).then_with(|| lot(one).cmp(&lot(other)))).map(|(_, one)| one)
     }
 }
 
 /// Bits that differ from node to node, and for each `salt`.
-fn scatter(node: NodeId, salt: u64) -> u32 {
+pub(crate) fn scatter(node: NodeId, salt: u64) -> u32 {
     let mix = |bits: u64| (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mix(mix(mix(node.0.into()) ^ salt)) >> 32) as u32
 }

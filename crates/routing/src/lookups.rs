@@ -23,7 +23,8 @@ const LEAST_HOP: Duration = Duration::from_millis(50);
 const ANSWER_AWAITED_FOR: Duration = Duration::from_secs(45);
 /// Lookups whose lives differ by less than this go in one record.
 const ALIKE_WITHIN_MS: u16 = 1000;
-const MOST_PENDING: usize = 4096;
+/// Room for orders to a whole fleet, on several posts' trees at once.
+pub(crate) const MOST_PENDING: usize = 16_384;
 
 /// Lookups merge only if they follow the same tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

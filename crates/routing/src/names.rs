@@ -6,13 +6,13 @@ use std::time::Duration;
 use embermesh_bundle::{Instant, NodeId};
 
 use crate::gossip::Name;
+use crate::lookups::MOST_PENDING;
 
 /// A lookup may come in parts, each with some of its destinations. Parts that come later than this are ignored.
 const OPEN_FOR: Duration = Duration::from_secs(30);
 /// Far longer than a record can wait in a link. An echo that is later still has used up some of its life on each hop.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 const MOST_NAMES: usize = 2048;
-const MOST_DESTINATIONS_A_NAME: usize = 4096;
 
 #[derive(Debug)]
 struct Heard {
@@ -35,7 +35,7 @@ impl Names {
             }
         }
         let heard = self.0.entry(name).or_insert(Heard { at: now, destinations: Vec::new() });
-        let is_open = now - heard.at < OPEN_FOR && heard.destinations.len() < MOST_DESTINATIONS_A_NAME;
+        let is_open = now - heard.at < OPEN_FOR && heard.destinations.len() < MOST_PENDING;
         let place = heard.destinations.binary_search(&destination).err().filter(|_| is_open);
         place.map(|place| heard.destinations.insert(place, destination)).is_some()
     }

@@ -391,3 +391,21 @@ fn an_owed_destination_is_looked_up_again_in_time_if_the_first_lookups_are_lost_
     mesh.run_for(8);
     assert!(mesh.leads(0, 11));
 }
+
+#[test]
+fn every_absent_device_is_looked_up_however_many_there_are() {
+    for (absent, within_s) in [(4200, 5), (17_000, 400)] {
+        let (truck, mut post) = (NodeId(1), Router::new(NodeId(POST), Role::Post, 0));
+        post.meet(truck, Role::Truck, 400);
+        let mut unasked: BTreeSet<_> = (2..2 + absent).map(NodeId).collect();
+        unasked.iter().for_each(|&device| post.seek(device, false, Demand::Owed, Instant::ZERO));
+        for now in (0..within_s * 4).map(|quarter| Instant::ZERO + Duration::from_millis(250 * quarter)) {
+            post.handle_timeout(now, |_| true);
+            while let Some(gossip) = post.next_gossip(truck, now) {
+                let Gossip::Lookup(lookup) = gossip else { continue };
+                lookup.wanted.iter().flat_map(|(_, nodes)| &nodes.0).for_each(|device| _ = unasked.remove(device));
+            }
+        }
+        assert_eq!(unasked.len(), 0, "of {absent}");
+    }
+}

@@ -11,7 +11,8 @@ use crate::gossip::{Advert, Distance, Gossip, MAX_ENTRIES, Serial};
 use crate::gradient::{Candidate, Gradient};
 use crate::table::Kind;
 
-const REFRESH_HOPS: u8 = 200;
+/// Only earlier releases count these down. A request follows routes, which do not loop, so it needs no limit.
+const REFRESH_HOPS: u8 = u8::MAX;
 /// Long enough for every advert that relied on a lost route to have been retracted.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 
@@ -39,7 +40,7 @@ impl Router {
         }
     }
 
-    pub(super) fn hear_refresh(&mut self, from: NodeId, destination: NodeId, serial: Serial, hops_left: u8) {
+    pub(super) fn hear_refresh(&mut self, from: NodeId, destination: NodeId, serial: Serial) {
         if destination == self.me {
             if serial.is_after(self.serial) {
                 self.serial = serial;
@@ -48,10 +49,10 @@ impl Router {
             gradient.refresh_owed.retain(|&mut (peer, _)| peer != from);
             gradient.refresh_owed.push((from, serial));
             let behind = |selected: &Candidate| serial.is_after(selected.advertised.serial) && selected.via != from;
-            if let (Some(selected), Some(hops_left)) = (gradient.selected.filter(behind), hops_left.checked_sub(1))
+            if let Some(selected) = gradient.selected.filter(behind)
                 && gradient.should_request(selected.via, serial, self.now)
             {
-                self.request_serial(selected.via, destination, serial, hops_left);
+                self.request_serial(selected.via, destination, serial);
             }
         } else {
             return;
@@ -62,9 +63,9 @@ impl Router {
         }
     }
 
-    fn request_serial(&mut self, peer: NodeId, destination: NodeId, serial: Serial, hops_left: u8) {
+    fn request_serial(&mut self, peer: NodeId, destination: NodeId, serial: Serial) {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
-            neighbour.refreshes.insert(destination, (serial, hops_left));
+            neighbour.refreshes.insert(destination, serial);
             self.talkative.insert(peer);
         }
     }
@@ -92,6 +93,9 @@ impl Router {
                 kinds[kind as usize] = true;
             }
         }
+        if !self.done_without.is_empty() && !self.knows_many_sensors() {
+            self.reviews.extend(std::mem::take(&mut self.done_without).into_iter().map(|sensor| (now, sensor)));
+        }
         for kind in Kind::ALL {
             // Hubs pass on only posts, so that their movement does not churn the tables of the islands they touch.
             if kinds[kind as usize] && (self.role == Role::Sensor || kind == Kind::Post) {
@@ -109,18 +113,25 @@ impl Router {
         if now - self.tidied_at > FORGET_AFTER / 4 {
             self.tidied_at = now;
             self.gradients.retain(|one| !one.candidates.is_empty() || now - one.changed_at < FORGET_AFTER);
+            self.done_without.retain(|&sensor| self.gradients.get(sensor).is_some());
         }
         self.review_lookups(now);
     }
 
+    fn knows_many_sensors(&self) -> bool {
+        self.island().nth(Kind::Sensor.places()).is_some()
+    }
+
     fn select(&mut self, destination: NodeId, now: Instant) -> Option<Kind> {
         // Where another sensor can take its place, a route to one is not worth a new serial.
-        let is_replaceable = self.gradients.get(destination)?.role == Role::Sensor
-            && self.gradients.reachable(Kind::Sensor).nth(Kind::Sensor.places()).is_some();
+        let is_replaceable = self.gradients.get(destination)?.role == Role::Sensor && self.knows_many_sensors();
         let gradient = self.gradients.get_mut(destination)?;
         let had_route = gradient.selected.is_some();
         gradient.select(now);
         let (has_route, kind) = (gradient.selected.is_some(), Kind::of(gradient.role));
+        if is_replaceable && gradient.starved().is_some() {
+            self.done_without.insert(destination);
+        }
         let request = gradient
             .starved()
             .filter(|_| !is_replaceable)
@@ -128,7 +139,7 @@ impl Router {
             .filter(|&(via, serial)| gradient.should_request(via, serial, now));
         self.reviews.extend(gradient.review_at(now).map(|at| (at, destination)));
         if let Some((via, serial)) = request {
-            self.request_serial(via, destination, serial, REFRESH_HOPS);
+            self.request_serial(via, destination, serial);
         }
         if has_route {
             self.discoveries.end(destination);
@@ -213,8 +224,8 @@ impl Router {
         } else if !retractions.is_empty() {
             Some(Gossip::Retractions(std::mem::take(retractions)))
         } else {
-            let (destination, (serial, hops_left)) = neighbour.refreshes.pop_first()?;
-            Some(Gossip::Refresh { destination, serial, hops_left })
+            let (destination, serial) = neighbour.refreshes.pop_first()?;
+            Some(Gossip::Refresh { destination, serial, hops_left: REFRESH_HOPS })
         }
     }
 }

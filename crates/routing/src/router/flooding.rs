@@ -7,6 +7,7 @@ use embermesh_bundle::{Instant, NodeId, Role};
 
 use super::Router;
 use super::outlets::Outlets;
+use crate::company::scatter;
 use crate::discoveries::{Demand, Occasion};
 use crate::gossip::{Lookup, Name, Nodes};
 use crate::lookups::{Heard, Key, LIFE, Peers, Pending};
@@ -73,8 +74,11 @@ impl Router {
             };
             lookups.entry(way).or_default().push(destination);
         }
-        for ((root, hubs_ms), wanted) in lookups {
+        for ((root, hubs_ms), mut wanted) in lookups {
             self.last_name = Name(self.last_name.0.wrapping_add(1));
+            // If there is no room for all, it must not be the same ones that are left out each time.
+            let first = scatter(self.me, self.last_name.0.into()) as usize % wanted.len();
+            wanted.rotate_left(first);
             let life_ms = LIFE.as_millis() as u16;
             self.hear_lookup(
                 self.me,
@@ -185,7 +189,8 @@ impl Router {
 
     /// Whether there may be nodes that know none of the posts that this one knows.
     fn is_vast(&self) -> bool {
-        self.reachable_posts().count() >= Kind::Post.places()
+        // A post takes one of its neighbours' places, and is not told of itself.
+        self.reachable_posts().count() + usize::from(self.role == Role::Post) >= Kind::Post.places()
     }
 
     fn is_sure_of(&self, destination: NodeId) -> bool {

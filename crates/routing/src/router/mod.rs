@@ -52,8 +52,8 @@ struct Neighbour {
     gathering: BTreeSet<NodeId>,
     /// Routes that it has been told of, and that have gone.
     retractions: Vec<NodeId>,
-    /// For each destination, the serial to ask it for and the hops that the request has left.
-    refreshes: BTreeMap<NodeId, (Serial, u8)>,
+    /// For each destination, the serial to ask it for.
+    refreshes: BTreeMap<NodeId, Serial>,
     /// The destinations whose trails it has yet to hear of.
     trails_found: BTreeSet<NodeId>,
     trails_lost: BTreeSet<NodeId>,
@@ -89,6 +89,8 @@ pub struct Router {
     talkative: BTreeSet<NodeId>,
     /// When to select again for a destination whose route is being mended.
     reviews: BTreeSet<(Instant, NodeId)>,
+    /// The sensors whose routes were left unmended, for as long as others can take their places.
+    done_without: BTreeSet<NodeId>,
     tidied_at: Instant,
     pause: Pause,
     crowd_round: Duration,
@@ -117,6 +119,7 @@ impl Router {
             changed: BTreeSet::new(),
             talkative: BTreeSet::new(),
             reviews: BTreeSet::new(),
+            done_without: BTreeSet::new(),
             tidied_at: Instant::ZERO,
             pause: Pause::default(),
             crowd_round: Duration::ZERO,
@@ -152,6 +155,11 @@ impl Router {
     /// The other sensors of this sensor's island, as far as it knows them.
     pub fn island(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.gradients.reachable(Kind::Sensor).map(|(sensor, _)| sensor)
+    }
+
+    /// Whether there are so few sensors in reach that this node has a route to each.
+    pub fn knows_whole_island(&self) -> bool {
+        self.island().nth(Kind::Sensor.places() - 1).is_none()
     }
 
     pub fn reachable_posts(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -228,9 +236,7 @@ impl Router {
         match gossip {
             Gossip::Adverts(adverts) => self.hear_adverts(from, link_cost, adverts, now),
             Gossip::Retractions(destinations) => self.hear_retractions(from, destinations),
-            Gossip::Refresh { destination, serial, hops_left } => {
-                self.hear_refresh(from, destination, serial, hops_left)
-            }
+            Gossip::Refresh { destination, serial, .. } => self.hear_refresh(from, destination, serial),
             Gossip::Lookup(lookup) => self.hear_lookup(from, &lookup, now),
             Gossip::Trails(ways) => {
                 for Way { destination, cost } in ways {
