@@ -1,6 +1,7 @@
 //! The link layer of one node: its radios, its peers and their timers.
 
 mod call;
+mod flapping;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod greet;
@@ -16,6 +17,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 
+use self::flapping::{EXCHANGES_TO_BE_OF_USE, Flapping};
 use crate::earshot::{Earshot, THRONG};
 use crate::handshake::{HANDSHAKE_BYTES, Identity};
 use crate::meeting::Meeting;
@@ -59,6 +61,7 @@ pub struct Link {
     /// The highest generation of each node that is revoked.
     banned: BTreeMap<NodeId, u16>,
     strangers: Strangers,
+    flapping: Flapping,
     events: VecDeque<Event>,
     scratch: Vec<u8>,
     /// The datagram whose mark has just gone.
@@ -90,6 +93,7 @@ impl Link {
             absent: BTreeSet::new(),
             banned: BTreeMap::new(),
             strangers: Strangers::default(),
+            flapping: Flapping::default(),
             events: VecDeque::new(),
             scratch: Vec::new(),
             marked: None,
@@ -265,8 +269,9 @@ impl Link {
             self.events.push_back(Event::Stalled { peer: id });
         }
         let is_jammed = peer.paths.iter().all(|path| self.earshots[path.route.radio].excuses_silence(now));
-        if let Some(meeting) = peer.meeting.as_mut().filter(|_| meeting_is_over && is_jammed) {
-            // There is no other way to take, and a crowd would need seconds of air to meet again.
+        // In a jam there is no other way to take, and a crowd would need seconds of air to meet again.
+        let is_excused = |meeting: &Meeting| is_jammed || self.flapping.excuses(id, meeting.liveness.silence(now), now);
+        if let Some(meeting) = peer.meeting.as_mut().filter(|meeting| meeting_is_over && is_excused(meeting)) {
             meeting.liveness.hold_on(now);
         } else if meeting_is_over {
             let is_sensor = peer.is_sensor();
@@ -336,6 +341,7 @@ impl Link {
 
     fn forget(&mut self, id: NodeId) {
         let Some(mut peer) = self.peers.remove(&id) else { return };
+        self.flapping.forget(id);
         refile(&mut self.timers, id, &mut peer.timer, None);
         refile(&mut self.absent, id, &mut peer.absent_since, None);
         for path in &mut peer.paths {
@@ -425,6 +431,14 @@ impl Link {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(meeting) = peer.meeting.take() else { return };
         peer.failed_openings = if meeting.is_up() { 0 } else { MOST_FAILED_OPENINGS.min(peer.failed_openings + 1) };
+        let (report, channel) = (meeting.report(id, &self.radios), &self.radios[meeting.send_radio].channel);
+        let exchange = report.round_trip + Duration::from_nanos(channel.frame);
+        let opened_at = peer.opened_at.unwrap_or_default();
+        let heard_for = peer.paths.iter().map(|path| path.heard - opened_at).max().unwrap_or_default();
+        let answered_for = (self.now - opened_at).saturating_sub(meeting.liveness.silence(self.now));
+        if meeting.is_up() && heard_for.min(answered_for) < exchange * EXCHANGES_TO_BE_OF_USE {
+            self.flapping.note_brief_meeting(id, self.now);
+        }
         meeting.end(id, &mut self.radios, &mut self.events);
         (peer.watched, peer.is_untold) = (false, true);
         // A meeting's number must never be used again under the same keys.

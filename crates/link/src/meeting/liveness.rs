@@ -70,6 +70,11 @@ impl Liveness {
         !self.probe_due && self.deadline().is_none()
     }
 
+    /// How long probes have gone unanswered.
+    pub fn silence(&self, now: Instant) -> Duration {
+        if self.probes > 0 { now - self.began } else { Duration::ZERO }
+    }
+
     pub fn suspects_cut(&self) -> bool {
         self.suspects_cut
     }
