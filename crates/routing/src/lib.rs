@@ -18,5 +18,5 @@ mod trails;
 
 pub use discoveries::Demand;
 pub use gossip::{Gossip, Lookup, Way};
-pub use policy::{CopyRule, Encounter, Policy, Profile, Reach, Scheme, Selection, Visit};
+pub use policy::{CopyRule, Encounter, LATE, Policy, Profile, Reach, Scheme, Selection, Visit};
 pub use router::{Hop, Router};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{NodeId, Role};
 use embermesh_link::Lane;
+use embermesh_routing::Encounter;
 
 use crate::core::{Core, LinkCall};
 use crate::neighbour::LastHello;
@@ -66,6 +67,9 @@ impl Core {
         self.clock.hear_former_runs((from, role), &hello.former_runs);
         if self.clock.hear((from, role), hello.time, hello.monotonic_ms, lateness + neighbour.round_trip) {
             self.save_calendar();
+        }
+        if is_first {
+            self.ask_for_tidings(&[self.me, from], Encounter { peer: from, role, profile: &hello.card.profile });
         }
         self.hear_card(from, &[self.me, from], role, hello.card);
         if is_first {

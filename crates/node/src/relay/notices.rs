@@ -27,12 +27,15 @@ impl Core {
     pub(super) fn answer_with_notice(&mut self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
         let settled = self.known_outcomes(id).intersection(pieces);
         if !settled.is_empty()
-            && let Some(notice) =
-                self.destination().own_notice(id).or_else(|| self.relay.board.get(id).map(Verified::notice).cloned())
+            && let Some(notice) = self.notice_at_hand(id)
         {
             self.send_notice(peer, notice);
         }
         settled
+    }
+
+    pub(super) fn notice_at_hand(&mut self, id: FlowId) -> Option<SharedNotice> {
+        self.destination().own_notice(id).or_else(|| self.relay.board.get(id).map(Verified::notice).cloned())
     }
 
     /// One that came in a parcel says how much longer it is to chase copies.

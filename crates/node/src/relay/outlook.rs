@@ -4,11 +4,12 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_routing::Demand;
+use embermesh_routing::{Demand, LATE};
 use smallvec::SmallVec;
 
 use super::ROUTES_SETTLE;
 use super::plan::SHARES_REVIEWED_EVERY;
+use super::seclusion::FLOODED_AFTER;
 use crate::core::Core;
 use crate::flow::{DatedRanges, Flow};
 use crate::neighbour::{Action, Neighbour, Tier};
@@ -44,6 +45,8 @@ pub struct Outlook<'a> {
     awaits_meeting: bool,
     pub uplink: Option<NodeId>,
     pub(super) mirror: Option<(NodeId, Ranges)>,
+    /// It goes to every sensor in earshot, as a [last resort](super::seclusion).
+    floods: bool,
     /// The soonest time at which something that is ruled out now would not be.
     wake_at: Cell<Option<Instant>>,
 }
@@ -52,7 +55,6 @@ impl<'a> Outlook<'a> {
     pub fn new(core: &'a Core, id: FlowId, flow: &'a Flow) -> Self {
         let hops = core.router.downhill(id.destination);
         let lifts = hops.is_empty() && core.role == Role::Sensor && core.scheme.drains_islands();
-        let uplink = core.relay.uplink.filter(|_| lifts);
         let (active, wake_at) = (flow.active(), Cell::new(None));
         let mut outlook = Self {
             core,
@@ -64,6 +66,7 @@ impl<'a> Outlook<'a> {
             awaits_meeting: false,
             uplink: None,
             mirror: None,
+            floods: false,
             wake_at,
         };
         let is_unmet = |_: &&Instant| !core.neighbours.contains_key(&id.destination);
@@ -72,7 +75,10 @@ impl<'a> Outlook<'a> {
         if outlook.awaits_meeting {
             outlook.hops.clear();
         } else {
+            let informant = || core.way_of_news(id.destination).filter(|&(_, from)| outlook.has_come(from));
+            let uplink = lifts.then(|| core.relay.uplink.or_else(|| Some(informant()?.0))).flatten();
             outlook.uplink = uplink.filter(|_| !outlook.awaits_mending());
+            outlook.floods = outlook.hops.is_empty() && core.floods_from(id).is_some_and(|at| outlook.has_come(at));
             outlook.mirror = outlook.next_mirror();
         }
         outlook
@@ -123,7 +129,7 @@ impl<'a> Outlook<'a> {
     pub fn may_concern(&self, neighbour: &Neighbour) -> bool {
         let peer = neighbour.node;
         self.hops.contains(&peer)
-            || (self.hops.is_empty() && neighbour.may_want_copies)
+            || (self.hops.is_empty() && (neighbour.may_want_copies || self.floods))
             || self.uplink == Some(peer)
             || self.mirror.as_ref().is_some_and(|(partner, _)| *partner == peer)
             || self.flow.absences.iter().any(|absence| absence.peer == peer)
@@ -191,7 +197,11 @@ impl<'a> Outlook<'a> {
             let (purpose, pieces, min_age) = self.copies_for(neighbour)?;
             attempt(purpose, &pieces, min_age)
         };
-        if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy) }
+        let flood = || {
+            let floods = self.floods && neighbour.role == Role::Sensor;
+            attempt(Purpose::Copy, &floods.then(|| self.lacked_by(neighbour))?, FLOODED_AFTER)
+        };
+        if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy).or_else(flood) }
     }
 
     /// The tiers in which a step that was found for `tier` waits.
@@ -259,7 +269,7 @@ impl<'a> Outlook<'a> {
     fn grounded(&self) -> Ranges {
         match self.id.class {
             // A file has so few copies that it gives up its last rather than stay.
-            Class::Bulk => self.flow.no_share.clone(),
+            Class::Bulk => self.flow.no_share.without(&self.late(&self.flow.no_share.intersection(&self.flow.owed()))),
             // Carriers that are full or far can use up any share, so one that is owed still goes, with none.
             Class::Reading if self.core.scheme.swaps_readings() => self.spent().without(&self.flow.owed()),
             _ => self.spent().clone(),
@@ -283,24 +293,46 @@ impl<'a> Outlook<'a> {
     }
 
     fn copies_for(&self, neighbour: &Neighbour) -> Option<(Purpose, Ranges, Duration)> {
-        let has_room = || self.id.class.is_urgent() || self.has_come(neighbour.full_until);
-        if !self.hops.is_empty() || self.awaits_meeting || *self.flow.held() == self.flow.no_share || !has_room() {
+        if !self.hops.is_empty() || self.awaits_meeting || self.is_grounded() {
             return None;
         }
         let (core, id) = (self.core, &self.id);
         let rule = core.scheme.copy_rule(id, self.to_post, neighbour.encounter()?, core.now())?;
-        let mut lacking = self.worth_carrying(neighbour.node, self.flow.sendable().without(&self.flow.no_share));
-        if let Some(exchange) = self.flow.exchange(neighbour.node) {
-            lacking.subtract(&exchange.has);
-        }
-        if lacking.is_empty() || !self.has_come(neighbour.met_at + ROUTES_SETTLE + neighbour.round_trip) {
-            return None;
+        let mut lacking = self.lacked_by(neighbour);
+        let shareless = lacking.extract(&self.flow.no_share);
+        if lacking.is_empty() {
+            return rule
+                .hand_over_after
+                .filter(|_| neighbour.role.is_carrier())
+                .map(|_| (Purpose::Copy, self.late(&shareless), Duration::ZERO));
         }
         let splittable = lacking.without(self.spent());
         match splittable.is_empty() {
-            true => rule.hand_over.then_some((Purpose::Move, lacking, rule.min_age)),
+            true => Some((Purpose::Move, lacking, rule.hand_over_after?)),
             false => Some((Purpose::Copy, splittable, rule.min_age)),
         }
+    }
+
+    fn is_grounded(&self) -> bool {
+        *self.flow.held() == self.flow.no_share && !self.core.outlives_shares(self.id)
+    }
+
+    /// Those of `pieces` that have waited so long that they go without a share.
+    fn late(&self, pieces: &Ranges) -> Ranges {
+        let seqs = self.flow.among(pieces).map(|held| held.seq);
+        seqs.take_while(|&seq| self.core.outlives_shares(self.id) && self.is_old_enough(seq, LATE)).collect()
+    }
+
+    /// What a neighbour could be given copies of now.
+    fn lacked_by(&self, neighbour: &Neighbour) -> Ranges {
+        let mut lacking = self.worth_carrying(neighbour.node, self.flow.sendable());
+        if let Some(exchange) = self.flow.exchange(neighbour.node) {
+            lacking.subtract(&exchange.has);
+        }
+        let is_ready = !lacking.is_empty()
+            && (self.id.class.is_urgent() || self.has_come(neighbour.full_until))
+            && self.has_come(neighbour.met_at + ROUTES_SETTLE + neighbour.round_trip);
+        if is_ready { lacking } else { Ranges::default() }
     }
 
     /// Leaves out what only waits here for a better placed carrier, and what has arrived or `peer` believes has.

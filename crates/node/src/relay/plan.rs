@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges};
-use embermesh_routing::Policy;
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 use smallvec::SmallVec;
 
+use super::may_split;
 use super::outlook::Outlook;
 use crate::core::{Core, LinkCall};
 use crate::flow::{DatedRanges, Held};
 use crate::inbox::Announcement;
 use crate::neighbour::{Action, Tier};
-use crate::piece::NO_SHARE;
 use crate::wire::Purpose;
 
 pub(super) const FRESH_FOR_MS: u64 = 28_000;
@@ -164,8 +163,4 @@ impl Core {
             flow.spent = DatedRanges { pieces: flow.spent.pieces.without(&freed), at: now };
         }
     }
-}
-
-pub fn may_split(policy: Policy, class: Class, depth: u8, age_ms: u64) -> bool {
-    depth != NO_SHARE && policy.depth_limit(class, Duration::from_millis(age_ms)).is_none_or(|limit| depth < limit)
 }

@@ -8,7 +8,7 @@ use super::news::{HORIZON_S, News};
 use super::roaming::Roaming;
 use super::timetable::Timetable;
 use super::worth::Chance;
-use super::{CopyRule, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, Profile, Reach, Scheme, Selection, Visit};
+use super::{CopyRule, Encounter, GATHERED_MARGIN_S, GATHERED_UP_TO, LATE, Profile, Reach, Scheme, Selection, Visit};
 
 /// Sensors pass messages to the posts around them, and are told of no others.
 const POSTS_TOLD_TO_SENSORS: usize = 3;
@@ -68,18 +68,18 @@ impl Ember {
     }
 
     fn rule_toward_post(&self, flow: &FlowId, other: Encounter, now: Instant) -> Option<CopyRule> {
-        let after = |seconds: u64| Some(CopyRule { min_age: Duration::from_secs(seconds), hand_over: false });
+        let after = |seconds: u64| Some(CopyRule { min_age: Duration::from_secs(seconds), hand_over_after: None });
         let mine = self.wait_s(flow.destination, now);
         let theirs = other.profile.prospect(flow.destination).map(f32::from);
         let much_better = theirs.is_some_and(|theirs| mine.is_none_or(|mine| 2.0 * theirs + 120.0 < mine));
+        let hand_over_after =
+            |age| Some(CopyRule { min_age: Duration::ZERO, hand_over_after: other.role.is_carrier().then_some(age) });
         match (mine, theirs) {
-            _ if much_better => Some(CopyRule { min_age: Duration::ZERO, hand_over: other.role.is_carrier() }),
+            _ if much_better => hand_over_after(Duration::ZERO),
             _ if !other.profile.roaming => None,
             _ if self.role == Role::Sensor => after(0).filter(|_| !self.roaming.is_gathered()),
-            (Some(mine), Some(theirs)) if theirs < mine => Some(CopyRule {
-                min_age: Duration::ZERO,
-                hand_over: other.role.is_carrier() && theirs < mine * HANDED_OVER_UP_TO,
-            }),
+            (Some(mine), Some(theirs)) if theirs < mine * HANDED_OVER_UP_TO => hand_over_after(Duration::ZERO),
+            (Some(mine), Some(theirs)) if theirs < mine => hand_over_after(LATE),
             (Some(mine), Some(theirs)) if theirs < 2.0 * mine + 600.0 => after(60),
             (None, _) => after(60),
             _ => after(300),
@@ -103,7 +103,7 @@ impl Scheme for Ember {
     fn hear(&mut self, other: Encounter, now: Instant) {
         // A sensor's news came from carriers that have gone, so it tells a hub only what kind of place this is.
         if self.role == Role::Sensor || other.role != Role::Sensor {
-            self.news.hear(&other.profile.news, now);
+            self.news.hear(&other.profile.news, (other.role == Role::Sensor).then_some(other.peer), now);
         } else if self.role.is_carrier() {
             self.news.pass(&other.profile.prospects);
         }
@@ -136,6 +136,10 @@ impl Scheme for Ember {
         // Rounding up keeps news from growing younger as it is passed around.
         let age_of = |&(post, _): &(NodeId, u16)| Some((post, self.news.age_s(post, now)?.ceil() as u16));
         Profile { roaming: self.is_roaming(now), news: prospects.iter().filter_map(age_of).collect(), prospects }
+    }
+
+    fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
+        self.news.informant(post)
     }
 
     fn is_roaming(&self, now: Instant) -> bool {
@@ -200,7 +204,9 @@ impl Scheme for Ember {
 
     fn copy_rule(&self, flow: &FlowId, to_post: bool, other: Encounter, now: Instant) -> Option<CopyRule> {
         if other.role == Role::Sensor {
-            return self.is_candidate(other).then_some(CopyRule { min_age: Duration::ZERO, hand_over: true });
+            return self
+                .is_candidate(other)
+                .then_some(CopyRule { min_age: Duration::ZERO, hand_over_after: Some(Duration::ZERO) });
         }
         let is_swapped = flow.class.is_urgent() || (to_post && flow.class == Class::Reading);
         if is_swapped && self.role != Role::Sensor {
@@ -212,6 +218,9 @@ impl Scheme for Ember {
         }
         // A search on a connected mesh takes about this long, and makes copies needless.
         let min_age = Duration::from_secs(2);
-        (other.profile.roaming || self.is_roaming(now)).then_some(CopyRule { min_age, hand_over: false })
+        // Nothing says which carrier will find a device. One that moves is better than staying, and later any other is.
+        let stays = self.role == Role::Post || !self.is_roaming(now);
+        let hand_over_after = other.role.is_carrier().then_some(if stays { min_age } else { LATE });
+        (other.profile.roaming || self.is_roaming(now)).then_some(CopyRule { min_age, hand_over_after })
     }
 }

@@ -24,6 +24,9 @@ pub use timetable::Visit;
 pub(crate) const GATHERED_UP_TO: f32 = 0.75;
 pub(crate) const GATHERED_MARGIN_S: f32 = 90.0;
 
+/// What has waited this long with no route has missed the usual ways, and takes poorer ones.
+pub const LATE: Duration = Duration::from_secs(1200);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Policy {
@@ -105,8 +108,8 @@ pub struct Encounter<'a> {
 pub struct CopyRule {
     /// Younger pieces are not yet late enough to be worth it.
     pub min_age: Duration,
-    /// It is so much better placed that it gets a piece even at the depth limit, and this node gives up its share.
-    pub hand_over: bool,
+    /// From this age it gets a piece even at the depth limit, and this node gives up its share.
+    pub hand_over_after: Option<Duration>,
 }
 
 /// The way to a partner.
@@ -153,6 +156,11 @@ pub trait Scheme: Send {
     /// Whether sensors pass custody toward their nearest carrier.
     fn drains_islands(&self) -> bool {
         false
+    }
+
+    /// For a sensor, the sensor that brought it the freshest news of `post`, and when. These lead back to the post.
+    fn informant(&self, _post: NodeId) -> Option<(NodeId, Instant)> {
+        None
     }
 
     /// Whether this node is on the move, as far as the scheme has noticed.

@@ -23,6 +23,8 @@ const SENSORS_AVERAGED: f32 = 4.0;
 const SENSORS_BEHIND: f32 = 16.0;
 /// Carriers hold a course, so a wait that is falling from sensor to sensor will fall further.
 const WEIGHT_OF_TREND: f32 = 0.4;
+/// Between sensors, a smaller gain may be this node's own news, which has lost some age on its way back.
+const ECHO_S: f32 = 5.0;
 const MOST_POSTS: usize = 64;
 
 /// The age of the news from one post, and its history.
@@ -35,6 +37,10 @@ struct Bearing {
     area_s2: f32,
     watched_s: f32,
     track: Option<Track>,
+    /// The sensor that the freshest news came from, and when.
+    informant: Option<(NodeId, Instant)>,
+    /// How much fresher the news is than when it was last worth passing on.
+    untold_s: f32,
 }
 
 /// The waits that the sensors which a carrier has passed expect.
@@ -59,7 +65,7 @@ impl Bearing {
 
     fn set(&mut self, age_s: Option<f32>, now: Instant) {
         (self.area_s2, self.watched_s) = self.totals(now);
-        (self.age_s, self.at) = (age_s, now);
+        (self.age_s, self.at, self.informant) = (age_s, now, None);
     }
 
     fn wait_s(&self, now: Instant) -> f32 {
@@ -97,7 +103,8 @@ impl News {
         }
     }
 
-    pub fn hear(&mut self, ages_s: &[(NodeId, u16)], now: Instant) {
+    /// `informant` is the teller, if both are sensors.
+    pub fn hear(&mut self, ages_s: &[(NodeId, u16)], informant: Option<NodeId>, now: Instant) {
         self.by_post.retain(|_, bearing| bearing.age_s(now) < 2.0 * HORIZON_S);
         for &(post, age_s) in ages_s {
             let age_s = f32::from(age_s);
@@ -107,10 +114,13 @@ impl News {
             }
             let bearing = self.bearing(post);
             let gain_s = bearing.age_s(now) - age_s;
-            if gain_s > 0.0 {
+            if gain_s > if informant.is_some() { ECHO_S } else { 0.0 } {
                 bearing.set(Some(age_s), now);
+                bearing.informant = informant.map(|sensor| (sensor, now));
+                bearing.untold_s += gain_s;
             }
-            if gain_s >= FRESHER_BY_S {
+            if bearing.untold_s >= FRESHER_BY_S {
+                bearing.untold_s = 0.0;
                 self.freshened_at = now;
             }
         }
@@ -129,6 +139,10 @@ impl News {
         }
     }
 
+    pub fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
+        self.by_post.get(&post)?.informant
+    }
+
     pub fn posts(&self) -> impl Iterator<Item = NodeId> {
         self.by_post.keys().copied()
     }
@@ -142,7 +156,15 @@ impl News {
     }
 
     fn bearing(&mut self, post: NodeId) -> &mut Bearing {
-        let unheard = Bearing { age_s: Some(UNHEARD_S), at: self.started, area_s2: 0.0, watched_s: 0.0, track: None };
+        let unheard = Bearing {
+            age_s: Some(UNHEARD_S),
+            at: self.started,
+            area_s2: 0.0,
+            watched_s: 0.0,
+            track: None,
+            informant: None,
+            untold_s: 0.0,
+        };
         self.by_post.entry(post).or_insert(unheard)
     }
 }
@@ -181,7 +203,7 @@ mod tests {
     #[test]
     fn a_node_that_only_hears_of_a_post_adds_the_age_of_what_it_hears() {
         let mut news = News::new(at(0));
-        (0..=50).for_each(|round| news.hear(&[(POST, 300)], at(400 * round)));
+        (0..=50).for_each(|round| news.hear(&[(POST, 300)], None, at(400 * round)));
         assert_near(news.wait_s(POST, at(20_000)), 500.0);
     }
 

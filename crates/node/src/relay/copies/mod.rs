@@ -18,7 +18,7 @@ mod swaps;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role, Seq};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Role, Seq};
 use embermesh_routing::{Profile, Router, Scheme};
 
 use super::ROUTES_SETTLE;
@@ -34,7 +34,7 @@ pub use bulletins::{Bulletin, Bulletins};
 pub use filters::Watermarks;
 use filters::{Bloom, Key};
 use manifests::Wants;
-pub use manifests::{Cargo, Lot, Manifest, Want};
+pub use manifests::{Cargo, Listing, Lot, MOST_RANGES_LISTED, Manifest, Want};
 pub use partners::Card;
 use partners::Partners;
 use summaries::Summaries;
@@ -149,7 +149,7 @@ impl Copies {
 
     /// Pieces of a flow have been accepted here, or have come from a neighbour.
     pub fn handle_stock(&mut self, view: &View, id: FlowId) {
-        if id.class == Class::Reading && view.role != Role::Sensor && id.destination != view.me {
+        if !id.class.is_urgent() && view.role != Role::Sensor && id.destination != view.me {
             self.review_within(view, Cargo::Readings, GATHER_FOR);
         }
     }
@@ -299,7 +299,8 @@ impl Copies {
         let swaps = &self.swaps[cargo as usize];
         match cargo {
             Cargo::Urgent => pages::of_urgent(view, partner, swaps),
-            Cargo::Readings => pages::of_readings(view, partner, swaps, &self.bulletins),
+            Cargo::Readings => pages::of_readings(view, partner, swaps, &self.bulletins)
+                .or_else(|| pages::of_others(view, partner, swaps)),
         }
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
-use embermesh_routing::{Reach, Selection};
+use embermesh_routing::{LATE, Reach, Selection};
 
 use super::manifests::{Listing, MOST_FLOWS_LISTED, MOST_RANGES_LISTED};
 use super::partners::Partner;
@@ -15,6 +15,8 @@ use crate::flow::{Flow, Held};
 
 /// A search on a connected mesh takes about this long, and makes copies needless.
 const SEARCH_TAKES: Duration = Duration::from_secs(2);
+/// Of files, so little is listed at a time that readings can go between, and a partner with little room takes a part.
+const MOST_OTHER_PIECES: usize = 64;
 
 pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bulletins) -> Option<Manifest> {
     let link = partner.first_link(view)?;
@@ -39,6 +41,36 @@ pub fn of_readings(view: &View, partner: &Partner, swaps: &Swaps, bulletins: &Bu
         }
     }
     manifest(Cargo::Readings, page)
+}
+
+/// Files, and readings for devices, from hub to hub across sensors. Between neighbours they go flow by flow.
+pub fn of_others(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manifest> {
+    if partner.hops() == 1 || [view.role, partner.role].contains(&Role::Sensor) {
+        return None;
+    }
+    // One that moves will soon meet others itself, which costs a single hop.
+    let patience = if view.role.is_carrier() && view.scheme.is_roaming(view.now) { LATE } else { Duration::ZERO };
+    let entry = |(&id, flow): (&FlowId, &Flow)| {
+        let to_post = view.keyring.is_post(id.destination);
+        let rule = view.scheme.copy_rule(&id, to_post, partner.encounter(), view.now)?;
+        if id.destination == view.me || view.router.route(id.destination).is_some() {
+            return None;
+        }
+        let mut pieces = flow.sendable().without(&flow.at_destination);
+        swaps.offered(partner.node(), &id).into_iter().for_each(|offered| pieces.subtract(offered));
+        let is_due = |held: &&Held| {
+            let min_age = match held.seq {
+                seq if flow.no_share.contains(seq) => rule.hand_over_after.map(|_| LATE),
+                seq if flow.spent.pieces.contains(seq) => rule.hand_over_after,
+                _ => Some(rule.min_age),
+            };
+            min_age.is_some_and(|min_age| view.clock.least_age(held.stamp) >= min_age.max(patience))
+        };
+        let due = flow.among(&pieces).filter(is_due).take(MOST_OTHER_PIECES).map(|held| held.seq).collect();
+        Entry::of(view, id, flow, &due, Selection { min_age: Duration::ZERO, most_depth: u8::MAX })
+    };
+    let mut flows = view.flows.iter().map(|(id, flow)| (id, &**flow));
+    manifest(Cargo::Readings, vec![flows.find_map(entry)?])
 }
 
 pub fn of_urgent(view: &View, partner: &Partner, swaps: &Swaps) -> Option<Manifest> {

@@ -124,7 +124,8 @@ impl Summaries {
         let Some(link) = asker.first_link(view).filter(|_| asker.role != Role::Sensor) else { return };
         // Sensors pass on routes to only two carriers, so the asker may know of this hub and not be known to it.
         let is_unknown = view.router.hubs().all(|(hub, _)| hub != asker.node());
-        if is_unknown && view.scheme.sends_summaries(view.now) && self.is_due(view, asker.node(), link.node) {
+        // A hub that stays put starts no exchange, but what it lacks can come only from those that pass.
+        if (is_unknown || !view.scheme.sends_summaries(view.now)) && self.is_due(view, asker.node(), link.node) {
             self.introduce(view, asker.way(), orders);
         }
         // Those of a gathering would all carry a notice the same way, so it goes only to one that has had a piece.

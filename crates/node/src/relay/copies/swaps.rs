@@ -17,6 +17,8 @@ const MOST_DOUBLINGS: u32 = 3;
 const FULL_FOR: Duration = Duration::from_secs(60);
 /// How long after a place was last in reach it is remembered what it has.
 const REMEMBER_FOR: Duration = Duration::from_secs(600);
+/// The last parcels of a swap may be lost, and a partner may drop its copies, so in the end everything is listed again.
+const BELIEVED_FOR: Duration = Duration::from_secs(1800);
 const MOST_PLACES: usize = 256;
 
 #[derive(Default)]
@@ -34,6 +36,7 @@ pub struct Swap {
     /// When to give up on that want list, or to try again after a refusal.
     idle_at: Instant,
     in_reach_at: Instant,
+    opened_at: Instant,
 }
 
 impl Swap {
@@ -136,7 +139,7 @@ impl Swaps {
         {
             self.0.remove(&oldest);
         }
-        let swap = self.0.entry(place).or_default();
+        let swap = self.0.entry(place).or_insert_with(|| Swap { opened_at: now, ..Swap::default() });
         swap.in_reach_at = now;
         swap
     }
@@ -157,7 +160,8 @@ impl Swaps {
                 *pieces = view.flows.get(id).map(|flow| flow.held().intersection(pieces)).unwrap_or_default();
                 !pieces.is_empty()
             });
-            view.now - swap.in_reach_at < REMEMBER_FOR && (!swap.offered.is_empty() || swap.idle_at > view.now)
+            let is_of_use = !swap.offered.is_empty() && view.now - swap.opened_at < BELIEVED_FOR;
+            view.now - swap.in_reach_at < REMEMBER_FOR && (is_of_use || swap.idle_at > view.now)
         });
     }
 }

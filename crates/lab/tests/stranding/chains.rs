@@ -1,0 +1,26 @@
+//! Fixed nodes whose links are jammed by turns.
+
+use embermesh_bundle::Role;
+
+use crate::*;
+
+fn outstanding_on_a_chain(sensors: u32, rounds: u32, messages: &[(u32, u32, Class)]) -> Vec<String> {
+    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; sensors as usize]].concat());
+    let links = line(POST..=sensors + 1);
+    contact(&mut mesh, &links, 20.0, 10.0);
+    let ids: Vec<_> = messages.iter().map(|&(from, to, class)| send(&mut mesh, from, to, class)).collect();
+    let (even, odd): (Links, Links) = links.into_iter().partition(|(a, _)| a % 2 == 0);
+    after_rounds(&mut mesh, &ids, rounds, |mesh| [&even, &odd].iter().for_each(|up| contact(mesh, up, 15.0, 10.0)))
+}
+
+#[test]
+fn messages_reach_the_post_over_a_chain_that_is_never_whole() {
+    let messages = [Class::Alert, Class::Reading, Class::Bulk].map(|class| (4, POST, class));
+    assert_eq!(outstanding_on_a_chain(3, 6, &messages), NOTHING);
+}
+
+#[test]
+fn messages_reach_a_device_over_a_chain_that_is_never_whole() {
+    let messages = [Class::Task, Class::Reading, Class::Bulk].map(|class| (POST, 7, class));
+    assert_eq!(outstanding_on_a_chain(6, 12, &messages), NOTHING);
+}

@@ -1,0 +1,61 @@
+//! Carriers that come again and again.
+
+use embermesh_bundle::Role;
+
+use crate::*;
+
+const DRONE: u32 = 2;
+
+fn fleet(second_carrier: Role) -> Harness {
+    Harness::new(&[[Role::Post, Role::Drone, second_carrier].as_slice(), &[Role::Sensor; 4]].concat())
+}
+
+/// The stops are too short for the drone to become a mirror, which would be another way.
+fn fly(stops: [u32; 2]) -> impl Fn(&mut Harness) {
+    move |mesh| stops.into_iter().for_each(|stop| contact(mesh, &[(DRONE, stop)], 7.0, 17.0))
+}
+
+#[test]
+fn a_file_leaves_its_island_by_way_of_its_mirror() {
+    let mut mesh = fleet(Role::Drone);
+    connect(&mut mesh, &line(4..=6));
+    let file = send(&mut mesh, 6, POST, Class::Bulk);
+    mesh.run_for(20.0);
+    assert_eq!(after_rounds(&mut mesh, &[file], 2, fly([4, POST])), NOTHING);
+}
+
+#[test]
+fn a_post_reaches_a_carrier_that_stops_two_sensors_away() {
+    let mut mesh = fleet(Role::Drone);
+    connect(&mut mesh, &line([POST, 4, 5]));
+    mesh.run_for(20.0);
+    let ids = [Class::Task, Class::Reading, Class::Bulk].map(|class| send(&mut mesh, POST, 6, class));
+    assert_eq!(after_rounds(&mut mesh, &ids, 5, fly([5, 6])), NOTHING);
+}
+
+#[test]
+fn a_post_gives_a_file_for_a_device_to_the_first_carrier() {
+    let mut mesh = fleet(Role::Drone);
+    mesh.run_for(20.0);
+    let file = send(&mut mesh, POST, 4, Class::Bulk);
+    assert_eq!(after_rounds(&mut mesh, &[file], 2, fly([POST, 4])), NOTHING);
+}
+
+#[test]
+fn a_file_crosses_sensors_from_a_carrier_that_comes_no_nearer() {
+    let (truck, mut mesh) = (3, fleet(Role::Truck));
+    connect(&mut mesh, &line([truck, 4, 5, 6]));
+    mesh.run_for(20.0);
+    let file = send(&mut mesh, 4, POST, Class::Bulk);
+    mesh.run_for(20.0);
+    assert_eq!(after_rounds(&mut mesh, &[file], 8, fly([POST, 6])), NOTHING);
+}
+
+#[test]
+fn a_file_leaves_again_if_its_first_carrier_never_comes_back() {
+    let (stray, mut mesh) = (3, fleet(Role::Drone));
+    mesh.run_for(20.0);
+    let file = send(&mut mesh, 4, POST, Class::Bulk);
+    contact(&mut mesh, &[(stray, 4)], 5.0, 20.0);
+    assert_eq!(after_rounds(&mut mesh, &[file], 50, fly([POST, 4])), NOTHING);
+}

@@ -1,0 +1,52 @@
+//! Paths that are whole, and must be found.
+
+use embermesh_bundle::Role;
+
+use crate::*;
+
+fn post_and_sensors(sensors: usize) -> Harness {
+    Harness::new(&[vec![Role::Post], vec![Role::Sensor; sensors]].concat())
+}
+
+fn arrives_within(mesh: &mut Harness, seconds: f64, id: MessageId) -> bool {
+    mesh.run_for(seconds);
+    has_arrived(mesh, id)
+}
+
+#[test]
+fn the_first_of_seventeen_posts_in_a_line_finds_the_last() {
+    let mut mesh = Harness::new(&[vec![Role::Post; 17], vec![Role::Sensor]].concat());
+    connect(&mut mesh, &line([POST, 18].into_iter().chain(2..=17)));
+    mesh.run_for(60.0);
+    let id = send(&mut mesh, POST, 17, Class::Reading);
+    assert!(arrives_within(&mut mesh, 30.0, id));
+}
+
+#[test]
+fn a_detour_is_found_once_a_large_island_has_shrunk() {
+    let (hub, detour, device, mut mesh) = (2, 3, 4, post_and_sensors(44));
+    let branches = [6, 16, 26, 36].map(|first| line([hub].into_iter().chain(first..first + 10)));
+    connect(&mut mesh, &[line([POST, hub, device]), line([detour, 5, device]), branches.concat()].concat());
+    mesh.run_for(7.0);
+    mesh.connect(hub, detour);
+    mesh.run_for(20.0);
+    for links in [vec![(hub, device)], branches.iter().map(|branch| branch[0]).collect()] {
+        cut(&mut mesh, &links);
+        mesh.run_for(60.0);
+    }
+    let id = send(&mut mesh, POST, device, Class::Task);
+    assert!(arrives_within(&mut mesh, 30.0, id));
+}
+
+#[test]
+fn a_route_is_mended_more_than_two_hundred_hops_from_the_post() {
+    let (end, mut mesh) = (216, post_and_sensors(221));
+    connect(&mut mesh, &[line(POST..=end), line([end - 1].into_iter().chain(end + 1..end + 7).chain([end]))].concat());
+    for _ in 0..4 {
+        mesh.run_for(30.0);
+        mesh.cut(end - 1, end);
+        let id = send(&mut mesh, end, POST, Class::Reading);
+        assert!(arrives_within(&mut mesh, 90.0, id));
+        mesh.connect(end - 1, end);
+    }
+}

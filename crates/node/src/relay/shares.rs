@@ -1,0 +1,68 @@
+//! How a piece's share of the copies passes from holder to holder, and when a piece may go without one.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Ranges, Seq};
+use embermesh_routing::{LATE, Policy};
+
+use crate::core::Core;
+use crate::flow::Flow;
+use crate::piece::NO_SHARE;
+use crate::wire::{Purpose, Terms};
+
+pub fn may_split(policy: Policy, class: Class, depth: u8, age_ms: u64) -> bool {
+    depth != NO_SHARE && policy.depth_limit(class, Duration::from_millis(age_ms)).is_none_or(|limit| depth < limit)
+}
+
+/// The depths of the giver's piece and of the taker's, or `None` if it has no share for this purpose.
+pub(super) fn divide(policy: Policy, class: Class, purpose: Purpose, depth: u8, age_ms: u64) -> Option<(u8, u8)> {
+    match purpose {
+        _ if may_split(policy, class, depth, age_ms) => {
+            // Schemes without a bound never reach the value that means no share.
+            let deeper = (depth + 1).min(NO_SHARE - 1);
+            Some((deeper, deeper))
+        }
+        Purpose::Move if depth != NO_SHARE => Some((NO_SHARE, depth)),
+        Purpose::Lift if class == Class::Bulk && depth != NO_SHARE => Some((NO_SHARE, depth)),
+        Purpose::Forward | Purpose::Mirror => Some((depth, NO_SHARE)),
+        Purpose::Lift if class == Class::Reading => Some((depth, NO_SHARE)),
+        _ => None,
+    }
+}
+
+impl Core {
+    /// Whether hubs swap a flow's copies by the manifest, however near they are.
+    pub(super) fn is_swapped(&self, id: FlowId) -> bool {
+        id.class.is_urgent() || (id.class == Class::Reading && self.keyring.is_post(id.destination))
+    }
+
+    /// Whether a flow's pieces go on without a share once they are [`LATE`]. They have few shares, and those may have
+    /// been lost on air, or have burnt, or be on carriers that never come near the destination.
+    pub(super) fn outlives_shares(&self, id: FlowId) -> bool {
+        self.scheme.swaps_readings() && !self.is_swapped(id)
+    }
+
+    /// The pieces here that must be sent again all the same, since only a run brings the share that they need to go on.
+    pub(super) fn lacking_shares(&self, Terms { flow: id, purpose, .. }: Terms) -> Ranges {
+        let is_lifted = purpose == Purpose::Lift && id.class == Class::Bulk && id.destination != self.me;
+        let Some(flow) = self.flows.get(&id).filter(|_| is_lifted) else { return Ranges::default() };
+        flow.among(&flow.no_share).filter(|held| self.clock.least_age(held.stamp) < LATE).map(|held| held.seq).collect()
+    }
+
+    /// A run has brought a piece that is here already, at this depth.
+    pub(super) fn adopt_share(&mut self, id: FlowId, seq: Seq, depth: u8) {
+        if let Some(flow) =
+            self.flows.get_mut(&id).filter(|flow| flow.no_share.contains(seq) && id.destination != self.me)
+        {
+            flow.set_share(seq, depth, false);
+        }
+    }
+}
+
+impl Flow {
+    pub(super) fn set_share(&mut self, seq: Seq, depth: u8, may_split: bool) {
+        self.holdings.set_depth(seq, depth);
+        self.no_share.remove(seq..seq + 1);
+        self.note_share(seq, depth, may_split);
+    }
+}

@@ -1,0 +1,103 @@
+//! Fetching notices across gaps.
+//!
+//! An offer brings back the notice of what has arrived. But a holder with no share makes no offer, and a manifest is
+//! answered with no notice. Such holders ask their partners for *tidings*, or their receipts would wait for a route.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Role};
+use embermesh_routing::{Encounter, LATE};
+
+use super::copies::{Listing, MOST_RANGES_LISTED};
+use super::parcels::Contents;
+use crate::core::Core;
+use crate::flow::Flow;
+
+/// Each may bring a notice. The next partner is asked about the next flows.
+const FLOWS_ASKED: usize = 16;
+/// How many carriers in a row may pass a question on.
+const MOST_RELAYS: u8 = 8;
+const RELAYED_FOR: Duration = Duration::from_secs(7200);
+const MOST_RELAYED: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Tidings {
+    /// Others' questions about readings. The carriers between drop their copies of those on a bulletin's word, and so
+    /// would not ask for themselves.
+    relayed: BTreeMap<FlowId, Relayed>,
+    last_asked: Option<FlowId>,
+}
+
+struct Relayed {
+    pieces: Ranges,
+    relays_left: u8,
+    until: Instant,
+}
+
+impl Core {
+    /// Asks the partner at the end of `way`, whose card has just come.
+    pub(super) fn ask_for_tidings(&mut self, way: &[NodeId], partner: Encounter) {
+        let now = self.now();
+        if !(self.scheme.swaps_readings() && self.tuning.notices)
+            || (self.role.is_carrier() && partner.role == Role::Sensor)
+        {
+            return;
+        }
+        let mut tidings = std::mem::take(&mut self.relay.tidings);
+        let may_know = |id: FlowId| {
+            let is_for_post = id.class == Class::Reading && self.is_swapped(id);
+            ![self.me, partner.peer].contains(&id.destination)
+                && self.router.route(id.destination).is_none()
+                && (!is_for_post || self.scheme.is_better_placed(id.destination, partner, now))
+        };
+        tidings.relayed.retain(|&id, one| one.until > now && !one.pieces.without(&self.known_outcomes(id)).is_empty());
+        let own = self.flows.iter().map(|(&id, flow)| (id, (self.unheard_of(id, flow), MOST_RELAYS)));
+        let relayed = tidings.relayed.iter().map(|(&id, one)| (id, (one.pieces.clone(), one.relays_left)));
+        let questions: BTreeMap<_, _> =
+            relayed.chain(own).filter(|(id, (pieces, _))| !pieces.is_empty() && may_know(*id)).collect();
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            questions.into_iter().partition(|&(id, _)| Some(id) <= tidings.last_asked);
+        let (mut lots, mut relays_left) = (Vec::new(), Vec::new());
+        for (id, (mut pieces, relays)) in later.into_iter().chain(earlier).take(FLOWS_ASKED) {
+            lots.push((id, pieces.split_lowest(MOST_RANGES_LISTED)));
+            relays_left.push(relays);
+            tidings.last_asked = Some(id);
+        }
+        self.relay.tidings = tidings;
+        if !lots.is_empty() {
+            self.send_parcel(way.to_vec(), Contents::AskForTidings { pieces: Listing(lots), relays_left });
+        }
+    }
+
+    /// The pieces whose notice nothing else would fetch.
+    fn unheard_of(&self, id: FlowId, flow: &Flow) -> Ranges {
+        let pieces = match id.class {
+            _ if !self.is_swapped(id) => return flow.sendable(),
+            // A sensor offers these at every meeting.
+            _ if self.role == Role::Sensor => return Ranges::default(),
+            Class::Reading => flow.owed().intersection(&flow.sendable()),
+            _ => flow.sendable(),
+        };
+        flow.among(&pieces).take_while(|held| self.clock.least_age(held.stamp) >= LATE).map(|held| held.seq).collect()
+    }
+
+    pub(super) fn give_tidings(&mut self, way: &[NodeId], Listing(lots): Listing, relays_left: Vec<u8>) {
+        let until = self.now() + RELAYED_FOR;
+        for ((id, pieces), relays_left) in lots.into_iter().zip(relays_left).take(FLOWS_ASKED) {
+            let unknown = pieces.without(&self.known_outcomes(id));
+            if let Some(notice) = (unknown != pieces).then(|| self.notice_at_hand(id)).flatten() {
+                self.send_parcel(way.to_vec(), Contents::Notice { notice, chase_s: 0 });
+            }
+            let is_relayed = id.class == Class::Reading && self.is_swapped(id) && self.role != Role::Sensor;
+            let relayed = &mut self.relay.tidings.relayed;
+            if let Some(relays_left) = relays_left.min(MOST_RELAYS).checked_sub(1)
+                && is_relayed
+                && !unknown.is_empty()
+                && relayed.len() < MOST_RELAYED
+            {
+                relayed.entry(id).or_insert(Relayed { pieces: unknown, relays_left, until });
+            }
+        }
+    }
+}
