@@ -54,7 +54,7 @@ fn kinds_of<T: Wire + Debug + Variant>(name: &str) -> impl Iterator<Item = (Stri
 /// Whether a release that does not know this kind of record skips it, so that a released version may gain it.
 fn is_optional(kind: &str) -> bool {
     let tag = kind.strip_prefix("record-").or(kind.strip_prefix("gossip-"));
-    tag.is_some_and(|tag| tag.parse::<u8>().unwrap() >= FIRST_OPTIONAL_TAG)
+    kind.starts_with("parcel-") || tag.is_some_and(|tag| tag.parse::<u8>().unwrap() >= FIRST_OPTIONAL_TAG)
 }
 
 /// Compares the kinds with their files. If asked to, it first writes those that are not released.
