@@ -48,7 +48,7 @@ fn has_arrived(mesh: &Harness, id: MessageId) -> bool {
 /// What has yet to happen to these messages.
 fn outstanding(mesh: &Harness, ids: &[MessageId]) -> Vec<String> {
     let lacks = |&id: &MessageId| {
-        let has_receipt = mesh.outcomes(id).iter().any(|outcome| matches!(outcome, Outcome::Delivered { .. }));
+        let has_receipt = mesh.outcomes(id).contains(&Outcome::Delivered);
         let what = if has_arrived(mesh, id) { "receipt" } else { "delivery" };
         (!has_receipt).then(|| format!("{what} of {:?} {}>{}", id.flow.class, id.flow.source, id.flow.destination))
     };

@@ -431,8 +431,7 @@ impl Link {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let Some(meeting) = peer.meeting.take() else { return };
         peer.failed_openings = if meeting.is_up() { 0 } else { MOST_FAILED_OPENINGS.min(peer.failed_openings + 1) };
-        let (report, channel) = (meeting.report(id, &self.radios), &self.radios[meeting.send_radio].channel);
-        let exchange = report.round_trip + Duration::from_nanos(channel.frame);
+        let exchange = meeting.quickest_exchange(&self.radios);
         let opened_at = peer.opened_at.unwrap_or_default();
         let heard_for = peer.paths.iter().map(|path| path.heard - opened_at).max().unwrap_or_default();
         let answered_for = (self.now - opened_at).saturating_sub(meeting.liveness.silence(self.now));

@@ -108,6 +108,11 @@ impl Meeting {
         self.cost.is_some()
     }
 
+    /// How long a full frame and its answer take when nothing is in their way.
+    pub fn quickest_exchange(&self, radios: &[Radio]) -> Duration {
+        self.recovery.min_round_trip() + Duration::from_nanos(radios[self.send_radio].channel.frame)
+    }
+
     pub fn review_loss(&mut self, peer: NodeId, radio: &Radio) {
         self.is_lossy = radio.links.is_lossy(peer, self.credit.was_granted);
     }
