@@ -10,4 +10,4 @@
 
 **Cost.** Up to 524 more bytes in a commit that writes a note, which compaction takes back. Padding is a mark that does not decode, so the format is unchanged.
 
-Still open: a store with under 16 KiB to spare does not pad, longer damage such as a page of 4 KiB can take both copies, and a piece's outline is no twin of it.
+Still open: a store with under 16 KiB to spare does not pad, longer damage such as a page of 4 KiB can take both copies, and a small reading has only [one outline](bug-damaged-message-gets-no-report.md).

@@ -100,7 +100,7 @@ pub enum Note {
     Unbroken(Vec<Epoch>),
     Unsent(Unsent),
     Ended(Ended),
-    /// It is written once, as the twin of its piece.
+    /// It stands in for its piece if damage takes that.
     Outline(Outline),
     /// Release 0.3.0 timed doubts from these reads. It is erased when it is found.
     Grace(Vec<u64>),

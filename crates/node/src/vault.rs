@@ -45,8 +45,8 @@ pub struct Vault {
     store: Box<dyn Store>,
     pub escape_buffer: EscapeBuffer,
     pub dater: Dater,
-    /// The records of the pieces that have an [`Outline`], each with that of its outline.
-    outlines: BTreeMap<RecordId, RecordId>,
+    /// The records of the pieces that have an [`Outline`], each with where that is.
+    outlines: BTreeMap<RecordId, NoteSlot>,
     begun: Ticket,
     synced: Ticket,
     /// The latest commit that something waits for.
@@ -135,7 +135,12 @@ impl Vault {
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
             if let Some(outline) = Outline::of(stored.flow, Held::new(stored, record, bytes)).map(Note::Outline) {
-                self.outlines.extend(self.store.put(&outline.to_bytes()).map(|outline| (record, outline)));
+                let outline = outline.to_bytes();
+                // Twins are kept a sector apart. A lone reading goes without, or a small store would hold a tenth fewer.
+                let has_twin = stored.flow.class == Class::Task || stored.piece.head.first.is_some();
+                let records =
+                    [true, has_twin].map(|is_wanted| is_wanted.then(|| self.store.put(&outline).ok()).flatten());
+                self.outlines.insert(record, NoteSlot { records, fingerprint: 0 });
             }
             return Ok((record, bytes));
         }
@@ -175,12 +180,13 @@ impl Vault {
 
     pub fn remove(&mut self, record: RecordId) {
         self.escape_buffer.remove(record);
-        self.outlines.remove(&record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
+        let outline = self.outlines.remove(&record).unwrap_or_default().records;
+        outline.into_iter().flatten().chain([record]).for_each(|record| self.store.remove(record));
         self.untidy = true;
     }
 
     pub fn recover_outline(&mut self, piece: RecordId, outline: RecordId) {
-        self.outlines.insert(piece, outline).into_iter().for_each(|older| self.store.remove(older));
+        self.outlines.entry(piece).or_default().adopt(outline).into_iter().for_each(|third| self.store.remove(third));
     }
 
     /// Whether one step of bookkeeping fits, along with `extra_bytes` of notes whose size varies.

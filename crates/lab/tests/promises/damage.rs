@@ -208,3 +208,19 @@ fn the_first_cases_with_damaged_stores_keep_every_promise() {
         assert_eq!(Case::from_seed(seed, Tuning::default()).symptoms(), [], "seed {seed}");
     }
 }
+
+#[test]
+fn a_bad_sector_anywhere_on_a_lone_source_leaves_no_file_or_task_unreported() {
+    for place in 0..PLACES {
+        let mut mesh = Harness::new(&[Post, Post]);
+        let sizes = [(Class::Task, 300), (Class::Bulk, 4200), (Class::Reading, 2100)];
+        let ids = sizes.map(|(class, len)| mesh.send(2, 1, class, &vec![1; len], 60.0).unwrap());
+        mesh.act(2, [Kill]);
+        spoil(&mesh, 2, place, 512);
+        mesh.act(2, [Start]);
+        mesh.meet(1, 2, 200.0);
+        for id in ids {
+            assert!(mesh.delivered(1).contains(&id) || mesh.outcomes(id).last() == Some(&Expired), "{place} {id}");
+        }
+    }
+}
