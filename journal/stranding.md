@@ -26,6 +26,15 @@ In `sim`, one seed each. "After" has the other fixes of 0.4.0 that were in by th
 | flapping | 0.3.0 | 0.8, 3.5 | | 188, 278 | 52.0 |
 | | after | 0.8, 3.5 | | 188, 266 | 52.0 |
 
+`copy-pressure` breaks the 30 s in all three builds below, and has grown worse. Most of the extra air came before these fixes. Why fewer readings arrive with them is not known:
+each kind of record takes about the same air, and only one seed was played.
+
+| build | readings delivered by the end, of 24,000 | late | MB on air |
+| --- | --- | --- | --- |
+| 0.3.0 | 24,000 | 14,154 | 279 |
+| 5581694, just before these fixes | 23,991 | 14,893 | 320 |
+| after | 22,292 | 14,938 | 319 |
+
 The dearest case was not measured: a file for a device that cannot be found is copied to every carrier once it is 20 minutes old. Those copies are spares, and may be evicted.
 
 The airtime snapshot of the crowd was renewed. Its offers of readings had gone from 391 ms to 433 before these fixes, and to 528 with them, of 98 s in all. One seed takes from 20 to
