@@ -220,9 +220,11 @@ def test_an_alert_that_nobody_reads_stays_on_top_through_a_flood_and_a_crash_unt
     expect(fire).to_be_in_viewport(ratio=1)
     expect(page.locator("#alerts li")).to_have_count(2)
 
-    fire.get_by_text("Acknowledge").tap()
+    page.locator("#banner li", has_text="smoke 59").get_by_text("Acknowledge").tap()
     expect(page.locator("#banner h2")).to_have_text("60 new alerts")
-    expect(page.locator("#banner li", has_text="smoke")).to_have_count(60)
+    fire.get_by_text("Acknowledge").tap()
+    expect(page.locator("#banner h2")).to_have_text("59 new alerts")
+    expect(page.locator("#banner li", has_text="smoke")).to_have_count(59)
     page.locator("#banner").get_by_text("Acknowledge all").tap()
     expect(page).to_have_title("post 1")
     rig.kill(1)

@@ -150,3 +150,35 @@ def test_a_file_from_another_node_and_a_bad_layer_among_good_ones_are_not_hidden
     expect(page.locator("#map-problem")).to_contain_text("bad was not added")
     with pytest.raises(Refused, match="either"):
         Node(rig.home(1) / "api.sock").call("POST", "/v1/post/alerts/acknowledge", {})
+
+
+def test_an_order_that_is_given_again_is_a_new_one_though_a_member_is_always_refused(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    post.set_group("north", [2, 3])
+    rig.run("revoke", "fleet", "3")
+    rig.run("publish", "fleet/decrees/revoke-3-0", "-s", rig.home(1) / "api.sock")
+    log_in(page, rig)
+    for count, text in enumerate(["open", "close", "open"], 1):
+        send(page, "north", text)
+        expect(page.locator("#sent")).to_contain_text("1 refused")
+        expect(page.locator("#tasks tr")).to_have_count(count)
+
+
+def test_a_late_retry_of_refused_members_does_not_say_that_nothing_was_sent(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    log_in(page, rig)
+
+    def long_after(route):
+        order = route.fetch().json()
+        route.fulfill(json=order | {"sent_s_ago": 1e6})
+
+    def refuse_one(route):
+        order = route.fetch().json()
+        order["members"][0] |= {"refused": {"cause": "store_full", "message": "full", "retry": True}}
+        route.fulfill(json=order)
+
+    for reply, said in (refuse_one, "retry only those"), (long_after, "goes only once"):
+        page.route("**/v1/post/orders", reply, times=1)
+        send(page, "2, 3", "drop")
+        expect(page.locator("#sent")).to_contain_text(said)
+    assert post.status()["counters"]["accepted"] == 2

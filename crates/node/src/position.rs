@@ -33,19 +33,21 @@ pub struct Origin {
 }
 
 impl Origin {
-    const LOGS: [(Kind, char); 2] = [(Kind::Inbox, 'i'), (Kind::Reports, 'r')];
+    const LOGS: [(Kind, &str); 2] = [(Kind::Inbox, "i"), (Kind::Reports, "r")];
 
-    fn parse([log, first, elder]: [&str; 3]) -> Option<Self> {
-        let (log, node) = Self::LOGS.into_iter().find_map(|(kind, letter)| Some((kind, log.strip_prefix(letter)?)))?;
+    fn parse(fields: &[&str]) -> Option<Self> {
+        let [letter, node, first, elder, _, _] = fields else { return None };
+        let (log, _) = Self::LOGS.into_iter().find(|(_, own)| own == letter)?;
         Some(Self { log, node: NodeId(node.parse().ok()?), first: first.parse().ok()?, elder: elder.parse().ok()? })
     }
 }
 
+/// Six fields, since that is how many 0.3.0 passes over. Its clients, and a node that has gone back to it, read these.
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let letter: String =
-            Self::LOGS.iter().filter(|(kind, _)| *kind == self.log).map(|(_, letter)| letter).collect();
-        write!(f, "{letter}{}.{}.{}", self.node.0, self.first, self.elder)
+            Self::LOGS.iter().filter(|(kind, _)| *kind == self.log).map(|(_, letter)| *letter).collect();
+        write!(f, "{letter}.{}.{}.{}.0.0", self.node.0, self.first, self.elder)
     }
 }
 
@@ -90,9 +92,11 @@ impl Position {
 impl fmt::Display for Position {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Place { epoch, revision, index } = self.place;
-        self.origin.iter().try_for_each(|origin| write!(f, "{origin}."))?;
         write!(f, "{epoch}.{revision}.{}{index}", if self.is_late { "late" } else { "" })?;
-        if self.page_end > index { write!(f, "of{}", self.page_end) } else { Ok(()) }
+        if self.page_end > index {
+            write!(f, "of{}", self.page_end)?;
+        }
+        self.origin.iter().try_for_each(|origin| write!(f, ".{origin}"))
     }
 }
 
@@ -101,14 +105,11 @@ impl FromStr for Position {
 
     fn from_str(text: &str) -> Result<Self, BadName> {
         let parse = || {
-            // 0.2.0 added six fields for each of two recent messages. They are no longer read.
             let parts: Vec<&str> = text.split('.').collect();
-            let (origin, parts) = match parts.split_first_chunk() {
-                Some((&origin, rest)) if rest.len() == 3 => (Some(Origin::parse(origin)?), rest),
-                _ => (None, &parts[..]),
-            };
-            let ([epoch, revision, index], _) =
+            let ([epoch, revision, index], rest) =
                 parts.split_first_chunk().filter(|_| [3, 9, 15].contains(&parts.len()))?;
+            // In its place 0.2.0 had six fields for each of two recent messages. They are no longer read.
+            let origin = Origin::parse(rest);
             let (index, is_late) = index.strip_prefix("late").map_or((*index, false), |index| (index, true));
             let (index, page_end) = index.split_once("of").unwrap_or((index, index));
             let place =
@@ -176,7 +177,10 @@ mod tests {
         let late = Position { place, is_late: true, page_end: 5, origin };
         assert_eq!(late.to_string().parse().ok(), Some(late));
         let text = late.to_string();
-        assert!(text.match_indices('.').all(|(at, _)| text[..at].parse::<Position>().is_err()));
+        // The start comes first, as the interface says. What precedes the origin is a position of 0.3.0.
+        assert_eq!(text, "000000000007.2.late3of5.r.4.000000000005.000000000006.0.0");
+        let cuts = text.match_indices('.').filter_map(|(at, _)| text[..at].parse().ok());
+        assert_eq!(cuts.collect::<Vec<Position>>(), [Position { origin: None, ..late }]);
         let text = Position { place, is_late: false, page_end: 3, origin: None }.to_string();
         for text in [format!("{text}.task.9.000000000008.10203040506ff.1.4294967295"), text] {
             assert_eq!(text.parse().ok(), Some(Position { place, is_late: false, page_end: 3, origin: None }));

@@ -1,9 +1,15 @@
 // Sending a task. It goes to what the To field says and to nothing else, and the button says so too.
 
 import { Refused, call, inWords, isSure } from "./api.js";
-import { byId, count, element, fill, number, who } from "./text.js";
+import { ago, byId, count, element, fill, number, who } from "./text.js";
+
+const ENDED = ["overdue", "expired"];
+/** A try that is older than this may be one that the operator has forgotten. */
+const RECENT_S = 60;
 
 let [nodes, groups] = [[], {}];
+/** The last order, if some of its members were refused for now. Only the very next Send can complete it. */
+let partlyRefused = null;
 
 export function knowRecipients(allNodes, allGroups) {
   [nodes, groups] = [allNodes, allGroups];
@@ -89,14 +95,20 @@ export async function sendTask() {
     const { to, words } = recipients();
     attempt = attemptAt({ ...to, text }, Number(byId("lifetime").value));
     const { refused = [], isRepeat, hasEnded } = await (to.to ? sendToOne : sendToMany)(attempt);
-    if (refused.length && !hasEnded) {
-      return say("bad", `${number(refused.length)} refused: ${refused[0].refused.message}. Send again to retry only those.`);
-    }
     attempt.forget();
     if (hasEnded) {
       return say("bad", "Nothing new was sent. An earlier try got through, and was cancelled or has run out of time. Send again for a new task.");
     }
-    say("good", isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.` : `Accepted for ${words}.`);
+    const passing = refused.find((member) => member.refused.retry);
+    const refusals = refused.length ? `${number(refused.length)} refused: ${(passing ?? refused[0]).refused.message}.` : "";
+    if (passing) {
+      partlyRefused = attempt;
+      return say("bad", `${refusals} Send again to retry only those.`);
+    }
+    const ageS = (Date.now() - attempt.state.at) / 1000;
+    const reminder = ageS > RECENT_S ? ` That try was ${ago(ageS)}. If you meant a new task, send it again.` : "";
+    const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${reminder}` : `Accepted for ${words}.`;
+    say(refusals || (isRepeat && reminder) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
     if (byId("text").value === text) byId("text").value = "";
   } catch (error) {
     if (!isSure(error)) return say("bad", "No answer, so it may have been accepted. Sending the same again is safe.");
@@ -111,14 +123,16 @@ export async function sendTask() {
 /** Until a task is known to be accepted, the browser keeps its key or booking, so that sending it again cannot run it twice. */
 function attemptAt(task, lifetime_s) {
   const name = `unconfirmed ${JSON.stringify(task)}`;
-  const saved = JSON.parse(localStorage.getItem(name));
-  const state = saved ?? { lifetime_s, key: newKey() };
+  const saved = partlyRefused?.name === name ? partlyRefused.state : JSON.parse(localStorage.getItem(name));
+  const state = saved ?? { lifetime_s, key: newKey(), at: Date.now() };
+  if (partlyRefused?.name !== name) partlyRefused = null;
   return {
+    name,
     task,
     state,
     wasTried: saved != null,
     save: () => localStorage.setItem(name, JSON.stringify(state)),
-    forget: () => localStorage.removeItem(name),
+    forget: () => (localStorage.removeItem(name), (partlyRefused = null)),
   };
 }
 
@@ -134,7 +148,7 @@ async function sendToOne(attempt) {
   }
   try {
     const { id, repeat } = await call("POST", "/v1/messages", { ...task, class: "task", lifetime_s: state.lifetime_s, booking: state.booking, first_try });
-    return { isRepeat: repeat, hasEnded: repeat && ["overdue", "expired"].includes((await call("GET", `/v1/messages/${id}`)).state) };
+    return { isRepeat: repeat, hasEnded: repeat && ENDED.includes((await call("GET", `/v1/messages/${id}`)).state) };
   } catch (error) {
     if (error.cause !== "booking_lapsed") throw error;
     [state.booking, attempt.wasTried] = [null, false];
@@ -145,16 +159,16 @@ async function sendToOne(attempt) {
 /** The same for an order, even if the whole post is replaced. */
 async function sendToMany(attempt) {
   const { task, state } = attempt;
-  const order = () => ({ ...task, ...state });
+  const order = () => ({ ...task, key: state.key, lifetime_s: state.lifetime_s, bookings: state.bookings });
   state.bookings = (await call("POST", "/v1/post/bookings", order())).bookings;
   attempt.save();
-  const { members, cancelled, sent_s_ago } = await call("POST", "/v1/post/orders", order());
+  const { members, cancelled } = await call("POST", "/v1/post/orders", order());
   const refused = members.filter((member) => member.refused);
   const lapsed = new Set(refused.filter((member) => member.refused.cause === "booking_lapsed").map((member) => member.node));
   // A booking begins with its source and its destination.
   state.bookings = state.bookings.filter((booking) => !lapsed.has(Number(booking.split("-")[1])));
   if (lapsed.size && !cancelled) return sendToMany(attempt);
-  return { refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || sent_s_ago > state.lifetime_s) };
+  return { refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || members.every((member) => ENDED.includes(member.state))) };
 }
 
 byId("to").oninput = labelButton;

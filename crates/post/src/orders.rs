@@ -193,8 +193,9 @@ pub async fn send(
             desk.with(|picture, _| picture.groups.orders.remove(&key));
             return Err(refusal.clone().into());
         }
-        desk.with(|picture, _| {
+        desk.with(|picture, now| {
             let order = picture.groups.orders.edit(&key)?;
+            order.ends = end_of(&pattern, now);
             answers.iter().flatten().for_each(|&id| picture.tasks.join_order(id, order.number));
             // The order itself now says that these need no retry.
             tasks
@@ -265,8 +266,12 @@ fn plan(
         .copied()
         .collect();
     let (body, members) = (Excerpt::of(&pattern.body), nodes.iter().map(|&node| (node, None)).collect());
-    let ends = Some(now.plus(pattern.envelope.lifetime.min(MAX_LIFETIME)));
+    let ends = end_of(pattern, now);
     Ok((Some(Order { number: 0, group, sent: now, ends, body, digest, cancelled: false, members }), nodes))
+}
+
+fn end_of(task: &Submission, now: Moment) -> Option<Moment> {
+    Some(now.plus(task.envelope.lifetime.min(MAX_LIFETIME)))
 }
 
 fn by_member(bookings: &[Booking]) -> BTreeMap<NodeId, Booking> {

@@ -19,11 +19,12 @@ impl Destination<'_> {
         if spans.iter().map(|span| u64::from(span.messages)).sum::<u64>() > MOST_MESSAGES_CLOSED {
             return true;
         }
-        if !self.inbox.log.is_open() || self.awaits_a_record() {
+        if !self.inbox.log.is_open() {
             return false;
         }
         self.make_room_for_ledger(id);
         let (mut asked, mut alive): (Ranges, Ranges) = Default::default();
+        let mut needs_the_record = false;
         for span in spans {
             let holds_up_nothing = span.ends_in_s == 0 && id.class != Class::Task;
             if !(if holds_up_nothing {
@@ -36,6 +37,12 @@ impl Destination<'_> {
             }
             let pieces = Ranges::from(span.pieces());
             let may_have_arrived = self.may_have_delivered(id, asked_at, span.oldest_s);
+            if may_have_arrived && self.awaits_a_record() {
+                // Only a record can tell what a lost disk delivered. What has an entry must not be served meanwhile.
+                self.expire_entries(id, &pieces);
+                needs_the_record = true;
+                continue;
+            }
             if !(self.recall_deliveries(id, span) && self.end_doubt(id, &pieces)) {
                 return false;
             }
@@ -75,6 +82,9 @@ impl Destination<'_> {
             }
         }
         self.dirty.extend(self.flows.range(every_epoch_of(id)).map(|(&other, _)| other));
+        if needs_the_record {
+            return false;
+        }
         let is_told = self.tell_outcomes(id, &asked, &alive).is_ok();
         // Only the application can end what it has been served, and it may take long. Those are told of once it has.
         let ledger = self.ledger_mut(id);

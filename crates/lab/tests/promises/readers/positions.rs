@@ -126,3 +126,25 @@ fn a_question_waits_for_the_record_that_the_first_page_asks_for() {
     mesh.run_for(30.0);
     assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Delivered]);
 }
+
+#[test]
+fn a_cancellation_does_not_wait_for_a_record_on_a_device_that_lost_a_disk_long_ago() {
+    let mut mesh = Harness::new(&[embermesh_bundle::Role::Sensor, embermesh_bundle::Role::Post]);
+    mesh.act(1, WIPE);
+    mesh.connect(1, 2);
+    mesh.run_for(300.0);
+    mesh.act(1, [Action::StopApplication]);
+    mesh.act(1, POWER_CUT);
+    let id = mesh.task(2, 1, 3600.0);
+    mesh.run_for(30.0);
+    mesh.call(2, Request::Cancel(id));
+    mesh.run_for(30.0);
+    let (mut from, mut served) = (None, Vec::new());
+    for _ in 0..4 {
+        let page = read_as(&mut mesh, "", Claim::TakeOver, from).unwrap();
+        from = Some(page.next);
+        served.extend(page.items.into_iter().map(|(entry, _)| entry));
+        mesh.run_for(5.0);
+    }
+    assert_eq!(served, [Entry::Skipped(id)]);
+}
