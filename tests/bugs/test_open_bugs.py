@@ -1,0 +1,65 @@
+"""Plays each bug in the README's known issues. All are expected to fail, and one that passes is listed as XPASS.
+
+A pass does not fail the run, since any change moves the timing of a simulation, and real processes vary by themselves.
+"""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+BINARY = os.environ.get("EMBERMESH_BINARY", str(ROOT / "target/debug/embermesh"))
+FINDS = Path(os.environ.get("FINDS", ROOT.parent / "shared/finds"))
+PATIENCE_S = 900
+TIMINGS = 20
+
+pytestmark = pytest.mark.xfail(reason="an open bug")
+
+
+def listed(name):
+    lines = (Path(__file__).parent / name).read_text().splitlines()
+    return [word for line in lines for word in line.partition("#")[0].split()]
+
+
+def assert_succeeds(*command):
+    # `timeout` asks first, so that a script can stop its nodes.
+    done = subprocess.run(
+        ["timeout", "--kill-after=10", str(PATIENCE_S), *map(str, command)],
+        env=os.environ | {"EMBERMESH_SOURCE": str(ROOT), "RAYON_NUM_THREADS": "2"},
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("path", listed("scenarios.txt"))
+def test_a_scenario_keeps_every_promise(path, tmp_path):
+    folder = ROOT if path.startswith("scenarios/") else FINDS
+    assert_succeeds(BINARY, "sim", folder / path, "--out", tmp_path)
+
+
+@pytest.mark.parametrize("path", listed("scripts.txt"))
+def test_real_processes_do_right(path):
+    assert_succeeds(FINDS / path, BINARY)
+
+
+@pytest.mark.parametrize("seed", listed("seeds.txt"))
+def test_a_seed_of_the_fault_search_passes(seed):
+    assert_succeeds(BINARY, "sim", "--replay", seed)
+
+
+@pytest.mark.parametrize(
+    "case", sorted(ROOT.glob("experiments/open-cases/*.jsonl")), ids=lambda it: it.stem
+)
+def test_a_kept_case_passes_at_every_timing(case, tmp_path):
+    head, *rest = case.read_text().splitlines()
+    run = json.loads(head)["run"]
+    for seed in range(run["seed"], run["seed"] + TIMINGS):
+        varied = tmp_path / case.name
+        varied.write_text("\n".join([json.dumps({"run": run | {"seed": seed}}), *rest]))
+        assert_succeeds(BINARY, "sim", "--replay", varied)
