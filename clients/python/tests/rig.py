@@ -1,5 +1,7 @@
 """Real nodes, and other servers, as processes on loopback."""
 
+import contextlib
+import itertools
 import os
 import secrets
 import shutil
@@ -12,6 +14,9 @@ from embermesh import Node
 
 BINARY = os.environ.get("EMBERMESH_BINARY", str(Path(__file__).parents[3] / "target/debug/embermesh"))
 PATIENCE_S = 120  # It only turns a hang into a failure.
+# Each worker has its own ports, below those that the kernel hands out, so nobody takes one before its server starts.
+FIRST_PORT = 11_000 + 400 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
+PORTS = itertools.cycle(range(FIRST_PORT, FIRST_PORT + 400))
 
 
 def eventually(holds):
@@ -28,9 +33,10 @@ def await_growth(items, by):
 
 
 def free_port(kind=socket.SOCK_STREAM):
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    while True:
+        with socket.socket(type=kind) as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", port := next(PORTS)))
+            return port
 
 
 class Rig:
