@@ -50,11 +50,11 @@ def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
 
 def test_following_starts_no_task_that_expired_while_an_earlier_one_ran(rig):
     post, drone = rig.enrol().start(1), rig.start(3)
-    post.send_batch([Outgoing(3, "climb", "task"), Outgoing(3, "drop", "task", lifetime_s=5)])
-    eventually(lambda: len(drone.read_inbox(None).items) == 2)
+    _, short = post.send_batch([Outgoing(3, "climb", "task"), Outgoing(3, "drop", "task", lifetime_s=5)])
+    eventually(lambda: drone.read_inbox(None) and drone.status()["inbox_unread"] == 2)
     entries = drone.follow_inbox(FileBookmark(rig.folder / "position"))
     assert isinstance(next(entries), Message)
-    eventually(lambda: isinstance(drone.read_inbox(None).items[-1], Skipped))
+    eventually(lambda: post.trace(short)["state"] in ("overdue", "expired"))
     time.sleep(1.1)
     assert isinstance(next(entries), Skipped)
 
