@@ -1,4 +1,6 @@
 //! The options that `run` and `sim` share, for comparing the mesh with other designs.
+//!
+//! [`Policy`], [`Tuning`] and [`Custody`] say what each gains, why it is off, and when to turn it on.
 
 use embermesh_node::{Custody, Policy, Tuning};
 

@@ -32,9 +32,13 @@ pub struct Settings {
     pub max_bundle_bytes: u64,
     #[serde(default, deserialize_with = "Address::plain")]
     pub listen: Option<SocketAddr>,
+    /// Tells a bundle's source what became of it, at a cost in traffic that was not measured. It is off because RFC 9171
+    /// says so: a peer could multiply traffic with it. Turn it on for trusted peers that read reports.
+    /// journal/gateway-design.md has the gateway's design.
     #[serde(default)]
     pub status_reports: bool,
-    /// For tests: a file with the seconds by which the wall clock is to be wrong.
+    /// For tests: a file with the seconds by which the wall clock is to be wrong. It gains a deployment nothing. See
+    /// journal/gateway-dates.md.
     pub clock_offset_file: Option<PathBuf>,
     /// The mesh nodes to whose applications peers may send.
     #[serde(default)]
@@ -77,11 +81,16 @@ pub struct Peer {
     /// What the peer may send to mesh applications.
     #[serde(default = "harmless_classes")]
     pub classes: Vec<Class>,
+    /// Keeps each bundle until the peer signals custody, so one that it acknowledges and then loses is sent again. Its cost
+    /// was not measured. It is off because dtn7 and Hardy never signal, and would be sent each bundle until it expires.
+    /// Turn it on between two of these gateways. See journal/gateway-interoperation.md.
     #[serde(default)]
     pub custody: bool,
     #[serde(default = "number::<60>")]
     pub custody_retry_s: u64,
     pub tls_name: Option<String>,
+    /// Reaches a peer that has no TLS, such as dtn7; no gain in speed was measured. It is off because anyone on the way can
+    /// then read bundles and pass for the peer. Turn it on only on a trusted network. See journal/gateway-interoperation.md.
     #[serde(default)]
     plaintext: bool,
     integrity_key: Option<PathBuf>,

@@ -21,6 +21,9 @@ pub struct Config {
 pub struct Tuning {
     pub policy: Policy,
     /// Whether delivery notices clear copies away. Receipts still reach the source without it.
+    ///
+    /// Turning them off gains nothing: 399 MB went on air in place of 112. Do it only to show that. See
+    /// journal/policies-compared.md.
     pub notices: bool,
     pub custody: Custody,
 }
@@ -35,7 +38,9 @@ impl Default for Tuning {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Custody {
-    /// At once.
+    /// At once. That puts a message on one more disk a second sooner, though no gain in deliveries was measured. It is
+    /// off because the default needs 20 to 60% fewer syncs. Choose it to compare, or where flash wear does not matter.
+    /// See journal/custody-where.md.
     EveryHop,
     /// Only if the delivery notice has not come back within a second.
     #[default]

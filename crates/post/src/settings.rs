@@ -21,6 +21,9 @@ pub struct Settings {
     /// By default, `post` beside the node's data folder.
     folder: Option<PathBuf>,
     /// Leaves the forms and the Cancel buttons out of the console. The token still opens every call.
+    ///
+    /// It prevents stray clicks, which was not measured, and is off because a post is there to send tasks. Turn it on for
+    /// a wall display. journal/post-watching.md has the console's design.
     #[serde(default)]
     pub(crate) hide_controls: bool,
     /// How much of the disk the copies of pictures may take.
@@ -44,9 +47,15 @@ pub struct Mqtt {
     pub username: Option<String>,
     pub password_file: Option<PathBuf>,
     /// Whether whoever can publish to the broker may send messages, tasks included, in this node's name.
+    ///
+    /// It saves such programs the HTTP interface, and is off because they could task the fleet. Turn it on only if the
+    /// broker limits who may publish. Nothing was measured against HTTP. See journal/post-mqtt.md.
     #[serde(default)]
     pub may_send: bool,
     /// What the broker may drop while nobody has subscribed. Anything else waits for a subscriber.
+    ///
+    /// It keeps unwanted messages from filling the store, which was not measured. It is empty because their sources hear
+    /// `delivered` though nobody had them. List only what no one will subscribe to. See journal/post-mqtt.md.
     #[serde(default)]
     pub may_drop: Vec<crate::mqtt::Kind>,
     tls: Option<Tls>,

@@ -66,7 +66,9 @@ pub struct Tcp {
     pub listen: SocketAddr,
     pub token_file: PathBuf,
     pub tls: Option<Tls>,
-    /// Allows an address beyond loopback with no `tls`.
+    /// Allows an address beyond loopback with no `tls`, which saves a certificate; no gain in speed was measured. It is
+    /// off because whoever reads the token can task the fleet. Turn it on only inside an encrypted tunnel. See
+    /// journal/bug-secrets-open-by-default.md.
     #[serde(default)]
     pub plaintext: bool,
 }
@@ -80,6 +82,9 @@ pub struct Tls {
 }
 
 /// Lets a test harness break things that it cannot reach from outside the process.
+///
+/// They gain a deployment nothing, and are off because one falsifies the clock and the other adds writes, at a cost that
+/// was not measured. Turn them on only in tests. See journal/run-processes.md.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {

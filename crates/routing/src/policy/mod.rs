@@ -27,18 +27,24 @@ pub(crate) const GATHERED_MARGIN_S: f32 = 90.0;
 /// What has waited this long with no route has missed the usual ways, and takes poorer ones.
 pub const LATE: Duration = Duration::from_secs(1200);
 
+/// The figures are of 0.2.0 on `scenarios/patrols.toml`, from journal/policies-compared.md: bytes on air, and readings'
+/// mean wait over the floor. The default took 112 MB and 12.1 s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Policy {
     #[default]
     Ember,
-    /// Fewer bytes on air, and longer waits.
+    /// 89 MB. It is off because readings wait 33.9 s. Choose it where air or sensors' flash matters more than waits.
     EmberLean,
-    /// More bytes on air, and slightly shorter waits.
+    /// 9.5 s. It is off because it takes 118 MB for that small gain. Choose it where air and room are plentiful.
     EmberWide,
+    /// 1.8 s. It is off because its copies have no bound, and took 632 MB. Choose it only to compare.
     Epidemic,
+    /// 76 MB. It is off because readings wait 53.1 s. Choose it only to compare.
     Spray,
+    /// 86 MB. It is off because readings wait 34.6 s. Choose it only to compare.
     SprayPlus,
+    /// It gains nothing, at 139 MB and 33.7 s. Choose it only to compare.
     Prophet,
 }
 named!(
