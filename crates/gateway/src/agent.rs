@@ -237,7 +237,11 @@ impl Agent {
     fn hold(&mut self, origin: Origin, bundle: &Bundle, age: Duration, joins: Option<Digest>) -> Result<(), Rejection> {
         let parcel = self.parcel(identity(bundle), origin, millis(age), joins);
         self.spool.put(parcel, &bundle.encode()).map_err(|_| Rejection::Full)?;
-        self.queues.insert(parcel.ticket, slot(&self.routes, &parcel, bundle));
+        let (slot, earliest_ms) = (slot(&self.routes, &parcel, bundle), *self.witnesses.date_ms(self.now()).start());
+        if slot.is_task && earliest_ms.abs_diff(parcel.arrived_wall_ms) > dating::AGREE_WITHIN_MS {
+            self.spool.put_earlier_date(parcel.ticket, earliest_ms).map_err(|_| Rejection::Full)?;
+        }
+        self.queues.insert(parcel.ticket, slot);
         // Fragments are only ever joined, so they need not wait for the disk.
         if joins.is_some() {
             self.queues.release(parcel.ticket)
@@ -293,9 +297,13 @@ impl Agent {
     fn age(&self, parcel: &Parcel, at: Moment) -> Duration {
         let mut held_ms = at.clock_ms.saturating_sub(parcel.arrived_ms);
         if parcel.ticket < self.first_ticket && self.is_task(parcel.ticket) {
-            let by_date_ms = self.witnesses.date_ms(at).end().saturating_sub(parcel.arrived_wall_ms);
-            let has_gone_back = by_date_ms.saturating_add_unsigned(dating::AGREE_WITHIN_MS) < held_ms as i64;
-            held_ms = if has_gone_back { u64::MAX } else { held_ms.max(by_date_ms.max(0) as u64) };
+            // A date of arrival that is later than today's allows was wrong. With no other, the time off is unknown.
+            let today_ms = *self.witnesses.date_ms(at).end();
+            let by_date_ms = [Some(parcel.arrived_wall_ms), self.spool.earlier_date_ms(self.whole_of(parcel.ticket))]
+                .into_iter()
+                .filter_map(|arrived_ms| Some(today_ms.saturating_sub(arrived_ms?)))
+                .find(|since_ms| since_ms.saturating_add_unsigned(dating::AGREE_WITHIN_MS) >= held_ms as i64);
+            held_ms = by_date_ms.map_or(u64::MAX, |since_ms| held_ms.max(since_ms.max(0) as u64));
         }
         Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
     }

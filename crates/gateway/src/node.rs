@@ -114,13 +114,15 @@ impl Application<'_> {
         let read = self.next_read(Log::Inbox).await;
         let page = self.recorder.lock().await.read(self.client, read).await?;
         self.exchange_news().await?;
-        for (entry, next) in page.items {
+        for (index, (entry, next)) in page.items.into_iter().enumerate() {
             if let Entry::Message(message) = entry
-                && !self.take(message, read.from).await?
+                && !self.take(message, (index == 0).then_some(read.from)).await?
             {
                 // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
-                self.export_ahead(read.from).await?;
-                sleep(RETRY).await;
+                if index == 0 {
+                    self.export_ahead(read.from).await?;
+                    sleep(RETRY).await;
+                }
                 return Ok(());
             }
             self.gateway.with(|agent| agent.set_position(Log::Inbox, next));
@@ -130,6 +132,8 @@ impl Application<'_> {
     }
 
     /// For while the head of the inbox waits for room. `from` is the position that was last presented.
+    ///
+    /// It must acknowledge all that has been spooled in its turn, or the lookout would show that again.
     async fn export_ahead(&self, from: Option<Position>) -> Result<(), Error> {
         // With room in the share, the head is too large for the spool, and may stay for days.
         let has_room = self.gateway.with(|agent| agent.has_room_for_the_mesh());
@@ -167,6 +171,9 @@ impl Application<'_> {
         if self.clocks_heard.get().is_none_or(|at| at.elapsed() > RETRY) {
             let status = self.client.status().await?;
             self.gateway.hear_clocks(&status);
+            if status.inbox_unread == 0 {
+                self.gateway.with(Agent::handle_empty_inbox);
+            }
             if let expired @ 1.. = self.gateway.with(|agent| agent.expired_exports()) {
                 self.client.set_health(&[("exports_expired".into(), expired as f32)].into()).await?;
             }
@@ -193,7 +200,9 @@ impl Application<'_> {
     }
 
     /// Returns false if the spool has no room yet. The message then stays in the mesh's custody.
-    async fn take(&self, message: Delivery, from: Option<Position>) -> Result<bool, Error> {
+    ///
+    /// One that goes in fragments is taken only if it heads its page, which was then read from `heads_page_from`.
+    async fn take(&self, message: Delivery, heads_page_from: Option<Option<Position>>) -> Result<bool, Error> {
         let flow = message.id.flow;
         let is_bundle = self.gateway.with(|agent| agent.is_gateway(flow.source));
         let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
@@ -210,11 +219,14 @@ impl Application<'_> {
             let outcome = self.gateway.with(|agent| agent.receive(Sender::Gateway { transit: message.age }, &bundle));
             return Ok(outcome != Err(Rejection::Full));
         }
+        if message.len > step && heads_page_from.is_none() {
+            return Ok(false);
+        }
         for offset in (0..message.len.max(1)).step_by(step as usize) {
             // Starting again would resend the fragments that have left, so a begun message waits here for room.
             let room = || self.gateway.when(|agent| agent.has_room_for_the_mesh().then_some(()));
             while offset > 0 && timeout(RETRY, room()).await.is_err() {
-                self.export_ahead(from).await?;
+                self.export_ahead(heads_page_from.flatten()).await?;
             }
             let part = self.body(&message, offset, step.min(message.len - offset)).await?;
             if self.gateway.with(|agent| agent.export(&message, offset, part)).is_err() {

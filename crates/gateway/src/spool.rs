@@ -19,6 +19,9 @@ use self::seen::SeenIndex;
 const INDEX_BYTES: u64 = 1 << 10;
 const ALERT_CHARGE_BYTES: u64 = 4 * INDEX_BYTES;
 const LEAST_MEMORY_BYTES: u64 = 48;
+/// How many exports may be ahead of their turn: one for each so many bytes of the spool, up to a limit.
+const BYTES_PER_EXPORT_AHEAD: u64 = 2 << 10;
+const MOST_AHEAD: u64 = 100_000;
 const BYTES_PER_RECORD: usize = MAX_RECORD_BYTES / 2;
 /// Kept free of bundles, for the bookings, memories and positions without which none could leave.
 const MOST_RESERVE_BYTES: u64 = 256 << 10;
@@ -29,6 +32,7 @@ struct Held {
     charge_bytes: u64,
     booked: Option<(RecordId, Booked)>,
     part: Option<Part>,
+    earlier_date_ms: Option<i64>,
     is_latecomer: bool,
 }
 
@@ -45,6 +49,8 @@ pub struct Spool {
     share_bytes: u64,
     next_ticket: Ticket,
     seen: SeenIndex,
+    /// Exports that went before their turn. None may be forgotten until then. `None` if the disk had no room.
+    ahead: HashMap<Digest, Option<RecordId>>,
     /// Written with every commit.
     pub state: State,
     state_record: Option<RecordId>,
@@ -73,6 +79,7 @@ impl Spool {
             latecomers: HashMap::new(),
             next_ticket: Ticket(0),
             seen: SeenIndex::new(memory_bytes),
+            ahead: HashMap::new(),
             state: State::default(),
             state_record: None,
             expired_exports: 0,
@@ -99,6 +106,8 @@ impl Spool {
                 Record::Memory(memory) => spool.seen.insert(Some(id), record_bytes, memory),
                 Record::Booked(booked) => spool.index_booking(id, booked),
                 Record::Part(part) => spool.index_part(id, part),
+                Record::EarlierDate { ticket, wall_ms } => spool.index_earlier_date(id, ticket, wall_ms),
+                Record::Ahead(digest) => _ = spool.ahead.insert(digest, Some(id)),
                 Record::ExpiredExports(count) => {
                     (spool.expired_exports, spool.expired_exports_record) = (count, Some(id))
                 }
@@ -140,7 +149,7 @@ impl Spool {
 
     /// Whether the bundle is here now, or was passed on.
     pub fn knows(&self, digest: &Digest) -> bool {
-        self.held_digests.contains(digest) || self.seen.contains(digest)
+        self.held_digests.contains(digest) || self.seen.contains(digest) || self.ahead.contains_key(digest)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -174,6 +183,17 @@ impl Spool {
         let record = self.store.put(&Record::Part(part).to_bytes()).inspect_err(|_| self.remove(part.ticket))?;
         self.index_part(record, part);
         Ok(())
+    }
+
+    pub fn put_earlier_date(&mut self, ticket: Ticket, wall_ms: i64) -> Result<(), Full> {
+        let record = Record::EarlierDate { ticket, wall_ms }.to_bytes();
+        let record = self.store.put(&record).inspect_err(|_| self.remove(ticket))?;
+        self.index_earlier_date(record, ticket, wall_ms);
+        Ok(())
+    }
+
+    pub fn earlier_date_ms(&self, ticket: Ticket) -> Option<i64> {
+        self.held.get(&ticket)?.earlier_date_ms
     }
 
     pub fn part(&self, ticket: Ticket) -> Option<Part> {
@@ -241,6 +261,29 @@ impl Spool {
         self.dirty = true;
     }
 
+    /// Alerts have as much room again.
+    pub fn has_room_ahead(&self, is_alert: bool) -> bool {
+        let most = MOST_AHEAD.min(self.store.capacity_bytes() / BYTES_PER_EXPORT_AHEAD);
+        (self.ahead.len() as u64) < if is_alert { 2 * most } else { most }
+    }
+
+    pub fn remember_ahead(&mut self, digest: Digest) {
+        self.ahead.insert(digest, put_freeing(&mut *self.store, &Record::Ahead(digest).to_bytes(), 0).ok());
+        self.dirty = true;
+    }
+
+    pub fn exports_ahead(&self) -> Vec<Digest> {
+        self.ahead.keys().copied().collect()
+    }
+
+    /// If the export went ahead, it becomes an ordinary memory, since a crash can still bring its turn again.
+    pub fn handle_turn(&mut self, digest: Digest) {
+        if let Some(record) = self.ahead.remove(&digest) {
+            record.into_iter().for_each(|record| self.store.remove(record));
+            self.remember(Seen { digest, until_ms: self.state.clock_ms, awaits: None }, false);
+        }
+    }
+
     pub fn expired_exports(&self) -> u64 {
         self.expired_exports
     }
@@ -294,8 +337,10 @@ impl Spool {
         let is_latecomer = !self.has_room_for(parcel.origin) && parcel.joins.is_none();
         *self.latecomers.entry(parcel.origin).or_default() += u64::from(is_latecomer);
         let records = Vec::with_capacity(1);
-        self.held
-            .insert(parcel.ticket, Held { parcel, records, charge_bytes: 0, booked: None, part: None, is_latecomer });
+        self.held.insert(
+            parcel.ticket,
+            Held { parcel, records, charge_bytes: 0, booked: None, part: None, earlier_date_ms: None, is_latecomer },
+        );
         self.held_digests.insert(parcel.digest);
         self.next_ticket = self.next_ticket.max(Ticket(parcel.ticket.0 + 1));
         self.extend(parcel.ticket, record, len);
@@ -318,6 +363,11 @@ impl Spool {
             held.part = Some(part);
             self.parts.insert((part.whole, part.ticket));
         }
+    }
+
+    fn index_earlier_date(&mut self, record: RecordId, ticket: Ticket, wall_ms: i64) {
+        self.extend(ticket, record, 0);
+        self.held.entry(ticket).and_modify(|held| held.earlier_date_ms = Some(wall_ms));
     }
 
     fn extend(&mut self, ticket: Ticket, record: RecordId, len: usize) {

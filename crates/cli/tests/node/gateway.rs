@@ -7,7 +7,7 @@ use std::process::Command;
 
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::{Submission, Watch};
+use embermesh_node::api::{Entry, Submission, Watch};
 
 use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually};
 
@@ -36,9 +36,12 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
     let rig = Rig::new(&[Post, Sensor]);
     let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
     let sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let early = Submission { envelope: envelope(1, Class::Alert), body: b"smoke".to_vec() };
+    let early = sensor.client.submit(early).await.unwrap().id;
+    eventually(async || post.client.watch_inbox(FIRST).await.is_ok_and(|view| !view.items.is_empty())).await;
     let file = Submission { envelope: envelope(1, Class::Bulk), body: vec![7; 1_200_000] };
     sensor.client.submit(file).await.unwrap();
-    eventually(async || post.client.watch_inbox(FIRST).await.is_ok_and(|view| !view.items.is_empty())).await;
+    eventually(async || post.client.status().await.unwrap().inbox_unread == 2).await;
     let peer =
         |node| format!("{{ id = 'ipn:{node}.0', accept_from = ['127.0.0.1'], plaintext = true{peer_settings} }}");
     let settings = format!(
@@ -54,7 +57,7 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
         .submit_batch(vec![Submission { envelope: envelope(1, backlog), body: b"smoke=4".to_vec() }; count])
         .await
         .unwrap();
-    eventually(async || post.client.status().await.unwrap().inbox_unread > count as u64).await;
+    eventually(async || post.client.status().await.unwrap().inbox_unread > count as u64 + 1).await;
     sensor.client.submit(Submission { envelope: envelope(1, class), body: b"fire".to_vec() }).await.unwrap();
     let mut command = Command::new(BINARY);
     let _gateway = Process(command.arg("gateway").arg("--settings").arg(rig.path(1, "gateway.toml")).spawn().unwrap());
@@ -71,4 +74,7 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
         stream.read_exact(&mut byte).unwrap();
         received.extend(byte);
     }
+    // What was exported in its turn is no longer there to be found and exported ahead of the file.
+    let head = post.client.watch_inbox(FIRST).await.unwrap().items.remove(0).0.entry;
+    assert!(matches!(head, Entry::Message(message) if message.id != early));
 }

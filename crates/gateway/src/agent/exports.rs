@@ -10,7 +10,7 @@ use super::{Agent, Rejection, dating, identity};
 use crate::bp::{Bundle, CreationTimestamp, Eid, FragmentInfo, HopInfo, Id, Type};
 use crate::routes::class_endpoint;
 use crate::settings::Peer;
-use crate::spool::{Digest, Origin, Seen};
+use crate::spool::{Digest, Origin};
 
 const EXPORT_HOP_LIMIT: u64 = 64;
 const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
@@ -33,20 +33,26 @@ impl Agent {
 
     /// Exports a whole message before its turn, and remembers not to do so again then. Returns whether it did.
     pub fn export_ahead(&mut self, message: &Delivery) -> bool {
-        let spooled = message.body.clone().map(|body| self.spool_export(message, 0, body));
-        if let Some(Ok(Some(digest))) = spooled {
-            self.spool.remember(Seen { digest, until_ms: self.clock_ms, awaits: None }, false);
+        let has_room = self.spool.has_room_ahead(message.id.flow.class == Class::Alert);
+        let spooled = message.body.clone().filter(|_| has_room).map(|body| self.spool_export(message, 0, body));
+        if let Some(Ok((digest, true))) = spooled {
+            self.spool.remember_ahead(digest);
         }
         matches!(spooled, Some(Ok(_)))
     }
 
     /// Expands a mesh message into a bundle, or the `part` of it at `offset` into a fragment.
     pub fn export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<(), Rejection> {
-        self.spool_export(message, offset, part).map(drop)
+        self.spool_export(message, offset, part).map(|(digest, _)| self.spool.handle_turn(digest))
     }
 
-    /// Returns the bundle's name, unless the spool knew it.
-    fn spool_export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<Option<Digest>, Rejection> {
+    /// No turn is still to come. A node that has lost its disk does not serve again what went ahead.
+    pub fn handle_empty_inbox(&mut self) {
+        self.spool.exports_ahead().into_iter().for_each(|digest| self.spool.handle_turn(digest));
+    }
+
+    /// Returns the bundle's name, and whether it is new to the spool.
+    fn spool_export(&mut self, message: &Delivery, offset: u64, part: Vec<u8>) -> Result<(Digest, bool), Rejection> {
         let flow = message.id.flow;
         let is_fragment = part.len() as u64 != message.len;
         let created = if is_fragment { self.date_fragments_of(message) } else { None };
@@ -63,13 +69,14 @@ impl Agent {
         let mut bundle = Bundle::new(id, export.destination(flow.class).clone(), Eid::Null, lifetime, part);
         bundle.primary.flags.do_not_fragment = self.export_peer(flow.class).is_some_and(|peer| peer.custody);
         bundle.set(Type::HopCount, &HopInfo { limit: EXPORT_HOP_LIMIT, count: 0 });
-        if self.spool.knows(&identity(&bundle)) {
-            return Ok(None);
+        let digest = identity(&bundle);
+        if self.spool.knows(&digest) {
+            return Ok((digest, false));
         }
         self.require_room(Origin::Mesh, Some(flow.class))?;
         let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
         let age = if stays_undated { dating::leave_undated(&mut bundle, message.age) } else { message.age };
-        self.hold(Origin::Mesh, &bundle, age, None).map(|()| Some(identity(&bundle)))
+        self.hold(Origin::Mesh, &bundle, age, None).map(|()| (digest, true))
     }
 
     fn date_fragments_of(&mut self, message: &Delivery) -> Option<DtnTime> {

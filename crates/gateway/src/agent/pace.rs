@@ -2,7 +2,7 @@
 
 use crate::spool::Ticket;
 
-/// The largest that dtn7 takes. Up to here a bundle is seldom cut, since not every node can join fragments.
+/// The largest that dtn7 takes. Up to here a bundle is cut only for a peer's limit, since not every node can join fragments.
 pub const SHORT_TRANSFER_BYTES: usize = 64_000;
 const LEAST_TRANSFER_BYTES: usize = 2_000;
 const REMEMBERED_MS: u64 = 600_000;

@@ -1,7 +1,7 @@
 //! What goes out to peers.
 
 use super::labels::{SMALL_RANK, URGENT_RANK, is_export};
-use super::{Agent, dating, expired};
+use super::{Agent, SHORT_TRANSFER_BYTES, dating, expired};
 use crate::bp::custody::CUSTODY_BLOCK;
 use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
 use crate::routes::{Hop, PeerIndex};
@@ -159,7 +159,9 @@ impl Agent {
         if with_custody || bundle.block(CUSTODY_BLOCK).is_some() {
             bundle.set(CUSTODY_BLOCK, &self.custodians[index].claim(whole, self.own.clone()));
         }
-        let wanted_bytes = limit_bytes.min(self.paces[index].limit_bytes(self.clock_ms));
+        let is_short = !bundle.primary.flags.is_fragment && bundle.payload.data.len() <= SHORT_TRANSFER_BYTES;
+        let paced_bytes = if is_short { usize::MAX } else { self.paces[index].limit_bytes(self.clock_ms) };
+        let wanted_bytes = limit_bytes.min(paced_bytes);
         if may_be_cut && bundle.payload.data.len() + EXPORT_HEADER_BYTES > wanted_bytes {
             bundle.primary.flags.do_not_fragment = false;
         }
@@ -180,6 +182,8 @@ impl Agent {
         if bytes.len() > limit_bytes {
             return Err(format!("it is over its peer's {limit_bytes} bytes, and {why}"));
         }
+        // It could not be cut just now, so ending its transfer would only begin it again.
+        let may_be_cut = may_be_cut && bytes.len() <= wanted_bytes;
         let heads_a_line = self.queues.behind(whole).next().is_some();
         Ok(Some(Outgoing { ticket, bytes, may_be_cut, heads_a_line }))
     }

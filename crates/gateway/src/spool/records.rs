@@ -123,10 +123,18 @@ pub enum Record {
     Part(Part),
     /// How many exports have expired in the spool.
     ExpiredExports(u64),
+    /// The clocks were tied when this task came. Its parcel has the latest of their dates, and this is the earliest.
+    EarlierDate {
+        ticket: Ticket,
+        wall_ms: i64,
+    },
+    /// An export whose message has still to come in its turn.
+    Ahead(Digest),
 }
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
-    5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count)
+    5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
+    9 => Ahead(digest)
 });
 
 impl Record {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use embermesh_bundle::Class;
 use embermesh_gateway::agent::{Rejection, Sender, Transferred};
 use embermesh_gateway::bp::{Bundle, Type};
-use embermesh_node::api::{Booking, Outcome, Refusal, Report};
+use embermesh_node::api::{Booking, Delivery, Outcome, Refusal, Report};
 
 use crate::rig::*;
 
@@ -155,6 +155,26 @@ fn a_message_that_was_exported_before_its_turn_is_not_exported_again() {
     assert_eq!(rig.sent_to(0).len(), 1);
     rig.agent.export(&alert, 0, b"fire".to_vec()).unwrap();
     assert_eq!(rig.sent_to(0), []);
+}
+
+#[test]
+fn nothing_that_went_before_its_turn_is_forgotten_until_then() {
+    let mut rig = Rig::new(SMALL_SPOOL, "", "");
+    let message = |class, seq| Delivery { body: Some(vec![0]), ..delivery(class, seq, 1) };
+    let mut sent = 0;
+    for seq in 0..3000 {
+        rig.agent.export_ahead(&message(Class::Reading, seq));
+        sent += rig.sent_to(0).len();
+    }
+    assert!(rig.agent.export_ahead(&message(Class::Alert, 0)));
+    assert_eq!(rig.sent_to(0).len(), 1);
+    rig.lose_power();
+    for seq in 0..3000 {
+        rig.agent.export(&message(Class::Reading, seq), 0, vec![0]).unwrap();
+        sent += rig.sent_to(0).len();
+    }
+    assert_eq!(sent, 3000);
+    assert!(rig.agent.export_ahead(&message(Class::Reading, 3000)));
 }
 
 #[test]

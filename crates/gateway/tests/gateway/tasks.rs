@@ -51,6 +51,25 @@ fn a_wrong_date_holds_a_task_back_until_the_neighbours_correct_it() {
 }
 
 #[test]
+fn a_task_that_came_while_two_clocks_disagreed_lives_its_lifetime_once_one_is_mended() {
+    for (own_ms, neighbours_ms) in [(2 * HOUR_MS, 0), (0, 2 * HOUR_MS), (-2 * HOUR_MS, 0), (0, -2 * HOUR_MS)] {
+        for (off, count) in [(HOUR / 2, 1), (3 * HOUR / 2, 0)] {
+            let mut rig = Rig::new("", "", "");
+            let right_ms = rig.now.wall_ms;
+            rig.now.wall_ms += own_ms;
+            rig.wait(SECOND);
+            rig.agent.hear_clocks([right_ms + neighbours_ms].into_iter());
+            rig.receive(0, &bundle("ipn:100.1", "ipn:200.1", 1, b"land")).unwrap();
+            rig.wait(SECOND);
+            rig.now.wall_ms = right_ms;
+            rig.stay_off(off);
+            rig.agent.hear_clocks([rig.now.wall_ms].into_iter());
+            assert_eq!(rig.sent_to(1).len(), count, "{own_ms} {neighbours_ms} {off:?}");
+        }
+    }
+}
+
+#[test]
 fn an_exported_task_keeps_its_own_lifetime() {
     let mut rig = Rig::new("", "", "");
     let task = delivery(Class::Task, 0, 4);

@@ -98,6 +98,27 @@ fn a_bundle_that_fits_into_no_contact_is_cut_until_it_does() {
 }
 
 #[test]
+fn cuts_never_split_a_bundle_that_a_peer_which_joins_no_fragments_could_take() {
+    let mut rig = Rig::new("", "", "");
+    export_file(&mut rig, 40_000);
+    for _ in 0..10 {
+        rig.offer(0, 64_000, Transferred::CutShort { len: 40_100 }).unwrap();
+    }
+    rig.agent.export(&delivery(Class::Reading, 0, 20_000), 0, payload(20_000)).unwrap();
+    let lens: Vec<_> = rig.sent_within(0, 64_000).iter().map(|it| it.payload.data.len()).collect();
+    assert_eq!(lens, [20_000, 40_000]);
+}
+
+#[test]
+fn a_transfer_does_not_give_way_again_if_the_spool_has_no_room_to_cut_it() {
+    let mut rig = Rig::new("max_bundle_bytes = 20000\nspool_bytes = 1000000", "custody = true", "");
+    export_file(&mut rig, 600_000);
+    rig.offer(0, usize::MAX, Transferred::InTheWay { len: 600_000 }).unwrap();
+    let again = rig.agent.next_for_peer(0, usize::MAX).unwrap();
+    assert!(again.bytes.len() > 600_000 && !again.may_be_cut);
+}
+
+#[test]
 fn custody_of_a_bundle_in_fragments_moves_once_all_of_them_have_come() {
     let mut near = Rig::new("", "custody = true", "");
     let text = settings_text("", "", "").replace("ipn:200.0", "ipn:9.0");
