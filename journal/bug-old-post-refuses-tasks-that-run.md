@@ -12,5 +12,5 @@ again what the other had sent. A repeat that it has already sent gets its id, wh
 
 **Test.** In `clients/python/tests/test_mqtt_faults.py`: `test_a_post_that_lost_its_topic…` and `test_a_post_that_gets_its_topic_back…`.
 
-**Cost.** A task that is published between the new post's claim and its subscription gets no reply, and does not run. Nor does one that is
-queued for a post which was outclaimed before its upgrade.
+**Cost.** A task that is queued for a post which was outclaimed before its upgrade gets no reply, and does not run. The same went for one
+that was published just after the new post's claim, until [that was mended](bug-hand-over-loses-tasks.md).

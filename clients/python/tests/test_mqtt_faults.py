@@ -166,6 +166,34 @@ def test_an_alert_behind_a_topic_that_the_access_list_forbids_is_published_and_r
     assert await_published(broker, "alert/2")[0]["id"] == alert
 
 
+def test_a_reading_passes_a_kind_that_the_access_list_forbids_for_many_nodes(rig, broker):
+    def note_refusals(sent, _):
+        if b"embermesh/1/report/" in sent:
+            tries.append(time.monotonic())
+        return True
+
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/reading/#\n")
+    broker.restart(f"acl_file {rig.folder}/acl")
+    tries = []
+    post = broker.start_post(may_send=False, port=Link(broker, note_refusals).port)
+    for number in 2, 3:
+        post.send(Outgoing(number, "land", "task", lifetime_s=2))
+    # Each try costs the connection, so the nodes' topics must not be tried one right after another.
+    eventually(lambda: len(tries) >= 3 and min(tries[-1] - tries[-2], tries[-2] - tries[-3]) >= 3)
+    rig.start(2).send(Outgoing(1, "smoke=9"))
+    await_published(broker, "reading/2")
+
+
+def test_an_alert_passes_that_of_a_node_which_the_access_list_forbids(rig, broker):
+    (rig.folder / "acl").write_text("user post\ntopic ping\ntopic embermesh/1/alert/3\n")
+    broker.restart(f"acl_file {rig.folder}/acl")
+    post = broker.start_post(may_send=False)
+    rig.start(2).send(Outgoing(1, "fire", "alert"))
+    eventually(lambda: "/alert/2" in troubles(post))
+    rig.start(3).send(Outgoing(1, "fire", "alert"))
+    await_published(broker, "alert/3")
+
+
 def test_an_alert_behind_a_backlog_is_offered_again_after_a_cut(rig, broker):
     def cut_once(sent, _):
         if b"fire" in sent and not was_cut.is_set():
@@ -299,6 +327,31 @@ def test_a_post_that_lost_its_topic_while_down_answers_only_what_the_new_post_ne
     assert "refused" in eventually(lambda: broker.replies("before"))[0]
     time.sleep(2)
     assert ["id" in reply for reply in broker.replies("after")] == [True]
+
+
+def test_one_post_sends_each_task_that_is_published_just_before_or_after_a_new_claim(rig, broker, other_fleet):
+    def publish_around_the_claim(sent, _):
+        if published == ["before"]:
+            eventually(lambda: len({payload for topic, payload in list(broker.seen) if topic.endswith("claim")}) == 3)
+        if published == ["before"] or (not published and b'"client_id"' in sent):
+            published.append("after" if published else "before")
+            broker.publish(task(published[-1]))
+        return True
+
+    published, first = [], broker.start_post()
+    broker.await_subscription()
+    broker.client.publish("embermesh/1/claim", qos=1, retain=True).wait_for_publish(PATIENCE_S)
+    second = broker.start_post(rig=other_fleet, port=Link(broker, publish_around_the_claim).port)
+    eventually(lambda: broker.replies("before") and broker.replies("after"))
+    assert (texts_of_tasks(first), texts_of_tasks(second)) == (["before"], ["after"])
+
+
+def test_a_post_that_may_write_its_claim_but_not_read_it_takes_tasks(rig, broker):
+    rules = ["ping", "embermesh/1/send", "embermesh/1/reply", "write embermesh/1/claim"]
+    (rig.folder / "acl").write_text("user post\n" + "".join(f"topic {rule}\n" for rule in rules))
+    broker.restart(f"acl_file {rig.folder}/acl")
+    broker.start_post()
+    broker.await_subscription()
 
 
 def test_a_post_that_gets_its_topic_back_does_not_send_what_the_other_post_sent(rig, broker, other_fleet):

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
 use super::packets::{MAX_PACKET_BYTES, Verdict};
-use super::session::{Broker, Publications};
+use super::session::{Broker, Door, Memory, Publications};
 use super::to_json;
 use crate::clock::Moment;
 use crate::http::groups::{NewOrder, OrderView};
@@ -52,6 +52,7 @@ pub struct Lasting {
 
 pub struct Inward {
     post: Post,
+    client_id: String,
     topic: String,
     send_topic: String,
     claim_topic: String,
@@ -66,6 +67,7 @@ impl Inward {
     pub fn new(post: Post, topic: &str, client_id: &str, may_send: bool, lasting: Arc<Lasting>) -> Self {
         Self {
             post,
+            client_id: client_id.to_owned(),
             topic: topic.to_owned(),
             send_topic: format!("{topic}/send"),
             claim_topic: format!("{topic}/claim"),
@@ -79,20 +81,52 @@ impl Inward {
     /// Two posts that listened on one topic would both send each task, so the first leaves its name with the broker.
     ///
     /// A rival's connection ends this one, so no claim can be written between the reading and the writing here.
-    pub async fn claim(&mut self, broker: Broker, mut publications: Publications) -> Result<()> {
-        let topic = &self.claim_topic;
-        broker.subscribe(topic).await?;
-        // What the broker has retained comes before its answer to this.
-        broker.unsubscribe(topic).await?;
-        if let Some(other) = publications.try_recv().filter(|claim| self.is_rivals(claim)) {
-            (self.objection, self.is_outclaimed) = (Some(self.object_to(&other)), true);
-        } else if broker.retain(topic, self.own_claim.clone()).await? {
+    pub async fn claim(&mut self, broker: Broker, mut publications: Publications, door: &Door) -> Result<()> {
+        let (topic, root) = (&self.claim_topic, self.topic.clone());
+        let claim = self.read_claim(&broker, &mut publications).await?;
+        if let Some(other) = claim.as_ref().filter(|claim| self.is_rivals(claim)) {
+            (self.objection, self.is_outclaimed) = (Some(self.object_to(other)), true);
+            let is_ceded = self.is_ceded(&self.send_topic);
+            self.post.with(|picture, _| picture.intake.is_ceded.insert(root, is_ceded));
+            let _ = self.post.save().await;
+            return Ok(());
+        }
+        if claim.is_none() && broker.can_retain() {
+            self.subscribe_before_claiming(door).await?;
+        }
+        if broker.retain(topic, self.own_claim.clone()).await?
+            && (claim.is_some() || self.read_claim(&broker, &mut publications).await?.is_some())
+        {
             self.post.troubles.end(Part::Claim);
         } else {
             let trouble =
                 format!("the broker refuses {topic}, so a second fleet on this topic would take its tasks too");
             self.post.troubles.begin(Part::Claim, trouble);
-            self.post.with(|picture, _| picture.intake.is_ceded.remove(&self.topic));
+            self.post.with(|picture, _| picture.intake.is_ceded.remove(&root));
+        }
+        Ok(())
+    }
+
+    async fn read_claim(&self, broker: &Broker, publications: &mut Publications) -> Result<Option<Publish>> {
+        broker.subscribe(&self.claim_topic).await?;
+        // What the broker has retained comes before its answer to this.
+        broker.unsubscribe(&self.claim_topic).await?;
+        Ok(publications.try_recv().filter(|claim| !claim.payload.is_empty()))
+    }
+
+    /// An earlier post leaves all that follows the claim to this one, and answers all that comes before it.
+    async fn subscribe_before_claiming(&self, door: &Door) -> Result<()> {
+        let session = door.open(&self.client_id, Memory::Lasting).await?;
+        if !session.is_resumed {
+            self.post.with(|picture, now| {
+                picture.intake.is_ceded.insert(self.topic.clone(), true);
+                // A new session has given nothing to a post that is lost.
+                picture.intake.catch_up(now);
+            });
+            let _ = self.post.save().await;
+        }
+        if self.is_ceded(&self.send_topic) {
+            session.run(|broker, _| async move { self.subscribe(&broker).await }).await?;
         }
         Ok(())
     }
@@ -207,10 +241,11 @@ impl Inward {
                     self.hear_drops(&publication.payload);
                 } else if let Some(root) = topic.strip_suffix("/claim") {
                     self.hear_claim(broker, root, &publication).await;
-                } else if self.is_ceded(&topic) {
+                } else if self.is_ceded(&topic) && !publication.retain {
                     info!("left a publication on {topic} to the post that has claimed it");
                     broker.acknowledge(&publication);
                 } else {
+                    // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
                     let mut taking = pin!(self.take(broker, publication));
                     let reply = loop {

@@ -105,7 +105,7 @@ impl Bridge {
                 }
                 opened => opened?,
             };
-            session.run(|broker, publications| inward.claim(broker, publications)).await?;
+            session.run(|broker, publications| inward.claim(broker, publications, &self.door)).await?;
         }
         let inward = &inward;
         if let Some(earlier_id) = &self.earlier_id {

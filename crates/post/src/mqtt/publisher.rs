@@ -23,8 +23,10 @@ const WAVE_TIME: Duration = Duration::from_millis(2500);
 const LEAST_PART_BYTES: usize = 256;
 const MOST_NOTICES: usize = 10_000;
 const UNHEARD_REST: Duration = Duration::from_secs(1);
-/// Longer, since a broker may hang up on what it refuses.
-const REFUSED_REST: Duration = Duration::from_secs(5);
+/// A broker may hang up on what it refuses, and most likely refuses the same kind for every node. So the whole kind rests.
+const KIND_REST: Duration = Duration::from_secs(3);
+/// Longer, so that the topics of a kind that have not been refused get their turn.
+const REFUSED_REST: Duration = Duration::from_secs(6);
 
 /// It outlasts a connection.
 pub struct Publisher {
@@ -38,6 +40,9 @@ pub struct Publisher {
     offsets: HashMap<MessageId, u64>,
     /// The topics that are not to be tried again yet.
     resting_until: HashMap<String, Instant>,
+    /// When each kind, and each topic that has not been taken since, was last refused.
+    kind_refused_at: HashMap<Kind, Instant>,
+    refused_at: HashMap<String, Instant>,
     /// How many publications have had a subscriber, in all and when each topic of `skipped` notices first had none.
     heard: u64,
     heard_before: HashMap<String, u64>,
@@ -53,7 +58,21 @@ impl Publisher {
     pub fn new(post: Post, log: Log, root: &str, may_drop: Vec<Kind>) -> Self {
         let (largest_taken, offsets, resting_until, heard, heard_before) = Default::default();
         let (root, wave_bytes) = (root.to_owned(), FIRST_WAVE_BYTES);
-        Self { post, log, root, may_drop, wave_bytes, largest_taken, offsets, resting_until, heard, heard_before }
+        let (kind_refused_at, refused_at) = Default::default();
+        Self {
+            post,
+            log,
+            root,
+            may_drop,
+            wave_bytes,
+            largest_taken,
+            offsets,
+            resting_until,
+            kind_refused_at,
+            refused_at,
+            heard,
+            heard_before,
+        }
     }
 
     /// Nothing waits any more.
@@ -115,7 +134,9 @@ impl Publisher {
         let (mut due, mut begun_lines) = (Vec::new(), HashSet::new());
         for (index, item) in items.iter_mut().enumerate().filter(|(_, item)| !item.is_taken) {
             let topic = item.topic(&self.root);
-            let is_resting = self.resting_until.contains_key(&topic);
+            let rest = if self.refused_at.contains_key(&topic) { REFUSED_REST } else { KIND_REST };
+            let is_resting = self.resting_until.contains_key(&topic)
+                || self.kind_refused_at.get(&item.kind()).is_some_and(|&at| now < at + rest);
             if item.line().is_some_and(|line| begun_lines.contains(&line)) {
                 continue;
             } else if is_resting && item.kind() == Kind::Skipped && item.next.is_some() {
@@ -125,7 +146,7 @@ impl Publisher {
             begun_lines.extend(item.line());
             due.extend((!is_resting).then_some((index, topic)));
         }
-        due.sort_by_key(|&(index, _)| items[index].kind());
+        due.sort_by_key(|(index, topic)| (items[*index].kind(), self.refused_at.get(topic)));
         due
     }
 
@@ -163,6 +184,7 @@ impl Publisher {
         match verdict {
             Verdict::Taken => {
                 self.heard += 1;
+                self.refused_at.remove(&topic);
                 item.is_taken = more_from.is_none();
                 self.offsets.remove(&item.id);
                 self.offsets.extend(more_from.map(|offset| (item.id, offset)));
@@ -193,6 +215,10 @@ impl Publisher {
             UNHEARD_REST
         } else {
             troubles.begin(Part::Publishing(self.log), format!("the broker refuses {topic}: {verdict}"));
+            if verdict != Verdict::TooLarge {
+                self.kind_refused_at.insert(kind, Instant::now());
+                self.refused_at.insert(topic.clone(), Instant::now());
+            }
             REFUSED_REST
         };
         self.resting_until.insert(topic, Instant::now() + rest);

@@ -280,6 +280,10 @@ impl Broker {
         async { if let Some(asked) = asked { asked.await } else { Ok(Verdict::TooLarge) } }
     }
 
+    pub fn can_retain(&self) -> bool {
+        self.can_retain
+    }
+
     /// Returns whether the broker has it.
     pub async fn retain(&self, topic: &str, payload: Vec<u8>) -> Result<bool> {
         let publication = Publish { retain: true, ..Publish::new(topic, QoS::AtLeastOnce, payload, None) };
