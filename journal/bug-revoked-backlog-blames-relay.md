@@ -6,7 +6,7 @@ Found by the tester of the operator's tools, a model, with real processes.
 
 **Cause.** A keeper never gives up a refused piece, and the piece counted as waiting on the next hop.
 
-**Fix.** Where either end has a revocation, a refused piece rests for half an hour, and counts neither as sendable nor against anyone. A new decree about either end wakes it. See bug-carried-backlog-never-resealed.md.
+**Fix.** Where either end is revoked and has no later keys, a refused piece rests for half an hour, and counts neither as sendable nor against anyone. A new decree about either end wakes it. See bug-carried-backlog-never-resealed.md.
 
 **Test.** `crates/node/src/tests/revocations.rs`: `a_mirror_of_a_revoked_sensor_blames_nobody_and_falls_quiet`.
 

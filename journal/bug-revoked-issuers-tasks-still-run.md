@@ -10,7 +10,7 @@ Found by the tester of the operator's tools, a model, with real processes.
 
 **Test.** `crates/node/src/tests/revocations.rs`: `a_revoked_nodes_unread_messages_are_not_served`, `unread_tasks_of_a_rotated_issuer_still_run_in_order`, `a_node_that_is_enrolled_later_has_the_revocation_from_its_credentials`.
 
-**Cost.** A start reads and checks the stored pieces of each source that has a revocation. Unread messages of a rotated source cross the mesh again. A message in doubt under the revoked key stays in doubt and can no longer be handed over. Credentials with revocations have format 2, which 0.3.0 refuses by name.
+**Cost.** A start reads and checks the stored pieces of each source that has a revocation. Unread messages of a rotated source cross the mesh again. So do those in doubt (bug-rotation-drops-tasks-in-doubt.md). Credentials with revocations have format 2, which 0.3.0 refuses by name.
 
 **Wrong guess.** Withdrawing an entry seemed to need nothing new. But it was refused once a later start of the issuer had a task in the inbox, which every rotation and successor causes, and the inbox then stood still. Those entries are now taken back too, and the issuer's place goes back to the earlier start (`inbox/withdraw.rs`). A successor's tasks then need one more round trip.
 

@@ -2,6 +2,7 @@
 
 mod exchange;
 mod revocation;
+mod rotation;
 mod storage;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -29,11 +30,18 @@ pub struct Decrees {
     /// The keys of the revocations that were heard of last.
     recent: VecDeque<u64>,
     storage: Storage,
+    /// The generation of keys that this node had when it last ran on this disk.
+    generation: (u16, NoteSlot),
 }
 
 impl Decrees {
     pub fn digest(&self) -> u64 {
         self.digest
+    }
+
+    fn note_recent(&mut self, key: u64) {
+        self.recent.push_front(key);
+        self.recent.truncate(MOST_RECENT);
     }
 
     fn has(&self, decree: &Decree) -> bool {
@@ -80,7 +88,11 @@ impl Core {
     /// A data folder that has moved to a new fleet brings the old fleet's decrees.
     pub fn recover_decree(&mut self, decree: Decree, slot: NoteSlot) {
         if self.keyring.is_genuine_decree(&decree) && !self.decrees.has(&decree) {
+            let is_revocation = matches!(decree.ruling, Ruling::Revoke { .. });
             let key = self.obey(decree);
+            if is_revocation {
+                self.decrees.note_recent(key);
+            }
             self.decrees.storage.recover_decree(key, slot);
         } else {
             self.vault.erase(slot);
@@ -95,14 +107,9 @@ impl Core {
             }
         }
         self.save_decrees();
+        self.take_up_new_keys();
         for id in self.flows.keys().copied().collect::<Vec<_>>() {
-            self.drop_revoked_pieces(id);
-            let is_outdated = id.source == self.me && self.keyring.may_have_outdated_seals(&id);
-            self.flows
-                .get_mut(&id)
-                .filter(|_| is_outdated)
-                .into_iter()
-                .for_each(|flow| flow.outdated = flow.sendable());
+            self.recover_revocations(id);
         }
     }
 
@@ -113,8 +120,7 @@ impl Core {
         self.queue_decree(key, from);
         // A small node hears the same decrees again after each start.
         if self.keyring.revoked_up_to(node) > had {
-            self.decrees.recent.push_front(key);
-            self.decrees.recent.truncate(MOST_RECENT);
+            self.decrees.note_recent(key);
             self.handle_revocation(node);
         } else if !is_revocation {
             self.handle_announcement(node);

@@ -128,6 +128,18 @@ impl Keyring {
         }
     }
 
+    /// The same piece, sealed with the newest keys. Its bytes go in `buffer`, which is empty.
+    pub fn reseal<'a>(&mut self, flow: &FlowId, mut piece: Piece<'a>, buffer: &'a mut Vec<u8>) -> Piece<'a> {
+        let body = piece.body();
+        piece.head.seal = match piece.head.seal {
+            // Relays check a cancellation too.
+            SealKind::Signature(_) if flow.class == Class::Control => SealKind::Signature(self.introduction()),
+            _ => self.seal_kind(flow),
+        };
+        self.seal(flow, piece.seq, &piece.head, body, buffer);
+        Piece { sealed: buffer, ..piece }
+    }
+
     /// Whether a piece for this node really comes from its flow's source, and that source may send it.
     pub fn is_genuine(&mut self, flow: &FlowId, piece: &Piece) -> bool {
         self.describe(flow, piece.seq, &piece.head, piece.body());
@@ -163,6 +175,11 @@ impl Keyring {
     /// Whether a seal of this flow can have been good when it was made, and be refused now.
     pub fn may_have_outdated_seals(&self, flow: &FlowId) -> bool {
         self.revoked.contains_key(&flow.source) || self.revoked.contains_key(&flow.destination)
+    }
+
+    /// Whether an end of this flow is revoked, and has no later keys that this node knows of.
+    pub fn has_revoked_end(&self, flow: &FlowId) -> bool {
+        [flow.source, flow.destination].iter().any(|&end| self.revoked.contains_key(&end) && !self.has_valid_keys(end))
     }
 
     /// For what only this node will check, perhaps on another disk.
@@ -226,6 +243,10 @@ impl Keyring {
     pub fn announce(&mut self, certificate: Certificate) {
         self.pair_keys.remove(&certificate.node);
         self.announced.insert(certificate);
+    }
+
+    pub fn announced_in_force(&self, node: NodeId) -> Option<&Certificate> {
+        self.announced.get(node).filter(|one| !self.is_revoked(node, one.generation))
     }
 
     pub fn announced_nodes(&self) -> Vec<(NodeId, Role)> {
@@ -292,7 +313,7 @@ impl Keyring {
     }
 
     /// Which of its source's keys sealed a piece, if this node can tell. A relay takes an enclosed certificate's word.
-    fn sources_generation(&mut self, flow: &FlowId, piece: &Piece) -> Option<u16> {
+    pub fn sources_generation(&mut self, flow: &FlowId, piece: &Piece) -> Option<u16> {
         self.describe(flow, piece.seq, &piece.head, piece.body());
         let me = self.me().node;
         let SealKind::Signature(enclosed) = &piece.head.seal else {

@@ -75,6 +75,8 @@ pub enum Note {
     Pack(Pack),
     Decree(Box<Decree>),
     RevokedKeys(RevokedKeys),
+    /// The generation of the keys that the node last ran with. There is none for the first.
+    Generation(u16),
     /// The sum of the other notes' fingerprints, which shows when damage has taken both copies of one.
     NotesChecksum(u32),
     FlightPlan(FlightPlan),
@@ -155,6 +157,7 @@ wire_enum!(Note {
     100 => Fold(fold),
     101 => PackedReports(reports),
     110 => RevokedKeys(page),
+    111 => Generation(generation),
 });
 
 impl Note {

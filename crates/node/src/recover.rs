@@ -283,6 +283,7 @@ impl Core {
             Note::FlightPlan(plan) => self.follow_plan(&plan, slot),
             Note::Placeholder => self.vault.erase(slot),
             Note::Decree(decree) => self.recover_decree(*decree, slot),
+            Note::Generation(generation) => self.recover_generation(generation, slot),
             Note::RevokedKeys(page) => self.recover_revoked_keys(page, slot),
             note => unreachable!("{note:?} belongs to no part"),
         }

@@ -7,8 +7,9 @@ use std::ops::Range;
 
 use embermesh_bundle::{Malformed, NodeId, Ranges, wire_struct};
 use embermesh_link::Lane;
+use embermesh_trust::Ruling;
 
-use super::KEY_BITS;
+use super::{KEY_BITS, key_of};
 use crate::core::{Core, LinkCall};
 use crate::wire::Record;
 
@@ -42,6 +43,8 @@ fn parts_of(prefix: u64) -> Range<u64> {
 #[derive(Debug, Default)]
 pub struct DecreeQueue {
     keys: Ranges,
+    /// The neighbour had the same decrees when the meeting began.
+    pub(super) was_in_step: bool,
     /// This node has sent its first sums, and has heard none.
     awaits_sums: bool,
     /// How much else goes before the next decree.
@@ -61,7 +64,9 @@ impl DecreeQueue {
 impl Core {
     /// The first hello of a meeting has given the digest of the neighbour's decrees.
     pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
-        if digest == self.decrees.digest || self.decrees.by_key.is_empty() {
+        let is_in_step = digest == self.decrees.digest;
+        self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.was_in_step = is_in_step);
+        if is_in_step || self.decrees.by_key.is_empty() {
             return;
         }
         if digest == 0 {
@@ -71,7 +76,9 @@ impl Core {
             self.tell(peer, Lane::Urgent, Record::DecreeSums(self.sums_under(0, 0)));
         }
         // These go ahead of any message, since the comparison takes several round trips.
-        for key in self.decrees.recent.clone() {
+        let with_new_keys =
+            |&key: &u64| self.announcement_of(self.decrees.by_key[&key].ruling.node()).into_iter().chain([key]);
+        for key in self.decrees.recent.iter().flat_map(with_new_keys).collect::<Vec<_>>() {
             self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
             self.tell(peer, Lane::Urgent, Record::Decree(Box::new(self.decrees.by_key[&key].clone())));
         }
@@ -121,6 +128,12 @@ impl Core {
             self.queue_keys(peer, ALL_KEYS);
         }
         self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
+    }
+
+    /// The key of the decree that announces the keys in force of `node`, if it is here.
+    fn announcement_of(&self, node: NodeId) -> Option<u64> {
+        let key = key_of(&Ruling::Announce(self.keyring.announced_in_force(node)?.clone()));
+        self.decrees.by_key.contains_key(&key).then_some(key)
     }
 
     fn queue_keys(&mut self, peer: NodeId, keys: Range<u64>) {

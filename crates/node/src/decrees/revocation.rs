@@ -12,11 +12,12 @@ use crate::notes::Origin;
 impl Core {
     pub(super) fn handle_revocation(&mut self, node: NodeId) {
         self.relay.forget_word_of(node, &self.keyring);
+        self.source().review_lodgings(node);
         for id in self.flows_of(node) {
             self.drop_revoked_pieces(id);
             if id.source == self.me {
                 self.send_afresh(id);
-            } else if id.class != Class::Task && id.destination != self.me && self.keyring.is_post(id.destination) {
+            } else if self.relays_tags(id) {
                 self.ask_for_new_seals(id);
             }
         }
@@ -32,13 +33,35 @@ impl Core {
         }
     }
 
+    /// Which seals were outdated is not written down.
+    pub(super) fn recover_revocations(&mut self, id: FlowId) {
+        self.drop_revoked_pieces(id);
+        if self.keyring.may_have_outdated_seals(&id) && (id.source == self.me || self.relays_tags(id)) {
+            self.flows.get_mut(&id).into_iter().for_each(|flow| flow.outdated = flow.sendable());
+        }
+    }
+
+    /// Messages can cross before decrees do, so `pieces` may have old seals though this node had the revocation first.
+    pub fn review_new_seals(&mut self, id: FlowId, from: NodeId, pieces: &Ranges) {
+        let may_be_behind = || self.neighbours.get(&from).is_none_or(|one| !one.decrees.was_in_step);
+        if self.keyring.may_have_outdated_seals(&id) && id.source != self.me && self.relays_tags(id) && may_be_behind()
+        {
+            self.flow_mut(id).outdated.add(pieces);
+        }
+    }
+
+    /// Whether the flow passes through this node with seals that it cannot check.
+    fn relays_tags(&self, id: FlowId) -> bool {
+        id.class != Class::Task && id.destination != self.me && self.keyring.is_post(id.destination)
+    }
+
     /// The flows to and from `node`.
     fn flows_of(&self, node: NodeId) -> Vec<FlowId> {
         self.flows.keys().copied().filter(|id| [id.source, id.destination].contains(&node)).collect()
     }
 
     /// Drops the pieces that came from elsewhere with a seal of their source's revoked keys.
-    pub(super) fn drop_revoked_pieces(&mut self, id: FlowId) {
+    fn drop_revoked_pieces(&mut self, id: FlowId) {
         let Some(flow) = self.flows.get(&id).filter(|_| self.keyring.revoked_up_to(id.source).is_some()) else {
             return;
         };
@@ -47,17 +70,20 @@ impl Core {
                 && self.vault.get_piece(held.record).is_some_and(|one| self.keyring.has_revoked_seal(&id, &one.piece))
         };
         let revoked: Vec<Held> = flow.all().filter(is_revoked).copied().collect();
-        if revoked.is_empty() {
+        let mut pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
+        if id.destination == self.me && !self.destination().await_again(id, &pieces) {
+            pieces.subtract(&self.flows[&id].in_doubt);
+        }
+        if pieces.is_empty() {
             return;
         }
-        tracing::warn!(?id, count = revoked.len(), "dropping pieces that were sealed with a revoked key");
+        tracing::warn!(?id, count = pieces.count(), "dropping pieces that were sealed with a revoked key");
         if id.source == self.me && id.class == Class::Task {
             // This node's own tasks may already name these as their predecessors.
             for first in revoked.iter().filter(|held| held.is_first) {
                 _ = self.source().cancel(MessageId { flow: id, seq: first.seq });
             }
         }
-        let pieces: Ranges = revoked.iter().map(|held| held.seq).collect();
         self.relay.copies.forget_seen(&id, &pieces);
         let flow = self.flows.entry(id).or_default();
         flow.discard(&pieces, Proof::Revoked, &mut self.vault);
@@ -69,6 +95,7 @@ impl Core {
     /// The copies that are abroad may be of no use, so a source starts again as if there were none.
     fn send_afresh(&mut self, id: FlowId) {
         let flow = self.flow_mut(id);
+        (flow.in_doubt, flow.query_timers) = Default::default();
         let pieces = flow.sendable().without(&flow.at_destination);
         pieces.iter().flatten().for_each(|seq| flow.holdings.set_depth(seq, 0));
         [&mut flow.spent.pieces, &mut flow.no_share].into_iter().for_each(|set| set.subtract(&pieces));

@@ -215,6 +215,19 @@ impl Destination<'_> {
         fits
     }
 
+    /// `pieces` are about to be dropped, so their messages no longer count as arrived in doubt. A new copy is judged afresh.
+    /// Returns whether there was room.
+    pub fn await_again(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        let flow = &self.flows[&id];
+        let messages = flow.whole_messages(&flow.in_doubt).map(Held::onward);
+        let spoilt: Ranges = messages.filter(|one| !pieces.intersection(&one.clone().into()).is_empty()).collect();
+        let fits = self.can_amend(id, spoilt.iter().len());
+        if fits && !spoilt.is_empty() {
+            self.amend(id, |tally| tally.in_doubt.subtract(&spoilt));
+        }
+        fits
+    }
+
     /// Lets later tasks past those of `pieces` that this disk knows nothing of. Their issuer knows how they ended.
     pub(super) fn stop_awaiting(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         if pieces.iter().len() > MOST_RANGES || !pieces.first().is_some_and(|first| self.may_record(id, first)) {

@@ -179,6 +179,17 @@ impl Source<'_> {
         };
     }
 
+    /// Keys of `node` are revoked, so what it signed or returned may be no second copy. Whatever still is comes up again.
+    pub fn review_lodgings(&mut self, node: NodeId) {
+        let keeping = &mut self.outbox.safekeeping;
+        let suspect = keeping.unanswered.extract_if(.., |message, _| [self.me, message.flow.source].contains(&node));
+        let flows: Vec<_> = suspect.map(|(message, _)| message.flow).collect();
+        if !flows.is_empty() {
+            keeping.handle_unread(self.clock.now());
+            self.dirty.extend(flows);
+        }
+    }
+
     fn lodge(&mut self, reports: Vec<(u64, Report)>) -> Option<()> {
         // One that has long been in earshot is the likeliest to be there after a loss.
         let mut neighbours: Vec<_> =

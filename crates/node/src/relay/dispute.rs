@@ -18,7 +18,7 @@ use crate::wire::{MOST_RANGES, Purpose, Record};
 const RESEND_AFTER: Duration = Duration::from_secs(30);
 /// A keeper leaves its predecessor this long to send a better copy.
 const RESTS_FOR: Duration = Duration::from_secs(60);
-/// After a revocation a piece is most likely refused for good, but a relay cannot check a tag, and so tries now and then.
+/// A revoked node's pieces are most likely refused for good, but it may have new keys that this node has not heard of.
 const RESTS_IF_REVOKED: Duration = Duration::from_secs(1800);
 
 impl Core {
@@ -59,7 +59,7 @@ impl Core {
     /// Returns when the pieces that rest are to be tried again.
     pub(super) fn review_disowned(&mut self, id: FlowId) -> Option<Instant> {
         let disowned = &mut self.flows.get_mut(&id).filter(|flow| !flow.disowned.pieces.is_empty())?.disowned;
-        let until = disowned.at + if self.keyring.may_have_outdated_seals(&id) { RESTS_IF_REVOKED } else { RESTS_FOR };
+        let until = disowned.at + if self.keyring.has_revoked_end(&id) { RESTS_IF_REVOKED } else { RESTS_FOR };
         if until <= self.clock.now() {
             disowned.pieces = Ranges::default();
         }

@@ -38,6 +38,8 @@ pub struct Host {
     reply: Option<Reply>,
     /// While it is set, the application takes a page and never asks for the next.
     is_stuck: bool,
+    /// The same for reports.
+    leaves_reports: bool,
     pub inbox: Vec<Entry>,
     pub reports: Vec<Report>,
 }
@@ -102,6 +104,7 @@ impl Mesh {
     /// Starts a node, or starts it again after a power loss, with the credentials that it would be given now.
     pub fn start(&mut self, node: u32) {
         let first_read = Read { from: None, max_entries: 1000, wait: Duration::from_secs(3600) };
+        let leaves_reports = self.hosts.get(&node).is_some_and(|host| host.leaves_reports);
         let (disk, reads, inbox, reports) = match self.hosts.remove(&node) {
             Some(Host { disk, reads, inbox, reports, .. }) => (disk, reads, inbox, reports),
             None => (SimDisk::new(), [first_read; 2], Vec::new(), Vec::new()),
@@ -121,7 +124,8 @@ impl Mesh {
         let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));
         opened.handle_request(self.clocks(), REPORTS, Request::ReadReports(reads[1]));
-        self.hosts.insert(node, Host { node: opened, disk, reads, reply: None, is_stuck: false, inbox, reports });
+        let (reply, is_stuck) = Default::default();
+        self.hosts.insert(node, Host { node: opened, disk, reads, reply, is_stuck, leaves_reports, inbox, reports });
         self.drain(node);
     }
 
@@ -161,6 +165,11 @@ impl Mesh {
             host.node.handle_request(now, INBOX, Request::ReadInbox(host.reads[0]));
             self.drain(node);
         }
+    }
+
+    /// Until the node burns, its application acknowledges no report.
+    pub fn set_reports_unread(&mut self, node: u32) {
+        self.hosts.get_mut(&node).unwrap().leaves_reports = true;
     }
 
     pub fn run_for(&mut self, seconds: u64) {
@@ -305,6 +314,7 @@ impl Host {
                 self.inbox.extend(page.items.into_iter().map(|(entry, _)| entry));
                 self.node.handle_request(now, id, Request::ReadInbox(self.reads[0]));
             }
+            Reply::Reports(_) if self.leaves_reports => {}
             Reply::Reports(page) => {
                 self.reads[1].from = Some(page.next);
                 self.reports.extend(page.items.into_iter().map(|(report, _)| report));

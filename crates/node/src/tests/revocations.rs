@@ -8,6 +8,7 @@ use embermesh_trust::Ruling;
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 use crate::api::Outcome::Delivered;
+use crate::api::Request;
 
 /// Gives `node` new keys, and publishes both decrees `at` some nodes.
 fn rekey(mesh: &mut Mesh, node: u32, at: &[u32]) {
@@ -118,6 +119,7 @@ fn a_successor_does_not_seal_a_captured_posts_tasks_again() {
         if !is_published_first {
             mesh.run_for(60);
             assert!(mesh.owes(1, captured));
+            mesh.start(1);
         }
         let honest = mesh.send(1, 3, Task, b"carry on");
         for node in [3, 2] {
@@ -254,4 +256,121 @@ fn a_node_that_is_enrolled_later_has_the_revocation_from_its_credentials() {
     mesh.run_for(120);
     assert_eq!((mesh.neighbours(3), mesh.bodies(3)), (vec![], vec![]));
     assert_eq!(mesh.core(3).keyring.other_posts(), [NodeId(2)]);
+}
+
+#[test]
+fn messages_in_doubt_come_again_when_their_source_is_rotated() {
+    for (class, source, destination) in [(Task, 1, 3), (Reading, 3, 1)] {
+        let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(2, source)]);
+        let ids = ["one", "two"].map(|body| mesh.send(source, destination, class, body.as_bytes()));
+        mesh.run_for(60);
+        mesh.burn(destination);
+        mesh.start(destination);
+        mesh.connect(2, destination);
+        mesh.run_for(900);
+        assert_eq!(mesh.status(destination).in_doubt, 2);
+        let new = rotate(&mut mesh, source);
+        mesh.publish(source, Ruling::Announce(new));
+        mesh.run_for(900);
+        mesh.publish(source, revocation(source));
+        mesh.run_for(30);
+        assert_eq!(mesh.status(destination).in_doubt, 2, "{class}");
+        mesh.call(destination, Request::SettleDoubt { had: vec![], lacks: ids.to_vec() });
+        mesh.run_for(60);
+        mesh.send(source, destination, class, b"three");
+        mesh.run_for(60);
+        assert_eq!(mesh.bodies(destination), ["one", "two", "three"], "{class}");
+    }
+}
+
+#[test]
+fn unread_reports_are_lodged_again_under_the_new_key() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(1, 2), (2, 3)]);
+    let id = mesh.send(1, 3, Task, b"go");
+    mesh.set_reports_unread(1);
+    mesh.run_for(60);
+    let new = rotate(&mut mesh, 1);
+    mesh.publish(1, Ruling::Announce(new));
+    mesh.run_for(60);
+    mesh.publish(1, revocation(1));
+    mesh.run_for(60);
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.run_for(900);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+}
+
+/// Post 1, truck 2 and sensor 3, out of each other's reach. Since all have a decree, neighbours compare what they have.
+fn apart_with_a_decree() -> Mesh {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor, Sensor], &[]);
+    (1..=3).for_each(|node| mesh.publish(node, revocation(4)));
+    mesh
+}
+
+#[test]
+fn a_carrier_delivers_messages_that_it_brings_with_their_sources_new_keys() {
+    for restarts in [false, true] {
+        let mut mesh = apart_with_a_decree();
+        rekey(&mut mesh, 3, &[2]);
+        mesh.send(3, 1, Reading, b"reading");
+        visit(&mut mesh, 3);
+        if restarts {
+            mesh.start(2);
+        }
+        mesh.connect(1, 2);
+        mesh.run_for(if restarts { 120 } else { 30 });
+        assert_eq!(mesh.bodies(1), ["reading"], "{restarts}");
+    }
+}
+
+#[test]
+fn a_carrier_that_brings_a_posts_new_keys_takes_a_copy_that_the_post_accepts() {
+    for restarts in [false, true] {
+        let mut mesh = apart_with_a_decree();
+        rekey(&mut mesh, 1, &[1, 2]);
+        mesh.send(3, 1, Reading, b"reading");
+        if restarts {
+            mesh.start(2);
+        }
+        visit(&mut mesh, 3);
+        visit(&mut mesh, 1);
+        assert_eq!(mesh.bodies(1), ["reading"], "{restarts}");
+    }
+}
+
+#[test]
+fn a_carrier_that_has_restarted_still_takes_new_seals() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[]);
+    mesh.send(3, 1, Reading, b"reading");
+    visit(&mut mesh, 3);
+    rekey(&mut mesh, 1, &[1]);
+    visit(&mut mesh, 1);
+    mesh.start(2);
+    visit(&mut mesh, 3);
+    // Its copy is good now, which it cannot know. That must not keep the two talking.
+    mesh.start(2);
+    let before = mesh.status(2).counters.pieces_received;
+    visit(&mut mesh, 3);
+    assert!(mesh.status(2).counters.pieces_received - before <= 2);
+    visit(&mut mesh, 1);
+    assert_eq!(mesh.bodies(1), ["reading"]);
+}
+
+#[test]
+fn a_rotated_source_still_sends_what_its_mirror_had_given_back() {
+    for (class, source, destination) in [(Task, 1, 3), (Reading, 3, 1)] {
+        let mut mesh = Mesh::new(&[Post, Truck, Sensor], &[(2, source)]);
+        let id = mesh.send(source, destination, class, b"waiting");
+        mesh.run_for(60);
+        mesh.burn(source);
+        mesh.start(source);
+        mesh.run_for(60);
+        assert!(mesh.owes(source, id));
+        rekey(&mut mesh, source, &[source, destination]);
+        mesh.run_for(10);
+        mesh.start(source);
+        mesh.connect(2, destination);
+        mesh.run_for(120);
+        assert_eq!(mesh.bodies(destination), ["waiting"], "{class}");
+    }
 }
