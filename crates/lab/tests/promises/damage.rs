@@ -211,16 +211,30 @@ fn the_first_cases_with_damaged_stores_keep_every_promise() {
 
 #[test]
 fn a_bad_sector_anywhere_on_a_lone_source_leaves_no_file_or_task_unreported() {
+    spoil_each_sector_of_a_lone_source(&[(Class::Task, 300), (Class::Bulk, 4200), (Class::Reading, 2100)]);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "is unreported")]
+fn a_bad_sector_anywhere_on_a_lone_source_leaves_no_small_reading_unreported() {
+    spoil_each_sector_of_a_lone_source(&[(Class::Task, 300), (Class::Reading, 300), (Class::Alert, 30)]);
+}
+
+fn spoil_each_sector_of_a_lone_source(sizes: &[(Class, usize)]) {
     for place in 0..PLACES {
         let mut mesh = Harness::new(&[Post, Post]);
-        let sizes = [(Class::Task, 300), (Class::Bulk, 4200), (Class::Reading, 2100)];
-        let ids = sizes.map(|(class, len)| mesh.send(2, 1, class, &vec![1; len], 60.0).unwrap());
+        let ids: Vec<_> =
+            sizes.iter().map(|&(class, len)| mesh.send(2, 1, class, &vec![1; len], 60.0).unwrap()).collect();
         mesh.act(2, [Kill]);
         spoil(&mesh, 2, place, 512);
         mesh.act(2, [Start]);
         mesh.meet(1, 2, 200.0);
         for id in ids {
-            assert!(mesh.delivered(1).contains(&id) || mesh.outcomes(id).last() == Some(&Expired), "{place} {id}");
+            assert!(
+                mesh.delivered(1).contains(&id) || mesh.outcomes(id).last() == Some(&Expired),
+                "{place}: {id} is unreported"
+            );
         }
     }
 }

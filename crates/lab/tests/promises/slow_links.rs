@@ -38,20 +38,38 @@ fn a_large_task_is_mirrored_over_a_link_that_delays_a_third_of_its_frames() {
     assert!(took_s.iter().all(|&seconds| seconds < 96), "{took_s:?}");
 }
 
+fn overloaded_both_ways(seed: u64) -> (Harness, [MessageId; 4], Vec<MessageId>) {
+    let mut mesh = slow_mesh(&[Post, Post], seed, 2.0, 576);
+    let mischief = Mischief { duplicate: 0.0, reorder: 0.05, most_lateness: Duration::from_secs(20) };
+    mesh.mesh().airspace().set_mischief(mischief);
+    let ends = [(2, 1), (1, 2), (2, 1), (1, 2)];
+    let tasks = ends.map(|(from, to)| mesh.send(from, to, Class::Task, &LARGE, DAY_S).unwrap());
+    let readings = mesh.readings(2, 1, 100);
+    mesh.connect_with_loss(1, 2, 0.1);
+    mesh.run_for(148.0);
+    (mesh, tasks, readings)
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "is on one disk")]
+fn the_first_large_task_crosses_a_link_that_could_just_carry_it() {
+    for seed in 0..20 {
+        let (mesh, tasks, _) = overloaded_both_ways(seed);
+        assert!(
+            mesh.delivered(1).contains(&tasks[0]) || pieces_on(&mesh, 1, tasks[0]) == 32,
+            "seed {seed}: it is on one disk"
+        );
+    }
+}
+
 /// In 148 s at 10% loss the link moves at most 148 x 2,500 x 0.9 x 0.9 = 300 kB. Each frame of 391 bytes holds 365, and
 /// heads and seals take a twentieth of those, which leaves 266 kB for bodies. The two nodes have 292 kB for each other,
 /// and neither knows which of them will burn. So something must be left on one disk, and each end should have half.
 #[test]
 fn a_link_with_more_large_tasks_than_it_can_carry_saves_the_readings_and_is_shared_evenly() {
     for seed in 0..20 {
-        let mut mesh = slow_mesh(&[Post, Post], seed, 2.0, 576);
-        let mischief = Mischief { duplicate: 0.0, reorder: 0.05, most_lateness: Duration::from_secs(20) };
-        mesh.mesh().airspace().set_mischief(mischief);
-        let ends = [(2, 1), (1, 2), (2, 1), (1, 2)];
-        let tasks = ends.map(|(from, to)| mesh.send(from, to, Class::Task, &LARGE, DAY_S).unwrap());
-        let readings = mesh.readings(2, 1, 100);
-        mesh.connect_with_loss(1, 2, 0.1);
-        mesh.run_for(148.0);
+        let (mesh, tasks, readings) = overloaded_both_ways(seed);
         let saved = mesh.delivered(1);
         assert_eq!(readings.iter().filter(|id| saved.contains(id)).count(), 100, "seed {seed}");
         let bytes_of = |id: MessageId| {

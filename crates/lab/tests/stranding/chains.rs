@@ -24,3 +24,18 @@ fn messages_reach_a_device_over_a_chain_that_is_never_whole() {
     let messages = [Class::Task, Class::Reading, Class::Bulk].map(|class| (POST, 7, class));
     assert_eq!(outstanding_on_a_chain(6, 12, &messages), NOTHING);
 }
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "stranded")]
+fn messages_reach_the_post_over_a_chain_that_has_a_truck_parked_beside_it() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
+    let links = line(POST..=4);
+    mesh.connect(4, 5);
+    contact(&mut mesh, &links, 20.0, 10.0);
+    let ids = [Class::Alert, Class::Reading].map(|class| send(&mut mesh, 4, POST, class));
+    let (even, odd): (Links, Links) = links.into_iter().partition(|(a, _)| a % 2 == 0);
+    let left =
+        after_rounds(&mut mesh, &ids, 12, |mesh| [&even, &odd].iter().for_each(|up| contact(mesh, up, 15.0, 10.0)));
+    assert_eq!(left, NOTHING, "stranded");
+}
