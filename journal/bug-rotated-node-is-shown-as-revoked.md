@@ -6,7 +6,8 @@ Found by the tester of the edges, a model, with real processes.
 
 **Cause.** Only a sign of life from after the revocation counted as the new key's.
 
-**Fix.** A node whose later keys are known when the revocation comes is not shown as revoked. A roster now has later keys only after a rotation or `--replace`.
+**Fix.** A node that has been heard, and whose later keys the post had seen announced before the revocation came, is not shown as revoked.
+The first fix also took in a successor that was announced together with the revocation, and so hid a revoked node. test_health.py caught that. A roster now has later keys only after a rotation or `--replace`.
 
 **Test.** `crates/post/src/picture/nodes.rs`: `a_node_is_revoked_until_a_successor_is_heard`.
 

@@ -160,13 +160,14 @@ pub async fn poll_node(post: Post) -> Result<()> {
                     all.iter().for_each(|one| picture.nodes.hear_health(one.id, now.minus(one.age), &one.health))
                 });
             }
+            if let Ok(Reply::Revoked(all)) = post.node.call(Request::ListRevoked).await {
+                post.with(|picture, now| all.into_iter().for_each(|one| picture.nodes.note_revoked(one, now)));
+            }
+            // After the revocations, so that a successor announced with one does not make it look like a rotation.
             if let Ok(Reply::Announced(all)) = post.node.call(Request::ListAnnounced).await {
                 post.with(|picture, _| {
                     all.into_iter().for_each(|(node, role)| picture.nodes.note_announced(node, role))
                 });
-            }
-            if let Ok(Reply::Revoked(all)) = post.node.call(Request::ListRevoked).await {
-                post.with(|picture, now| all.into_iter().for_each(|one| picture.nodes.note_revoked(one, now)));
             }
             sleep(SAMPLE_EVERY).await;
         }

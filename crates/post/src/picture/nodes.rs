@@ -1,6 +1,6 @@
 //! What has been heard from each node, and where it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
@@ -22,6 +22,7 @@ pub struct Nodes {
     enrolled: BTreeMap<NodeId, Enrolled>,
     /// Only a certified node can be heard, so the fleet bounds this.
     sightings: Table<NodeId, Sighting>,
+    announced: BTreeSet<NodeId>,
     trails: BTreeMap<NodeId, BTreeMap<Moment, Place>>,
 }
 
@@ -130,7 +131,12 @@ impl Nodes {
         });
         let enrolled =
             roles.map(|(node, role)| (node, Enrolled { role, place: None, name: None })).chain(listed).collect();
-        Ok(Self { enrolled, sightings: Table::load("nodes", saved)?, trails: BTreeMap::new() })
+        Ok(Self {
+            enrolled,
+            sightings: Table::load("nodes", saved)?,
+            announced: BTreeSet::new(),
+            trails: BTreeMap::new(),
+        })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
@@ -178,19 +184,17 @@ impl Nodes {
     }
 
     pub fn note_announced(&mut self, node: NodeId, role: Role) {
+        self.announced.insert(node);
         self.enrolled.entry(node).or_insert(Enrolled { role, place: None, name: None });
     }
 
     pub fn note_revoked(&mut self, Revocation { node, up_to_generation, has_successor }: Revocation, now: Moment) {
         let known = self.sightings.get(&node).and_then(|seen| seen.revoked);
-        let (was_revoked, known) = (known.is_some(), known.filter(|known| known.up_to_generation == up_to_generation));
-        if known.is_none() && has_successor {
-            // Its new keys were known before the old ones ended, as in a rotation, so it was never shut out.
-            if was_revoked {
-                self.sightings.edit_or_default(node).revoked = None;
-            }
-        } else if known.is_none_or(|known| known.has_successor != has_successor) {
-            let at = known.map_or(now, |known| known.at);
+        let known = known.filter(|known| known.up_to_generation == up_to_generation);
+        if known.is_none_or(|known| known.has_successor != has_successor) {
+            // In a rotation the new keys come well before the old ones end, so any sign of life counts as theirs.
+            let is_rotation = has_successor && self.announced.contains(&node);
+            let at = known.map_or(if is_rotation { Moment(0) } else { now }, |known| known.at);
             self.sightings.edit_or_default(node).revoked = Some(Revoked { up_to_generation, has_successor, at });
         }
     }
@@ -281,7 +285,10 @@ mod tests {
         assert!(is_revoked_after(0, false, 0, 0) && is_revoked_after(0, true, 1, 0));
         assert!(!is_revoked_after(0, true, 3, 2));
         assert!(is_revoked_after(1, false, 4, 5));
-        assert!(!is_revoked_after(2, true, 7, 6), "a rotation");
+        assert!(is_revoked_after(2, true, 7, 6), "revoked and announced at once");
+        nodes.note_announced(DRONE, Role::Drone);
+        nodes.note_revoked(Revocation { node: DRONE, up_to_generation: 3, has_successor: true }, Moment(NOW.0 + 9));
+        assert!(!nodes.get(DRONE).unwrap().is_revoked, "a rotation");
     }
 
     #[test]
