@@ -230,7 +230,7 @@ class History:
     def was_cleared(self, story: Story, by: float) -> bool:
         """A task that the application has settled needs only the word of a sound issuer."""
         settled = self.settled(story)
-        return not self.faults.on(story.source, story.tried, by) and any(
+        return not self.faults.losses(story.source, story.tried, by) and any(
             max(start, settled) + WORD_S < min(end, by)
             for start, end in self.faults.connected(story.source, story.destination)
         )

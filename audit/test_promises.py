@@ -271,6 +271,10 @@ class Checks(unittest.TestCase):
         self.assertIn(needless, findings(skip, [FIRST, RECEIPT]))
         self.assertNotIn(needless, findings([*skip, wipe], [FIRST, RECEIPT]))
         self.assertIn(needless, findings([*skip, wipe, lacks], [FIRST, RECEIPT]))
+        for what, is_excused in ("kill", False), ("pause", False), ("wipe", True):
+            record = [*skip, wipe, lacks, fault(what, POST, 10, 12)]
+            found = findings(record, [FIRST, RECEIPT])
+            self.assertEqual(needless not in found, is_excused, what)
 
     def test_the_best_post_is_one_in_reach(self) -> None:
         def choosing(post: int, at: float) -> set[str]:
