@@ -18,6 +18,7 @@ use serde::Serialize;
 
 pub use self::history::Life;
 pub use self::prompt::WITHIN_S;
+pub(crate) use self::prompt::had_a_path;
 pub(crate) use self::topology::sending_s;
 pub(crate) use self::troubles::Troubles;
 use crate::{Msg, Record, Script};
@@ -111,8 +112,18 @@ pub struct Inside {
     pub known_tasks: Vec<Sighting>,
     /// By message: its destination put it in a page, or died as it was about to. `None` if nobody saw.
     pub served: Option<Vec<bool>>,
+    /// `None` if no operator watched the issuers.
+    pub namings: Option<Vec<Naming>>,
     /// Those that nothing can excuse.
     pub findings: Findings,
+}
+
+/// An issuer's status named some task as holding up others on a device.
+#[derive(Clone, Debug)]
+pub struct Naming {
+    pub issuer: NodeId,
+    pub device: NodeId,
+    pub during: std::ops::Range<f64>,
 }
 
 /// A node other than its source held the whole of an undelivered message, as something to forward.

@@ -12,9 +12,9 @@ use super::delivery::lost_its_page;
 use super::history::Story;
 use super::limits::{fits_an_empty_store, out_of_room_s};
 use super::topology::{HOPELESS_LOSS, for_each_era, links};
-use super::troubles::{Span, without};
+use super::troubles::{Span, Troubles, without};
 use super::{Case, Findings, Promise, SLACK_S};
-use crate::Msg;
+use crate::{Msg, Script};
 
 const PATH_AGE_S: f64 = 60.0;
 pub const WITHIN_S: f64 = 30.0;
@@ -23,6 +23,8 @@ const HANDOVER_S: f64 = 2.0;
 const LARGE_S: f64 = 3.0;
 /// After a source's disk is lost, for the other holder to notice and take over.
 const TAKEOVER_S: f64 = 120.0;
+/// For a device to see that a task is held up, before its word sets out for the issuer.
+const NOTICED_WITHIN_S: f64 = 10.0;
 
 /// Something that must be done within 30 s once `from` has an old enough path to the message's destination.
 struct Duty {
@@ -54,6 +56,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
         duties.extend(orphan_duty(case, &story));
         if let Some(held_up) = held_up.get(&story.msg).filter(|one| !one.is_unbounded) {
             duties.extend(duty_after_a_loss(case, &story, held_up.free_s, full_s));
+            duties.extend(naming_duties(case, &story, held_up.free_s, full_s));
         }
     }
     for sighting in &case.inside.sightings {
@@ -80,7 +83,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     };
     let routes: FxHashSet<Route> = duties.iter().map(route).collect();
     let rates: FxHashSet<u64> = routes.iter().map(|route| route.2).collect();
-    let paths_at = |bps| lasting_paths(case, routes.iter().copied().filter(|route| route.2 == bps), bps);
+    let paths_at = |bps| lasting_paths(case.script, &case.troubles, routes.iter().copied().filter(|route| route.2 == bps), bps);
     let paths: FxHashMap<_, _> = rates.into_iter().flat_map(paths_at).collect();
     let (mut found, mut limits) = (FxHashMap::default(), Vec::new());
     for duty in &duties {
@@ -183,6 +186,23 @@ fn duty_after_a_loss(case: &Case, task: &Story, free_s: f64, full_s: f64) -> Opt
     })
 }
 
+/// Until those before it have ended, its issuer names some task that holds up that device.
+fn naming_duties(case: &Case, task: &Story, free_s: f64, full_s: f64) -> Vec<Duty> {
+    let (Some(namings), Some(duty)) = (&case.inside.namings, duty_after_a_loss(case, task, 0.0, full_s)) else {
+        return Vec::new();
+    };
+    let named = namings.iter().filter(|one| (one.issuer, one.device) == (task.sent.from, task.sent.to));
+    let silences = without(duty.begins.start..free_s.min(duty.done_s), named.map(|one| one.during.clone()));
+    let owed = |silence: Span| Duty {
+        what: "task held up, and no blocker named",
+        // It takes one crossing for the task to arrive, and another for the word to come back.
+        begins: silence.start + WITHIN_S + NOTICED_WITHIN_S..f64::INFINITY,
+        done_s: silence.end,
+        ..duty
+    };
+    silences.into_iter().map(owed).collect()
+}
+
 fn last_loss_s(case: &Case, task: &Story) -> Option<f64> {
     let ends = [task.sent.from, task.sent.to];
     case.troubles.disk_losses.iter().rfind(|(_, node)| ends.contains(node)).map(|&(at_s, _)| at_s)
@@ -237,9 +257,15 @@ fn held_up_tasks(case: &Case) -> FxHashMap<Msg, HeldUp> {
     held_up
 }
 
+/// Whether two nodes were connected, with their applications up, for 30 s on end `during` this time.
+pub(crate) fn had_a_path(script: &Script, from: NodeId, to: NodeId, during: Span) -> bool {
+    let (route, troubles) = ((Some(from), to, 0), Troubles::new(&script.workload.faults));
+    let paths = lasting_paths(script, &troubles, [route].into_iter(), 0);
+    paths[&route].iter().any(|path| path.start.max(during.start) + WITHIN_S <= path.end.min(during.end))
+}
+
 /// For each route, the spans in which it was connected, with its applications up, for long enough to matter.
-fn lasting_paths(case: &Case, routes: impl Iterator<Item = Route>, least_bps: u64) -> FxHashMap<Route, Vec<Span>> {
-    let (script, troubles) = (case.script, &case.troubles);
+fn lasting_paths(script: &Script, troubles: &Troubles, routes: impl Iterator<Item = Route>, least_bps: u64) -> FxHashMap<Route, Vec<Span>> {
     let mut paths: FxHashMap<Route, Vec<Span>> = routes.map(|route| (route, Vec::new())).collect();
     let counts = |it: &Contact| it.loss < HOPELESS_LOSS && script.workload.radios[it.radio].rate_bps >= least_bps;
     let nodes = &script.workload.nodes;
@@ -259,7 +285,7 @@ fn lasting_paths(case: &Case, routes: impl Iterator<Item = Route>, least_bps: u6
                 let span = since as f64 - HANDOVER_S..era.start as f64 + HANDOVER_S;
                 let gaps = route.0.into_iter().chain([route.1]).flat_map(|node| troubles.interruptions(node));
                 let lasting =
-                    without(span, gaps).into_iter().filter(|span| span.end - span.start >= PATH_AGE_S + WITHIN_S);
+                    without(span, gaps).into_iter().filter(|span| span.end - span.start >= WITHIN_S);
                 paths.entry(*route).or_default().extend(lasting);
             }
         }

@@ -150,23 +150,21 @@ impl Case {
     }
 
     pub fn play(&self) -> Result<Trial, Stuck> {
-        let mut pieces_sent = Vec::new();
+        let (mut pieces_sent, mut namings) = (Vec::new(), None);
         let (mesh, mut findings) = if self.orders.is_empty() {
             let mut mesh = Mesh::new(Arc::new(Script::new(self.workload.clone())), self.options)?;
             let mut operator = Operator::new(&self.workload);
             self.storm(&mut mesh, &mut operator)?;
             let findings;
             (findings, pieces_sent) = self.settle(&mut mesh, &mut operator)?;
+            namings = Some(operator.namings);
             (mesh, findings)
         } else {
             drill::play(self, &self.orders)
         };
-        // A failed commit is a crash like any other, but only the run can say when it struck.
-        let crash = |&Spotlight { node, t_s }| Fault { at_s: t_s, node, kind: FaultKind::Kill, for_s: 0.0, value: 0.0 };
-        let mut as_played = self.workload.clone();
-        as_played.faults.extend(mesh.reopenings().iter().map(crash));
-        let (script, digest) = (Script::new(as_played), mesh.digest());
+        let (script, digest) = (self.with_crashes(&mesh), mesh.digest());
         let (record, mut inside) = mesh.finish()?;
+        inside.namings = namings;
         let script = script.as_played(&record).into_owned();
         self.check_silence(&pieces_sent, &script, &record, &mut findings);
         self.check_outcomes(&script, &record, &inside, &mut findings);
@@ -175,6 +173,14 @@ impl Case {
         let mut summary = Summary::new(&script, &record, Some(&inside));
         summary.verdicts.retain(|verdict| self.demand == Demand::Promptly || verdict.promise != Promise::Prompt);
         Ok(Trial { script, record, summary, digest })
+    }
+
+    /// A failed commit is a crash like any other, but only the run can say when it struck.
+    pub(super) fn with_crashes(&self, mesh: &Mesh) -> Script {
+        let crash = |&Spotlight { node, t_s }| Fault { at_s: t_s, node, kind: FaultKind::Kill, for_s: 0.0, value: 0.0 };
+        let mut as_played = self.workload.clone();
+        as_played.faults.extend(mesh.reopenings().iter().map(crash));
+        Script::new(as_played)
     }
 
     /// Roughly how much there is to read when it fails.

@@ -9,7 +9,7 @@ use embermesh_node::api::Request;
 use embermesh_workload::Workload;
 
 use crate::EventKind;
-use crate::check::{Findings, Promise, Troubles};
+use crate::check::{Findings, Naming, Promise, Troubles};
 use crate::sim::{Mesh, Stuck};
 
 const LOOK_EVERY_S: f64 = 5.0;
@@ -23,6 +23,7 @@ pub struct Operator {
     named_since_s: BTreeMap<MessageId, f64>,
     /// When each was first cancelled.
     pub cancelled_s: BTreeMap<MessageId, f64>,
+    pub namings: Vec<Naming>,
 }
 
 impl Operator {
@@ -35,6 +36,7 @@ impl Operator {
             look_s,
             named_since_s,
             cancelled_s,
+            namings: Vec::new(),
         }
     }
 
@@ -56,6 +58,11 @@ impl Operator {
         let statuses = self.nodes.iter().filter_map(|&node| Some(mesh.node(node)?.status()));
         let since_s = |task| (task, self.named_since_s.get(&task).copied().unwrap_or(now_s));
         self.named_since_s = statuses.flat_map(|status| status.blocking_tasks).map(since_s).collect();
+        self.namings.extend(self.named_since_s.keys().map(|task| Naming {
+            issuer: task.flow.source,
+            device: task.flow.destination,
+            during: now_s..self.look_s,
+        }));
         for (&task, since_s) in self.named_since_s.iter_mut().filter(|(_, since_s)| **since_s + PATIENCE_S <= now_s) {
             let msg = mesh.log().ids_in(task.flow, task.seq..task.seq + 1).next().map(|(_, msg)| msg);
             let accepted = mesh

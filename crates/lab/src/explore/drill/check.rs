@@ -11,7 +11,7 @@ use embermesh_post::picture::tasks::{Counts, TaskState};
 use super::Drill;
 use super::device::{Device, Run, result_of};
 use super::post::Errand;
-use crate::check::Promise;
+use crate::check::{Promise, Troubles, had_a_path};
 
 impl Drill<'_> {
     /// Whatever the post shows is true, at every moment.
@@ -74,6 +74,9 @@ impl Drill<'_> {
 
     fn check_runs(&mut self, device: &Device) {
         let node = device.node;
+        if device.presents_record && self.case.kept_its_disk(self.post.node) {
+            self.check_releases(node);
+        }
         for (turn, run) in device.runs.iter().enumerate() {
             let earlier = &device.runs[..turn];
             self.demand(
@@ -119,6 +122,21 @@ impl Drill<'_> {
         self.demand(is_true, Promise::TrueReports, "a result that no device gave", 0, node);
         if let Some(run) = untold.filter(|_| self.case.kept_its_disk(node) && self.case.kept_its_disk(self.post.node)) {
             self.demand(false, Promise::Kept, "a result never reaches the issuer", run.order, node);
+        }
+    }
+
+    /// A record and the word of a sound issuer settle every doubt, so given a path the operator has nothing to cancel.
+    fn check_releases(&mut self, node: NodeId) {
+        let script = self.case.with_crashes(self.harness.mesh());
+        let losses = Troubles::new(&script.workload.faults).disk_losses;
+        for (task, at_s) in self.operator.cancelled_s.clone() {
+            let Some(number) = self.post.order_of(task).filter(|_| task.flow.destination == node) else { continue };
+            let lost_s = losses.iter().filter(|&&(lost_s, loser)| loser == node && lost_s < at_s).map(|loss| loss.0);
+            let since_s = lost_s.fold(self.post.tried_s[&(Errand::Send, number)], f64::max);
+            let is_needless = at_s < self.earliest_end_s(number)
+                && self.harness.inbox(node.0).contains(&Entry::Skipped(task))
+                && had_a_path(&script, self.post.node, node, since_s..at_s);
+            self.demand(!is_needless, Promise::TaskOrder, "an order had to be cancelled despite a record", number, node);
         }
     }
 
