@@ -41,6 +41,9 @@ impl Core {
         let (now, store) = (self.now(), self.vault.store());
         let mut owed: Vec<Backlog> = Class::ALL.iter().map(|&class| Backlog { class, messages: 0, bytes: 0 }).collect();
         let (mut oldest_ms, mut on_one_disk, mut tasks_behind_a_gap, mut over_capacity) = (None, 0, 0, false);
+        for (_, task) in self.inbox.stalled(&self.flows, &self.clock).values().flatten() {
+            tasks_behind_a_gap += u64::from(task.is_in_time(Class::Task, &self.clock));
+        }
         for (&id, flow) in &self.flows {
             let pieces = flow.owed();
             let age_of_first = |pieces: &Ranges| flow.among(pieces).next().map(|held| self.clock.age(held.stamp).least);
@@ -173,7 +176,10 @@ impl Core {
         }
         if destination == self.me {
             let is_whole = flow.get(seq).is_some_and(|held| flow.held().covers(held.onward()));
+            let stalled = self.inbox.stalled(&self.flows, &self.clock);
+            let is_stalled = stalled.values().flatten().any(|(flow, task)| (*flow, task.seq) == (id.flow, seq));
             let reason = match self.inbox.ledgers().get(&id.flow) {
+                _ if is_stalled => "an earlier task from the same issuer, which may be stale",
                 Some(ledger) if ledger.queued.contains(seq) => "the application to read it",
                 _ if !is_whole => "the rest of its pieces",
                 _ if !self.inbox.log().is_open() => "the application's first read since this node started",

@@ -56,10 +56,65 @@ fn a_task_in_doubt_holds_up_the_next_until_it_is_cancelled_and_ends_in_doubt() {
 
         lacks(&mut mesh, old);
         mesh.meet(1, 2, 3.0 * HOUR_S);
-        let mut heard = mesh.outcomes(old);
-        heard.dedup();
-        assert_eq!((&heard[..2], mesh.delivered(2)), (&[InDoubt, Overdue][..], vec![new]));
-        assert!(heard[2..].iter().all(|outcome| *outcome == InDoubt) && mesh.holdings(1).is_empty());
+        // The second `in_doubt` answers the cancellation.
+        assert_eq!(mesh.outcomes(old), [InDoubt, InDoubt, Overdue], "{restarted:?}");
+        assert!(mesh.delivered(2) == [new] && mesh.holdings(1).is_empty());
+    }
+}
+
+#[test]
+fn an_issuer_awaits_a_cancelled_doubt_until_its_skip_is_read_and_asks_again_if_it_missed_the_word() {
+    for misses_the_word in [false, true] {
+        let (mut mesh, [old, new]) = behind_a_doubt(4.0 * HOUR_S);
+        mesh.run_for(30.0);
+        mesh.act(2, [StopApplication]);
+        mesh.call(1, Request::Cancel(old));
+        mesh.run_for(300.0);
+        mesh.act(2, POWER_CUT);
+        mesh.run_for(30.0);
+        assert!(trace(&mut mesh, old).waiting_for.is_some() && mesh.outcomes(old) == [InDoubt]);
+        mesh.act(1, misses_the_word.then_some(Action::Kill));
+        mesh.act(2, [StartApplication]);
+        if misses_the_word {
+            // The device's own answer lives an hour.
+            mesh.run_for(2.0 * HOUR_S);
+            mesh.act(1, [Action::Start]);
+        }
+        mesh.run_for(30.0);
+        assert!(mesh.was_skipped(old) && mesh.delivered(2) == [new] && mesh.holdings(1).is_empty());
+        assert_eq!((trace(&mut mesh, old).waiting_for, mesh.outcomes(old)), (None, vec![InDoubt, InDoubt]));
+        mesh.run_for(5.0 * HOUR_S);
+        assert_eq!(mesh.outcomes(old), [InDoubt, InDoubt, Overdue]);
+    }
+}
+
+#[test]
+fn a_task_that_may_be_stale_is_named_though_it_blocks_from_inside_the_inbox() {
+    for fate in [&[][..], &[Action::Erase]] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        mesh.meet(1, 2, 20.0);
+        mesh.act(2, [StopApplication]);
+        // This ends the read that was left waiting.
+        mesh.run_for(70.0);
+        let old = mesh.task(1, 2, HOUR_S);
+        mesh.meet(1, 2, 20.0);
+        mesh.act(1, POWER_CUT);
+        let second = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 20.0);
+        (1..=3).for_each(|node| mesh.act(node, [Action::Kill]));
+        mesh.act(1, fate.iter().cloned());
+        mesh.run_for(2.0 * HOUR_S);
+        (1..=3).for_each(|node| mesh.act(node, [Action::Start]));
+        mesh.act(2, [StartApplication]);
+        mesh.connect(2, 3);
+        mesh.meet(1, 2, 20.0);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!((mesh.inbox(2).len(), trace(&mut mesh, new).blocked_by.to_vec()), (0, vec![old]), "{fate:?}");
+        let Reply::Trace(on_device) = mesh.call(2, Request::Trace(new)) else { panic!() };
+        assert!(on_device.waiting_for.unwrap().contains("an earlier task") && mesh.status(2).tasks_behind_a_gap == 2);
+        release(&mut mesh, &[old]);
+        assert_eq!(mesh.delivered(2), [second, new]);
     }
 }
 

@@ -41,15 +41,15 @@ impl Destination<'_> {
     /// Keeps the issuer of a flow informed, and returns when to look again.
     pub(super) fn name_blockers(&mut self, id: FlowId, is_waiting: bool) -> Option<Instant> {
         let (now, issuer) = (self.now(), id.source);
-        if !is_waiting && self.flows.get(&id).is_none_or(|flow| flow.in_doubt.is_empty()) {
+        if !is_waiting && !self.has_a_blocker(id) {
             let mut flows = self.flows.range(every_epoch_of(id));
             let is_free = self.inbox.waits.contains_key(&issuer)
-                && flows.all(|(&id, flow)| flow.in_doubt.is_empty() && self.waiting(id, 1).is_empty());
+                && flows.all(|(&id, _)| !self.has_a_blocker(id) && self.waiting(id, 1).is_empty());
             if is_free && self.inbox.waits.remove(&issuer)?.told.is_some() {
                 // If this is lost, the receipts of the tasks that waited say as much.
                 _ = self.source().send_control(issuer, &Control::HeldUp(Holdup::default()));
             }
-            return None;
+            return self.turns_stale_at(id);
         }
         let wait = self.inbox.waits.entry(issuer).or_insert(Wait { look_at: now + LOOK_EVERY, told: None });
         if now < wait.look_at {
@@ -59,6 +59,18 @@ impl Destination<'_> {
         let told = self.tell_issuer(id, told.as_ref()).or(told);
         self.inbox.waits.insert(issuer, Wait { look_at: now + LOOK_EVERY, told });
         Some(now + LOOK_EVERY)
+    }
+
+    fn has_a_blocker(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| !flow.in_doubt.is_empty())
+            || self.inbox.first_entered(self.flows, id).is_some_and(|task| task.may_be_stale(self.clock))
+    }
+
+    /// When the flow's first entry may be stale, though its lifetime is not yet surely over.
+    fn turns_stale_at(&self, id: FlowId) -> Option<Instant> {
+        let task = self.inbox.first_entered(self.flows, id)?;
+        let left_ms = u64::from(task.lifetime_ms).saturating_sub(self.clock.age(task.stamp).most);
+        (left_ms > 0).then(|| self.now() + Duration::from_millis(left_ms))
     }
 
     /// News goes once the last word has arrived. The same is repeated ever more slowly, for an issuer that is replaced.
@@ -76,7 +88,7 @@ impl Destination<'_> {
         Some(Told { holdup, message, times, repeat_at: now + pause_after(times) })
     }
 
-    /// A task blocks if it is missing, in doubt or in need of its issuer's word. One that only stands behind those does not.
+    /// A task blocks if it is missing, in doubt, perhaps stale or in need of its issuer's word. One that only stands behind those does not.
     fn holdup_of(&mut self, id: FlowId) -> Holdup {
         let flows = self.flows.range(every_epoch_of(id));
         let waiting: Vec<(FlowId, Held)> =
@@ -93,6 +105,16 @@ impl Destination<'_> {
         for (&id, flow) in self.flows.range(every_epoch_of(id)) {
             for task in flow.whole_messages(&flow.in_doubt) {
                 held_up.insert((id.epoch, task.seq));
+                name(id, task.onward(), false);
+            }
+        }
+        let stalled = self.inbox.stalled(self.flows, self.clock).remove(&id.source).unwrap_or_default();
+        let mut has_one_behind = !waiting.is_empty();
+        for (id, task) in stalled.into_iter().rev() {
+            if task.is_in_time(id.class, self.clock) {
+                has_one_behind = true;
+                held_up.insert((id.epoch, task.seq));
+            } else if has_one_behind && task.may_be_stale(self.clock) {
                 name(id, task.onward(), false);
             }
         }

@@ -21,6 +21,7 @@ mod recover;
 mod reserve;
 mod serve;
 mod served;
+mod stalled;
 mod stranded;
 mod vouching;
 mod watch;
