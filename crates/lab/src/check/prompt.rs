@@ -83,7 +83,8 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
     };
     let routes: FxHashSet<Route> = duties.iter().map(route).collect();
     let rates: FxHashSet<u64> = routes.iter().map(|route| route.2).collect();
-    let paths_at = |bps| lasting_paths(case.script, &case.troubles, routes.iter().copied().filter(|route| route.2 == bps), bps);
+    let paths_at =
+        |bps| lasting_paths(case.script, &case.troubles, routes.iter().copied().filter(|route| route.2 == bps), bps);
     let paths: FxHashMap<_, _> = rates.into_iter().flat_map(paths_at).collect();
     let (mut found, mut limits) = (FxHashMap::default(), Vec::new());
     for duty in &duties {
@@ -265,7 +266,12 @@ pub(crate) fn had_a_path(script: &Script, from: NodeId, to: NodeId, during: Span
 }
 
 /// For each route, the spans in which it was connected, with its applications up, for long enough to matter.
-fn lasting_paths(script: &Script, troubles: &Troubles, routes: impl Iterator<Item = Route>, least_bps: u64) -> FxHashMap<Route, Vec<Span>> {
+fn lasting_paths(
+    script: &Script,
+    troubles: &Troubles,
+    routes: impl Iterator<Item = Route>,
+    least_bps: u64,
+) -> FxHashMap<Route, Vec<Span>> {
     let mut paths: FxHashMap<Route, Vec<Span>> = routes.map(|route| (route, Vec::new())).collect();
     let counts = |it: &Contact| it.loss < HOPELESS_LOSS && script.workload.radios[it.radio].rate_bps >= least_bps;
     let nodes = &script.workload.nodes;
@@ -284,8 +290,7 @@ fn lasting_paths(script: &Script, troubles: &Troubles, routes: impl Iterator<Ite
             } else if let Some(since) = since.take() {
                 let span = since as f64 - HANDOVER_S..era.start as f64 + HANDOVER_S;
                 let gaps = route.0.into_iter().chain([route.1]).flat_map(|node| troubles.interruptions(node));
-                let lasting =
-                    without(span, gaps).into_iter().filter(|span| span.end - span.start >= WITHIN_S);
+                let lasting = without(span, gaps).into_iter().filter(|span| span.end - span.start >= WITHIN_S);
                 paths.entry(*route).or_default().extend(lasting);
             }
         }

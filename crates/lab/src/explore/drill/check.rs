@@ -136,7 +136,13 @@ impl Drill<'_> {
             let is_needless = at_s < self.earliest_end_s(number)
                 && self.harness.inbox(node.0).contains(&Entry::Skipped(task))
                 && had_a_path(&script, self.post.node, node, since_s..at_s);
-            self.demand(!is_needless, Promise::TaskOrder, "an order had to be cancelled despite a record", number, node);
+            self.demand(
+                !is_needless,
+                Promise::TaskOrder,
+                "an order had to be cancelled despite a record",
+                number,
+                node,
+            );
         }
     }
 
