@@ -10,6 +10,6 @@
 
 **Test.** `stranding::flapping`.
 
-**Cost.** When such a neighbour really has gone, routes through it last up to 48 s longer. Contacts this short that are more than 48 s apart still carry nothing.
+**Cost.** When such a neighbour really has gone, routes through it last up to 48 s longer, or 12 s if anyone else is heard meanwhile (bug-brief-passes-black-hole-a-steady-path.md). Contacts this short that are more than 48 s apart still carry nothing.
 
 **What failed.** A long meeting at first reset the count. But a meeting that the peer ends at its return looks long, so the two ends reset each other, and cuts of 20 s were never waited out.

@@ -18,3 +18,21 @@ fn a_file_crosses_a_slow_link_in_contacts_of_two_seconds() {
         assert_eq!(after_rounds(&mut mesh, &[file], 33, round), NOTHING, "{rate_bps} bit/s, {apart_s} s apart");
     }
 }
+
+#[test]
+fn brief_passes_do_not_hold_up_a_steady_path() {
+    for (rate_bps, delay_ms) in [(1_000_000, 300.0), (20_000, 100.0)] {
+        let mut workload = Harness::workload(&[Role::Post, Role::Sensor, Role::Drone]);
+        (workload.radios[0].rate_bps, workload.radios[0].delay_ms) = (rate_bps, delay_ms);
+        let mut mesh = Harness::of(workload, Options::default());
+        connect(&mut mesh, &[(POST, 2), (2, 3)]);
+        mesh.run_for(70.0);
+        for pass in 0..8 {
+            contact(&mut mesh, &[(POST, 3)], 3.0, 0.5);
+            let ids = [send(&mut mesh, 3, POST, Class::Reading), send(&mut mesh, POST, 3, Class::Task)];
+            mesh.run_for(30.0);
+            assert!(ids.iter().all(|&id| has_arrived(&mesh, id)), "{rate_bps} bit/s, pass {pass}");
+            mesh.run_for(22.0);
+        }
+    }
+}

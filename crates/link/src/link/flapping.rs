@@ -13,8 +13,10 @@ use crate::meeting::PATIENCE;
 pub const EXCHANGES_TO_BE_OF_USE: u32 = 8;
 /// One brief meeting may be a carrier that has only passed by.
 const FLAPS_FROM: u32 = 2;
-/// Routes go on leading to the peer meanwhile, so this must end within the 60 s after which another path is to be used.
+/// Routes go on leading to the peer meanwhile, so this must end within the 60 s after which a new path is to be used.
 const MOST_DOUBLINGS: u32 = 4;
+/// A path through another neighbour may be old already, and then has only 30 s.
+const MOST_DOUBLINGS_IN_COMPANY: u32 = 2;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 
 /// For each peer, how many meetings lately were too brief to be of use, and when the last one ended.
@@ -30,9 +32,10 @@ impl Flapping {
         self.0.remove(&peer);
     }
 
-    /// Whether to go on waiting for a peer that has not answered for this long.
-    pub fn excuses(&self, peer: NodeId, silence: Duration, now: Instant) -> bool {
-        let count = self.count(peer, now);
+    /// Whether to go on waiting for a peer that has not answered for this long. Anyone was last heard at `heard_at`.
+    pub fn excuses(&self, peer: NodeId, silence: Duration, heard_at: Instant, now: Instant) -> bool {
+        let hears_others = now - heard_at + PATIENCE < silence;
+        let count = self.count(peer, now).min(if hears_others { MOST_DOUBLINGS_IN_COMPANY } else { MOST_DOUBLINGS });
         count >= FLAPS_FROM && silence < PATIENCE * (1 << count)
     }
 

@@ -270,7 +270,9 @@ impl Link {
         }
         let is_jammed = peer.paths.iter().all(|path| self.earshots[path.route.radio].excuses_silence(now));
         // In a jam there is no other way to take, and a crowd would need seconds of air to meet again.
-        let is_excused = |meeting: &Meeting| is_jammed || self.flapping.excuses(id, meeting.liveness.silence(now), now);
+        let is_excused = |meeting: &Meeting| {
+            is_jammed || self.flapping.excuses(id, meeting.liveness.silence(now), self.heard_at, now)
+        };
         if let Some(meeting) = peer.meeting.as_mut().filter(|meeting| meeting_is_over && is_excused(meeting)) {
             meeting.liveness.hold_on(now);
         } else if meeting_is_over {
