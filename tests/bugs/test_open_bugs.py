@@ -6,6 +6,7 @@ A pass does not fail the run, since any change moves the timing of a simulation,
 import json
 import os
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ import pytest
 ROOT = Path(__file__).parents[2]
 BINARY = os.environ.get("EMBERMESH_BINARY", str(ROOT / "target/debug/embermesh"))
 FINDS = Path(os.environ.get("FINDS", ROOT.parent / "shared/finds"))
-PATIENCE_S = 900
+PATIENCE_S = 420
 TIMINGS = 20
 
 pytestmark = pytest.mark.xfail(reason="an open bug")
@@ -21,20 +22,30 @@ pytestmark = pytest.mark.xfail(reason="an open bug")
 
 def listed(name):
     lines = (Path(__file__).parent / name).read_text().splitlines()
-    return [word for line in lines for word in line.partition("#")[0].split()]
+    return [entry for line in lines if (entry := line.partition("#")[0].strip())]
 
 
-def assert_succeeds(*command):
+def build(commit, folder):
+    recipe = f'git archive {commit} | tar -xC "$0" && cd "$0" && cargo build -q --target-dir target'
+    subprocess.run(["sh", "-c", recipe, folder], cwd=ROOT, check=True)
+    return str(folder / "target/debug/embermesh")
+
+
+def assert_succeeds(*command, **settings):
     # `timeout` asks first, so that a script can stop its nodes.
     done = subprocess.run(
         ["timeout", "--kill-after=10", str(PATIENCE_S), *map(str, command)],
-        env=os.environ | {"EMBERMESH_SOURCE": str(ROOT), "RAYON_NUM_THREADS": "2"},
+        env=os.environ
+        | {"EMBERMESH_SOURCE": str(ROOT), "RAYON_NUM_THREADS": "2"}
+        | settings,
         stdin=subprocess.DEVNULL,
         capture_output=True,
         text=True,
         check=False,
     )
-    assert done.returncode == 0, done.stdout + done.stderr
+    if done.returncode:
+        last_words = (done.stdout or done.stderr).strip().rpartition("\n")[2]
+        pytest.xfail(f"exit status {done.returncode}: {last_words[:200]}")
 
 
 @pytest.mark.parametrize("path", listed("scenarios.txt"))
@@ -43,9 +54,23 @@ def test_a_scenario_keeps_every_promise(path, tmp_path):
     assert_succeeds(BINARY, "sim", folder / path, "--out", tmp_path)
 
 
-@pytest.mark.parametrize("path", listed("scripts.txt"))
-def test_real_processes_do_right(path):
-    assert_succeeds(FINDS / path, BINARY)
+@pytest.mark.parametrize("line", listed("scripts.txt"))
+def test_real_processes_do_right(line, tmp_path):
+    path, *words = line.split()
+    settings = dict(word.split("=") for word in words)
+    settings |= {
+        name: build(it[1:], tmp_path)
+        for name, it in settings.items()
+        if it.startswith("@")
+    }
+    own, kits = Path(__file__).parent / "scripts" / path, (FINDS / path).parent
+    assert_succeeds(
+        sys.executable,
+        own if own.exists() else FINDS / path,
+        BINARY,
+        PYTHONPATH=str(kits),
+        **settings,
+    )
 
 
 @pytest.mark.parametrize("seed", listed("seeds.txt"))
