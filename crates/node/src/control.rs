@@ -175,9 +175,10 @@ impl Core {
         let chase_for = cancelled.max().filter(|_| id.class == Class::Task && self.role != Role::Sensor);
         let is_reported = self.source().conclude(id, &notice.0.tally);
         if is_reported {
+            let settles_any = notice.0.tally.most_ranges() > 0;
             self.source().unname(id, &notice.0.tally.arrived());
             self.hear_notice(self.me, notice, chase_for.map(|left| left.min(CHASED_FOR)));
-            self.source().note_answered(id);
+            self.source().note_answered(id, settles_any);
         }
         is_reported
     }

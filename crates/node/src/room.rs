@@ -40,6 +40,9 @@ const URGENT: u64 = 91;
 const OWN_REPORTS: u64 = 92;
 /// For what lets other things leave: a piece that they wait for, or this node's control messages.
 const FINISHING: u64 = 94;
+/// A disk that gives out before the cap has the same levels, as shares of what the store holds, within these bounds.
+const LEAST_GRADED_BYTES: u64 = 1 << 20;
+const MOST_GRADED_BYTES: u64 = 64 << 20;
 /// What is kept for watchers counts toward no level. It has this share while the store is under that level.
 const WATCHERS_SHARE: u64 = 5;
 const WATCHERS_UNDER: u64 = 75;
@@ -341,7 +344,8 @@ impl Room<'_> {
         let store = self.vault.store();
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
-        let kept_back = self.share(100 - level.max(PASSING)).min(64 << 10) / 2;
+        let graded_bytes = self.share(100).min(store.used_bytes().clamp(LEAST_GRADED_BYTES, MOST_GRADED_BYTES));
+        let kept_back = graded_bytes / 100 * (100 - level.max(PASSING)) / 2;
         if store.used_bytes() + bytes > self.share(level) + self.retained_bytes() || !self.fits_in_memory(level, bytes)
         {
             Err(Full::Cap)

@@ -144,7 +144,7 @@ impl Vault {
             }
             return Ok((record, bytes));
         }
-        let record = put(&mut *self.store, stored.flow.class, &Note::Placeholder.to_bytes())?;
+        let record = put_placeholder(&mut *self.store, stored.flow.class)?;
         self.escape_buffer.records.insert(record, self.buffer.clone());
         Ok((record, self.buffer.len()))
     }
@@ -154,7 +154,7 @@ impl Vault {
         self.buffer.clear();
         stored.encode(&mut self.buffer);
         self.untidy = true;
-        let record = put(&mut *self.store, stored.flow.class, &Note::Placeholder.to_bytes())?;
+        let record = put_placeholder(&mut *self.store, stored.flow.class)?;
         self.escape_buffer.let_in_lone(
             MessageId { flow: stored.flow, seq: stored.piece.seq },
             record,
@@ -269,6 +269,15 @@ fn put(store: &mut dyn Store, class: Class, record: &[u8]) -> Result<RecordId, F
         let is_freeing = class == Class::Control && fits(store, Reserve::Settling, (STEP_BYTES + record.len()) / 2);
         if is_freeing { Ok(store.put_reserved(record)) } else { Err(full) }
     })
+}
+
+/// It is bookkeeping, so it fits on a full disk and over a lowered cap, which is when pieces must pass through memory.
+fn put_placeholder(store: &mut dyn Store, class: Class) -> Result<RecordId, Full> {
+    let record = Note::Placeholder.to_bytes();
+    match fits(store, Reserve::Bookkeeping, STEP_BYTES / 2) {
+        true => Ok(store.put_reserved(&record)),
+        false => put(store, class, &record),
+    }
 }
 
 /// A short message of this node's own is padded to the size of the two notes that may take its place, so that cancelling

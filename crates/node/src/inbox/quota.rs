@@ -22,12 +22,12 @@ const STORE_FOR_DOUBT: u64 = 100;
 const MOST_RANGES: u64 = 16_384;
 /// Well beyond what a source lets its floor rise before it says so.
 const FRONT_PIECES: u64 = 256;
-/// The part of those that questions about what has expired may use.
-const RANGES_PER_EXPIRY: u64 = 4;
 const STORE_BYTES_PER_RANGE: u64 = 256;
 /// The part of the store that each copy of a ledger may take, however many ranges that is.
 const STORE_PER_LEDGER: u64 = 24;
 const MOST_LEDGER_BYTES: u64 = 512 << 10;
+/// The part of that which questions about what has expired may use.
+const LEDGER_PER_EXPIRY: u64 = 4;
 /// A control message is read into memory whole.
 const MOST_CONTROL_BYTES: u64 = 1 << 20;
 
@@ -93,15 +93,17 @@ impl Destination<'_> {
     /// again once the front of the flow has come near.
     pub(super) fn may_record_expiry(&self, id: FlowId, seq: Seq) -> bool {
         let is_affordable = |Ledger { tally, .. }: &Ledger| {
-            (tally.expired.iter().len() as u64) < self.most_ranges() / RANGES_PER_EXPIRY
+            most_encoded_bytes(&tally.expired) < self.most_ledger_bytes() / LEDGER_PER_EXPIRY
                 || seq < tally.floor.saturating_add(FRONT_PIECES)
+                // What follows on adds no range, and may join two.
+                || tally.expired.contains(seq - 1)
                 || tally.arrived().contains(seq)
         };
         self.may_record(id, seq) && self.inbox.ledgers.get(&id).is_none_or(is_affordable)
     }
 
-    fn most_ranges(&self) -> u64 {
-        (self.vault.store().capacity_bytes() / STORE_BYTES_PER_RANGE).min(MOST_RANGES)
+    fn most_ledger_bytes(&self) -> u64 {
+        (self.vault.store().capacity_bytes() / STORE_PER_LEDGER).min(MOST_LEDGER_BYTES)
     }
 
     /// A ledger that is full of holes takes only what follows on from something, which is how they get filled. It also
@@ -112,13 +114,13 @@ impl Destination<'_> {
         let sets = [&tally.delivered, &tally.expired, &tally.in_doubt].into_iter().chain(held);
         let ranges: u64 = sets.clone().map(|set| set.iter().len() as u64).sum();
         let follows_on = || sets.clone().any(|set| set.contains(seq - 1));
-        let most = self.most_ranges();
+        let most = (self.vault.store().capacity_bytes() / STORE_BYTES_PER_RANGE).min(MOST_RANGES);
         let front_end = tally.floor.saturating_add(FRONT_PIECES);
         let extends_front = || tally.arrived().union(held.unwrap_or(&Ranges::default())).covers(front_end - 1..seq);
         // A question about what is here already adds nothing.
         let is_known = || sets.clone().any(|set| set.contains(seq));
         // Only its source can close a flow's gaps, and that may be gone for good.
-        let most_bytes = (self.vault.store().capacity_bytes() / STORE_PER_LEDGER).min(MOST_LEDGER_BYTES);
+        let most_bytes = self.most_ledger_bytes();
         ranges < most
             || sets.clone().map(most_encoded_bytes).sum::<u64>() < most_bytes
             || seq < front_end

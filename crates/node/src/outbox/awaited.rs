@@ -89,6 +89,8 @@ pub struct Inquiry {
     is_answered: bool,
     /// What is awaited has changed since the question was written.
     is_outdated: bool,
+    /// The question could not name all that is awaited.
+    has_more: bool,
     /// The cancelled messages that wait to share a control message.
     cancelled: Ranges,
 }
@@ -163,9 +165,9 @@ impl Source<'_> {
     }
 
     /// An answer may leave some messages open, and asking the same again at once would never end.
-    pub fn note_answered(&mut self, id: FlowId) {
+    pub fn note_answered(&mut self, id: FlowId, settles_any: bool) {
         match self.outbox.inquiries.get_mut(&id) {
-            Some(inquiry) if !inquiry.is_outdated => inquiry.is_answered = true,
+            Some(inquiry) if !(inquiry.is_outdated || (inquiry.has_more && settles_any)) => inquiry.is_answered = true,
             _ => self.inquire_afresh(id),
         }
     }
@@ -193,7 +195,8 @@ impl Source<'_> {
             let mut inquiry = self.outbox.inquiries[&id].clone();
             let is_near = self.router.route(id.destination).is_some();
             let is_on_its_way = inquiry.question.is_some_and(|one| self.is_holding(one));
-            let is_time = inquiry.repeat_at <= now && (!is_on_its_way || (inquiry.is_outdated && !is_near));
+            let is_partial = inquiry.is_outdated || inquiry.has_more;
+            let is_time = inquiry.repeat_at <= now && (!is_on_its_way || (is_partial && !is_near));
             let open = open.entry(id.destination).or_insert_with(|| self.questions_open(id.destination));
             if is_time && *open >= MOST_QUESTIONS_OPEN {
                 let wait = self.next_review_in(id).min(if is_near { TURN_SOUGHT_EVERY } else { REVIEW_EVERY });
@@ -208,8 +211,8 @@ impl Source<'_> {
                 if asked.latest.is_some() {
                     inquiry.repeat_at = now + REVIEW_EVERY * (1 << inquiry.times_asked.min(MOST_DOUBLINGS));
                     inquiry.times_asked += u32::from(asked.count > 0);
-                    (inquiry.question, inquiry.is_answered, inquiry.is_outdated) =
-                        (asked.latest, false, asked.has_more);
+                    (inquiry.question, inquiry.has_more) = (asked.latest, asked.has_more);
+                    (inquiry.is_answered, inquiry.is_outdated) = (false, false);
                 }
             }
             self.outbox.inquiries.insert(id, Inquiry { due: now + self.next_review_in(id), ..inquiry });
@@ -331,7 +334,13 @@ impl Source<'_> {
         let unasked = Ranges::from(0..MAX_SEQ).without(covered);
         let folded = self.outbox.folds.among(id, &unasked).take(MOST_UNFOLDED_AT_ONCE);
         let single = self.outbox.awaited_in(id).filter(|one| unasked.contains(one.id.seq)).filter(is_due);
-        self.spans_of(id, folded.chain(single.cloned()))
+        // Lowest first, since a ledger that is short of room takes only what closes its gaps.
+        let (mut folded, mut single) = (folded.peekable(), single.peekable());
+        let in_order = std::iter::from_fn(|| {
+            let is_lower = |one: &Awaited| single.peek().is_none_or(|other| one.id < other.id);
+            folded.next_if(is_lower).or_else(|| single.next().cloned())
+        });
+        self.spans_of(id, in_order)
     }
 
     /// As many of `messages` as one question can name.

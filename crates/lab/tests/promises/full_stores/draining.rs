@@ -196,3 +196,37 @@ fn the_status_says_what_fills_a_store() {
     assert_eq!([1, 2].map(|node| largest(&mut mesh, node)), ["inbox", "own messages"]);
     assert!(mesh.status(3).store_use.carried > 30_000);
 }
+
+#[test]
+fn a_relay_on_a_full_disk_or_over_its_cap_still_forwards_and_delivers() {
+    for is_disk_full in [true, false] {
+        let mut mesh = Harness::new(&[Post, Truck, Sensor, Post]);
+        mesh.readings(2, 4, 1000);
+        match is_disk_full {
+            true => mesh.disk(2).set_size_limit(Some(0)),
+            false => lower_cap(&mut mesh, 2, 128_000),
+        }
+        mesh.connect(1, 2);
+        mesh.connect(2, 3);
+        mesh.run_for(30.0);
+        let (reading, through, to) = (mesh.reading(3, 1, DAY_S), mesh.task(1, 3, DAY_S), mesh.task(1, 2, DAY_S));
+        mesh.run_for(60.0);
+        assert_eq!([mesh.received(1), mesh.delivered(3), mesh.delivered(2)], [[reading], [through], [to]]);
+    }
+}
+
+#[test]
+fn readings_that_fill_a_card_leave_room_for_alerts() {
+    [16_000_000, 8_000_000, 4_000_000, 2_000_000].into_iter().for_each(alerts_fit_on_a_full_card_of);
+}
+
+fn alerts_fit_on_a_full_card_of(card_bytes: u64) {
+    let mut workload = Harness::workload(&[Post, Sensor, Post]);
+    workload.nodes[1].storage_bytes = 1 << 30;
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.disk(2).set_size_limit(Some(card_bytes));
+    while !batch(&mut mesh, 2, 3, Class::Reading, 300, DAY_S, 200).is_empty() {}
+    for _ in 0..10 {
+        mesh.send(2, 1, Class::Alert, &[1; 400], DAY_S).unwrap();
+    }
+}

@@ -2,8 +2,9 @@
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
+use embermesh_node::api::Outcome;
 
-use super::batch;
+use super::{all_end_as, batch};
 use crate::*;
 
 #[test]
@@ -41,4 +42,57 @@ fn live_tasks_run_among_thousands_that_are_cancelled() {
         let ran = mesh.delivered(2);
         assert!(ran == live, "{} of {}, relayed: {is_relayed}", ran.len(), live.len());
     }
+}
+
+/// Sensor 2, alone, takes `pairs` of readings with these lifetimes by turns.
+fn by_turns(mesh: &mut Harness, lifetimes_s: [f64; 2], pairs: usize) -> Vec<[MessageId; 2]> {
+    (0..pairs).map(|_| lifetimes_s.map(|lifetime_s| batch(mesh, 2, 1, Class::Reading, 20, lifetime_s, 1)[0])).collect()
+}
+
+fn sensor_and_post_of(storage_bytes: u64) -> Harness {
+    let mut workload = Harness::workload(&[Post, Sensor]);
+    workload.nodes.iter_mut().zip([storage_bytes, 1 << 30]).for_each(|(node, cap)| node.storage_bytes = cap);
+    Harness::of(workload, Options::default())
+}
+
+#[test]
+fn a_restarted_source_learns_of_each_expiry_from_a_small_post() {
+    for pairs in [500, 3000] {
+        let mut mesh = sensor_and_post_of(128_000);
+        let ids = by_turns(&mut mesh, [5.0, 25.0], pairs).concat();
+        mesh.act(2, [Action::Kill, Action::Start]);
+        mesh.run_for(60.0);
+        mesh.meet(1, 2, 120.0);
+        assert!(all_end_as(&mesh, &ids, Outcome::Expired), "{pairs}");
+    }
+}
+
+/// The flow's oldest reading is damaged, and holds its floor down for a day.
+fn behind_a_damaged_reading(storage_bytes: u64, pairs: usize) -> (Harness, Vec<[MessageId; 2]>) {
+    let mut mesh = sensor_and_post_of(storage_bytes);
+    mesh.send(2, 1, Class::Reading, &[1; 2000], DAY_S).unwrap();
+    let middle = mesh.disk(2).data_bytes() - 1500;
+    mesh.disk(2).scramble_at(middle, 8);
+    let ids = by_turns(&mut mesh, [5.0, DAY_S], pairs);
+    mesh.run_for(20.0);
+    mesh.connect(1, 2);
+    mesh.run_for(120.0);
+    assert_eq!(mesh.status(2).damaged_records, 1);
+    (mesh, ids)
+}
+
+#[test]
+fn a_damaged_reading_withholds_no_report_of_later_ones() {
+    let (mesh, ids) = behind_a_damaged_reading(1 << 30, 6000);
+    let [short, live] = [0, 1].map(|which| ids.iter().map(|pair| pair[which]).collect::<Vec<_>>());
+    assert_eq!(mesh.received(1), live);
+    assert!(all_end_as(&mesh, &short, Outcome::Expired));
+}
+
+#[test]
+fn a_question_that_settles_nothing_is_not_repeated_at_once() {
+    let (mut mesh, _) = behind_a_damaged_reading(128_000, 1000);
+    let before = mesh.status(2).counters.pieces_sent;
+    mesh.run_for(20.0);
+    assert!(mesh.status(2).counters.pieces_sent - before < 10);
 }
