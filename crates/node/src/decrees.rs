@@ -69,8 +69,7 @@ impl Core {
             self.spread(decree, self.me);
         }
         room?;
-        self.store_published(key);
-        Ok(())
+        self.store_published(key)
     }
 
     pub fn hear_decree(&mut self, from: NodeId, decree: Decree) -> Result<(), Malformed> {
@@ -86,14 +85,14 @@ impl Core {
     }
 
     /// A data folder that has moved to a new fleet brings the old fleet's decrees.
-    pub fn recover_decree(&mut self, decree: Decree, slot: NoteSlot) {
+    pub fn recover_decree(&mut self, decree: Decree, slot: NoteSlot, is_published: bool) {
         if self.keyring.is_genuine_decree(&decree) && !self.decrees.has(&decree) {
             let is_revocation = matches!(decree.ruling, Ruling::Revoke { .. });
             let key = self.obey(decree);
             if is_revocation {
                 self.decrees.note_recent(key);
             }
-            self.decrees.storage.recover_decree(key, slot);
+            self.decrees.storage.recover_decree(key, slot, is_published);
         } else {
             self.vault.erase(slot);
         }

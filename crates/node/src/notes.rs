@@ -74,6 +74,8 @@ pub enum Note {
     /// The ledgers of finished starts.
     Pack(Pack),
     Decree(Box<Decree>),
+    /// One that was published at this node, which may have the only copy.
+    Published(Box<Decree>),
     RevokedKeys(RevokedKeys),
     /// The generation of the keys that the node last ran with. There is none for the first.
     Generation(u16),
@@ -158,6 +160,7 @@ wire_enum!(Note {
     101 => PackedReports(reports),
     110 => RevokedKeys(page),
     111 => Generation(generation),
+    115 => Published(decree),
 });
 
 impl Note {

@@ -66,6 +66,9 @@ impl Core {
     pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
         let is_in_step = digest == self.decrees.digest;
         self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.was_in_step = is_in_step);
+        if is_in_step {
+            self.decrees.storage.handle_spread();
+        }
         if is_in_step || self.decrees.by_key.is_empty() {
             return;
         }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use embermesh_bundle::{Malformed, NodeId, Reader, Role, Wire};
 use embermesh_trust::Ruling;
 
+use crate::api::Refusal;
 use crate::core::Core;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
@@ -56,12 +57,22 @@ pub struct Storage {
     unsorted: Vec<(u64, NoteSlot)>,
     /// Those on disk for the sake of other nodes.
     carried: Vec<(u64, NoteSlot)>,
+    /// Those that were published here, and that no other node is known to have.
+    published: BTreeMap<u64, NoteSlot>,
     needed: BTreeSet<u64>,
 }
 
 impl Storage {
-    pub(super) fn recover_decree(&mut self, key: u64, slot: NoteSlot) {
-        self.unsorted.push((key, slot));
+    pub(super) fn recover_decree(&mut self, key: u64, slot: NoteSlot, is_published: bool) {
+        match is_published {
+            true => _ = self.published.insert(key, slot),
+            false => self.unsorted.push((key, slot)),
+        }
+    }
+
+    /// A neighbour has all that this node has.
+    pub(super) fn handle_spread(&mut self) {
+        self.unsorted.extend(std::mem::take(&mut self.published));
     }
 
     pub(super) fn handle_new(&mut self, key: u64) {
@@ -70,10 +81,6 @@ impl Storage {
 
     pub(super) fn handle_revoked(&mut self, node: NodeId) {
         self.unlisted.insert(node);
-    }
-
-    fn has(&self, key: u64) -> bool {
-        self.needed.contains(&key) || self.carried.iter().chain(&self.unsorted).any(|(one, _)| *one == key)
     }
 }
 
@@ -109,11 +116,20 @@ impl Core {
         }
     }
 
-    /// This node may be the only one that has it. The caller has checked the room.
-    pub(super) fn store_published(&mut self, key: u64) {
-        if !self.decrees.storage.has(key) && self.vault.can_note(0) {
-            self.write_decree(key);
+    /// This node may be the only one that has it, so no other decree may displace it.
+    pub(super) fn store_published(&mut self, key: u64) -> Result<(), Refusal> {
+        let Storage { needed, published, carried, unsorted, unsaved, .. } = &mut self.decrees.storage;
+        if needed.contains(&key) || published.contains_key(&key) {
+            return Ok(());
         }
+        self.vault.room_to_note(0)?;
+        for list in [carried, unsorted] {
+            list.extract_if(.., |(one, _)| *one == key).for_each(|(_, slot)| self.vault.erase(slot));
+        }
+        unsaved.remove(&key);
+        published.insert(key, self.vault.write(&Note::Published(Box::new(self.decrees.by_key[&key].clone()))));
+        self.vault.sync();
+        Ok(())
     }
 
     /// Brings up to date the page that `node` belongs on, and returns whether there was room.

@@ -128,3 +128,22 @@ fn a_data_folder_that_moves_to_a_new_fleet_leaves_the_old_decrees_behind() {
     assert_works(&mut mesh);
     assert_eq!(mesh.status(2).counters.rejected, 0);
 }
+
+#[test]
+fn decrees_that_are_published_at_a_lone_small_node_outlive_its_restart() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[], &[(2, SMALL_BYTES)]);
+    for round in rotations(&mesh, 80).chunks(80) {
+        round.iter().for_each(|ruling| mesh.publish(2, ruling.clone()));
+        mesh.run_for(1);
+        mesh.start(2);
+        mesh.connect(1, 2);
+        mesh.run_for(30);
+        let digest = mesh.core(1).decrees.digest();
+        assert_eq!(mesh.core(2).decrees.digest(), digest);
+        // The next meeting shows that they have spread, which makes room for more.
+        mesh.start(1);
+        mesh.run_for(60);
+        mesh.cut(1, 2);
+    }
+    assert_eq!(revoked(&mut mesh, 1), 80);
+}
