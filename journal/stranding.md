@@ -26,8 +26,7 @@ In `sim`, one seed each. "After" has the other fixes of 0.4.0 that were in by th
 | flapping | 0.3.0 | 0.8, 3.5 | | 188, 278 | 52.0 |
 | | after | 0.8, 3.5 | | 188, 266 | 52.0 |
 
-`copy-pressure` breaks the 30 s in all three builds below, and has grown worse. Most of the extra air came before these fixes. Why fewer readings arrive with them is not known:
-each kind of record takes about the same air, and only one seed was played.
+`copy-pressure` breaks the 30 s in all three builds below, on seed 1. [More seeds](copy-pressure-spread.md) show that these fixes are not why fewer readings arrive.
 
 | build | readings delivered by the end, of 24,000 | late | MB on air |
 | --- | --- | --- | --- |
