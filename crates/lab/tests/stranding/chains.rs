@@ -1,6 +1,7 @@
 //! Fixed nodes whose links are jammed by turns.
 
 use embermesh_bundle::Role;
+use embermesh_lab::faults::Action::{Kill, Start};
 
 use crate::*;
 
@@ -23,6 +24,26 @@ fn messages_reach_the_post_over_a_chain_that_is_never_whole() {
 fn messages_reach_a_device_over_a_chain_that_is_never_whole() {
     let messages = [Class::Task, Class::Reading, Class::Bulk].map(|class| (POST, 7, class));
     assert_eq!(outstanding_on_a_chain(6, 12, &messages), NOTHING);
+}
+
+#[test]
+fn messages_lie_still_on_a_cut_chain_whose_sensors_have_restarted() {
+    let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor]);
+    connect(&mut mesh, &line(POST..=3));
+    mesh.run_for(20.0);
+    mesh.cut(POST, 2);
+    mesh.run_for(20.0);
+    for sensor in [2, 3] {
+        mesh.act(sensor, [Kill, Start]);
+        mesh.run_for(10.0);
+    }
+    let ids = [Class::Reading, Class::Bulk].map(|class| send(&mut mesh, 3, POST, class));
+    let [before, after] = [(); 2].map(|()| {
+        mesh.run_for(60.0);
+        [2, 3].map(|sensor| mesh.status(sensor).counters.pieces_sent)
+    });
+    assert_eq!(before, after);
+    assert_eq!(after_rounds(&mut mesh, &ids, 1, |mesh| contact(mesh, &[(POST, 2)], 60.0, 10.0)), NOTHING);
 }
 
 /// An open bug.

@@ -48,8 +48,10 @@ impl Core {
     /// The sensor that is a step toward `post`, and from when it may be used.
     pub(super) fn way_of_news(&self, post: NodeId) -> Option<(NodeId, Instant)> {
         let (informant, heard_at) = self.scheme.informant(post)?;
-        (heard_at >= self.relay.carriers.absent_by(NEWS_SPREADS_WITHIN)?)
-            .then_some((informant, heard_at + ADVERT_WITHIN))
+        // Since an earlier meeting it may have restarted, and have this node's own news for its best. That would be a loop.
+        let met_at = self.neighbours.get(&informant)?.opened_at;
+        let counts_from = self.relay.carriers.absent_by(NEWS_SPREADS_WITHIN)?.max(met_at);
+        (heard_at >= counts_from).then_some((informant, heard_at + ADVERT_WITHIN))
     }
 
     /// From when a flow with no route is copied to every sensor in earshot, with or without a share.
