@@ -8,7 +8,7 @@
 
 **Fix.** Expiries may take a quarter of the ledger's bytes. That is about 65,000 ranges at the default cap, and 530 at 128 kB.
 
-**Test.** `a_damaged_reading_withholds_no_report_of_later_ones` in `crates/lab/tests/promises/full_stores/holes.rs`.
+**Test.** `a_damaged_reading_withholds_no_report_of_later_ones` in `crates/lab/tests/promises/full_stores/holes.rs`. It also passes without the fix, for a reason that was not found. Only the case on real processes was seen to fail before and pass after.
 
 **Cost.** In a small ledger, expiries take more of the room that live messages could use.
 

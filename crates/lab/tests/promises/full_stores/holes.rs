@@ -74,6 +74,7 @@ fn behind_a_damaged_reading(storage_bytes: u64, pairs: usize) -> (Harness, Vec<[
     let middle = mesh.disk(2).data_bytes() - 1500;
     mesh.disk(2).scramble_at(middle, 8);
     let ids = by_turns(&mut mesh, [5.0, DAY_S], pairs);
+    mesh.act(2, [Action::Kill, Action::Start]);
     mesh.run_for(20.0);
     mesh.connect(1, 2);
     mesh.run_for(120.0);
