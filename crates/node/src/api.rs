@@ -118,7 +118,8 @@ pub enum Reply {
     Posts(Posts),
     Health(Vec<HealthReport>),
     Revoked(Vec<Revocation>),
-    Announced(Vec<(NodeId, Role)>),
+    /// Each with its role and the generation of its keys.
+    Announced(Vec<(NodeId, Role, u16)>),
     Status(Box<Status>),
     Done,
     Refused(Refusal),

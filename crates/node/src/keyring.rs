@@ -249,8 +249,8 @@ impl Keyring {
         self.announced.get(node).filter(|one| !self.is_revoked(node, one.generation))
     }
 
-    pub fn announced_nodes(&self) -> Vec<(NodeId, Role)> {
-        self.announced.iter().map(|one| (one.node, one.role)).collect()
+    pub fn announced_nodes(&self) -> Vec<(NodeId, Role, u16)> {
+        self.announced.iter().map(|one| (one.node, one.role, one.generation)).collect()
     }
 
     pub fn revoke(&mut self, node: NodeId, up_to_generation: u16) {

@@ -166,7 +166,8 @@ pub async fn poll_node(post: Post) -> Result<()> {
             // After the revocations, so that a successor announced with one does not make it look like a rotation.
             if let Ok(Reply::Announced(all)) = post.node.call(Request::ListAnnounced).await {
                 post.with(|picture, _| {
-                    all.into_iter().for_each(|(node, role)| picture.nodes.note_announced(node, role))
+                    all.into_iter()
+                        .for_each(|(node, role, generation)| picture.nodes.note_announced(node, role, generation))
                 });
             }
             sleep(SAMPLE_EVERY).await;

@@ -1,6 +1,6 @@
 //! What has been heard from each node, and where it is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
@@ -22,7 +22,8 @@ pub struct Nodes {
     enrolled: BTreeMap<NodeId, Enrolled>,
     /// Only a certified node can be heard, so the fleet bounds this.
     sightings: Table<NodeId, Sighting>,
-    announced: BTreeSet<NodeId>,
+    /// The highest generation of keys that each has been announced with.
+    announced: BTreeMap<NodeId, u16>,
     trails: BTreeMap<NodeId, BTreeMap<Moment, Place>>,
 }
 
@@ -134,7 +135,7 @@ impl Nodes {
         Ok(Self {
             enrolled,
             sightings: Table::load("nodes", saved)?,
-            announced: BTreeSet::new(),
+            announced: BTreeMap::new(),
             trails: BTreeMap::new(),
         })
     }
@@ -183,8 +184,9 @@ impl Nodes {
         sighting.alive = sighting.alive.max(Some(at));
     }
 
-    pub fn note_announced(&mut self, node: NodeId, role: Role) {
-        self.announced.insert(node);
+    pub fn note_announced(&mut self, node: NodeId, role: Role, generation: u16) {
+        let highest = self.announced.entry(node).or_default();
+        *highest = generation.max(*highest);
         self.enrolled.entry(node).or_insert(Enrolled { role, place: None, name: None });
     }
 
@@ -193,7 +195,7 @@ impl Nodes {
         let known = known.filter(|known| known.up_to_generation == up_to_generation);
         if known.is_none_or(|known| known.has_successor != has_successor) {
             // In a rotation the new keys come well before the old ones end, so any sign of life counts as theirs.
-            let is_rotation = has_successor && self.announced.contains(&node);
+            let is_rotation = self.announced.get(&node).is_some_and(|&newest| newest > up_to_generation);
             let at = known.map_or(if is_rotation { Moment(0) } else { now }, |known| known.at);
             self.sightings.edit_or_default(node).revoked = Some(Revoked { up_to_generation, has_successor, at });
         }
@@ -286,9 +288,11 @@ mod tests {
         assert!(!is_revoked_after(0, true, 3, 2));
         assert!(is_revoked_after(1, false, 4, 5));
         assert!(is_revoked_after(2, true, 7, 6), "revoked and announced at once");
-        nodes.note_announced(DRONE, Role::Drone);
+        nodes.note_announced(DRONE, Role::Drone, 4);
         nodes.note_revoked(Revocation { node: DRONE, up_to_generation: 3, has_successor: true }, Moment(NOW.0 + 9));
         assert!(!nodes.get(DRONE).unwrap().is_revoked, "a rotation");
+        nodes.note_revoked(Revocation { node: DRONE, up_to_generation: 4, has_successor: true }, Moment(NOW.0 + 9));
+        assert!(nodes.get(DRONE).unwrap().is_revoked, "the keys of that rotation");
     }
 
     #[test]
