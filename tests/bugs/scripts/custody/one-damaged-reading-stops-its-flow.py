@@ -8,7 +8,8 @@ CAP=128000 gives the post a small store. OVERSIZE=1 with that uses a reading too
 from kit import *
 
 post, sensor = members("post", "sensor")
-link(post, sensor)
+post.peers.append(sensor)
+sensor.peers.append(post)
 post.cap = int(os.environ.get("CAP", 0)) or None
 is_oversize = "OVERSIZE" in os.environ
 sensor.start().follow()
