@@ -246,9 +246,8 @@ impl Session {
             failure = read => failure,
             failure = write => failure,
         };
-        // The work still learns of the broker's last verdicts.
-        let _ = work.now_or_never();
-        failure.map(|never| match never {})
+        // The work still learns of the broker's last verdicts, which may be all that it needed.
+        work.now_or_never().filter(Result::is_ok).unwrap_or(failure.map(|never| match never {}))
     }
 }
 
