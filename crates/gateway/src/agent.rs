@@ -38,7 +38,7 @@ use crate::bp::status::{Event, Subject};
 use crate::bp::{Bundle, CreationTimestamp, Eid, Id, ReasonCode, Unacceptable, millis};
 use crate::routes::{Hop, Routes, node_endpoint};
 pub use crate::spool::Ticket;
-use crate::spool::{Digest, Lane, Moment, Origin, Parcel, Queues, Seen, Spool};
+use crate::spool::{Digest, Lane, Moment, Origin, Parcel, Queues, Seen, Slot, Spool};
 
 /// The lifetime of the gateway's own reports and signals.
 const REPORT_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -139,7 +139,7 @@ impl Agent {
                 continue;
             }
             parcel.joins = parcel.joins.map(|_| agent.set_of(parcel.origin, &bundle));
-            agent.queues.insert(ticket, slot(&agent.routes, &parcel, &bundle));
+            agent.queues.insert(ticket, agent.slot(&parcel, &bundle));
             agent.queues.release(ticket);
             if let (Some(set), Ok((span, _))) = (parcel.joins, bundle.span()) {
                 agent.joining.entry(set).or_default().insert(span);
@@ -165,10 +165,10 @@ impl Agent {
 
     /// Call it a few times a second. Custody signals gather between calls.
     pub fn handle_timeout(&mut self) {
-        self.queues.advance(self.clock_ms);
         while let Some(ticket) = self.queues.first_expired(self.clock_ms) {
             self.delete(ticket, &expired());
         }
+        self.queues.advance(self.clock_ms);
         for (custodian, signal) in mem::take(&mut self.unsent_signals) {
             self.originate(custodian, signal.encode());
         }
@@ -178,7 +178,7 @@ impl Agent {
         }
     }
 
-    /// Their sources have heard `delivered`, which is final.
+    /// Only tasks expire.
     pub fn expired_exports(&self) -> u64 {
         self.spool.expired_exports()
     }
@@ -234,10 +234,16 @@ impl Agent {
     }
 
     /// Spools a bundle. The caller has checked its origin's share.
-    fn hold(&mut self, origin: Origin, bundle: &Bundle, age: Duration, joins: Option<Digest>) -> Result<(), Rejection> {
+    fn hold(
+        &mut self,
+        origin: Origin,
+        bundle: &Bundle,
+        age: Duration,
+        joins: Option<Digest>,
+    ) -> Result<Ticket, Rejection> {
         let parcel = self.parcel(identity(bundle), origin, millis(age), joins);
         self.spool.put(parcel, &bundle.encode()).map_err(|_| Rejection::Full)?;
-        let (slot, earliest_ms) = (slot(&self.routes, &parcel, bundle), *self.witnesses.date_ms(self.now()).start());
+        let (slot, earliest_ms) = (self.slot(&parcel, bundle), *self.witnesses.date_ms(self.now()).start());
         if slot.is_task && earliest_ms.abs_diff(parcel.arrived_wall_ms) > dating::AGREE_WITHIN_MS {
             self.spool.put_earlier_date(parcel.ticket, earliest_ms).map_err(|_| Rejection::Full)?;
         }
@@ -248,7 +254,12 @@ impl Agent {
         } else {
             self.uncommitted.push(parcel.ticket)
         }
-        Ok(())
+        Ok(parcel.ticket)
+    }
+
+    fn slot(&self, parcel: &Parcel, bundle: &Bundle) -> Slot {
+        let slot = slot(&self.routes, parcel, bundle);
+        Slot { expires_ms: self.next_renewal_ms(parcel, bundle).unwrap_or(slot.expires_ms), ..slot }
     }
 
     fn parcel(&self, digest: Digest, origin: Origin, age_on_arrival_ms: u64, joins: Option<Digest>) -> Parcel {
@@ -258,7 +269,9 @@ impl Agent {
 
     fn load(&mut self, ticket: Ticket) -> Option<(Parcel, Bundle)> {
         let (parcel, bytes) = self.spool.get(ticket)?;
-        Some((parcel, Bundle::decode(&bytes).ok()?))
+        let mut bundle = Bundle::decode(&bytes).ok()?;
+        self.renew(&parcel, &mut bundle);
+        Some((parcel, bundle))
     }
 
     fn load_or_drop(&mut self, ticket: Ticket) -> Option<(Parcel, Bundle)> {
@@ -269,6 +282,7 @@ impl Agent {
                 self.queues.release(whole);
             } else if self.spool.holds(ticket) {
                 tracing::error!("a bundle is damaged in the spool, and is lost");
+                self.spool.abandon(ticket);
                 self.discard(ticket);
             }
             None
@@ -345,9 +359,18 @@ impl Agent {
         self.discard(ticket);
     }
 
+    /// Gives the bundle up, unless it can be renewed.
     fn delete(&mut self, ticket: Ticket, cause: &Unacceptable) {
         let ticket = self.whole_of(ticket);
         let loaded = self.load(ticket);
+        if let Some((parcel, bundle)) = loaded.as_ref().filter(|(parcel, bundle)| self.is_renewable(parcel, bundle)) {
+            self.discard_parts(ticket);
+            self.unqueue(ticket);
+            self.queues.insert(ticket, self.slot(parcel, bundle));
+            // Not at once, since the caller may be emptying its lane.
+            return self.queues.release_at(ticket, self.clock_ms);
+        }
+        self.spool.abandon(ticket);
         self.discard(ticket);
         if let Some((parcel, bundle)) = loaded {
             if is_export(&parcel, &bundle) {
@@ -359,10 +382,14 @@ impl Agent {
     }
 
     fn discard(&mut self, ticket: Ticket) {
-        let lane = self.queues.slot(ticket).map(|slot| slot.lane);
         self.discard_parts(ticket);
-        self.queues.remove(ticket);
+        self.unqueue(ticket);
         self.spool.remove(ticket);
+    }
+
+    fn unqueue(&mut self, ticket: Ticket) {
+        let lane = self.queues.slot(ticket).map(|slot| slot.lane);
+        self.queues.remove(ticket);
         self.set_aside_ms.remove(&ticket);
         match lane {
             Some(Lane::Peer(peer)) => self.custodians[peer].forget(ticket),

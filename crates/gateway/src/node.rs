@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use embermesh_bundle::Class;
 use embermesh_client::{Client, Error, Lookout, Recorder, json};
 use embermesh_daemon::Fault;
-use embermesh_node::api::{Claim, Delivery, Entry, Position, Read, Reader, Reply, Request};
+use embermesh_node::api::{Claim, Delivery, Entry, Position, Read, Reader, Reply, Request, TaskResult};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -46,6 +46,7 @@ pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> In
         never = repeat("submitting to the node", || application.submit()) => never,
         never = repeat("reading the node's inbox", || application.read_inbox()) => never,
         never = repeat("reading the node's reports", || application.read_reports()) => never,
+        never = repeat("telling issuers of abandoned tasks", || application.tell_issuers()) => never,
     }
 }
 
@@ -180,6 +181,30 @@ impl Application<'_> {
             self.clocks_heard.set(status.neighbours.first().map(|_| Instant::now()));
         }
         Ok(())
+    }
+
+    /// `delivered` is final, but a task's result may follow it.
+    async fn tell_issuers(&self) -> Result<(), Error> {
+        let next = |agent: &mut Agent| Some(agent.abandoned_tasks()).filter(|tasks| !tasks.is_empty());
+        let (tasks, mut outcome) = (self.gateway.when(next).await, Ok(()));
+        // A crash must not bring back a task that has been called lost.
+        self.gateway.committed(self.gateway.with(|agent| agent.commits_needed())).await;
+        for task in tasks {
+            let text = "the gateway gave it up, with no acknowledgement from the next node".into();
+            match self.client.finish(task, TaskResult { succeeded: false, text }).await {
+                Err(Error::Refused(refusal)) if !refusal.is_temporary() => {
+                    tracing::warn!("the issuer of {task} cannot be told that it was given up: {refusal}");
+                }
+                // That may concern only this issuer.
+                Err(later @ Error::Refused(_)) => {
+                    outcome = Err(later);
+                    continue;
+                }
+                told => told?,
+            }
+            self.gateway.with(|agent| agent.handle_issuer_told(task));
+        }
+        outcome
     }
 
     async fn read_reports(&self) -> Result<(), Error> {

@@ -4,7 +4,7 @@ mod queues;
 mod records;
 mod seen;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use embermesh_bundle::{MessageId, Wire};
 use embermesh_node::api::Booking;
@@ -33,6 +33,7 @@ struct Held {
     booked: Option<(RecordId, Booked)>,
     part: Option<Part>,
     earlier_date_ms: Option<i64>,
+    task: Option<MessageId>,
     is_latecomer: bool,
 }
 
@@ -51,6 +52,7 @@ pub struct Spool {
     seen: SeenIndex,
     /// Exports that went before their turn. None may be forgotten until then. `None` if the disk had no room.
     ahead: HashMap<Digest, Option<RecordId>>,
+    abandoned: BTreeMap<MessageId, Option<RecordId>>,
     /// Written with every commit.
     pub state: State,
     state_record: Option<RecordId>,
@@ -80,6 +82,7 @@ impl Spool {
             next_ticket: Ticket(0),
             seen: SeenIndex::new(memory_bytes),
             ahead: HashMap::new(),
+            abandoned: BTreeMap::new(),
             state: State::default(),
             state_record: None,
             expired_exports: 0,
@@ -108,6 +111,8 @@ impl Spool {
                 Record::Part(part) => spool.index_part(id, part),
                 Record::EarlierDate { ticket, wall_ms } => spool.index_earlier_date(id, ticket, wall_ms),
                 Record::Ahead(digest) => _ = spool.ahead.insert(digest, Some(id)),
+                Record::Task { ticket, id: task } => spool.index_task(id, ticket, task),
+                Record::Abandoned(task) => _ = spool.abandoned.insert(task, Some(id)),
                 Record::ExpiredExports(count) => {
                     (spool.expired_exports, spool.expired_exports_record) = (count, Some(id))
                 }
@@ -190,6 +195,30 @@ impl Spool {
         let record = self.store.put(&record).inspect_err(|_| self.remove(ticket))?;
         self.index_earlier_date(record, ticket, wall_ms);
         Ok(())
+    }
+
+    pub fn put_task(&mut self, ticket: Ticket, id: MessageId) -> Result<(), Full> {
+        let record = self.store.put(&Record::Task { ticket, id }.to_bytes()).inspect_err(|_| self.remove(ticket))?;
+        self.index_task(record, ticket, id);
+        Ok(())
+    }
+
+    /// If the bundle is an exported task, notes that it will never be passed on.
+    pub fn abandon(&mut self, ticket: Ticket) {
+        if let Some(task) = self.held.get(&ticket).and_then(|held| held.task) {
+            let put = || put_freeing(&mut *self.store, &Record::Abandoned(task).to_bytes(), 0).ok();
+            self.abandoned.entry(task).or_insert_with(put);
+            self.dirty = true;
+        }
+    }
+
+    pub fn abandoned(&self) -> impl Iterator<Item = MessageId> {
+        self.abandoned.keys().copied()
+    }
+
+    pub fn forget_abandoned(&mut self, task: MessageId) {
+        self.abandoned.remove(&task).flatten().into_iter().for_each(|record| self.store.remove(record));
+        self.dirty = true;
     }
 
     pub fn earlier_date_ms(&self, ticket: Ticket) -> Option<i64> {
@@ -339,7 +368,16 @@ impl Spool {
         let records = Vec::with_capacity(1);
         self.held.insert(
             parcel.ticket,
-            Held { parcel, records, charge_bytes: 0, booked: None, part: None, earlier_date_ms: None, is_latecomer },
+            Held {
+                parcel,
+                records,
+                charge_bytes: 0,
+                booked: None,
+                part: None,
+                earlier_date_ms: None,
+                task: None,
+                is_latecomer,
+            },
         );
         self.held_digests.insert(parcel.digest);
         self.next_ticket = self.next_ticket.max(Ticket(parcel.ticket.0 + 1));
@@ -368,6 +406,11 @@ impl Spool {
     fn index_earlier_date(&mut self, record: RecordId, ticket: Ticket, wall_ms: i64) {
         self.extend(ticket, record, 0);
         self.held.entry(ticket).and_modify(|held| held.earlier_date_ms = Some(wall_ms));
+    }
+
+    fn index_task(&mut self, record: RecordId, ticket: Ticket, id: MessageId) {
+        self.extend(ticket, record, 0);
+        self.held.entry(ticket).and_modify(|held| held.task = Some(id));
     }
 
     fn extend(&mut self, ticket: Ticket, record: RecordId, len: usize) {

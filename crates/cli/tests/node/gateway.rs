@@ -7,7 +7,7 @@ use std::process::Command;
 
 use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::{Entry, Submission, Watch};
+use embermesh_node::api::{Entry, Outcome, Submission, Watch};
 
 use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually};
 
@@ -31,6 +31,32 @@ async fn a_reading_passes_a_file_that_is_larger_than_the_spool() {
     passes_a_file(", custody = true", Class::Reading, Class::Bulk, 10).await;
 }
 
+#[tokio::test]
+async fn the_issuer_of_a_task_that_expires_in_the_spool_hears_that_it_failed() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let _sensor = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let settings = format!(
+        "socket = 'api.sock'\nspool = 'spool'\nlisten = '{}'\nexport = {{ to = 'ipn:7.1', lifetime_s = 1 }}\n\
+         peers = [{{ id = 'ipn:7.0', accept_from = ['127.0.0.1'], plaintext = true }}]",
+        rig.address(2),
+    );
+    let _gateway = start_gateway(&rig, 2, settings);
+    let task = Submission { envelope: envelope(2, Class::Task), body: b"land".to_vec() };
+    let task = post.client.submit(task).await.unwrap().id;
+    eventually(async || {
+        let reports = post.client.watch_reports(Watch { max_entries: 9, ..FIRST }).await.unwrap().items;
+        reports.iter().any(|(it, _)| it.id == task && matches!(&it.outcome, Outcome::Finished(it) if !it.succeeded))
+    })
+    .await;
+}
+
+fn start_gateway(rig: &Rig, node: u32, settings: String) -> Process {
+    let path = rig.path(node, "gateway.toml");
+    fs::write(&path, settings).unwrap();
+    Process(Command::new(BINARY).arg("gateway").arg("--settings").arg(path).spawn().unwrap())
+}
+
 /// Files go to a peer that is down, and `class` goes to one that is up.
 async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count: usize) {
     let rig = Rig::new(&[Post, Sensor]);
@@ -51,7 +77,6 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
         peer(7),
         peer(8)
     );
-    fs::write(rig.path(1, "gateway.toml"), settings).unwrap();
     sensor
         .client
         .submit_batch(vec![Submission { envelope: envelope(1, backlog), body: b"smoke=4".to_vec() }; count])
@@ -59,8 +84,7 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
         .unwrap();
     eventually(async || post.client.status().await.unwrap().inbox_unread > count as u64 + 1).await;
     sensor.client.submit(Submission { envelope: envelope(1, class), body: b"fire".to_vec() }).await.unwrap();
-    let mut command = Command::new(BINARY);
-    let _gateway = Process(command.arg("gateway").arg("--settings").arg(rig.path(1, "gateway.toml")).spawn().unwrap());
+    let _gateway = start_gateway(&rig, 1, settings);
 
     let mut stream = None;
     eventually(async || {

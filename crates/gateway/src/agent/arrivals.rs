@@ -137,14 +137,14 @@ impl Agent {
             next.keys.protect(bundle.clone(), &self.own)?;
         }
         let origin = self.origin(sender);
-        let class = class_of(origin, &bundle);
+        let class = class_of(&self.routes, origin, &bundle);
         if hop == Some(Hop::Application) && class == Some(Class::Task) && !self.spool.has_room_to_remember_a_task() {
             return Err(Rejection::Full);
         }
         if !replaces_fragments {
             self.require_room(origin, class)?;
         }
-        self.hold(origin, &bundle, age, None).map(|()| Arrival::New)
+        self.hold(origin, &bundle, age, None).map(|_| Arrival::New)
     }
 
     /// An administrative record for the gateway. It asks for no status reports, so only custody signals matter.
@@ -169,7 +169,7 @@ impl Agent {
             }
             (Sender::Peer(from), Hop::Application) => match node_and_class(&bundle.primary.destination) {
                 Some((_, class)) if !is_record && self.settings.peers[from].classes.contains(&class) => {
-                    match class_of(self.origin(sender), bundle) {
+                    match class_of(&self.routes, self.origin(sender), bundle) {
                         Some(_) => Ok(hop),
                         None => unavailable(format!("it is larger than any {class} may be")),
                     }
@@ -185,7 +185,8 @@ impl Agent {
     /// of the block, so a task must be alive by both.
     fn age_on_arrival(&self, sender: Sender, hop: Option<Hop>, bundle: &Bundle) -> Duration {
         let transit = if let Sender::Gateway { transit } = sender { transit } else { Duration::ZERO };
-        let is_task = hop == Some(Hop::Application) && class_of(self.origin(sender), bundle) == Some(Class::Task);
+        let is_task =
+            hop == Some(Hop::Application) && class_of(&self.routes, self.origin(sender), bundle) == Some(Class::Task);
         let (earliest_ms, latest_ms) = self.witnesses.date_ms(self.now()).into_inner();
         let now_ms = u64::try_from(if is_task { latest_ms } else { earliest_ms } - DTN_EPOCH_UNIX_MS).ok();
         let by_date = (bundle.primary.id.timestamp.creation_time().zip(now_ms))

@@ -110,11 +110,11 @@ pub fn created_for(parcel: &Parcel, lifetime: Duration, age: Duration, wall_ms: 
     let Some(wall_ms) = wall_ms else { return created(parcel.arrived_wall_ms, age_on_arrival) };
     let since_arrival = Duration::from_millis(wall_ms.saturating_sub(parcel.arrived_wall_ms).max(0) as u64);
     let ahead = (age_on_arrival + since_arrival).saturating_sub(age);
-    created(parcel.arrived_wall_ms, age_on_arrival)
-        .filter(|_| ahead <= lifetime.saturating_sub(age_on_arrival) / 2)
-        .or_else(|| {
+    created(parcel.arrived_wall_ms, age_on_arrival).filter(|_| ahead <= lifetime.saturating_sub(age) / 2).or_else(
+        || {
             // Rounded up, so that sendings soon after one another still agree.
             let created_ms = created(wall_ms, age)?.millisecs();
             Some(DtnTime::new(created_ms.next_multiple_of(MINUTE_MS)))
-        })
+        },
+    )
 }

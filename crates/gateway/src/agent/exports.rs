@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Wire};
+use embermesh_bundle::{Class, MessageId, Wire};
 use embermesh_node::api::Delivery;
 use hardy_bpv7::dtn_time::DtnTime;
 
+use super::labels::{class_of, is_export};
 use super::{Agent, Rejection, dating, identity};
-use crate::bp::{Bundle, CreationTimestamp, Eid, FragmentInfo, HopInfo, Id, Type};
-use crate::routes::class_endpoint;
+use crate::bp::{Bundle, CreationTimestamp, Eid, FragmentInfo, HopInfo, Id, Type, millis};
+use crate::routes::{class_endpoint, node_and_class};
 use crate::settings::Peer;
-use crate::spool::{Digest, Origin};
+use crate::spool::{Digest, Origin, Parcel};
 
 const EXPORT_HOP_LIMIT: u64 = 64;
 const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
@@ -76,7 +77,47 @@ impl Agent {
         self.require_room(Origin::Mesh, Some(flow.class))?;
         let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
         let age = if stays_undated { dating::leave_undated(&mut bundle, message.age) } else { message.age };
-        self.hold(Origin::Mesh, &bundle, age, None).map(|()| (digest, true))
+        let ticket = self.hold(Origin::Mesh, &bundle, age, None)?;
+        if flow.class == Class::Task {
+            self.spool.put_task(ticket, message.id).inspect_err(|_| self.discard(ticket)).or(Err(Rejection::Full))?;
+        }
+        Ok((digest, true))
+    }
+
+    /// The exported tasks that were given up. Their issuers have heard `delivered`, and are owed a result.
+    pub fn abandoned_tasks(&self) -> Vec<MessageId> {
+        self.spool.abandoned().collect()
+    }
+
+    pub fn handle_issuer_told(&mut self, task: MessageId) {
+        self.spool.forget_abandoned(task);
+    }
+
+    /// An export's source has heard `delivered`, so the export waits however long its peer is away. Only a task must end.
+    pub(super) fn is_renewable(&self, parcel: &Parcel, bundle: &Bundle) -> bool {
+        is_export(parcel, bundle) && class_of(&self.routes, parcel.origin, bundle) != Some(Class::Task)
+    }
+
+    /// Each time half of its lifetime has passed in the spool, an export gets the lifetime and the destination of a new one.
+    pub(super) fn renew(&self, parcel: &Parcel, bundle: &mut Bundle) {
+        let Some(next_ms) = self.next_renewal_ms(parcel, bundle) else { return };
+        let (export, primary) = (&self.settings.export, &mut bundle.primary);
+        let held_ms = next_ms - self.renewal_step_ms() - parcel.arrived_ms;
+        let lifetime = Duration::from_millis(parcel.age_on_arrival_ms + held_ms) + export.lifetime();
+        primary.lifetime = primary.lifetime.max(lifetime);
+        if let Some((_, class)) = node_and_class(&primary.id.source).filter(|_| held_ms > 0) {
+            primary.destination = export.destination(class).clone();
+        }
+    }
+
+    pub(super) fn next_renewal_ms(&self, parcel: &Parcel, bundle: &Bundle) -> Option<u64> {
+        let held_ms = self.clock_ms.saturating_sub(parcel.arrived_ms);
+        let next_ms = parcel.arrived_ms + (held_ms + 1).next_multiple_of(self.renewal_step_ms());
+        self.is_renewable(parcel, bundle).then_some(next_ms)
+    }
+
+    fn renewal_step_ms(&self) -> u64 {
+        millis(self.settings.export.lifetime()) / 2
     }
 
     fn date_fragments_of(&mut self, message: &Delivery) -> Option<DtnTime> {

@@ -18,7 +18,7 @@ pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
     let primary = &bundle.primary;
     let block_bytes: usize = bundle.extensions.iter().chain([&bundle.payload]).map(|block| block.data.len()).sum();
     let small = (block_bytes as u64) < MAX_INLINE_BYTES / 2;
-    let class = class_of(parcel.origin, bundle);
+    let class = class_of(routes, parcel.origin, bundle);
     let (lane, rank) = match (parcel.joins, routes.hop(&primary.destination)) {
         (Some(set), _) => (Lane::Joining(set), bundle.span().map_or(0, |(span, _)| span.start)),
         (_, Some(Hop::Peer(peer))) => {
@@ -44,15 +44,17 @@ pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
     };
     let left_ms = millis(primary.lifetime).saturating_sub(parcel.age_on_arrival_ms).min(millis(MAX_LIFETIME));
     let is_task = class == Some(Class::Task);
-    let line = (is_task && matches!(lane, Lane::Peer(_) | Lane::Mesh(_, Class::Task)))
+    let line = (is_task && matches!(lane, Lane::Peer(_) | Lane::Mesh(..)))
         .then(|| Digest::of(&hardy_cbor::encode::emit(&(&primary.id.source, &primary.destination)).0));
     Slot { lane, rank, expires_ms: parcel.arrived_ms + left_ms, is_task, line }
 }
 
 /// An export's source names its class, and any other bundle's destination does. What is too large for that has none.
-pub fn class_of(origin: Origin, bundle: &Bundle) -> Option<Class> {
+pub fn class_of(routes: &Routes, origin: Origin, bundle: &Bundle) -> Option<Class> {
     let primary = &bundle.primary;
-    let was_message = origin == Origin::Mesh && primary.report_to.is_null();
+    let is_from_beyond =
+        bundle.block(Type::PreviousNode).is_some() && matches!(routes.hop(&primary.id.source), Some(Hop::Gateway(_)));
+    let was_message = origin == Origin::Mesh && primary.report_to.is_null() && !is_from_beyond;
     let (_, class) = node_and_class(if was_message { &primary.id.source } else { &primary.destination })?;
     let (_, len) = bundle.span().ok()?;
     (!primary.flags.is_admin_record && len <= largest_of(class)).then_some(class)

@@ -1,14 +1,15 @@
 //! Fragments that wait in the spool for the rest of their bundle.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::Wire;
+use embermesh_bundle::{Ranges, Wire};
 
 use super::arrivals::{Arrival, origin_of};
 use super::{Agent, Rejection, Sender, identity};
 use crate::bp::{Bundle, Eid, Id, ReasonCode, Type, Unacceptable, fragments};
 use crate::routes::Hop;
-use crate::spool::{Digest, Lane, Origin};
+use crate::spool::{Digest, Lane, Origin, Ticket};
 
 impl Agent {
     /// Keeps a fragment, or with the last one accepts the whole bundle.
@@ -28,6 +29,7 @@ impl Agent {
         }
         let origin = self.origin(sender);
         let set = self.set_of(origin, &fragment);
+        self.drop_lost_fragments(set, &span);
         let mut arrived = self.joining.get(&set).cloned().unwrap_or_default();
         if self.spool.knows(&identity_of_whole(&fragment)) {
             return Ok(Arrival::Copy);
@@ -52,10 +54,7 @@ impl Agent {
         let joined =
             fragments::join(in_order.filter_map(|it| it.map_or_else(|| last.take(), |it| Some(self.load(it)?.1))));
         let Some(mut whole) = joined else {
-            // The rest can be sent again only if it is known to be missing.
-            let kept = others.into_iter().filter_map(|(_, ticket)| self.load_or_drop(ticket)?.1.span().ok());
-            let kept = kept.map(|(span, _)| span).collect();
-            self.joining.entry(set).and_modify(|arrived| *arrived = kept);
+            self.recount_fragments(set);
             let why = "some of its fragments have expired or are damaged";
             return Err(Unacceptable::new(ReasonCode::DepletedStorage, why).into());
         };
@@ -64,6 +63,28 @@ impl Agent {
         let arrival = self.accept(sender, hop, whole, age, !others.is_empty())?;
         others.into_iter().for_each(|(_, ticket)| self.discard(ticket));
         Ok(arrival)
+    }
+
+    /// Before `span` is taken for a repeat, the fragments that brought it must still be there, and sound.
+    fn drop_lost_fragments(&mut self, set: Digest, span: &Range<u64>) {
+        if !self.joining.get(&set).is_some_and(|arrived| arrived.covers(span.clone())) {
+            return;
+        }
+        let before_end: Vec<_> = self.queues.ready_in(Lane::Joining(set)).take_while(|it| it.0 < span.end).collect();
+        let first = before_end.partition_point(|&(offset, _)| offset <= span.start).saturating_sub(1);
+        if !self.spans_of(&before_end[first..]).covers(span.clone()) {
+            self.recount_fragments(set);
+        }
+    }
+
+    /// What has expired or is damaged can be sent again only if it is known to be missing.
+    fn recount_fragments(&mut self, set: Digest) {
+        let kept = self.spans_of(&self.queues.ready_in(Lane::Joining(set)).collect::<Vec<_>>());
+        self.joining.entry(set).and_modify(|arrived| *arrived = kept);
+    }
+
+    fn spans_of(&mut self, fragments: &[(u64, Ticket)]) -> Ranges {
+        fragments.iter().filter_map(|&(_, ticket)| Some(self.load_or_drop(ticket)?.1.span().ok()?.0)).collect()
     }
 
     /// A peer adds only to a bundle that it could have sent whole: by the same route, and under the same keys. The

@@ -14,6 +14,7 @@ use crate::spool::{Booked, Lane, Parcel, Ticket};
 const MOST_IN_A_BATCH: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
+const RESUBMIT_AFTER_MS: u64 = 60_000;
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 
 pub type Batch = Vec<(Ticket, Submission)>;
@@ -65,10 +66,26 @@ impl Agent {
         let mut stopped = HashSet::new();
         for (ticket, result) in results {
             match result {
-                Ok(message) => self.complete(ticket, Some(message)),
+                Ok(message) => self.accepted(ticket, message),
                 Err(refusal) => self.refused(ticket, refusal, &mut stopped),
             }
         }
+    }
+
+    fn accepted(&mut self, ticket: Ticket, message: MessageId) {
+        if self.awaits_receipt(ticket) {
+            // Its booking makes that the same message, and a node that has lost its disk then reports it again.
+            self.queues.release_at(ticket, self.clock_ms + RESUBMIT_AFTER_MS);
+        } else {
+            self.complete(ticket, Some(message));
+        }
+    }
+
+    /// Bundles reach another gateway in no order, so a task keeps its place in line until that gateway has it.
+    fn awaits_receipt(&self, ticket: Ticket) -> bool {
+        self.queues
+            .slot(ticket)
+            .is_some_and(|it| it.is_task && matches!(it.lane, Lane::Mesh(to, _) if self.is_gateway(to)))
     }
 
     /// The node gave no answer. The bookings make it safe to ask again.
@@ -99,9 +116,13 @@ impl Agent {
     }
 
     pub fn handle_report(&mut self, report: &Report) {
-        // The node has accepted it, and a crash has lost its answer.
-        if let Some(ticket) = self.spool.booked_as(report.id) {
-            self.complete(ticket, Some(report.id));
+        match (self.spool.booked_as(report.id), &report.outcome) {
+            (Some(ticket), Outcome::Expired) if self.awaits_receipt(ticket) => self.delete(ticket, &expired()),
+            // Any other may be one whose acceptance was lost in a crash.
+            (Some(ticket), outcome) if *outcome == Outcome::Delivered || !self.awaits_receipt(ticket) => {
+                self.complete(ticket, Some(report.id));
+            }
+            _ => {}
         }
         let event = match report.outcome {
             // Another gateway is not the bundle's destination, and sends reports of its own.
@@ -160,7 +181,8 @@ impl Agent {
             lifetime: left.min(MAX_LIFETIME),
             key: Some(format!("bundle-{:032x}", parcel.digest.bits())),
             booking: booked.and_then(|booked| booked.booking.parse().ok()),
-            receipt: self.settings.status_reports && Subject::of(&bundle).wants_outcome(),
+            receipt: self.awaits_receipt(parcel.ticket)
+                || (self.settings.status_reports && Subject::of(&bundle).wants_outcome()),
         };
         if !self.is_gateway(to) {
             return Ok(Submission { envelope, body: bundle.payload.data });

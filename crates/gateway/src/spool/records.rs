@@ -130,11 +130,18 @@ pub enum Record {
     },
     /// An export whose message has still to come in its turn.
     Ahead(Digest),
+    /// The mesh task that this bundle was made of.
+    Task {
+        ticket: Ticket,
+        id: MessageId,
+    },
+    /// An exported task that was given up, and whose issuer is still to be told.
+    Abandoned(MessageId),
 }
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
     5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
-    9 => Ahead(digest)
+    9 => Ahead(digest), 10 => Task { ticket, id }, 11 => Abandoned(id)
 });
 
 impl Record {

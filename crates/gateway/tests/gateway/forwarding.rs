@@ -385,7 +385,7 @@ fn a_retry_after_a_crash_has_the_same_booking_and_the_same_bytes() {
     let booking = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d".parse().unwrap();
     let mut rig = Rig::new("", "", "");
     for number in 1..=3 {
-        rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", number, b"across")).unwrap();
+        rig.receive(0, &bundle("ipn:100.1", "ipn:300.3", number, b"across")).unwrap();
     }
     rig.wait(SECOND);
     let batch = rig.agent.next_for_mesh();

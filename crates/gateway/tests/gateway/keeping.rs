@@ -10,7 +10,6 @@ use embermesh_node::api::{Booking, Delivery, Outcome, Refusal, Report};
 use crate::rig::*;
 
 const SMALL_SPOOL: &str = "max_bundle_bytes = 20000\nspool_bytes = 1000000";
-const BOOKING: &str = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d";
 const EVERY_CLASS: &str = r#"classes = ["task", "alert", "reading", "bulk"]"#;
 
 fn reading(number: u64) -> Bundle {
@@ -61,17 +60,6 @@ fn an_export_that_the_peer_refuses_holds_up_nothing_and_is_offered_at_the_next_s
     assert_eq!(rig.sent_to(0).len(), 1);
     rig.agent.handle_new_session(0);
     assert_eq!(rig.sent_to(0), [refused]);
-}
-
-#[test]
-fn an_export_that_expires_is_counted() {
-    let mut rig = Rig::new("", "", "");
-    rig.agent.export(&delivery(Class::Reading, 0, 4), 0, b"wind".to_vec()).unwrap();
-    rig.receive(1, &bundle("ipn:200.1", "ipn:100.1", 1, b"not an export")).unwrap();
-    rig.wait(SECOND);
-    rig.wait(25 * HOUR);
-    rig.lose_power();
-    assert_eq!(rig.agent.expired_exports(), 1);
 }
 
 #[test]
@@ -215,4 +203,22 @@ fn a_report_that_comes_before_the_nodes_answer_is_passed_on() {
     rig.agent.handle_report(&Report { id: booking.id(), outcome: Outcome::Delivered });
     assert!(status_report(&rig.sent_to(0)[0]).delivered.is_some());
     assert!(rig.sent_to_mesh().is_empty());
+}
+
+#[test]
+fn the_repeat_of_a_fragment_that_has_expired_or_is_damaged_is_kept() {
+    for is_damaged in [false, true] {
+        let mut rig = Rig::new("", "", "");
+        let whole = bundle("ipn:100.1", "ipn:41.4", 1, &payload(90_000));
+        let fragments = whole.encode_fragments(31_000).unwrap();
+        let mut fragments: Vec<_> = fragments.iter().map(|it| Bundle::decode(it).unwrap()).collect();
+        fragments[0].set_age(if is_damaged { SECOND } else { HOUR - 2 * SECOND });
+        fragments[..2].iter().for_each(|fragment| rig.receive(0, fragment).unwrap());
+        rig.wait(SECOND);
+        is_damaged.then(|| rig.disk.scramble_at(15_000, 16));
+        rig.wait(2 * SECOND);
+        fragments[0].set_age(SECOND);
+        fragments.iter().for_each(|fragment| rig.receive(0, fragment).unwrap());
+        assert!(rig.bodies_sent_to_mesh() == [payload(90_000)]);
+    }
 }

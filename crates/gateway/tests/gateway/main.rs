@@ -1,5 +1,6 @@
 mod bpsec;
 mod custody;
+mod exports;
 mod forwarding;
 mod keeping;
 mod parsers;

@@ -15,6 +15,7 @@ use embermesh_store::{LogStore, SimDisk, Store};
 use hardy_bpv7::status_report::{AdministrativeRecord, BundleStatusReport};
 
 pub const NODE: NodeId = NodeId(9);
+pub const BOOKING: &str = "41-1-reading-00c0ffee1234-7.5.04d588cb41b8022d6b49d20069a0e02d";
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const HOUR: Duration = Duration::from_secs(3600);
 
@@ -105,7 +106,7 @@ pub struct Rig {
     pub now: Now,
     node: NodeId,
     settings: Arc<Settings>,
-    disk: SimDisk,
+    pub disk: SimDisk,
     starts: u64,
     pub submitted: u64,
 }

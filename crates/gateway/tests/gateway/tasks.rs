@@ -1,8 +1,9 @@
 //! A task crosses the gateway in order and within its lifetime, whatever the clocks say.
 
 use embermesh_bundle::Class;
-use embermesh_gateway::agent::Transferred;
-use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id};
+use embermesh_gateway::agent::{Sender, Transferred};
+use embermesh_gateway::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, Id, Type};
+use embermesh_node::api::{Booking, Outcome, Report};
 use hardy_bpv7::dtn_time::DtnTime;
 
 use crate::rig::*;
@@ -120,4 +121,49 @@ fn no_task_passes_an_earlier_one_that_is_larger_or_was_refused() {
     assert_eq!(numbers(rig.sent_to(1)), [4]);
     rig.wait(5 * SECOND);
     assert_eq!(numbers(rig.sent_within(1, 40_000)), [1, 1, 2, 3]);
+}
+
+/// Plays a node that books and accepts what is due for another gateway. Returns the bundles' numbers.
+fn submit_under(rig: &mut Rig, booking: Booking) -> Vec<u64> {
+    rig.wait(SECOND);
+    let batch = rig.agent.next_for_mesh();
+    let batch = rig.agent.booked(batch, std::iter::repeat(Ok(booking)));
+    rig.agent.submitted(batch.iter().map(|&(ticket, _)| (ticket, Ok(booking.id()))));
+    let sent = numbers(batch.iter().map(|(_, it)| Bundle::decode(&it.body).unwrap()).collect());
+    assert!(batch.iter().all(|(_, it)| it.envelope.receipt), "{sent:?} ask for no receipt");
+    rig.wait(SECOND);
+    sent
+}
+
+#[test]
+fn a_task_for_another_gateway_waits_until_that_has_the_one_before_or_never_will() {
+    let booking: Booking = BOOKING.parse().unwrap();
+    for last_outcome in [Outcome::Delivered, Outcome::Expired] {
+        let mut rig = Rig::new("", "", "");
+        rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", 1, &payload(60_000))).unwrap();
+        rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", 2, b"land")).unwrap();
+        assert_eq!(submit_under(&mut rig, booking), [1]);
+        rig.agent.handle_report(&Report { id: booking.id(), outcome: Outcome::InDoubt });
+        assert_eq!(submit_under(&mut rig, booking), [0; 0]);
+        rig.lose_power();
+        assert_eq!(submit_under(&mut rig, booking), [1]);
+        rig.agent.handle_report(&Report { id: booking.id(), outcome: last_outcome });
+        assert_eq!(submit_under(&mut rig, booking), [2]);
+    }
+}
+
+#[test]
+fn tasks_from_another_gateway_leave_in_order_whatever_their_sources_service() {
+    let mut rig = Rig::new("", "", "");
+    for number in [1, 2] {
+        let mut task = bundle("ipn:300.3", "ipn:200.1", number, b"land");
+        task.primary.report_to = Eid::Null;
+        task.set(Type::PreviousNode, &eid("ipn:20.0"));
+        rig.agent.receive(Sender::Gateway { transit: SECOND }, &task.encode()).unwrap();
+    }
+    rig.offer(1, usize::MAX, Transferred::RefusedForNow).unwrap();
+    rig.wait(SECOND);
+    assert!(rig.sent_to(1).is_empty());
+    rig.wait(5 * SECOND);
+    assert_eq!(numbers(rig.sent_to(1)), [1, 2]);
 }
