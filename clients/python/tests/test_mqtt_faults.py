@@ -10,6 +10,7 @@ import threading
 import time
 from contextlib import suppress
 
+import pytest
 import test_mqtt
 from rig import PATIENCE_S, eventually
 from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks, troubles
@@ -329,7 +330,8 @@ def test_a_post_that_lost_its_topic_while_down_answers_only_what_the_new_post_ne
     assert ["id" in reply for reply in broker.replies("after")] == [True]
 
 
-def test_one_post_sends_each_task_that_is_published_just_before_or_after_a_new_claim(rig, broker, other_fleet):
+@pytest.mark.parametrize("past", ["none", "another topic", "another topic and folder", "this topic, then another"])
+def test_one_post_sends_each_task_that_is_published_just_before_or_after_a_new_claim(rig, broker, other_fleet, past):
     def publish_around_the_claim(sent, _):
         if published == ["before"]:
             eventually(lambda: len({payload for topic, payload in list(broker.seen) if topic.endswith("claim")}) == 3)
@@ -338,12 +340,38 @@ def test_one_post_sends_each_task_that_is_published_just_before_or_after_a_new_c
             broker.publish(task(published[-1]))
         return True
 
+    if past == "this topic, then another":
+        broker.start_post(rig=other_fleet)
+        broker.await_subscription()
+        other_fleet.kill(1)
+        broker.publish({"key": "stray"})
+        broker.client.publish("embermesh/1/claim", qos=1, retain=True).wait_for_publish(PATIENCE_S)
+    if past != "none":
+        broker.start_post(rig=other_fleet, more="topic = 'south'")
+        broker.await_subscription("south")
+        other_fleet.kill(1)
+        broker.seen.clear()
+    if past == "another topic and folder":
+        lose_the_nodes_disk(other_fleet)
+        shutil.rmtree(other_fleet.home(1) / "post")
     published, first = [], broker.start_post()
     broker.await_subscription()
     broker.client.publish("embermesh/1/claim", qos=1, retain=True).wait_for_publish(PATIENCE_S)
     second = broker.start_post(rig=other_fleet, port=Link(broker, publish_around_the_claim).port)
     eventually(lambda: broker.replies("before") and broker.replies("after"))
     assert (texts_of_tasks(first), texts_of_tasks(second)) == (["before"], ["after"])
+
+
+def test_a_replacement_post_answers_what_waits_for_it_though_its_claim_was_cleared(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    rig.kill(1)
+    broker.publish(task("waiting"))
+    broker.client.publish("embermesh/1/claim", qos=1, retain=True).wait_for_publish(PATIENCE_S)
+    lose_the_nodes_disk(rig)
+    shutil.rmtree(rig.home(1) / "post")
+    rig.restart(1)
+    eventually(lambda: broker.replies("waiting"))
 
 
 def test_a_post_that_may_write_its_claim_but_not_read_it_takes_tasks(rig, broker):

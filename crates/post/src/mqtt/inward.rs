@@ -116,19 +116,38 @@ impl Inward {
 
     /// An earlier post leaves all that follows the claim to this one, and answers all that comes before it.
     async fn subscribe_before_claiming(&self, door: &Door) -> Result<()> {
-        let session = door.open(&self.client_id, Memory::Lasting).await?;
-        if !session.is_resumed {
-            self.post.with(|picture, now| {
-                picture.intake.is_ceded.insert(self.topic.clone(), true);
-                // A new session has given nothing to a post that is lost.
-                picture.intake.catch_up(now);
-            });
-            let _ = self.post.save().await;
+        let session = door.open(&self.client_id, Memory::Shared).await?;
+        let is_resumed = session.is_resumed;
+        let is_known = self.post.with(|picture, _| picture.intake.is_ceded.contains_key(&self.topic));
+        let subscribe = |broker, publications| async move {
+            // A lost folder or an earlier release leaves no row. Only a post that had the topic has tasks waiting.
+            if !is_resumed || !(is_known || self.has_tasks_waiting(&broker, publications).await?) {
+                self.post.with(|picture, now| {
+                    picture.intake.is_ceded.insert(self.topic.clone(), true);
+                    // A new session has given nothing to a post that is lost.
+                    (!is_resumed).then(|| picture.intake.catch_up(now));
+                });
+                let _ = self.post.save().await;
+            }
+            self.subscribe(&broker).await
+        };
+        session.run(subscribe).await
+    }
+
+    /// It acknowledges nothing, so the broker will repeat what it sends.
+    async fn has_tasks_waiting(&self, broker: &Broker, mut publications: Publications) -> Result<bool> {
+        self.await_answer(broker).await?;
+        while let Ok(next) = timeout(QUIET, publications.recv()).await {
+            if next.context("it hung up")?.topic == self.send_topic {
+                return Ok(true);
+            }
         }
-        if self.is_ceded(&self.send_topic) {
-            session.run(|broker, _| async move { self.subscribe(&broker).await }).await?;
-        }
-        Ok(())
+        Ok(false)
+    }
+
+    /// Asks for something that changes nothing.
+    fn await_answer(&self, broker: &Broker) -> impl Future<Output = Result<Verdict>> + use<> {
+        broker.unsubscribe(&format!("{}/reply", self.topic))
     }
 
     fn object_to(&self, claim: &Publish) -> String {
@@ -179,7 +198,7 @@ impl Inward {
 
     /// Once the broker has answered this, it has every acknowledgement before it, and so has nothing to repeat.
     fn catch_up<'a>(&'a self, broker: &Broker) -> impl Future<Output = Result<()>> + use<'a> {
-        let (now, answered) = (self.post.now(), broker.unsubscribe(&format!("{}/reply", self.topic)));
+        let (now, answered) = (self.post.now(), self.await_answer(broker));
         async move { answered.await.map(|_| self.post.with(|picture, _| picture.intake.catch_up(now))) }
     }
 

@@ -53,7 +53,7 @@ type RefusedBytes = Arc<AtomicUsize>;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Memory {
     Lasting,
-    /// Lasting, and with publications for others, which this client leaves unacknowledged.
+    /// Lasting, and with publications that this client looks past and leaves unacknowledged.
     Shared,
     Fleeting,
 }
