@@ -72,6 +72,10 @@ impl Airspace {
         self.air.set_mischief(mischief);
     }
 
+    pub fn set_extra_delay(&mut self, least: Duration, most: Duration) {
+        self.air.set_extra_delay(least, most);
+    }
+
     /// Limits the datagrams that the whole mesh can receive in a second. The rest wait, for 2 s at most.
     pub fn set_limit(&mut self, datagrams_per_s: Option<f64>) {
         self.bottleneck.set_limit(datagrams_per_s);

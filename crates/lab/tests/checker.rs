@@ -451,3 +451,24 @@ fn a_record_reads_back_as_it_was_saved() {
     record.save(&script, folder.path()).unwrap();
     assert_eq!(Record::load(&script, folder.path()).unwrap(), record);
 }
+
+#[test]
+fn a_file_gets_30_s_and_the_time_to_carry_what_is_under_way() {
+    let broken = |bytes, other_bytes, delivered_s| {
+        let run = faultless().with(|run| {
+            run.workload.radios[0].rate_bps = 1_000_000;
+            run.workload.nodes[0].storage_bytes = 8_000_000;
+            let file = Traffic { kind: Class::Bulk, bytes, ..run.workload.traffic[READING as usize] };
+            run.workload.traffic.extend([file, Traffic { bytes: other_bytes, ..file }]);
+        });
+        let run = run.add(10.0, Accepted, 4).add(10.0, Accepted, 5);
+        run.add(delivered_s, Delivered, 4).add(189.0, Delivered, 5).broken()
+    };
+    // The 30 s end at 190 s. A megabyte takes 8 s on a clean link, and is allowed 91.
+    assert_eq!(broken(10_000, 10_000, 191.0), NOTHING);
+    assert_eq!(broken(10_000, 10_000, 193.0), ["large message late on a connected path"]);
+    assert_eq!(broken(1_000_000, 10_000, 280.0), NOTHING);
+    assert_eq!(broken(1_000_000, 10_000, 285.0), ["large message late on a connected path"]);
+    assert_eq!(broken(10_000, 1_000_000, 280.0), NOTHING);
+    assert_eq!(broken(3_000_000, 10_000, 590.0), NOTHING, "it may not fit its destination");
+}

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, RangeInclusive};
 use std::time::Duration;
 
 use embermesh_bundle::Instant;
@@ -51,6 +51,7 @@ pub struct Air {
     closed: Vec<Usage>,
     dice: SmallRng,
     mischief: Option<Mischief>,
+    extra_delay: RangeInclusive<Nanos>,
     /// Those who would hear the datagram whose turn it is. Kept only for its allocation.
     earshot: Vec<Hearer>,
 }
@@ -67,6 +68,7 @@ impl Air {
             closed: Vec::new(),
             dice: SmallRng::seed_from_u64(seed),
             mischief: None,
+            extra_delay: 0..=0,
             earshot: Vec::new(),
         }
     }
@@ -90,6 +92,11 @@ impl Air {
 
     pub fn set_mischief(&mut self, mischief: Mischief) {
         self.mischief = Some(mischief).filter(|mischief| *mischief != Mischief::default());
+    }
+
+    /// Each datagram takes longer than its radio's delay by some time in this range.
+    pub fn set_extra_delay(&mut self, least: Duration, most: Duration) {
+        self.extra_delay = least.as_nanos() as Nanos..=most.as_nanos() as Nanos;
     }
 
     /// Queues a datagram for one radio, or broadcasts it if `to` is `None`. `to` need not exist.
@@ -153,8 +160,13 @@ impl Air {
     ///
     /// `part_of` must keep the [`Self::pairs_in_earshot`] together.
     pub fn split(&mut self, until: Instant, parts: usize, part_of: impl Fn(RadioId) -> usize) -> Vec<Self> {
-        let mut parts: Vec<Self> =
-            (0..parts).map(|_| Self { mischief: self.mischief, ..Self::new(self.dice.random()) }).collect();
+        let mut parts: Vec<Self> = (0..parts)
+            .map(|_| Self {
+                mischief: self.mischief,
+                extra_delay: self.extra_delay.clone(),
+                ..Self::new(self.dice.random())
+            })
+            .collect();
         self.deal(nanos(until), &mut parts, part_of);
         parts
     }
@@ -282,6 +294,9 @@ impl Air {
     }
 
     fn launch(&mut self, mut lands_at: Nanos, datagram: Queued) {
+        if *self.extra_delay.end() > 0 {
+            lands_at += self.dice.random_range(self.extra_delay.clone());
+        }
         if let Some(mischief) = self.mischief {
             let late = lands_at + self.dice.random_range(0..=mischief.most_lateness.as_nanos() as Nanos);
             if self.dice.random_bool(mischief.duplicate) {

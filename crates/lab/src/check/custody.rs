@@ -5,7 +5,7 @@ use embermesh_bundle::NodeId;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::topology::{HOPELESS_LOSS, joined, sending_s, working_spans};
+use super::topology::{HOPELESS_LOSS, OVERHEAD_BYTES, joined, sending_s, working_spans};
 use super::{Case, Findings, Promise, SLACK_S};
 use crate::Script;
 
@@ -13,8 +13,6 @@ use crate::Script;
 const SECOND_COPY_S: f64 = 30.0;
 /// A minute's silence shows that the other disk has gone; the rest is for the last word heard from it.
 const NOTICING_A_LOSS_S: f64 = 90.0;
-/// About what a message costs beyond its body, on air and on disk.
-const OVERHEAD_BYTES: u64 = 100;
 
 pub(super) fn check(case: &Case, findings: &mut Findings) {
     let mut losses = Losses { case, last_chances: FxHashMap::default(), reach: FxHashMap::default() };

@@ -7,6 +7,7 @@ mod delivery;
 mod floor;
 mod history;
 mod limits;
+mod load;
 mod order;
 mod prompt;
 pub(crate) mod topology;

@@ -1,7 +1,9 @@
 //! Once a path has existed for 60 s, what is queued along it arrives within 30 s.
 //!
-//! The path may change, as long as at every moment there is one whose links each last 5 s or more. Files are not held
-//! to it, and a link on which a message takes seconds is no part of its path.
+//! The path may change, as long as at every moment there is one whose links each last 5 s or more. A link on which
+//! a message takes seconds is no part of its path. A file, or a message that takes seconds on every link, also gets the time to carry it.
+
+use std::cell::LazyCell;
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::status::PIECE_BYTES;
@@ -11,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::delivery::lost_its_page;
 use super::history::Story;
 use super::limits::{fits_an_empty_store, out_of_room_s};
+use super::load::Load;
 use super::topology::{HOPELESS_LOSS, for_each_era, links};
 use super::troubles::{Span, Troubles, without};
 use super::{Case, Findings, Promise, SLACK_S};
@@ -38,6 +41,7 @@ struct Duty {
     /// It lapses unless the 30 s are over by then.
     until_s: f64,
     needs_capacity: bool,
+    is_large: bool,
 }
 
 /// From where, to where, and the rate of the slowest radio that counts.
@@ -59,6 +63,10 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
             duties.extend(naming_duties(case, &story, held_up.free_s, full_s));
         }
     }
+    for story in case.accepted().filter(|story| slowest_fit_bps(case, story).is_none() && has_a_place(case, story)) {
+        let duty = delivery_duty(&story, trouble_s(&story));
+        duties.push(Duty { what: "large message late on a connected path", is_large: true, ..duty });
+    }
     for sighting in &case.inside.sightings {
         let story = case.story(sighting.msg);
         let its_turn = held_up.get(&story.msg).is_none_or(|one| one.turn_s <= sighting.t_s);
@@ -79,7 +87,7 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
 
     let route = |duty: &Duty| {
         let story = case.story(duty.msg);
-        (duty.from, story.sent.to, slowest_fit_bps(case, &story).unwrap_or(u64::MAX))
+        (duty.from, story.sent.to, slowest_fit_bps(case, &story).unwrap_or(0))
     };
     let routes: FxHashSet<Route> = duties.iter().map(route).collect();
     let rates: FxHashSet<u64> = routes.iter().map(|route| route.2).collect();
@@ -87,9 +95,13 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
         |bps| lasting_paths(case.script, &case.troubles, routes.iter().copied().filter(|route| route.2 == bps), bps);
     let paths: FxHashMap<_, _> = rates.into_iter().flat_map(paths_at).collect();
     let (mut found, mut limits) = (FxHashMap::default(), Vec::new());
+    let load = LazyCell::new(|| Load::new(case));
     for duty in &duties {
-        let Some(limit_s) = duty.limit_s(&paths[&route(duty)]) else { continue };
-        if duty.done_s == case.lives[duty.msg as usize].delivered_s && limit_s < duty.until_s {
+        let allowed_s = |begin_s| {
+            if duty.is_large { load.put_off(begin_s..begin_s + WITHIN_S) } else { begin_s + WITHIN_S }
+        };
+        let Some(limit_s) = duty.limit_s(&paths[&route(duty)], allowed_s) else { continue };
+        if !duty.is_large && duty.done_s == case.lives[duty.msg as usize].delivered_s && limit_s < duty.until_s {
             limits.push((duty.msg, limit_s));
         }
         if duty.done_s.min(duty.until_s) > limit_s && found.insert(duty.msg, duty.what).is_none() {
@@ -103,11 +115,16 @@ pub(super) fn check(case: &Case, findings: &mut Findings) -> Vec<(Msg, f64)> {
 }
 
 impl Duty {
-    fn limit_s(&self, paths: &[Span]) -> Option<f64> {
+    fn limit_s(&self, paths: &[Span], allowed_s: impl Fn(f64) -> f64) -> Option<f64> {
         let begin_s = |path: &Span| self.begins.start.max(path.start + PATH_AGE_S);
-        let path = paths.iter().find(|path| begin_s(path) + WITHIN_S <= path.end)?;
-        (begin_s(path) <= self.begins.end).then(|| begin_s(path) + WITHIN_S)
+        let path = paths.iter().find(|path| begin_s(path) < path.end && allowed_s(begin_s(path)) <= path.end)?;
+        (begin_s(path) <= self.begins.end).then(|| allowed_s(begin_s(path)))
     }
+}
+
+/// A destination must hold a message whole, beside its notes and what else arrives.
+fn has_a_place(case: &Case, story: &Story) -> bool {
+    3 * story.sent.bytes <= case.script.workload.nodes[case.script.index_of(story.sent.to)].storage_bytes
 }
 
 fn takes_seconds(story: &Story, radio: &Radio) -> bool {
@@ -131,6 +148,7 @@ fn delivery_duty(story: &Story, trouble_s: f64) -> Duty {
         done_s: story.life.delivered_s,
         until_s: (story.earliest_end_s() - SLACK_S).min(trouble_s),
         needs_capacity: !story.sent.kind.is_urgent(),
+        is_large: false,
     }
 }
 

@@ -10,6 +10,8 @@ use crate::islands::label;
 
 /// Links that lose this much are not counted as paths.
 pub(crate) const HOPELESS_LOSS: f64 = 0.3;
+/// About what a message costs beyond its body, on air and on disk.
+pub(super) const OVERHEAD_BYTES: u64 = 100;
 
 /// Two nodes, by index, that hear each other throughout these whole seconds.
 #[derive(Clone)]

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
 use embermesh_node::api::{Reply, Request};
@@ -76,6 +77,11 @@ pub(super) enum Twist {
     FillDisk {
         node: NodeId,
         for_s: f64,
+    },
+    /// From now on, also after the heal, each datagram takes this much longer.
+    Delay {
+        least_ms: u64,
+        most_ms: u64,
     },
     /// The whole mesh can receive only so much.
     Bottleneck {
@@ -217,6 +223,9 @@ impl Case {
                 Twist::FailSync(node) => mesh.disk(node).fail_next_sync(),
                 Twist::Spoil { node, place } => super::damage::spoil(mesh.disk(node), node, place, &self.workload),
                 Twist::FillDisk { node, .. } => mesh.disk(node).set_size_limit(begins.then_some(0)),
+                Twist::Delay { least_ms, most_ms } => {
+                    mesh.airspace().set_extra_delay(Duration::from_millis(least_ms), Duration::from_millis(most_ms))
+                }
                 Twist::Bottleneck { datagrams_per_s, .. } => {
                     mesh.airspace().set_limit(begins.then_some(datagrams_per_s))
                 }

@@ -12,7 +12,10 @@ use rand_chacha::ChaCha8Rng;
 
 use super::case::{Case, Demand, QUIET_S, Twist, keeps_its_disk};
 use super::drill::Order;
-use super::{FIRST_ALARM, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_OVERLOAD, damage, overload};
+use super::{
+    FIRST_ALARM, FIRST_BEST_POST, FIRST_DAMAGE, FIRST_DRILL, FIRST_FULL, FIRST_JITTER, FIRST_OVERLOAD, damage, jitter,
+    overload,
+};
 use crate::Manners;
 use crate::check::sending_s;
 use crate::sim::Options;
@@ -31,6 +34,9 @@ const BOOT_EVERY_S: f64 = 1.2;
 
 impl Case {
     pub fn from_seed(seed: u64, tuning: Tuning) -> Self {
+        if seed >= FIRST_JITTER {
+            return jitter::draw(seed, tuning);
+        }
         if seed >= FIRST_DAMAGE {
             return damage::draw(seed, tuning);
         }
