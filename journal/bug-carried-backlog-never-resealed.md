@@ -12,4 +12,4 @@ Found by the tester of the operator's tools, a model, with real processes.
 
 **Cost.** One more seal for each piece sent to or from a node that ever had a revocation.
 
-**Rejected.** Naming the generation in each piece would let relays tell at once. But pieces of earlier releases name none, so its absence would prove nothing.
+**Rejected.** Naming the generation in each piece would let relays tell at once. But pieces of earlier releases name none, so its absence would prove nothing. It was done after all, in bug-stale-seal-replaces-a-good-one.md.

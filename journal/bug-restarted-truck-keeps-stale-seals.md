@@ -11,3 +11,5 @@ Found by the tester of the fixes to keys, a model, with real processes.
 **Test.** `crates/node/src/tests/revocations.rs`: `a_carrier_that_has_restarted_still_takes_new_seals`.
 
 **Cost.** What a relay held of such flows at its start crosses again whenever it is offered, even if its seal was good.
+
+**Later.** Since bug-stale-seal-replaces-a-good-one.md, a piece that names keys in force is left alone.

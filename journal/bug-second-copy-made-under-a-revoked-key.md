@@ -13,3 +13,5 @@ Found by the tester of the fixes to keys, a model, with real processes.
 **Cost.** Such a piece crosses again when it is offered again, even if its seal was good.
 
 **Wrong guess.** Sending the announcement first seemed enough, but a source sends before it has heard anything.
+
+**Later.** This suspicion caused bug-stale-seal-replaces-a-good-one.md, whose fix replaced it.

@@ -6,7 +6,7 @@ use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq, Wire};
 use embermesh_trust::{Certificate, Credentials, Decree, PairKey, Roster, Signature, Tag};
 
 use crate::api::{Refusal, Revocation};
-use crate::piece::{Head, Piece, SealKind};
+use crate::piece::{Extension, Head, Piece, SealKind};
 use crate::relay::{Bulletin, Watermarks};
 use crate::tally::Tally;
 use crate::wire::{Notice, Pending, SharedNotice};
@@ -16,6 +16,8 @@ const NOTICE_DOMAIN: u8 = 2;
 const PENDING_DOMAIN: u8 = 3;
 const BULLETIN_DOMAIN: u8 = 4;
 const CHECKUP_DOMAIN: u8 = 5;
+/// The kind of [`Extension`] that names the generations of the source's and the post's keys that made a tag.
+const GENERATIONS_KIND: u16 = 6;
 
 /// A notice that its flow's destination has signed. Only [`Keyring::verify_notice`] makes one.
 #[derive(Clone, Debug)]
@@ -34,6 +36,15 @@ impl Verified {
     pub fn needless(&self) -> Ranges {
         self.tally().closed().union(&self.0.0.given_up())
     }
+}
+
+/// What a relay can tell of a tag, which it cannot check. The likeliest to be accepted is the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It is the message's first seal, or its source is of an earlier release.
+    Unnamed,
+    Revoked(u16, u16),
+    InForce,
 }
 
 struct SharedKey {
@@ -121,8 +132,7 @@ impl Keyring {
         out.extend_from_slice(body);
         if head.seal == SealKind::Tag {
             self.derive_keys(flow.destination);
-            // Only a post is sent tags, and a post's certificate is what makes it one.
-            self.pair_keys[&flow.destination][0].key.tag(&self.scratch).encode(out);
+            self.newest_key(flow.destination).key.tag(&self.scratch).encode(out);
         } else {
             self.credentials.sign(blake3::hash(&self.scratch).as_bytes()).encode(out);
         }
@@ -136,8 +146,27 @@ impl Keyring {
             SealKind::Signature(_) if flow.class == Class::Control => SealKind::Signature(self.introduction()),
             _ => self.seal_kind(flow),
         };
+        piece.head.extensions.retain(|one| one.kind != GENERATIONS_KIND);
+        if piece.head.seal == SealKind::Tag {
+            self.derive_keys(flow.destination);
+            let newest = self.newest_key(flow.destination);
+            let value = (newest.own_generation, newest.peers_generation).to_bytes();
+            piece.head.extensions.push(Extension { kind: GENERATIONS_KIND, value });
+        }
         self.seal(flow, piece.seq, &piece.head, body, buffer);
         Piece { sealed: buffer, ..piece }
+    }
+
+    /// It takes the head's word, so a forgery can pass for in force.
+    pub fn standing(&self, flow: &FlowId, head: &Head) -> Standing {
+        let named = head.extensions.iter().find(|one| one.kind == GENERATIONS_KIND);
+        match named.and_then(|one| Wire::from_bytes(&one.value).ok()) {
+            None => Standing::Unnamed,
+            Some((own, posts)) if self.is_revoked(flow.source, own) || self.is_revoked(flow.destination, posts) => {
+                Standing::Revoked(own, posts)
+            }
+            Some(_) => Standing::InForce,
+        }
     }
 
     /// Whether a piece for this node really comes from its flow's source, and that source may send it.
@@ -337,6 +366,11 @@ impl Keyring {
         let tag = Tag::from_bytes(piece.seal()).ok()?;
         let shared = self.pair_keys.get(&peer)?.iter().find(|shared| tag == shared.key.tag(&self.scratch))?;
         Some((shared.own_generation, shared.peers_generation))
+    }
+
+    /// Only a post is sent tags, and a post's certificate is what makes it one. So its keys can always be derived first.
+    fn newest_key(&self, post: NodeId) -> &SharedKey {
+        &self.pair_keys[&post][0]
     }
 
     fn derive_keys(&mut self, peer: NodeId) {

@@ -43,8 +43,6 @@ fn parts_of(prefix: u64) -> Range<u64> {
 #[derive(Debug, Default)]
 pub struct DecreeQueue {
     keys: Ranges,
-    /// The neighbour had the same decrees when the meeting began.
-    pub(super) was_in_step: bool,
     /// This node has sent its first sums, and has heard none.
     awaits_sums: bool,
     /// How much else goes before the next decree.
@@ -65,7 +63,6 @@ impl Core {
     /// The first hello of a meeting has given the digest of the neighbour's decrees.
     pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
         let is_in_step = digest == self.decrees.digest;
-        self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.was_in_step = is_in_step);
         if is_in_step {
             self.decrees.storage.handle_spread();
         }

@@ -3,11 +3,13 @@
 //!
 //! Nobody but the source can tell a rotation from a capture. If it still has the message, it sends it with a new seal.
 
-use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, NodeId, Ranges, Seq};
 
 use crate::core::Core;
 use crate::flow::{Held, Proof};
+use crate::keyring::Standing;
 use crate::notes::Origin;
+use crate::piece::Head;
 
 impl Core {
     pub(super) fn handle_revocation(&mut self, node: NodeId) {
@@ -17,8 +19,10 @@ impl Core {
             self.drop_revoked_pieces(id);
             if id.source == self.me {
                 self.send_afresh(id);
-            } else if self.relays_tags(id) {
-                self.ask_for_new_seals(id);
+            } else if self.relays_revocable_tags(id) {
+                // It asks those before it to send the pieces again, and meanwhile goes on with the copies that it has.
+                self.mark_outdated_tags(id);
+                self.return_outdated(id, &(0..Seq::MAX).into());
             }
         }
     }
@@ -36,23 +40,32 @@ impl Core {
     /// Which seals were outdated is not written down.
     pub(super) fn recover_revocations(&mut self, id: FlowId) {
         self.drop_revoked_pieces(id);
-        if self.keyring.may_have_outdated_seals(&id) && (id.source == self.me || self.relays_tags(id)) {
+        if id.source != self.me {
+            self.mark_outdated_tags(id);
+        } else if self.keyring.may_have_outdated_seals(&id) {
             self.flows.get_mut(&id).into_iter().for_each(|flow| flow.outdated = flow.sendable());
         }
     }
 
-    /// Messages can cross before decrees do, so `pieces` may have old seals though this node had the revocation first.
-    pub fn review_new_seals(&mut self, id: FlowId, from: NodeId, pieces: &Ranges) {
-        let may_be_behind = || self.neighbours.get(&from).is_none_or(|one| !one.decrees.was_in_step);
-        if self.keyring.may_have_outdated_seals(&id) && id.source != self.me && self.relays_tags(id) && may_be_behind()
-        {
-            self.flow_mut(id).outdated.add(pieces);
-        }
+    fn mark_outdated_tags(&mut self, id: FlowId) {
+        let Some(flow) = self.flows.get(&id).filter(|_| self.relays_revocable_tags(id)) else { return };
+        let is_outdated = |held: &&Held| {
+            let stored = self.vault.get_piece(held.record);
+            stored.is_some_and(|one| self.keyring.standing(&id, &one.piece.head) != Standing::InForce)
+        };
+        let outdated: Ranges = flow.all().filter(is_outdated).map(|held| held.seq).collect();
+        self.flow_mut(id).outdated.add(&outdated);
     }
 
-    /// Whether the flow passes through this node with seals that it cannot check.
-    fn relays_tags(&self, id: FlowId) -> bool {
-        id.class != Class::Task && id.destination != self.me && self.keyring.is_post(id.destination)
+    /// Whether a relay should take another copy in place of the one with this head.
+    pub fn is_outdated(&self, id: FlowId, head: &Head) -> bool {
+        self.relays_revocable_tags(id) && self.keyring.standing(&id, head) != Standing::InForce
+    }
+
+    /// Whether the flow passes through this node with seals that it cannot check, and that may be revoked.
+    fn relays_revocable_tags(&self, id: FlowId) -> bool {
+        let has_tags = id.class != Class::Task && self.keyring.is_post(id.destination);
+        has_tags && ![id.source, id.destination].contains(&self.me) && self.keyring.may_have_outdated_seals(&id)
     }
 
     /// The flows to and from `node`.

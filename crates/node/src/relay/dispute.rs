@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
 use crate::core::Core;
 use crate::flow::{DatedRanges, Proof};
+use crate::keyring::Standing;
 use crate::neighbour::lane_of;
 use crate::piece::Piece;
 use crate::wire::{MOST_RANGES, Purpose, Record};
@@ -66,14 +67,7 @@ impl Core {
         (!disowned.pieces.is_empty()).then_some(until)
     }
 
-    /// Either end's keys have been revoked, and a relay cannot tell by which keys a tag was made. So it asks those before it
-    /// to send the pieces again, and meanwhile goes on with the copies that it has.
-    pub fn ask_for_new_seals(&mut self, id: FlowId) {
-        self.flows.get_mut(&id).into_iter().for_each(|flow| flow.outdated = flow.held().clone());
-        self.return_outdated(id, &(0..Seq::MAX).into());
-    }
-
-    pub(super) fn return_outdated(&mut self, id: FlowId, among: &Ranges) {
+    pub fn return_outdated(&mut self, id: FlowId, among: &Ranges) {
         let Some(flow) = self.flows.get(&id) else { return };
         let mut returns = Vec::new();
         for exchange in &flow.exchanges {
@@ -86,18 +80,29 @@ impl Core {
         returns.into_iter().for_each(|(peer, record)| self.tell(peer, lane_of(id.class), record));
     }
 
-    /// `piece` is about to be stored. If it replaces a copy with another seal, those who have that one need this one.
-    pub(super) fn review_replacement(&mut self, id: FlowId, piece: &Piece) {
-        let Some(flow) = self.flows.get_mut(&id).filter(|flow| flow.outdated.contains(piece.seq)) else { return };
+    /// Returns whether to store `piece`. It may be older than the outdated copy that is here.
+    ///
+    /// If it replaces a copy with another seal, those who have that one need this one.
+    pub(super) fn review_replacement(&mut self, id: FlowId, piece: &Piece) -> bool {
+        let is_outdated = self.is_outdated(id, &piece.head);
+        let Some(flow) = self.flows.get_mut(&id).filter(|flow| flow.outdated.contains(piece.seq)) else { return true };
         let one = Ranges::from(piece.seq..piece.seq + 1);
         flow.disowned.pieces.subtract(&one);
         let old = flow.get(piece.seq).and_then(|held| self.vault.get_piece(held.record));
+        let standing = |piece: &Piece| self.keyring.standing(&id, &piece.head);
+        if is_outdated && old.as_ref().is_some_and(|old| standing(&old.piece) > standing(piece)) {
+            return false;
+        }
         if old.is_none_or(|old| old.piece.seal() != piece.seal()) {
-            flow.outdated.subtract(&one);
+            // One that names no keys and yet differs was sealed again by an earlier release.
+            if !(is_outdated && standing(piece) > Standing::Unnamed) {
+                flow.outdated.subtract(&one);
+            }
             for exchange in &mut flow.exchanges {
                 [&mut exchange.has, &mut exchange.succeeds].into_iter().for_each(|set| set.subtract(&one));
             }
         }
+        true
     }
 
     pub(super) fn hear_disowned(&mut self, from: NodeId, id: FlowId, pieces: &Ranges) {

@@ -374,3 +374,39 @@ fn a_rotated_source_still_sends_what_its_mirror_had_given_back() {
         assert_eq!(mesh.bodies(destination), ["waiting"], "{class}");
     }
 }
+
+#[test]
+fn a_carrier_keeps_its_new_seals_when_it_passes_a_mirror_that_has_the_old() {
+    for (mirror, rekeyed, restarts) in
+        [(Sensor, 1, false), (Sensor, 1, true), (Sensor, 3, false), (Truck, 1, false), (Truck, 3, true)]
+    {
+        let mut mesh = Mesh::new(&[Post, Truck, Sensor, mirror], &[(3, 4)]);
+        let ids = [(); 10].map(|()| mesh.send(3, 1, Reading, b"reading"));
+        mesh.run_for(60);
+        assert!(mesh.owes(4, ids[9]));
+        mesh.cut(3, 4);
+        rekey(&mut mesh, rekeyed, &[1, 2]);
+        mesh.run_for(120);
+        visit(&mut mesh, 3);
+        if restarts {
+            mesh.start(2);
+        }
+        visit(&mut mesh, 4);
+        visit(&mut mesh, 1);
+        assert_eq!(mesh.bodies(1).len(), ids.len(), "{mirror}, {rekeyed}, {restarts}");
+    }
+}
+
+#[test]
+fn a_carrier_that_has_old_seals_from_a_mirror_takes_the_new_from_their_source() {
+    let mut mesh = Mesh::new(&[Post, Truck, Sensor, Sensor], &[(3, 4)]);
+    mesh.send(3, 1, Reading, b"reading");
+    mesh.run_for(60);
+    mesh.cut(3, 4);
+    rekey(&mut mesh, 1, &[1, 2, 3, 4]);
+    mesh.run_for(120);
+    for node in [4, 3, 1] {
+        visit(&mut mesh, node);
+    }
+    assert_eq!(mesh.bodies(1), ["reading"]);
+}
