@@ -10,4 +10,4 @@
 
 **Cost.** About 46 bytes of store for each of a node's own readings, and an entry in memory. Messages that 0.3.0 stored have no outlines.
 
-Tasks and messages of several pieces have two outlines, which the store keeps a sector apart (`a_bad_sector_anywhere_on_a_lone_source_leaves_no_file_or_task_unreported`). Two for every reading was tried, and mended those too, but the least store then failed two tests of how many readings it holds. So one sector can still take a small reading with its outline: the damage is counted, but the reading is not named. Keeping every unfinished file after damage was rejected: an upload that a crash cut short would pass for an accepted one.
+The store [keeps an outline apart from its piece](bug-sector-takes-a-small-reading.md). Keeping every unfinished file after damage was rejected: an upload that a crash cut short would pass for an accepted one.

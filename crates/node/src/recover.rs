@@ -171,7 +171,7 @@ impl Core {
         let mut core = Self::new(config, Vault::new(store, notes_checksum), clock, seed);
         spent.into_iter().for_each(|(_, slot)| core.vault.erase(slot));
         surplus.into_iter().for_each(|record| core.vault.remove(record));
-        outlined.into_iter().for_each(|(piece, outline)| core.vault.recover_outline(piece, outline));
+        outlined.into_iter().for_each(|(piece, outline)| core.vault.attach_outline(piece, outline));
         for (id, pieces) in pieces {
             core.recover_flow(id, pieces);
         }

@@ -46,7 +46,7 @@ pub struct Vault {
     pub escape_buffer: EscapeBuffer,
     pub dater: Dater,
     /// The records of the pieces that have an [`Outline`], each with where that is.
-    outlines: BTreeMap<RecordId, NoteSlot>,
+    outlines: BTreeMap<RecordId, RecordId>,
     begun: Ticket,
     synced: Ticket,
     /// The latest commit that something waits for.
@@ -135,12 +135,8 @@ impl Vault {
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
             if let Some(outline) = Outline::of(stored.flow, Held::new(stored, record, bytes)).map(Note::Outline) {
-                let outline = outline.to_bytes();
-                // Twins are kept a sector apart. A lone reading goes without, or a small store would hold a tenth fewer.
-                let has_twin = stored.flow.class == Class::Task || stored.piece.head.first.is_some();
-                let records =
-                    [true, has_twin].map(|is_wanted| is_wanted.then(|| self.store.put(&outline).ok()).flatten());
-                self.outlines.insert(record, NoteSlot { records, fingerprint: 0 });
+                let outline = self.store.put(&outline.to_bytes());
+                outline.into_iter().for_each(|outline| self.attach_outline(record, outline));
             }
             return Ok((record, bytes));
         }
@@ -180,13 +176,13 @@ impl Vault {
 
     pub fn remove(&mut self, record: RecordId) {
         self.escape_buffer.remove(record);
-        let outline = self.outlines.remove(&record).unwrap_or_default().records;
-        outline.into_iter().flatten().chain([record]).for_each(|record| self.store.remove(record));
+        self.outlines.remove(&record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
         self.untidy = true;
     }
 
-    pub fn recover_outline(&mut self, piece: RecordId, outline: RecordId) {
-        self.outlines.entry(piece).or_default().adopt(outline).into_iter().for_each(|third| self.store.remove(third));
+    pub fn attach_outline(&mut self, piece: RecordId, outline: RecordId) {
+        self.store.keep_apart(outline);
+        self.outlines.insert(piece, outline).into_iter().for_each(|other| self.store.remove(other));
     }
 
     /// Whether one step of bookkeeping fits, along with `extra_bytes` of notes whose size varies.

@@ -88,6 +88,10 @@ pub trait Store: Send {
     /// If it cannot be written after all, the commit fails.
     fn put_reserved(&mut self, record: &[u8]) -> RecordId;
 
+    /// Says that a record describes one that was put before it, so that the same damage should not take both. That is not
+    /// written down, so say it again after opening. Equal records are kept apart unasked.
+    fn keep_apart(&mut self, id: RecordId);
+
     /// The room for the few bytes of bookkeeping that go on when `put` refuses.
     fn free_bytes_for(&self, reserve: Reserve) -> u64;
 

@@ -11,6 +11,14 @@ use embermesh_store::Disk;
 use crate::*;
 
 const PLACES: u64 = 40;
+const PAGE_BYTES: usize = 4096;
+
+/// Has the node write its notes again, on a card that can lose a whole page.
+fn move_to_a_card(mesh: &mut Harness, node: u32) {
+    mesh.act(node, [Kill]);
+    mesh.disk(node).use_real_pages();
+    mesh.act(node, [Start]);
+}
 
 fn spoil(mesh: &Harness, node: u32, place: u64, length: usize) {
     mesh.disk(node).scramble_at(mesh.disk(node).data_bytes() * place / PLACES, length);
@@ -53,6 +61,9 @@ fn a_damaged_entry_of_the_inbox_is_fetched_again() {
 /// Post 1 has had some messages, been damaged, and been offered them again. It has delivered each once.
 fn with_a_damaged_destination(place: u64, length: usize) -> Harness {
     let mut mesh = Harness::new(&[Post, Sensor, Drone, Sensor]);
+    if length == PAGE_BYTES {
+        move_to_a_card(&mut mesh, 1);
+    }
     let ids = mesh.readings(2, 1, 3);
     mesh.meet(2, 3, 30.0);
     mesh.meet(1, 3, 30.0);
@@ -67,9 +78,9 @@ fn with_a_damaged_destination(place: u64, length: usize) -> Harness {
 }
 
 #[test]
-fn a_bad_sector_anywhere_on_a_destination_causes_no_doubt_and_no_second_delivery() {
-    for place in 0..PLACES {
-        assert_eq!(with_a_damaged_destination(place, 512).in_doubt(1), [], "{place}");
+fn a_bad_sector_or_page_anywhere_on_a_destination_causes_no_doubt_and_no_second_delivery() {
+    for (place, length) in (0..PLACES).flat_map(|place| [(place, 512), (place, PAGE_BYTES)]) {
+        assert_eq!(with_a_damaged_destination(place, length).in_doubt(1), [], "{place} {length}");
     }
 }
 
@@ -125,7 +136,7 @@ fn a_damaged_task_with_no_second_copy_is_reported_and_can_be_cancelled() {
 }
 
 /// Spoils the piece that holds `bytes`, which are on the disk once.
-fn spoil_bytes(mesh: &Harness, node: u32, bytes: &[u8]) {
+pub fn spoil_bytes(mesh: &Harness, node: u32, bytes: &[u8]) {
     let disk = mesh.disk(node);
     for file in disk.list().unwrap() {
         let mut all = vec![0; disk.length(file).unwrap() as usize];
@@ -139,7 +150,7 @@ fn spoil_bytes(mesh: &Harness, node: u32, bytes: &[u8]) {
 }
 
 /// No run of eight bytes comes twice.
-fn numbered(len: u32) -> Vec<u8> {
+pub fn numbered(len: u32) -> Vec<u8> {
     (0..len / 4).flat_map(|number| (number | 0xAB << 24).to_le_bytes()).collect()
 }
 
@@ -214,20 +225,21 @@ fn a_bad_sector_anywhere_on_a_lone_source_leaves_no_file_or_task_unreported() {
     spoil_each_sector_of_a_lone_source(&[(Class::Task, 300), (Class::Bulk, 4200), (Class::Reading, 2100)]);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "is unreported")]
 fn a_bad_sector_anywhere_on_a_lone_source_leaves_no_small_reading_unreported() {
     spoil_each_sector_of_a_lone_source(&[(Class::Task, 300), (Class::Reading, 300), (Class::Alert, 30)]);
 }
 
 fn spoil_each_sector_of_a_lone_source(sizes: &[(Class, usize)]) {
-    for place in 0..PLACES {
+    for (place, length) in (0..PLACES).flat_map(|place| [(place, 512), (place, PAGE_BYTES)]) {
         let mut mesh = Harness::new(&[Post, Post]);
+        if length == PAGE_BYTES {
+            move_to_a_card(&mut mesh, 2);
+        }
         let ids: Vec<_> =
             sizes.iter().map(|&(class, len)| mesh.send(2, 1, class, &vec![1; len], 60.0).unwrap()).collect();
         mesh.act(2, [Kill]);
-        spoil(&mesh, 2, place, 512);
+        spoil(&mesh, 2, place, length);
         mesh.act(2, [Start]);
         mesh.meet(1, 2, 200.0);
         for id in ids {

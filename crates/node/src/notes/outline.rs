@@ -9,8 +9,8 @@ use crate::flow::Held;
 use crate::notes::Origin;
 use crate::piece::{NO_SHARE, Retried};
 
-/// What the two copies of one usually take in the store.
-pub const OUTLINE_BYTES: u64 = 96;
+/// What one usually takes in the store.
+pub const OUTLINE_BYTES: u64 = 48;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Outline {

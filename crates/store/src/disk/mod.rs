@@ -20,6 +20,9 @@ pub use unsynced::Loss;
 
 pub(crate) const SMALL_FILES_BYTES: u64 = (site::TAG_CONTENT.len() + folder::SYNCED_BYTES) as u64;
 
+const PAGE_BYTES: u64 = 4096;
+pub(crate) const SECTOR_BYTES: u64 = 512;
+
 /// A folder of numbered files. Reads come from the node's thread while a commit writes from another.
 ///
 /// A file's bytes and length are durable after `sync`; its creation and removal, after `sync_folder`.
@@ -62,6 +65,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// The size below which a file is not worth what it costs to create and remove.
     fn segment_floor_bytes(&self) -> u64;
+
+    /// How much one fault can take. A card loses a whole page.
+    fn page_bytes(&self) -> u64 {
+        PAGE_BYTES
+    }
 
     /// A number that other nodes cannot guess.
     fn salt(&self) -> u64;

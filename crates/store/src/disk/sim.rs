@@ -39,6 +39,7 @@ struct Shared {
     state: Mutex<State>,
     /// The store asks for the free space after every datagram. With no limit, the answer needs no lock.
     is_limited: AtomicBool,
+    has_real_pages: AtomicBool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -109,6 +110,11 @@ impl SimDisk {
         let state = &mut *self.state();
         state.faults.size_limit = limit_bytes.map(|limit| limit.max(state.size_bytes()));
         self.0.is_limited.store(limit_bytes.is_some(), Ordering::Relaxed);
+    }
+
+    /// Its pages are otherwise one sector each, in scale with its files.
+    pub fn use_real_pages(&self) {
+        self.0.has_real_pages.store(true, Ordering::Relaxed);
     }
 
     pub fn fail_next_read(&self) {
@@ -294,6 +300,10 @@ impl Disk for SimDisk {
         state.grow(state.reserve_bytes, bytes)?;
         state.reserve_bytes = bytes;
         Ok(())
+    }
+
+    fn page_bytes(&self) -> u64 {
+        if self.0.has_real_pages.load(Ordering::Relaxed) { super::PAGE_BYTES } else { super::SECTOR_BYTES }
     }
 
     fn segment_floor_bytes(&self) -> u64 {

@@ -93,10 +93,15 @@ impl Budget {
         self.files_bytes() - self.max_segment_bytes() - self.cap_bytes / 64
     }
 
-    /// The garbage that may stay. It never takes from the records' share, and it shrinks as the store empties.
+    /// The garbage that may stay. It shrinks as the store empties.
     pub fn garbage_bytes(self, used_bytes: u64) -> u64 {
+        (used_bytes / 2).max(self.floor_bytes * 2).min(self.most_garbage_bytes(used_bytes))
+    }
+
+    /// More would take from the records' share.
+    pub fn most_garbage_bytes(self, used_bytes: u64) -> u64 {
         let for_records = self.capacity_bytes().max(used_bytes.min(self.capacity_bytes()) + self.overdraft_bytes());
-        (used_bytes / 2).max(self.floor_bytes * 2).min(self.log_bytes() - for_records)
+        self.log_bytes() - for_records
     }
 
     /// Short of the limit, so that a small commit is never split over two files.

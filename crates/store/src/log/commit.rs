@@ -9,15 +9,13 @@ use super::entry::{self, Address, Kind, MAX_TOMBSTONE_BYTES, Tombstone};
 use super::index::Place;
 use super::reader::Reader;
 use super::segments::merge_tombstones;
-use super::twins::{APART_BYTES, Twins};
+use super::twins::Twins;
 use crate::RecordId;
 
 /// Few enough to fit the smallest segment, and to bound what comes back if one entry is destroyed.
 const TOMBSTONES_PER_ENTRY: usize = 128;
 /// Room for a mark and a few tombstones, so that the usual batch is allocated once.
 const FRAMING_BYTES: usize = 64;
-/// Padding is garbage, so a store that is short of room goes without. There compaction must gain from every commit.
-const PADDED_FROM_BYTES: u64 = 32 * APART_BYTES;
 
 impl LogStore {
     pub(super) fn lay_out_commit(&mut self) -> Batch {
@@ -33,7 +31,7 @@ impl LogStore {
         if retired.contains(&self.head.address.segment()) {
             batch.end_segment();
         }
-        let spare_bytes = self.free_below(u64::MAX).min(self.free_on_disk(available_bytes));
+        let spare_bytes = self.spare_bytes(available_bytes);
         self.append_spare_tombstones(&retired, spare_bytes, &mut batch);
         let mut twins = Twins::default();
         let mut placed = self.copy_survivors(&retired, &mut twins, &mut batch);
@@ -43,14 +41,13 @@ impl LogStore {
         let pending = mem::take(&mut self.pending);
         for (id, offset) in pending.puts {
             if let Some(slot) = self.index.find(id).filter(|slot| slot.place() == Place::Pending(offset)) {
-                let address = twins.append(id, &pending.bytes[offset..][..slot.length()], &mut batch);
+                let address = twins.append(id, &pending.bytes[offset..][..slot.length()], slot.is_apart(), &mut batch);
                 // At once: an empty record can share both its id and its offset with an earlier put.
                 self.index.set_place(id, address.map_or(Place::Lost, Place::Logged));
                 placed.extend(address.map(|address| (id, address)));
             }
         }
-        let may_pad = spare_bytes >= PADDED_FROM_BYTES + batch.bytes();
-        placed.extend(twins.finish(may_pad, &mut batch));
+        placed.extend(twins.finish(self.apart_bytes(spare_bytes.saturating_sub(batch.bytes())), &mut batch));
         let tombstones = self.tombstones_for(&retired, pending.tombstones);
         let holders = append_tombstones(&tombstones, &mut batch);
         if batch.bytes() == 0 {
@@ -97,7 +94,10 @@ impl LogStore {
         survivors.sort_unstable();
 
         let mut reader = Reader::new(self.budget.floor_bytes);
-        let copy = |(_, id)| Some((id, self.read(id, &mut reader, |record| twins.append(id, record, batch)).ok()??));
+        let copy = |(_, id)| {
+            let is_apart = self.index.get(id).is_apart();
+            Some((id, self.read(id, &mut reader, |record| twins.append(id, record, is_apart, batch)).ok()??))
+        };
         survivors.into_iter().filter_map(copy).collect()
     }
 

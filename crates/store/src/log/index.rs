@@ -6,6 +6,8 @@ use crate::RecordId;
 const OFF_DISK: u64 = 1 << 63;
 const LOST: u64 = u64::MAX;
 const VACANT: u32 = u32::MAX;
+/// A flag beside a slot's length.
+const APART: u32 = 1 << 31;
 const NO_SLOT: u64 = u32::MAX as u64;
 /// Below this, an index is not worth shrinking.
 const SMALL_INDEX_SLOTS: usize = 64;
@@ -52,7 +54,12 @@ impl Slot {
     }
 
     pub fn length(self) -> usize {
-        self.length as usize
+        (self.length & !APART) as usize
+    }
+
+    /// See [`crate::Store::keep_apart`].
+    pub fn is_apart(self) -> bool {
+        self.length & APART != 0
     }
 
     /// The size of the record's entry in the log.
@@ -114,7 +121,11 @@ impl Index {
     }
 
     pub fn set_place(&mut self, id: RecordId, place: Place) {
-        self.slots[id.index()] = Slot::new(place, self.get(id).length());
+        self.slots[id.index()] = Slot { length: self.get(id).length, ..Slot::new(place, 0) };
+    }
+
+    pub fn keep_apart(&mut self, id: RecordId) {
+        self.slots[id.index()].length = self.get(id).length | APART;
     }
 
     pub fn remove(&mut self, id: RecordId) -> Slot {

@@ -174,6 +174,10 @@ impl Store for LogStore {
         self.append(record)
     }
 
+    fn keep_apart(&mut self, id: RecordId) {
+        self.index.keep_apart(id);
+    }
+
     fn free_bytes_for(&self, reserve: Reserve) -> u64 {
         let overdraft_bytes = if reserve == Reserve::Bookkeeping { 0 } else { self.budget.overdraft_bytes() };
         let on_disk = self.free_on_disk(self.disk.available_bytes()).max(self.free_in_reserve(reserve));

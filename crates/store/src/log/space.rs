@@ -3,6 +3,7 @@
 use super::LogStore;
 use super::entry::HEADER_BYTES;
 use super::segments::Goal;
+use crate::disk::SECTOR_BYTES;
 use crate::{Full, RECORD_OVERHEAD, Reserve};
 
 /// Each record pays for its tombstone when it is put, so that it can always be removed.
@@ -38,6 +39,17 @@ impl LogStore {
         for_records.min(self.budget.log_bytes().saturating_sub(in_log))
     }
 
+    /// What the log may still grow by.
+    pub(super) fn spare_bytes(&self, available_bytes: u64) -> u64 {
+        self.free_below(u64::MAX).min(self.free_on_disk(available_bytes))
+    }
+
+    /// How far apart to keep two copies. Padding is garbage, and where room is short compaction must gain from every commit.
+    pub(super) fn apart_bytes(&self, spare_bytes: u64) -> u64 {
+        let most_bytes = (spare_bytes / 32).min(self.budget.most_garbage_bytes(self.used_bytes) / 8);
+        [self.disk.page_bytes(), SECTOR_BYTES].into_iter().find(|&bytes| bytes <= most_bytes).unwrap_or(0)
+    }
+
     /// Leaves an eighth of what the disk has, since the reserve must grow with the log.
     pub(super) fn free_on_disk(&self, available_bytes: u64) -> u64 {
         let in_flight = self.in_flight.as_ref().map_or(0, |batch| batch.bytes());
@@ -62,7 +74,11 @@ impl LogStore {
 
     /// Whether there is garbage that is worth a commit of its own.
     pub(super) fn must_compact(&self) -> bool {
-        self.segments.garbage_bytes() > self.garbage_goal_bytes(self.disk.available_bytes()) / 3 * 4
+        let available_bytes = self.disk.available_bytes();
+        let goal_bytes = self.garbage_goal_bytes(available_bytes);
+        // That commit has padding of its own, which must not call for another.
+        let margin_bytes = (goal_bytes / 3).max(2 * self.apart_bytes(self.spare_bytes(available_bytes)));
+        self.segments.garbage_bytes() > goal_bytes + margin_bytes
             && !self.segments.choose(self.compaction_goal()).is_empty()
     }
 

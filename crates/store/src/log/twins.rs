@@ -1,32 +1,30 @@
-//! A record that is put twice is meant to outlive damage, so one bad sector must not take both copies.
+//! A record that is put twice, or that describes another, is meant to outlive damage. So one bad page must not take both.
 
 use std::collections::HashMap;
 
 use super::batch::Batch;
-use super::entry::{Address, Kind};
+use super::entry::{Address, HEADER_BYTES, Kind};
 use crate::RecordId;
 
-pub const APART_BYTES: u64 = 512;
 /// Longer than a mark, so that padding is never read as one.
 const LEAST_PADDING_BYTES: u64 = 16;
 
-/// Holds the second copies back until the end of their commit.
+/// Holds the second of each pair back until the end of its commit.
 #[derive(Default)]
 pub struct Twins {
     /// Where each record of the commit ends, by its checksum.
     ends: HashMap<u64, Address>,
-    seconds: Vec<(RecordId, Vec<u8>)>,
-    last_first_end: Option<Address>,
+    /// Each with the end of the record that it must be apart from.
+    seconds: Vec<(RecordId, Vec<u8>, Address)>,
 }
 
 impl Twins {
-    /// Returns the record's address, unless it is a second copy.
-    pub fn append(&mut self, id: RecordId, record: &[u8], batch: &mut Batch) -> Option<Address> {
+    /// Returns the record's address, unless it is held back. One that `is_apart` describes some earlier record.
+    pub fn append(&mut self, id: RecordId, record: &[u8], is_apart: bool, batch: &mut Batch) -> Option<Address> {
         let mut checksum = crc64fast::Digest::new();
         checksum.write(record);
-        if let Some(&end) = self.ends.get(&checksum.sum64()) {
-            self.last_first_end = self.last_first_end.max(Some(end));
-            self.seconds.push((id, record.to_vec()));
+        if let Some(end) = is_apart.then(|| batch.head().address).or_else(|| self.ends.remove(&checksum.sum64())) {
+            self.seconds.push((id, record.to_vec(), end));
             return None;
         }
         let address = batch.append(Kind::Record, record);
@@ -34,13 +32,16 @@ impl Twins {
         Some(address)
     }
 
-    /// Appends the second copies, and returns their addresses.
-    pub fn finish(self, may_pad: bool, batch: &mut Batch) -> Vec<(RecordId, Address)> {
-        let short_bytes =
-            self.last_first_end.map_or(0, |end| (end.0 + APART_BYTES).saturating_sub(batch.head().address.0));
-        if may_pad && short_bytes > 0 {
+    /// Appends what was held back, and returns the addresses.
+    pub fn finish(self, apart_bytes: u64, batch: &mut Batch) -> Vec<(RecordId, Address)> {
+        let (mut unpadded, mut short_bytes) = (batch.head().address, 0);
+        for (_, record, first_end) in &self.seconds {
+            short_bytes = short_bytes.max(first_end.plus(apart_bytes).0.saturating_sub(unpadded.0));
+            unpadded = unpadded.plus((HEADER_BYTES + record.len()) as u64);
+        }
+        if short_bytes > 0 {
             batch.append(Kind::Mark, &vec![0xFF; short_bytes.max(LEAST_PADDING_BYTES) as usize]);
         }
-        self.seconds.into_iter().map(|(id, record)| (id, batch.append(Kind::Record, &record))).collect()
+        self.seconds.into_iter().map(|(id, record, _)| (id, batch.append(Kind::Record, &record))).collect()
     }
 }

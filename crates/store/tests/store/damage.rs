@@ -108,6 +108,29 @@ fn one_bad_sector_never_takes_both_copies_of_a_record_even_after_compaction() {
 }
 
 #[test]
+fn one_bad_page_never_takes_both_copies_of_a_record_nor_a_record_and_what_describes_it() {
+    const CAP: u64 = 400_000;
+    let disk = SimDisk::new();
+    disk.use_real_pages();
+    let mut store = open(&disk, CAP);
+    for serial in 0..60 {
+        let [.., outline, passing] = [30, 30, 300, 20, 900].map(|length| store.put(&record(serial, length)).unwrap());
+        store.keep_apart(outline);
+        commit(&mut store);
+        store.remove(passing);
+    }
+    settle(&mut store);
+    assert!(disk.list().unwrap()[0] > 0, "nothing was compacted");
+    for position in (0..disk.data_bytes()).step_by(128) {
+        let damaged = disk.snapshot();
+        damaged.scramble_at(position, 4096);
+        let found = contents(&mut open(&damaged, CAP));
+        let has = |serial, length| found.contains(&record(serial, length));
+        assert!((0..60).all(|serial| has(serial, 30) && (has(serial, 300) || has(serial, 20))), "byte {position}");
+    }
+}
+
+#[test]
 fn a_disk_that_can_read_nothing_is_left_as_it_is() {
     let (disk, states) = history();
     for file in disk.list().unwrap() {

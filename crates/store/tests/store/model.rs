@@ -68,6 +68,7 @@ pub struct Model {
 impl Model {
     pub fn new(cap_bytes: u64) -> Self {
         let disk = SimDisk::new();
+        disk.use_real_pages();
         let store = open(&disk, cap_bytes);
         Self {
             disk,
