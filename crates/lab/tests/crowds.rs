@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Role};
 use embermesh_lab::faults::Action;
 use embermesh_lab::sim::{Harness, Options};
+use embermesh_node::api::Refusal;
 use embermesh_workload::{Contact, Radio};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -35,6 +36,16 @@ fn meetings(mesh: &mut Harness, nodes: RangeInclusive<u32>) -> usize {
 
 fn reading(mesh: &mut Harness, from: u32, to: u32) -> MessageId {
     mesh.send(from, to, Class::Reading, &[7; 300], DAY_S).unwrap()
+}
+
+/// Offers the readings that a sensor has made and not had accepted, as its application would.
+fn offer(mesh: &mut Harness, from: u32, unsent: &mut usize) {
+    while *unsent > 0 {
+        match mesh.send(from, 1, Class::Reading, &[7; 300], DAY_S) {
+            Ok(_) => *unsent -= 1,
+            Err(refusal) => return assert_eq!(refusal, Refusal::AirFull),
+        }
+    }
 }
 
 fn all_arrive(mesh: &mut Harness, sent: &[MessageId], most_s: f64) -> bool {
@@ -168,18 +179,19 @@ fn an_overloaded_crowd_goes_on_delivering_and_then_drains() {
     let mut mesh = fleet(250_000, &[(Role::Post, 1), (Role::Sensor, 48)]);
     gather(&mut mesh, 1..=49);
     mesh.run_for(30.0);
-    let mut delivered_after_a_minute = || {
-        for turn in 0..60 * 144 {
-            reading(&mut mesh, 2 + turn % 48, 1);
+    let mut unsent = [0; 48];
+    let mut delivered_after = |seconds: f64, made_each_turn| {
+        for turn in 0..(seconds * 144.0) as usize {
+            unsent[turn % 48] += made_each_turn;
+            offer(&mut mesh, 2 + turn as u32 % 48, &mut unsent[turn % 48]);
             mesh.run_for(1.0 / 144.0);
         }
         mesh.delivered(1).len()
     };
-    let (first, second) = (delivered_after_a_minute(), delivered_after_a_minute());
+    let (first, second) = (delivered_after(60.0, 1), delivered_after(60.0, 1));
     assert!(second - first > 60 * 50, "{first}, then {second}");
     let (sent, draining_s) = (2 * 60 * 144, (2 * 60 * 144 - second) as f64 / 50.0);
-    mesh.run_for(draining_s);
-    assert_eq!(mesh.delivered(1).len(), sent);
+    assert_eq!(delivered_after(draining_s, 0), sent);
 }
 
 /// Six sensors offer their backlogs to two drones at once.
@@ -210,11 +222,12 @@ fn an_overloaded_grid_goes_on_delivering_and_lets_tasks_through() {
     let are_adjacent = |&(a, b): &(u32, u32)| place(a).into_iter().zip(place(b)).all(|(a, b)| a.abs_diff(b) <= 1);
     pairs(1..=49).filter(are_adjacent).for_each(|(a, b)| mesh.connect_with_loss(a, b, LOSS));
     mesh.run_for(30.0);
-    let mut delivered = Vec::new();
+    let (mut delivered, mut unsent) = (Vec::new(), [0; 48]);
     for minute in 0..3 {
         let task = mesh.send(1, 25 + minute, Class::Task, &[7; 120], DAY_S).unwrap();
         for turn in 0..60 * 96 {
-            reading(&mut mesh, 2 + turn % 48, 1);
+            unsent[turn % 48] += 1;
+            offer(&mut mesh, 2 + turn as u32 % 48, &mut unsent[turn % 48]);
             mesh.run_for(1.0 / 96.0);
             assert!(turn != 10 * 96 || mesh.delivered(25 + minute) == [task], "a task is late in minute {minute}");
         }

@@ -222,6 +222,8 @@ pub enum Refusal {
     DiskFull,
     #[error("this node holds as many messages as its memory allows")]
     MemoryFull,
+    #[error("the radio is too busy to carry this node's readings to a second disk as fast as they come")]
+    AirFull,
     #[error("too many tasks for this device still have no outcome")]
     TooManyUnsettled,
     #[error("this node is sending alerts faster than its limit")]
@@ -288,6 +290,7 @@ impl Refusal {
             Self::StoreFull
                 | Self::DiskFull
                 | Self::MemoryFull
+                | Self::AirFull
                 | Self::TooManyUnsettled
                 | Self::RateLimited
                 | Self::TooManyKeys

@@ -1,5 +1,6 @@
 //! What is accepted is kept, moves on, and arrives once.
 
+mod full_air;
 mod second_copies;
 
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};

@@ -106,6 +106,7 @@ impl Source<'_> {
             self.outbox.devices.handle_task(FlowId { epoch: self.epoch, ..flow }, end, self.vault);
         }
         self.counters.accepted += 1;
+        self.note_exposed(draft);
         if flow.class.is_urgent() {
             self.router.expedite_lookup(flow.destination);
         }
@@ -229,6 +230,9 @@ impl Source<'_> {
         let extra =
             order.as_ref().map_or(0, |order| (8 * order.follows.len() + 12 * order.after.len()) as u64 + OUTLINE_BYTES);
         self.admit_own(flow, stored_bytes(len, extra)).map_err(|full| self.room().refusal_for(full, len))?;
+        if class == Class::Reading {
+            self.check_air(flow)?;
+        }
         if class != Class::Control {
             self.vault.room_to_note(self.outbox.keys.note_bytes())?;
         }

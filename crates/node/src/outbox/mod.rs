@@ -8,6 +8,7 @@ mod cancel;
 mod checkups;
 mod devices;
 mod ended;
+mod exposure;
 mod folded;
 mod health;
 mod holdups;
@@ -77,6 +78,7 @@ struct Outflow {
     numbering: Numbering,
     /// When the present allowance of fresh bytes began, and how much of it is used.
     fresh: (Instant, u64),
+    exposure: exposure::Exposure,
 }
 
 pub struct Outbox {

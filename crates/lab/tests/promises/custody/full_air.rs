@@ -1,0 +1,86 @@
+//! Where the air cannot carry readings to a second disk as fast as they come, their source refuses them.
+
+use std::collections::BTreeSet;
+
+use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_workload::Radio;
+
+use crate::*;
+
+/// Post 1 and `sensors` more nodes, all in earshot on one channel.
+fn channel(rate_bps: u64, sensors: u32) -> Harness {
+    let mut workload = Harness::workload(&[vec![Post], vec![Sensor; sensors as usize]].concat());
+    let ideal = Radio::ideal("field", rate_bps, 10.0, 1200);
+    workload.radios[0] = Radio { shared: true, overhead_us: 1000.0, ..ideal };
+    let mut mesh = Harness::of(workload, Options::default());
+    (1..=sensors).for_each(|a| (a + 1..=sensors + 1).for_each(|b| mesh.connect_with_loss(a, b, 0.02)));
+    mesh.run_for(60.0);
+    mesh
+}
+
+/// Each of `sources` makes `a_second` readings for `seconds`, and offers all that it has made but not had accepted.
+/// Returns the accepted ones, each with when it was.
+fn offer(mesh: &mut Harness, sources: &[u32], a_second: f64, seconds: f64) -> Vec<(f64, MessageId)> {
+    let (from_s, mut accepted, mut counts) = (mesh.mesh().now_s(), Vec::new(), vec![0; sources.len()]);
+    while mesh.mesh().now_s() < from_s + seconds {
+        for (&source, count) in sources.iter().zip(&mut counts) {
+            let now_s = mesh.mesh().now_s();
+            let reading = Submission { envelope: envelope(1, Class::Reading, None), body: READING.to_vec() };
+            let batch = vec![reading; (((now_s - from_s) * a_second) as usize + 1).saturating_sub(*count)];
+            let Reply::Submitted(results) = mesh.call(source, Request::Submit(batch)) else { panic!() };
+            assert!(results.iter().all(|result| matches!(result, Ok(_) | Err(Refusal::AirFull))), "{results:?}");
+            *count += results.iter().flatten().map(|one| accepted.push((now_s, one.id))).count();
+        }
+        mesh.run_for(1.0);
+    }
+    accepted
+}
+
+/// How long the oldest of them has been on its source's disk alone.
+fn longest_on_one_disk_s(mesh: &mut Harness, nodes: u32, accepted: &[(f64, MessageId)]) -> f64 {
+    let mut safe: BTreeSet<_> = mesh.delivered(1).into_iter().collect();
+    for node in 1..=nodes {
+        for holding in mesh.holdings(node).into_iter().filter(|holding| holding.flow.source.0 != node) {
+            safe.extend(holding.held.iter().flatten().map(|seq| MessageId { flow: holding.flow, seq }));
+        }
+    }
+    accepted.iter().find(|(_, id)| !safe.contains(id)).map_or(0.0, |(at_s, _)| mesh.mesh().now_s() - at_s)
+}
+
+#[test]
+fn an_overloaded_channel_leaves_no_backlog_on_one_disk() {
+    for (rate_bps, sensors) in [(50_000, 1), (50_000, 5), (250_000, 30)] {
+        let (mut mesh, sources) = (channel(rate_bps, sensors), Vec::from_iter(2..=sensors + 1));
+        let channel_a_second = rate_bps as f64 / 8.0 / READING.len() as f64;
+        let accepted = offer(&mut mesh, &sources, 2.0 * channel_a_second / f64::from(sensors), 400.0);
+        let waited_s = longest_on_one_disk_s(&mut mesh, sensors + 1, &accepted);
+        let share = mesh.delivered(1).len() as f64 / channel_a_second / 400.0;
+        assert!(waited_s < 30.0, "{sensors} sensors: a reading has been on one disk for {waited_s} s");
+        assert!(share > 0.3, "{sensors} sensors: refusals leave the channel idle: {share}");
+
+        let sent = sources.iter().map(|&source| mesh.send(source, 1, Class::Alert, b"fire", DAY_S));
+        assert!(sent.into_iter().all(|alert| alert.is_ok()));
+        mesh.run_for(120.0);
+        sources.iter().for_each(|&source| drop(mesh.readings(source, 1, 100)));
+    }
+}
+
+#[test]
+fn a_source_with_nobody_to_copy_to_goes_on_accepting() {
+    let mut alone = pair();
+    assert!(offer(&mut alone, &[2], 20.0, 120.0).len() > 20 * 118);
+
+    let mut beside_a_full_one = with_small_stores(&[Post, Sensor, Sensor], &[3]);
+    beside_a_full_one.connect(2, 3);
+    assert!(offer(&mut beside_a_full_one, &[2], 20.0, 120.0).len() > 20 * 118);
+}
+
+#[test]
+fn a_backlog_from_a_time_alone_does_not_shut_out_fresh_readings() {
+    let mut mesh = channel(20_000, 1);
+    mesh.cut(1, 2);
+    mesh.run_for(120.0);
+    mesh.readings(2, 1, 3000);
+    mesh.connect(1, 2);
+    assert!(offer(&mut mesh, &[2], 1.0, 200.0).len() >= 198);
+}
