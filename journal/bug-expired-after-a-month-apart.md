@@ -9,10 +9,10 @@
 **Fix.** Retiring a ledger or a pack moves its source's horizon, the note that already stood for starts that were forgotten for lack of room. What was accepted before the horizon is in doubt.
 
 A guessed age counts as any age against a horizon, which would have put every message in doubt after a blackout with unsettled clocks, at any node older than a month. So against a horizon that is
-more than 30 days back, the guess is trusted. A clock that is a day or more behind, after a month off, can still get a message delivered again.
+more than 30 days back, the guess is trusted.
 
 **Test.** `final_reports::what_was_delivered_is_not_reported_expired_after_its_ledger_is_forgotten`.
 
 **Cost.** About 80 bytes for good, for each source and class. A message that was never delivered ends as `in_doubt`, not `expired`, if its source first asks after a month.
 
-**Not built.** Packing old ledgers would give the exact answer, but a sensor's packs would in time take a third of its store.
+**Later.** Old ledgers are now [packed while there is room](bug-delivered-twice-on-a-clock-that-is-behind.md), which gives the exact answer.

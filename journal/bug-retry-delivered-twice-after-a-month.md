@@ -8,4 +8,4 @@
 
 **Fix and cost.** As in [the report after a month apart](bug-expired-after-a-month-apart.md). A retry says how long ago it was booked, so it falls behind the horizon and is held in doubt.
 
-**Test.** `final_reports::a_late_retry_is_not_delivered_again_after_its_ledger_is_forgotten`.
+**Test.** `final_reports::a_late_retry_is_not_delivered_again_after_a_month`.

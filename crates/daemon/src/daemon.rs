@@ -92,6 +92,7 @@ impl Daemon {
             requests_made: 0,
             disk,
             disk_space,
+            served: None,
         };
         let server = Server::bind(&settings.api, handle.clone())?;
         info!(node = %me.node, role = %me.role, socket = %settings.api.socket.display(), "started");
@@ -185,7 +186,10 @@ async fn await_disk(data: &mut DataFolder, world: &mut Surroundings, mut last: S
         };
         let _ = timeout(REOPEN_EVERY, answering).await;
         match data.open_node(world.clock.now()) {
-            Ok(node) => return node,
+            Ok(mut node) => {
+                world.served.iter().for_each(|served| node.recall_served(served));
+                return node;
+            }
             Err(failure) => world.disk.fail(failure),
         }
     }

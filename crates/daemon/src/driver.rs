@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use embermesh_node::Node;
+use embermesh_node::ServedSoFar;
 use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_node::status::{FaultStatus, Status};
 use embermesh_store::{Committed, Failed};
@@ -40,6 +41,7 @@ pub struct Surroundings {
     /// It ends with a commit, since a disk that lets the store open may still take no write.
     pub disk: Fault,
     pub disk_space: Fault,
+    pub served: Option<ServedSoFar>,
 }
 
 impl Surroundings {
@@ -136,6 +138,7 @@ impl<'a> Driver<'a> {
     /// Closes a node whose commit has failed, and returns what it last knew.
     pub fn abandon(self, failure: Failed) -> Status {
         self.world.disk.fail(failure);
+        self.world.served = Some(self.node.served_so_far());
         self.node.status()
     }
 

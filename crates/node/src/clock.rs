@@ -171,6 +171,7 @@ pub struct Clock {
     merged: MergedStarts,
     /// The stopwatches as they were at this start. New readings may crowd these out of the calendar before they are used.
     read_before: Stopwatches,
+    witnesses_due_at: Instant,
     needs_saving: bool,
     save_due_at: Instant,
     neighbour_time: Option<NeighbourTime>,
@@ -229,6 +230,7 @@ impl Clock {
             read_before: calendar.stopwatches.clone(),
             calendar,
             merged,
+            witnesses_due_at: now.mono,
             needs_saving: true,
             save_due_at: now.mono + SAVES_APART,
             neighbour_time: None,
@@ -303,13 +305,32 @@ impl Clock {
     }
 
     pub fn hear_former_runs(&mut self, from: (NodeId, Role), runs: &[(RunName, u64)]) {
-        for &(run, shown_ms) in runs.iter().take(MOST_FORMER_RUNS) {
+        for &(run, shown_ms) in runs.iter().take(MOST_FORMER_RUNS + 1) {
             let reading = Reading { owner: Some(from), run, shown_ms, at: self.steady_ms(), late_ms: 0 };
             if let Some(earlier) = self.read_before.of_run(&reading) {
                 self.prove(&earlier, &reading);
                 self.weigh();
             }
         }
+    }
+
+    /// The same as [`Clock::former_runs`], with the present one.
+    pub fn all_runs(&self) -> Vec<(RunName, u64)> {
+        [self.former_runs(), vec![(self.run, self.now.mono.as_millis())]].concat()
+    }
+
+    /// The nodes whose clocks were read before this start and not since. It returns them only once in `pause`.
+    pub fn poll_witnesses(&mut self, pause: Duration) -> Vec<NodeId> {
+        if self.now() < self.witnesses_due_at {
+            return Vec::new();
+        }
+        self.witnesses_due_at = self.now() + pause;
+        self.read_before.owners().map(|(node, _)| node).collect()
+    }
+
+    pub fn hear_witness(&mut self, from: NodeId, runs: &[(RunName, u64)]) {
+        let owner = self.read_before.owners().find(|&(node, _)| node == from);
+        owner.into_iter().for_each(|owner| self.hear_former_runs(owner, runs));
     }
 
     /// Says that the monotonic clock has run since the machine's boot of this name.
@@ -321,6 +342,10 @@ impl Clock {
     /// The disk has turned out to be an old copy, so a long gap is time that has passed, and not a clock that was set.
     pub fn believe_long_gaps(&mut self) {
         if self.is_guessing() && !std::mem::replace(&mut self.calendar.is_attested, true) {
+            // An earlier start on this disk has taken the gap for a clock that was set.
+            if u64::try_from(self.calendar.wall_lead_ms).is_ok_and(|ms| self.calendar.starts.count_gap(ms)) {
+                self.calendar.wall_lead_ms = 0;
+            }
             self.tell_and_save();
             self.weigh();
         }

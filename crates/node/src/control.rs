@@ -7,9 +7,9 @@ use embermesh_bundle::{
 };
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
-use crate::clock::Stamp;
+use crate::clock::{RunName, Stamp};
 use crate::context::Source;
-use crate::core::{Core, Effect, STALL};
+use crate::core::{Core, Effect, STALL, every_epoch_of};
 use crate::inbox::{Hindsight, Query, Voucher};
 use crate::outbox::{Awaited, Draft, Holdup, Lodged};
 use crate::piece::{Marked, SealKind, Span};
@@ -31,7 +31,8 @@ pub enum Control {
     CloseV1 { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
     /// From a source: it knows every outcome below this, so the gaps there need not be remembered.
     Floor { flow: FlowId, floor: Seq },
-    /// From a destination: how some messages ended. The source passes it on to its mirrors.
+    /// From a destination: how some messages ended. The source passes it on to its mirrors, and back to a device that
+    /// has since lost its disk.
     Outcomes(SharedNotice),
     /// From a device: its application has finished a task.
     Finished { task: MessageId, result: TaskResult },
@@ -51,6 +52,10 @@ pub enum Control {
     Vouched { query: Query, voucher: Voucher, hindsight: Trailing<Hindsight> },
     /// From a device: these tasks hold up others.
     HeldUp(Holdup),
+    /// From a former neighbour that cannot prove its [time off](crate::witnesses).
+    AskTime,
+    /// The least that the monotonic clocks of its sender's runs show.
+    Time(Vec<(RunName, u64)>),
 }
 wire_enum!(Control {
     0 => CloseV1 { flow, spans, marked },
@@ -64,6 +69,8 @@ wire_enum!(Control {
     20 => Lodge(lodged),
     21 => Returned(lodged),
     80 => HeldUp(holdup),
+    81 => AskTime,
+    82 => Time(runs),
 });
 
 /// A last field that earlier releases neither write nor read.
@@ -127,7 +134,7 @@ impl Source<'_> {
             Control::Finished { .. } => (MAX_LIFETIME, RESULT_MIRRORS),
             Control::Returned(_) => (MAX_LIFETIME, 0),
             Control::Plan(_) => (MAX_PLAN_SPAN, 0),
-            Control::Lodge(_) => (BRIEF_LIFETIME, 0),
+            Control::Lodge(_) | Control::AskTime | Control::Time(_) => (BRIEF_LIFETIME, 0),
             _ => (QUESTION_LIFETIME, 0),
         };
         let body = control.to_bytes();
@@ -201,6 +208,23 @@ impl Core {
             }
             Ok(Control::HeldUp(holdup)) => {
                 self.source().hear_holdup(message, holdup);
+                // The witnesses may have been out of reach when they were last asked.
+                let tasks = FlowId { destination: sender, source: self.me, class: Class::Task, epoch: self.epoch };
+                if self.flows.range(every_epoch_of(tasks)).any(|(_, flow)| !flow.too_old.is_empty()) {
+                    self.ask_witnesses();
+                }
+                true
+            }
+            Ok(Control::AskTime) => {
+                let runs = self.clock.all_runs();
+                self.source().send_control(sender, &Control::Time(runs)).is_ok()
+            }
+            Ok(Control::Time(runs)) => {
+                self.clock.hear_witness(sender, &runs);
+                true
+            }
+            Ok(Control::Outcomes(notice)) if between(&notice.0.flow, sender, self.me) => {
+                self.destination().hear_former_self(&notice);
                 true
             }
             Ok(Control::Vouched { query, voucher, hindsight }) if between(&query.flow, sender, self.me) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Ranges};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, Stamp};
 use crate::context::Context;
 use crate::core::{Core, STALL};
 use crate::flow::{Held, Proof};
@@ -21,6 +21,8 @@ const MOST_ENDED_AT_ONCE: u64 = 16_384;
 const ENDINGS_APART: Duration = Duration::from_millis(200);
 /// A proven age leaves out the time on the way, which on a live path is less than this.
 const PROOF_FOLLOWS_WITHIN_MS: u64 = 2000;
+/// A lifetime with less than this left ends by itself about as soon as a witness could answer.
+const WORTH_PROVING_MS: u64 = 10_000;
 
 impl Held {
     /// Whether it may be handed to an application: even the upper bound on its age is within its lifetime.
@@ -35,9 +37,14 @@ impl<Part> Context<'_, Part> {
     /// A lower bound on an age that no relay can have raised. A wrong clock can only make it smaller.
     pub fn proven_age_ms(&mut self, class: Class, held: &Held) -> u64 {
         let order = (class == Class::Task).then(|| self.order_of(held)).flatten();
+        self.proven_age_of(held.stamp, order.map(|order| order.issued_s))
+    }
+
+    /// The same, given the date that a task has under its seal.
+    pub fn proven_age_of(&self, stamp: Stamp, issued_s: Option<u32>) -> u64 {
         let dated_ms =
-            order.map_or(0, |order| self.clock.date_ms().start().saturating_sub(i64::from(order.issued_s) * 1000));
-        self.clock.held_for_ms(held.stamp).max(dated_ms.max(0).unsigned_abs()).min(self.clock.age(held.stamp).least)
+            issued_s.map_or(0, |date_s| self.clock.date_ms().start().saturating_sub(i64::from(date_s) * 1000));
+        self.clock.held_for_ms(stamp).max(dated_ms.max(0).unsigned_abs()).min(self.clock.age(stamp).least)
     }
 
     /// Whether a lifetime is over or about to be, on more than a relay's word.
@@ -64,7 +71,7 @@ impl Core {
         let is_own = id.source == self.me && id.class != Class::Control;
         let promised = self.inbox.ledgers().get(&id).map(|ledger| ledger.queued.union(&ledger.tally.in_doubt));
         let (mut over, mut maybe_over, mut next_ms) = (Ranges::default(), Ranges::default(), None);
-        let mut ended = 0;
+        let (mut ended, mut unproven_ms) = (0, 0);
         let mut said_to_be_over = Vec::new();
         let mut wake_in = |ms: u64| next_ms = Some(ms.min(next_ms.unwrap_or(u64::MAX)));
         for held in flow.all() {
@@ -83,6 +90,7 @@ impl Core {
                 (_, 0) => {
                     wake_in(left_ms);
                     maybe_over.insert_one(held.seq);
+                    unproven_ms = unproven_ms.max(left_ms);
                 }
                 _ => wake_in(warning_in_ms),
             }
@@ -106,6 +114,9 @@ impl Core {
         flow.too_old = if id.class == Class::Control { Ranges::default() } else { maybe_over.clone() };
         if is_own {
             finished &= self.source().raise_overdue(id, &maybe_over) & self.source().expire_own(id, &over);
+            if id.class == Class::Task && unproven_ms > WORTH_PROVING_MS {
+                self.ask_witnesses();
+            }
         } else if id.destination == self.me {
             finished &= self.destination().expire_arrivals(id, &over);
         } else {

@@ -123,6 +123,7 @@ impl Core {
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {
             Some(flow) => self.state_of_held(id, flow),
             None if awaited.is_some_and(|one| one.told == Told::GivenUp) => (State::InDoubt, None),
+            None if awaited.is_some_and(|one| one.told == Told::Expired) => (State::Expired, None),
             None if awaited.is_some() => (State::Overdue, Some("its destination to say how it ended".into())),
             None => {
                 let ledger = self.inbox.ledgers().get(&id.flow).map(|ledger| &ledger.tally);

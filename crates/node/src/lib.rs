@@ -48,10 +48,12 @@ mod ties;
 mod timers;
 mod vault;
 mod wire;
+mod witnesses;
 
 pub use config::{Config, Custody, Tuning};
 pub use embermesh_link::{Copies, RadioSpec, Transmit};
 pub use embermesh_routing::Policy;
+pub use inbox::ServedSoFar;
 pub use invariants::Broken;
 pub use node::Node;
 pub use notes::version::check_store;

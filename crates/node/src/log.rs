@@ -243,7 +243,11 @@ impl<B: Batch> Log<B> {
 
     /// The last start that served a reader.
     pub fn last_served_in(&self) -> Option<Epoch> {
-        self.marks.starts.last().map(|start| start.epoch)
+        self.served_in().last()
+    }
+
+    pub fn served_in(&self) -> impl Iterator<Item = Epoch> {
+        self.marks.starts.iter().map(|start| start.epoch)
     }
 
     /// Starts a read, and returns the index before which everything is acknowledged by it.

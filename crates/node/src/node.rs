@@ -11,6 +11,7 @@ use embermesh_store::{Commit, Committed, Failed, Full, Store};
 use crate::api::{MAX_LIFETIME, Reply, Request, RequestId};
 use crate::config::{Config, Tuning};
 use crate::core::{Core, LinkCall};
+use crate::inbox::ServedSoFar;
 use crate::invariants::{self, Broken};
 use crate::neighbour::SpareAir;
 use crate::recover::{self, OpenError};
@@ -56,6 +57,17 @@ impl Node {
     pub fn name_boot(&mut self, name: &[u8]) {
         self.core.clock.name_boot(std::array::from_fn(|index| blake3::hash(name).as_bytes()[index]));
         self.core.save_calendar();
+        self.settle();
+    }
+
+    /// For the node that is opened in its place after a failed commit.
+    pub fn served_so_far(&self) -> ServedSoFar {
+        self.core.inbox.served_so_far()
+    }
+
+    /// Call it at once after opening again. A page that the failed commit held back is then known not to have left.
+    pub fn recall_served(&mut self, known: &ServedSoFar) {
+        self.core.inbox.recall_served(known, &mut self.core.vault);
         self.settle();
     }
 

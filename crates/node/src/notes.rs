@@ -11,7 +11,7 @@ use crate::api::Report;
 use crate::clock::{Calendar, Stamp, Totals};
 use crate::decrees::RevokedKeys;
 use crate::flight_plan::FlightPlan;
-use crate::inbox::{EntryRange, Issuer, Pack};
+use crate::inbox::{EntryRange, Issuer, Listing, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
 use crate::outbox::{Alike, Awaited, Ended, Fold, Holdup, Tasked, Unsent};
@@ -114,6 +114,8 @@ pub enum Note {
         pieces: Ranges,
     },
     Tasked(Tasked),
+    /// One issuer's tasks that have been listed, and have not come.
+    Listed(Vec<Listing>),
     /// What a device has last said holds up its tasks.
     HeldUp {
         device: NodeId,
@@ -155,6 +157,7 @@ wire_enum!(Note {
     80 => Lacked { flow, pieces },
     81 => Tasked(tasked),
     82 => HeldUp { device, holdup },
+    83 => Listed(listings),
     90 => Ended(ended),
     100 => Fold(fold),
     101 => PackedReports(reports),
@@ -193,6 +196,7 @@ impl Note {
             Self::Fold(fold) => Some(fold.newest_at),
             Self::Unsent(unsent) => Some(unsent.noted.at),
             Self::Ended(ended) => Some(ended.noted.at),
+            Self::Listed(listings) => listings.iter().map(|one| one.stamp.at).max(),
             Self::Pack(pack) => Some(pack.packed.at),
             Self::Ledger { touched, .. } => Some(touched.at),
             Self::UnreadSince(at) => Some(*at),

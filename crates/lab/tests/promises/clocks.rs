@@ -290,3 +290,28 @@ fn new_neighbours_do_not_crowd_out_the_one_that_can_prove_time_off() {
     mesh.meet(1, 2, 90.0);
     assert_eq!(mesh.outcomes(id), [Overdue, Expired]);
 }
+
+#[test]
+fn an_issuer_that_returns_among_strangers_asks_a_former_neighbour_for_its_time_off() {
+    use embermesh_bundle::Role::{Post, Sensor, Truck};
+    for off_s in [HOUR_S, 0.0] {
+        let mut mesh = Harness::new(&[Post, Sensor, Truck, Truck]);
+        [3, 4].into_iter().for_each(|truck| mesh.connect(2, truck));
+        mesh.meet(1, 3, 20.0);
+        let old = mesh.task(1, 2, 1800.0);
+        mesh.act(1, [Kill]);
+        mesh.run_for(off_s);
+        // With no time off, all clocks jump instead, and the task is alive.
+        (1..=4).for_each(|node| mesh.act(node, [SetClock { offset_s: HOUR_S - off_s }]));
+        mesh.act(1, [Start]);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 4, 60.0);
+        if off_s > 0.0 {
+            assert_eq!((mesh.delivered(2), mesh.outcomes(old)), (vec![new], vec![Overdue, Expired]));
+        } else {
+            (1..=4).for_each(|node| mesh.act(node, [SetClock { offset_s: 0.0 }]));
+            mesh.meet(1, 4, 60.0);
+            assert_eq!(mesh.delivered(2), [old, new]);
+        }
+    }
+}

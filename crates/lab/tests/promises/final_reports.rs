@@ -1,7 +1,9 @@
 //! Nothing follows a final report but a delivered task's result, and what a node has forgotten is unknown.
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
-use embermesh_lab::faults::Action::{Kill, Pause, Restore, Resume, Snapshot, Start, StartApplication, StopApplication};
+use embermesh_lab::faults::Action::{
+    Kill, Pause, Restore, Resume, SetClock, Snapshot, Start, StartApplication, StopApplication,
+};
 use embermesh_node::api::Outcome::{Delivered, Expired, Finished, InDoubt, Overdue};
 use embermesh_node::api::TaskResult;
 
@@ -74,7 +76,7 @@ fn a_task_whose_booking_lapsed_before_a_restart_is_refused() {
 }
 
 #[test]
-fn what_was_delivered_is_not_reported_expired_after_its_ledger_is_forgotten() {
+fn what_was_delivered_is_reported_so_after_a_month_apart() {
     for class in [Class::Reading, Class::Task] {
         let mut mesh = pair();
         let id = mesh.send(1, 2, class, &READING, DAY_S).unwrap();
@@ -86,12 +88,35 @@ fn what_was_delivered_is_not_reported_expired_after_its_ledger_is_forgotten() {
         mesh.act(2, POWER_CUT);
         let new = mesh.send(1, 2, class, &READING, DAY_S).unwrap();
         mesh.meet(1, 2, 90.0);
-        assert_eq!((mesh.outcomes(id), mesh.outcomes(new)), (vec![Overdue, InDoubt], vec![Delivered]), "{class}");
+        assert_eq!((mesh.outcomes(id), mesh.outcomes(new)), (vec![Overdue, Delivered], vec![Delivered]), "{class}");
     }
 }
 
 #[test]
-fn a_late_retry_is_not_delivered_again_after_its_ledger_is_forgotten() {
+fn a_source_whose_clock_stood_still_for_a_month_has_nothing_delivered_twice() {
+    for class in [Class::Reading, Class::Task] {
+        let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+        let id = mesh.send(1, 2, class, &READING, DAY_S).unwrap();
+        mesh.connect(1, 2);
+        assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == [id]));
+        mesh.cut(1, 2);
+        [1, 3].into_iter().for_each(|node| mesh.act(node, [Kill]));
+        mesh.run_for(60.0);
+        mesh.act(2, [Pause]);
+        mesh.run_for(32.0 * DAY_S);
+        mesh.act(2, [Resume]);
+        mesh.run_for(60.0);
+        mesh.act(2, POWER_CUT);
+        [1, 3].into_iter().for_each(|node| mesh.act(node, [SetClock { offset_s: -32.0 * DAY_S }, Start]));
+        mesh.meet(1, 3, 60.0);
+        mesh.meet(2, 3, 60.0);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!((mesh.delivered(2), mesh.outcomes(id)), (vec![id], vec![Delivered]), "{class}");
+    }
+}
+
+#[test]
+fn a_late_retry_is_not_delivered_again_after_a_month() {
     let mut mesh = pair();
     let mut message = booked(&mut mesh, Class::Reading, 300, 7.0 * DAY_S);
     message.envelope.receipt = false;
@@ -144,4 +169,54 @@ fn a_result_is_taken_only_for_a_task_that_may_have_run() {
     mesh.run_for(60.0);
     let outcomes = [ran, cancelled, not_issued].map(|task| mesh.outcomes(task));
     assert_eq!(outcomes, [vec![Delivered, Finished(result)], vec![Expired], vec![]]);
+}
+
+#[test]
+fn what_was_delivered_is_not_reported_expired_after_its_ledger_is_forgotten() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Truck], &[2]);
+    let id = mesh.task(1, 2, DAY_S);
+    mesh.connect(1, 2);
+    assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == [id]));
+    mesh.cut(1, 2);
+    mesh.connect(2, 3);
+    for _ in 0..600 {
+        mesh.act(3, POWER_CUT);
+        let reading = mesh.reading(3, 2, DAY_S);
+        assert!(mesh.run_until(60.0, |mesh| mesh.outcomes(reading) == [Delivered]));
+    }
+    mesh.act(3, [Kill]);
+    sleep_for_days(&mut mesh, 32.0);
+    mesh.act(2, POWER_CUT);
+    let new = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!((mesh.outcomes(id), mesh.outcomes(new)), (vec![Overdue, InDoubt], vec![Delivered]));
+}
+
+#[test]
+fn a_booking_that_is_made_from_a_key_is_not_taken_for_newer_than_a_loss() {
+    for has_receipt in [false, true] {
+        let mut mesh = pair();
+        let mut message = Submission { envelope: envelope(2, Class::Reading, Some("once")), body: vec![7] };
+        let id = answer(&mut mesh, &message).unwrap().id;
+        mesh.connect(1, 2);
+        assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == [id]));
+        mesh.run_for(if has_receipt { 10.0 } else { 0.0 });
+        mesh.cut(1, 2);
+        mesh.act(2, WIPE);
+        mesh.run_for(600.0);
+        message.envelope.booking = Some(book(&mut mesh, &message).unwrap());
+        mesh.act(1, WIPE);
+        try_once(&mut mesh, &message);
+        mesh.meet(1, 2, 90.0);
+        assert_eq!(mesh.delivered(2), [id], "{has_receipt}");
+    }
+}
+
+#[test]
+fn a_task_that_was_reported_expired_is_traced_so_while_its_device_has_yet_to_hear() {
+    let mut mesh = pair();
+    let [first, _] = [10.0, DAY_S].map(|lifetime_s| mesh.task(1, 2, lifetime_s));
+    mesh.run_for(20.0);
+    let Reply::Trace(trace) = mesh.call(1, Request::Trace(first)) else { panic!() };
+    assert_eq!((mesh.outcomes(first), trace.state), (vec![Expired], embermesh_node::status::State::Expired));
 }

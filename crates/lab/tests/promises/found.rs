@@ -40,6 +40,10 @@ macro_rules! cases {
 cases! {
     Timings::Many,
     a_mirror_that_asks_for_pieces_and_never_signals_is_passed_over: [11],
+    a_retry_waits_for_a_task_of_its_own_flow_that_its_issuer_has_lost: [120_016_314],
+    a_failed_sync_leaves_no_doubt_about_the_page_that_it_held_back: [120_020_867],
+    a_copy_that_comes_back_to_the_start_that_ended_it_is_not_reported_again: [853_003_687],
+    a_restore_counts_as_time_off_though_the_first_start_on_it_was_too_brief_to_tell: [961_009_847],
     a_jump_that_is_taken_back_after_a_restart_is_no_time_off: [71_608_083, 960_002_784],
     a_crash_while_a_stale_task_holds_up_a_page_leaves_no_doubt: [71_459_489],
     a_copy_of_a_new_disk_is_known_for_old_after_another_loss: [70_263_041],

@@ -392,3 +392,63 @@ fn a_task_needs_no_round_trip_however_often_its_issuer_has_restarted() {
         assert_eq!(mesh.delivered(2), [first, second], "{others_expire}");
     }
 }
+
+#[test]
+fn a_receipt_that_a_carrier_brings_from_a_lost_disk_ends_the_doubt_and_frees_the_next_task() {
+    for later_s in [0.0, 1500.0] {
+        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let old = mesh.task(1, 2, DAY_S);
+        mesh.meet(1, 3, 30.0);
+        mesh.meet(2, 3, 30.0);
+        mesh.act(2, WIPE);
+        mesh.connect(1, 2);
+        mesh.await_doubt(old, 30.0);
+        mesh.run_for(20.0);
+        let new = mesh.task(1, 2, DAY_S);
+        mesh.run_for(later_s);
+        mesh.meet(1, 3, 30.0);
+        assert_eq!((mesh.outcomes(old), mesh.delivered(2)), (vec![InDoubt, Delivered], vec![old, new]), "{later_s}");
+        assert!(!mesh.was_skipped(old) && mesh.status(1).blocking_tasks.is_empty());
+    }
+}
+
+/// Device 2 has had only the second of two tasks, which has ended there. Their issuer has lost both, and sent a third.
+/// Returns the first, which sensor 3 has, and the third.
+fn behind_a_task_that_was_only_listed(lifetime_s: f64, device_restarts: bool) -> (Harness, [MessageId; 2]) {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    let before = mesh.disk(1).data_bytes();
+    let first = mesh.send(1, 2, Class::Task, &[0; 2000], lifetime_s).unwrap();
+    mesh.meet(1, 3, 40.0);
+    mesh.disk(1).scramble_at(before + 1000, 16);
+    mesh.task(1, 2, 20.0);
+    mesh.meet(1, 2, 10.0);
+    assert!(mesh.holds(3, first) && !mesh.holds(2, first) && mesh.status(2).tasks_behind_a_gap == 1);
+    mesh.act(1, WIPE);
+    mesh.run_for(60.0);
+    mesh.act(2, POWER_CUT.into_iter().filter(|_| device_restarts));
+    let third = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 40.0);
+    assert_eq!((mesh.delivered(2), mesh.status(1).blocking_tasks), (vec![], vec![first]));
+    (mesh, [first, third])
+}
+
+#[test]
+fn a_new_task_waits_for_one_that_its_device_has_only_seen_listed() {
+    for device_restarts in [false, true] {
+        let (mut mesh, [first, third]) = behind_a_task_that_was_only_listed(DAY_S, device_restarts);
+        mesh.meet(2, 3, 60.0);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!(mesh.delivered(2), [first, third], "{device_restarts}");
+
+        let (mut mesh, [first, third]) = behind_a_task_that_was_only_listed(DAY_S, device_restarts);
+        release(&mut mesh, &[first]);
+        assert_eq!(mesh.delivered(2), [third]);
+
+        let (mut mesh, [first, third]) = behind_a_task_that_was_only_listed(300.0, device_restarts);
+        let now_s = mesh.mesh().now_s();
+        mesh.run_for(299.0 - now_s);
+        assert_eq!(mesh.delivered(2), []);
+        mesh.run_for(15.0);
+        assert!(mesh.delivered(2) == [third] && mesh.was_skipped(first));
+    }
+}

@@ -171,3 +171,37 @@ fn a_reading_whose_reply_a_crash_cut_off_is_given_again_only_within_its_lifetime
         assert_eq!((mesh.delivered(2), mesh.outcomes(id)), expected);
     }
 }
+
+#[test]
+fn a_task_that_was_served_is_not_reported_expired_after_a_month_apart() {
+    let (mut mesh, tasks) = two_tasks();
+    read(&mut mesh, None, 1);
+    mesh.cut(1, 2);
+    mesh.run_for(60.0);
+    mesh.act(2, [Action::StartApplication]);
+    mesh.run_for(HOUR_S);
+    final_reports::sleep_for_days(&mut mesh, 32.0);
+    mesh.meet(1, 2, 90.0);
+    assert_eq!(mesh.outcomes(tasks[0]), [Outcome::Overdue, Outcome::InDoubt]);
+}
+
+#[test]
+fn a_replaced_device_that_is_read_once_in_each_start_passes_a_missing_task_from_after_its_loss() {
+    let mut mesh = pair();
+    mesh.act(2, WIPE);
+    mesh.meet(1, 2, 60.0);
+    mesh.act(2, [Action::StopApplication]);
+    let before = mesh.disk(1).data_bytes();
+    let missing = mesh.send(1, 2, Class::Task, &[0; 2000], 30.0).unwrap();
+    mesh.disk(1).scramble_at(before + 1000, 16);
+    let next = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 10.0);
+    mesh.act(1, WIPE);
+    mesh.act(2, POWER_CUT);
+    mesh.connect(1, 2);
+    read(&mut mesh, None, 0);
+    mesh.run_for(120.0);
+    let page = read(&mut mesh, None, 10).items;
+    let is_passed = matches!(&page[..], [(Entry::Skipped(one), _), (Entry::Message(task), _)] if (*one, task.id) == (missing, next));
+    assert!(is_passed, "{page:?}");
+}

@@ -115,6 +115,17 @@ impl Starts {
         }
     }
 
+    /// Counts `ms` as time off before the first unsettled start in which no clock was believed. Returns whether there is one.
+    pub(super) fn count_gap(&mut self, ms: u64) -> bool {
+        let is_disbelieved = |start: &Start| start.basis == Basis::Guessed && start.latest_ms == UNBOUNDED;
+        let Some(first) = self.later.iter().position(is_disbelieved) else { return false };
+        for start in &mut self.later[first..] {
+            start.earliest_ms = start.earliest_ms.saturating_add(ms);
+            start.latest_ms = start.latest_ms.saturating_add(ms);
+        }
+        true
+    }
+
     /// Settles the present total. Earlier guesses stand, unless they are above it.
     pub(super) fn settle(&mut self, total_ms: u64, disputed_ms: u64, basis: Basis) {
         self.guess(total_ms, total_ms);

@@ -48,6 +48,10 @@ impl Stopwatches {
         self.0.retain(|reading| !is_void(reading));
     }
 
+    pub(super) fn owners(&self) -> impl Iterator<Item = (NodeId, Role)> {
+        self.0.iter().filter_map(|reading| reading.owner)
+    }
+
     /// The reading that is kept of the same clock.
     pub(super) fn of_run(&self, reading: &Reading) -> Option<Reading> {
         self.0.iter().copied().find(|one| (one.owner, one.run) == (reading.owner, reading.run))

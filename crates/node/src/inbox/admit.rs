@@ -70,6 +70,7 @@ impl Destination<'_> {
         {
             self.vault.escape_buffer.leave_out(id, piece.seq);
         }
+        piece.head.order.iter().filter(|_| id.class == Class::Task).for_each(|order| self.note_listed(id, order, age));
         Ok(())
     }
 

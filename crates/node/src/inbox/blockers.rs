@@ -123,7 +123,7 @@ impl Destination<'_> {
             if self.leave_for(*id, task, &claim) == Leave::AwaitsIssuer {
                 name(*id, task.onward(), true);
             }
-            for span in &claim.order.after {
+            for span in claim.order.after.iter().chain(&self.listed_before(*id, task, &claim)) {
                 self.still_to_come(span.flow(*id), span).for_each(|one| name(span.flow(*id), one, false));
             }
             let is_next = claim.order.after.iter().all(|span| self.is_past(span.flow(*id), span));

@@ -180,12 +180,30 @@ impl Destination<'_> {
     /// Nobody will send the rest of a message that a lost disk has signed for, so its beginning is dropped.
     pub fn hear_former_self(&mut self, notice: &SharedNotice) {
         let id = notice.0.flow;
+        self.recall_receipts(notice);
         let Some(flow) = self.flows.get(&id).filter(|_| self.inbox.lost_at.is_some()) else { return };
         let parts = parts_in(flow).intersection(&notice.0.tally.closed());
         if !parts.is_empty()
             && let Some(verified) = self.keyring.verify_notice(notice)
         {
             self.release(id, &parts, Proof::Notice(&verified));
+        }
+    }
+
+    /// A lost disk's receipt for a task settles it, as the application's word would. With no room, its issuer is asked.
+    fn recall_receipts(&mut self, notice: &SharedNotice) {
+        let (id, delivered) = (notice.0.flow, &notice.0.tally.delivered);
+        if id.class != Class::Task || self.inbox.lost_at.is_none() {
+            return;
+        }
+        let known = self.inbox.ledgers.get(&id).map(|ledger| ledger.tally.closed().union(&ledger.queued));
+        let had = delivered.without(&known.unwrap_or_default()).split_lowest(MOST_RANGES);
+        if had.first().is_some_and(|first| self.may_record(id, first))
+            && self.can_amend(id, had.iter().len())
+            && self.keyring.verify_notice(notice).is_some()
+        {
+            self.amend(id, |tally| tally.delivered.add(&had));
+            self.wake_other_epochs(id);
         }
     }
 

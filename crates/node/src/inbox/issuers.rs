@@ -52,6 +52,10 @@ impl Descent {
         self.earlier.contains(&start)
     }
 
+    pub fn first_names(&self) -> Vec<Epoch> {
+        first_names(self.earlier.iter().copied())
+    }
+
     /// Its issuer has said that no try before `retry` is open, so it has the place of that one.
     pub fn move_to(&mut self, retry: Retry) {
         self.booked_in = Some(std::mem::replace(&mut self.start, retry.start));

@@ -26,8 +26,10 @@ const NOTICE_AT_PIECES: u64 = 96;
 const PAGES_APART: Duration = Duration::from_millis(500);
 /// A step that changes more places drops a piece for each, and so must not wait for room.
 const MOST_RANGES_CHARGED: usize = 32;
-/// By now no copy of anything in the flow can be alive.
+/// By now no copy of anything in the flow is alive.
 const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(86_400));
+/// The part of the store, or of the memory, in which ledgers are kept after that.
+const ROOM_FOR_RETIRED: u64 = 16;
 
 pub enum Announcement {
     Now { settled: Ranges, next_page_at: Option<Instant> },
@@ -109,6 +111,11 @@ impl Ledger {
     pub(super) fn is_finished(&self) -> bool {
         let pending = [&self.queued, &self.once_in_doubt, &self.lacked, &self.untold, &self.may_have_run.0];
         pending.iter().all(|set| set.is_empty()) && self.published.arrived() == self.tally.arrived()
+    }
+
+    /// Whether its tally alone would let a message expire that was served.
+    pub(super) fn has_served_in_doubt(&self) -> bool {
+        !self.may_have_run.0.without(&self.tally.closed()).is_empty()
     }
 
     pub(super) fn erase(self, vault: &mut Vault) {
@@ -260,7 +267,8 @@ impl Destination<'_> {
 
     pub(super) fn retire_ledgers(&mut self) {
         let is_old = |stamp| self.clock.least_age(stamp) > RETIRE_AFTER;
-        self.inbox.ledgers.retire(is_old, |id| self.flows.contains_key(&id), self.vault);
+        let most_bytes = self.vault.store().capacity_bytes().min(self.room().memory_bytes) / ROOM_FOR_RETIRED;
+        self.inbox.ledgers.retire(is_old, |id| self.flows.contains_key(&id), most_bytes, self.vault);
         let is_idle = |id| self.flows.get(&id).is_none_or(|flow| flow.held().is_empty());
         self.inbox.ledgers.tidy(self.clock.stamp(Age::default()), is_idle, self.vault);
         self.forget_excess_starts();

@@ -2,7 +2,7 @@
 //!
 //! A packed ledger is found like any other, and is unpacked when it changes. Only a start's random name tells it from a
 //! new start on an old copy of the source's disk, so names are kept while there is room. Then the oldest are forgotten,
-//! as is any after a month, and what was accepted before that is in doubt, as after a lost disk.
+//! and what was accepted before that is in doubt, as after a lost disk.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -90,6 +90,10 @@ struct Series {
 }
 
 impl Series {
+    fn oldest(&self) -> Option<&Pack> {
+        self.packs.iter().map(|shelved| &shelved.pack).find(|pack| !pack.epochs.is_empty())
+    }
+
     fn erase_oldest(&mut self, packs: usize, vault: &mut Vault) {
         for shelved in self.packs.drain(..packs) {
             self.packed_bytes -= shelved.pack.stored_bytes();
@@ -190,33 +194,44 @@ impl Ledgers {
     /// Forgets the oldest packs of the sources that have most, until each has at most `each_bytes` and all `most_bytes`.
     pub fn forget_beyond(&mut self, each_bytes: u64, most_bytes: u64, vault: &mut Vault) -> Option<()> {
         loop {
-            let all_bytes: u64 = self.series.values().map(|series| series.packed_bytes).sum();
+            let all_bytes = self.packed_bytes();
             let over = self.series.iter().filter(|(_, series)| {
                 series.packs.last().is_some_and(|last| !last.pack.epochs.is_empty())
                     && (series.packed_bytes > each_bytes || all_bytes > most_bytes)
             });
             // A control message does no harm if it is obeyed twice, so forgetting those leaves no doubt.
             let (&id, series) = over.max_by_key(|(id, series)| (id.class == Class::Control, series.packed_bytes))?;
-            let oldest = series.packs.iter().find(|shelved| !shelved.pack.epochs.is_empty())?;
-            self.forget_up_to(id, oldest.pack.packed, vault)?;
+            self.forget_up_to(id, series.oldest()?.packed, vault)?;
         }
     }
 
-    /// Forgets the ledgers that `is_old`, given when each last changed, unless their flows are in use.
-    pub fn retire(&mut self, is_old: impl Fn(Stamp) -> bool, is_in_use: impl Fn(FlowId) -> bool, vault: &mut Vault) {
+    /// Packs the ledgers that `is_old`, given when each last changed, unless their flows are in use. Those of control
+    /// messages are forgotten. Others stay while all packs take under `most_bytes`, since wrong clocks can make a
+    /// copy look young.
+    pub fn retire(
+        &mut self,
+        is_old: impl Fn(Stamp) -> bool,
+        is_in_use: impl Fn(FlowId) -> bool,
+        most_bytes: u64,
+        vault: &mut Vault,
+    ) {
         let old = self.loose.iter().filter(|&(&id, ledger)| is_old(ledger.touched) && !is_in_use(id));
         for (id, touched) in old.map(|(&id, ledger)| (id, ledger.touched)).collect::<Vec<_>>() {
-            if id.class == Class::Control || self.forget_up_to(series_of(id), touched, vault).is_some() {
+            if id.class != Class::Control && !self.loose[&id].has_served_in_doubt() {
+                self.pack(series_of(id), [id].into_iter(), touched, vault);
+            } else if id.class == Class::Control || self.forget_up_to(series_of(id), touched, vault).is_some() {
                 self.remove(id, vault);
             }
         }
-        let last_old = |(&id, series): (&FlowId, &Series)| {
-            let packs = series.packs.iter().map(|shelved| &shelved.pack).filter(|pack| !pack.epochs.is_empty());
-            Some((id, packs.take_while(|pack| is_old(pack.packed)).last()?.packed))
-        };
-        for (id, packed) in self.series.iter().filter_map(last_old).collect::<Vec<_>>() {
-            self.forget_up_to(id, packed, vault);
+        for (_, series) in self.series.iter_mut().filter(|(id, _)| id.class == Class::Control) {
+            series.erase_oldest(series.packs.iter().take_while(|one| is_old(one.pack.packed)).count(), vault);
         }
+        let oldest_of = |(&id, series): (&FlowId, &Series)| Some((id, series.oldest()?.packed));
+        while self.packed_bytes() > most_bytes
+            && let Some((id, packed)) = self.series.iter().filter_map(oldest_of).min_by_key(|(_, packed)| packed.at)
+            && is_old(packed)
+            && self.forget_up_to(id, packed, vault).is_some()
+        {}
         self.series.retain(|_, series| series.loose > 0 || !series.packs.is_empty());
     }
 
@@ -231,6 +246,10 @@ impl Ledgers {
         series.erase_oldest(series.packs.partition_point(is_old), vault);
         self.shelve(forgotten, slot);
         Some(())
+    }
+
+    fn packed_bytes(&self) -> u64 {
+        self.series.values().map(|series| series.packed_bytes).sum()
     }
 
     fn packed(&self, id: FlowId) -> Option<&Ledger> {

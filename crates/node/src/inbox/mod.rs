@@ -13,6 +13,7 @@ mod issuers;
 mod lacks;
 mod ledger;
 mod ledgers;
+mod listed;
 mod order;
 mod precedence;
 mod quota;
@@ -45,11 +46,14 @@ use lacks::Lacks;
 pub use ledger::{Announcement, Ledger};
 use ledgers::Ledgers;
 pub use ledgers::Pack;
+pub use listed::Listing;
+use listed::Listings;
 pub use order::SKIP_MARGIN_MS;
 pub use quota::largest_of;
 use record::Recall;
 use reserve::{Arriving, TurnedAway};
 use served::Served;
+pub use served::ServedSoFar;
 use stranded::Stranded;
 pub use vouching::{Hindsight, Query, Voucher};
 use watch::{Doubts, Requeued, Retained};
@@ -98,6 +102,7 @@ pub struct Inbox {
     issuers: Issuers,
     waits: Waits,
     lacks: Lacks,
+    listings: Listings,
     recall: Recall,
     /// When this node last found that its disk was empty or old.
     lost_at: Option<Stamp>,
@@ -121,6 +126,7 @@ impl Inbox {
             issuers,
             waits: Waits::new(),
             lacks: Lacks::new(),
+            listings: Listings::new(),
             recall: Recall::default(),
             lost_at,
             enrolment_slot,
@@ -181,6 +187,7 @@ impl Destination<'_> {
     pub fn forget_old(&mut self) {
         self.retire_ledgers();
         self.review_watchers();
+        self.inbox.listings.keys().copied().collect::<Vec<_>>().into_iter().for_each(|issuer| self.tidy_listed(issuer));
     }
 }
 

@@ -35,6 +35,7 @@ impl Destination<'_> {
             self.wake_other_epochs(id);
         }
         self.tidy_lacked(id);
+        self.tidy_listed(id.source);
         let wake_at = [waits.flatten(), self.review_tasks_in_doubt(id), self.name_blockers(id, waits.is_some())];
         wake_at.into_iter().flatten().min()
     }
@@ -109,6 +110,12 @@ impl Destination<'_> {
                 return Turn::Waits(until);
             }
         }
+        for span in &self.listed_before(id, task, &claim) {
+            if let Turn::Waits(until) = self.pass_predecessors(id, task, span) {
+                // Its issuer may know that it is the earlier.
+                return Turn::Waits(until.into_iter().chain([self.ask_issuer(id)]).min());
+            }
+        }
         let unlisted = self.unlisted_before(id, task.seq, &claim);
         if !unlisted.is_empty() {
             return Turn::Waits(unlisted.iter().any(|other| !other.are_earlier).then(|| self.ask_issuer(id)));
@@ -144,7 +151,7 @@ impl Destination<'_> {
             // The lost disk's receipt may have reached the issuer since, and then nobody will send these again.
             let ask_again_at = may_have_run.then(|| self.ask_issuer(id));
             return Turn::Waits(ask_again_at.into_iter().chain([now + Duration::from_millis(wait_ms)]).min());
-        } else if self.awaits_a_record() {
+        } else if may_have_run && self.awaits_a_record() {
             return Turn::Waits(None);
         }
         let passed =

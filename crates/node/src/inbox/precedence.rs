@@ -19,7 +19,11 @@ pub struct Claim {
 }
 
 impl Claim {
-    fn lists(&self, id: FlowId, flow: FlowId) -> Ranges {
+    pub fn is_retry(&self) -> bool {
+        self.retry.is_some()
+    }
+
+    pub fn lists(&self, id: FlowId, flow: FlowId) -> Ranges {
         self.order.after.iter().filter(|span| span.flow(id) == flow).map(|span| span.pieces()).collect()
     }
 
@@ -144,7 +148,13 @@ impl Destination<'_> {
             let are_earlier = claim.descent.names(flow.epoch) || self.ledger_mut(flow).vouching.is_before(id.epoch);
             (!is_overtaken).then_some(Unlisted { flow, tasks, are_earlier })
         };
-        others.into_iter().filter_map(holds_it_up).collect()
+        let mut unlisted: Vec<Unlisted> = others.into_iter().filter_map(holds_it_up).collect();
+        if claim.is_retry() {
+            // It was sealed by a later start, which may have lost the tasks of its own flow too.
+            let tasks = self.open_tasks(id, &claim.lists(id, id).union(&(task..Seq::MAX).into()));
+            unlisted.extend((!tasks.is_empty()).then_some(Unlisted { flow: id, tasks, are_earlier: true }));
+        }
+        unlisted
     }
 
     /// The first pieces of the live tasks of a flow that have yet to take their turn, `except` for some.

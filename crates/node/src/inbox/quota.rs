@@ -74,7 +74,7 @@ impl Destination<'_> {
     pub(super) fn may_be_forgotten(&self, id: FlowId, stamp: Stamp, earlier_s: u32) -> bool {
         self.inbox.ledgers.forgotten_up_to(id).filter(|_| id.class != Class::Control).is_some_and(|forgotten| {
             let (forgotten, message) = self.clock.ages_together(forgotten, stamp);
-            // Nearly every source has starts that are forgotten for their age, so a guess is trusted to be within that.
+            // Or one that was forgotten long ago would put every guess in doubt for good.
             let message =
                 Age { guessed: message.guessed && forgotten.least <= MAX_LIFETIME.as_millis() as u64, ..message };
             !forgotten.is_surely_older_than(message.plus(u64::from(earlier_s) * 1000))

@@ -20,6 +20,7 @@ impl Destination<'_> {
             Note::Lacked { flow, pieces } => {
                 self.inbox.lacks.insert(flow, (pieces, slot)).into_iter().for_each(|(_, other)| self.vault.erase(other))
             }
+            Note::Listed(listings) => self.recover_listed(listings, slot),
             Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, slot)),
             Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, slot),
             Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.vault),

@@ -3,7 +3,7 @@
 //! The disk must know before the application does. So the mark on disk is raised ahead of a page, in the commit that
 //! the page's entries need anyway, and is brought back to the page's end once that has gone.
 
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{Epoch, MessageId};
 
 use super::Inbox;
 use crate::notes::Note;
@@ -12,7 +12,27 @@ use crate::vault::{NoteSlot, Vault};
 /// Room to raise the mark and to lower it again.
 pub const SERVED_BYTES: usize = 64;
 
+/// How far a node knew that it had served. Its disk may say more.
+#[derive(Clone, Debug)]
+pub struct ServedSoFar {
+    /// The starts that had served a reader.
+    starts: Vec<Epoch>,
+    end: u64,
+}
+
 impl Inbox {
+    pub fn served_so_far(&self) -> ServedSoFar {
+        ServedSoFar { starts: self.log.served_in().collect(), end: self.served.end }
+    }
+
+    /// Takes the word of the node that last had this disk, unless the disk has served in a start that it did not know.
+    pub fn recall_served(&mut self, known: &ServedSoFar, vault: &mut Vault) {
+        if self.log.last_served_in().is_some_and(|start| known.starts.contains(&start)) {
+            self.served.end = self.served.end.min(known.end);
+            self.settle_served(vault);
+        }
+    }
+
     /// Whether the application may have been given a message for this node, by this disk or a lost one.
     pub fn may_have_served(&self, id: MessageId) -> bool {
         let ledger = self.ledgers.get(&id.flow);

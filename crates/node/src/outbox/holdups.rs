@@ -81,6 +81,12 @@ impl Outbox {
         all.filter(|id| id.flow != task.flow || id.seq < task.seq).collect()
     }
 
+    /// Whether the device has named one of these tasks of this node's, whose outcome is not known here.
+    pub fn awaits_a_blocker_among(&self, flow: FlowId, pieces: &Ranges) -> bool {
+        let mut named = self.blockers(flow.source, flow.destination).map(|(id, _)| id);
+        named.any(|id| id.flow == flow && pieces.contains(id.seq) && !self.knows_outcome(id))
+    }
+
     /// The pieces of one of this node's tasks, if its device has named it.
     pub fn as_blocker(&self, task: MessageId) -> Option<Range<Seq>> {
         self.blockers(task.flow.source, task.flow.destination).find(|(id, _)| *id == task).map(|(_, pieces)| pieces)

@@ -40,7 +40,7 @@ impl Source<'_> {
         let (mut refused, mut batch_bytes) = (Refused::default(), 0);
         let mut book = |&Intent { to, class, len, body, ref key }: &Intent| {
             if let Some(id) = self.id_under(key.as_deref().map(digest), to, class, Some(body))? {
-                return Ok(Booking::new(id, len, body, booked_s, &[]));
+                return Ok(Booking::new(id, len, body, self.accepted_s(id), &[]));
             }
             refused.holds_up(to, class)?;
             let flow = FlowId { destination: self.resolve(to, class)?, source: self.me, class, epoch: self.epoch };
@@ -69,6 +69,13 @@ impl Source<'_> {
             return self.reply_when_synced(request, Reply::Booked(results));
         }
         Some(Reply::Booked(results))
+    }
+
+    /// The earliest Unix time at which a message can have been accepted. One that has ended may be of any age.
+    fn accepted_s(&self, id: MessageId) -> u32 {
+        let Some(first) = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)) else { return 0 };
+        let age = self.clock.age(first.stamp).plus(u64::from(first.retried.earlier_s()) * 1000);
+        if age.guessed { 0 } else { seconds(self.clock.likely_date_ms().saturating_sub_unsigned(age.most)) }
     }
 
     /// An upload has no fingerprint of its `body` until its end.

@@ -102,6 +102,8 @@ impl Source<'_> {
         };
         let (closed, arrived) = (tally.closed(), tally.arrived());
         let told_in_doubt = self.outbox.doubted.get(&id).map(|(pieces, _)| pieces.clone()).unwrap_or_default();
+        // This start lets go of a message only with its last report, so a copy that has come back is owed none.
+        let has_ended = |seq| id.epoch == self.epoch && self.outbox.knows_outcome(MessageId { flow: id, seq });
         let mut reports = Vec::new();
         if let Some(flow) = self.flows.get(&id) {
             let news = closed.union(&tally.in_doubt.without(&flow.in_doubt));
@@ -113,6 +115,7 @@ impl Source<'_> {
                 // A copy that has come back may be of a message that has had its final report.
                 let tells_doubt = held.origin != Origin::Received && !told_in_doubt.contains(held.seq);
                 let outcome = outcome_of(held.seq, asked || was_warned, tells_doubt, held.retried);
+                let outcome = outcome.filter(|_| !(held.origin == Origin::Received && has_ended(held.seq)));
                 reports.extend(outcome.map(|outcome| Report { id: MessageId { flow: id, seq: held.seq }, outcome }));
             }
         }
@@ -130,6 +133,8 @@ impl Source<'_> {
                 awaited.retried,
             );
             let outcome = outcome.filter(|outcome| awaited.told != Told::Forgotten || *outcome == Outcome::Delivered);
+            let has_come_back = matches!(awaited.told, Told::Hearsay | Told::Unknown);
+            let outcome = outcome.filter(|_| !(has_come_back && has_ended(awaited.id.seq)));
             reports.extend(outcome.map(|outcome| Report { id: awaited.id, outcome }));
         }
         // In a tight store each batch makes room for the next, so progress is kept batch by batch.

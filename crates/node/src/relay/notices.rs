@@ -5,6 +5,7 @@ use std::time::Duration;
 use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
 
 use super::copies::chase_limit;
+use crate::control::Control;
 use crate::core::{Core, LinkCall, STALL};
 use crate::flow::Proof;
 use crate::keyring::Verified;
@@ -71,12 +72,18 @@ impl Core {
         if !handed_on.is_empty() {
             self.acquit(from);
         }
+        // It may be from a disk that the device has lost, and the device asks about its doubts ever more rarely.
+        let frees_the_device =
+            id.source == self.me && from != id.destination && self.outbox.awaits_a_blocker_among(id, &tally.delivered);
         if id.source == self.me && !self.source().conclude_from_notice(id, tally) {
             // There is no room to report it yet. Offering the pieces again will bring the notice back.
             self.take_up_again(id, &handed_on);
             let round = self.relay.rounds;
             self.flow_mut(id).open_exchange(from, round).refusals.pause_all(now + STALL);
             return;
+        }
+        if frees_the_device {
+            _ = self.source().send_control(id.destination, &Control::Outcomes(notice.clone()));
         }
         if id.source != self.me && !self.tuning.notices {
             let mirrored = self.flows.get(&id).map(|flow| flow.kept().intersection(&settled));

@@ -11,6 +11,7 @@ use embermesh_routing::{Encounter, LATE};
 
 use super::copies::{Listing, MOST_RANGES_LISTED};
 use super::parcels::Contents;
+use super::queries::Query;
 use crate::core::Core;
 use crate::flow::Flow;
 
@@ -39,6 +40,9 @@ impl Core {
     /// Asks the partner at the end of `way`, whose card has just come.
     pub(super) fn ask_for_tidings(&mut self, way: &[NodeId], partner: Encounter) {
         let now = self.now();
+        if way == [self.me, partner.peer] {
+            self.ask_about_doubts(partner.peer);
+        }
         if !(self.scheme.swaps_readings() && self.tuning.notices)
             || (self.role.is_carrier() && partner.role == Role::Sensor)
         {
@@ -67,6 +71,18 @@ impl Core {
         self.relay.tidings = tidings;
         if !lots.is_empty() {
             self.send_parcel(way.to_vec(), Contents::AskForTidings { pieces: Listing(lots), relays_left });
+        }
+    }
+
+    /// A new neighbour may have the receipt of a disk that is now lost. What is in doubt is offered to nobody, and its
+    /// queries go only to the destination.
+    fn ask_about_doubts(&mut self, peer: NodeId) {
+        let own = self.flows.iter().filter(|(id, _)| id.source == self.me && id.destination != peer);
+        for (id, pieces) in own.map(|(&id, flow)| (id, flow.in_doubt.clone())).collect::<Vec<_>>() {
+            let mut out = Vec::new();
+            // With no hops left it goes no further, and gets no answer but a notice.
+            Query { hops: u8::MAX, ..Query::new(id, pieces) }.send(peer, &mut out);
+            self.tell_all(id, out);
         }
     }
 

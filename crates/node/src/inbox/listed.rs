@@ -1,0 +1,141 @@
+//! Tasks that a device has seen listed, and has not had. The task that listed them may end first, and an issuer that has
+//! lost its disk lists them no more. So the device remembers them, and new tasks wait as if they had listed them.
+
+use std::collections::BTreeMap;
+
+use embermesh_bundle::{Epoch, FlowId, NodeId, Ranges, Seq, Wire, wire_struct};
+
+use super::issuers::Descent;
+use super::precedence::Claim;
+use crate::clock::{Age, Stamp};
+use crate::context::Destination;
+use crate::flow::Held;
+use crate::notes::Note;
+use crate::piece::{Order, Span};
+use crate::vault::NoteSlot;
+
+/// Of one issuer. The first to be noted hold a new task up, whatever is missing after them.
+const MOST_LISTINGS: usize = 32;
+/// Time for a task that waits to pass them as `skipped`.
+const KEPT_PAST_THE_END_MS: u64 = 60_000;
+
+/// Some missing tasks, as a later one described them.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// The flow of that later task.
+    by: FlowId,
+    /// The starts that its issuer knew of.
+    knew: Vec<Epoch>,
+    pub stamp: Stamp,
+    issued_s: u32,
+    span: Span,
+}
+wire_struct!(Listing { by, knew, stamp, issued_s, span });
+
+impl Listing {
+    fn flow(&self) -> FlowId {
+        self.span.flow(self.by)
+    }
+}
+
+pub type Listings = BTreeMap<NodeId, (Vec<Listing>, NoteSlot)>;
+
+/// The messages of `span` that begin with one of `pieces`.
+fn cut(span: Span, pieces: &Ranges) -> impl Iterator<Item = Span> {
+    let (start, each) = (span.pieces().start, u64::from(span.pieces_each.max(1)));
+    let parts = pieces.iter().map(move |range| {
+        let [from, to] = [range.start, range.end].map(|seq| (seq - start).div_ceil(each));
+        Span { first: start + from * each, messages: (to - from) as u16, ..span }
+    });
+    parts.filter(|part| part.messages > 0)
+}
+
+impl Destination<'_> {
+    /// Notes the live tasks that are missing of those that an arriving one lists.
+    pub(super) fn note_listed(&mut self, by: FlowId, order: &Order, age: Age) {
+        let (known, stamp) = (self.listings_of(by.source), self.clock.stamp(age));
+        let mut new = Vec::new();
+        for span in order.after.iter().filter(|span| u64::from(span.ends_in_s) * 1000 > age.least) {
+            let noted = known.iter().filter(|one| one.flow() == span.flow(by)).map(|one| one.span.pieces());
+            let missing = self.missing_among(span.flow(by), span).without(&noted.collect());
+            new.extend(cut(*span, &missing).take(MOST_LISTINGS.saturating_sub(known.len() + new.len())));
+        }
+        if !new.is_empty() {
+            let knew = Descent::of(by, order, false).first_names();
+            let listing = |span| Listing { by, knew: knew.clone(), stamp, issued_s: order.issued_s, span };
+            self.save_listings(by.source, known.iter().cloned().chain(new.into_iter().map(listing)).collect());
+        }
+    }
+
+    /// What `task` would have listed, had its issuer not lost it. One that is here speaks for itself.
+    pub(super) fn listed_before(&self, id: FlowId, task: &Held, claim: &Claim) -> Vec<Span> {
+        let order = &claim.order;
+        let is_before = |start| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.vouching.is_before(start));
+        let may_be_earlier = |one: &&Listing| {
+            if one.flow() == id {
+                // Only a retry was sealed by another start than the one that numbered these.
+                claim.is_retry()
+            } else {
+                one.by != id && !one.knew.contains(&id.epoch) && !is_before(one.by.epoch)
+            }
+        };
+        let mut spans = Vec::new();
+        for one in self.listings_of(id.source).iter().filter(may_be_earlier) {
+            let mut others = claim.lists(id, one.flow());
+            others.insert(if one.flow() == id { task.seq..Seq::MAX } else { 0..0 });
+            // A span's times count from the acceptance of the task that has it.
+            let ends_ms = u64::from(one.span.ends_in_s) * 1000 + self.proven_age_of(task.stamp, Some(order.issued_s));
+            let ends_ms = ends_ms.saturating_sub(self.proven_age_of(one.stamp, Some(one.issued_s)));
+            let (theirs, own) = self.clock.ages_together(one.stamp, task.stamp);
+            let earlier_ms = if theirs.guessed { u64::MAX } else { theirs.most.saturating_sub(own.least) };
+            let [ends_in_s, earlier_s] =
+                [ends_ms, earlier_ms].map(|ms| u32::try_from(ms.div_ceil(1000)).unwrap_or(u32::MAX));
+            let oldest_s = one.span.oldest_s.saturating_add(earlier_s);
+            let span = Span { epoch: Some(one.flow().epoch), ends_in_s, oldest_s, ..one.span };
+            spans.extend(cut(span, &self.missing_among(one.flow(), &span).without(&others)));
+        }
+        spans
+    }
+
+    /// Forgets those that have had their turn, or are over.
+    pub(super) fn tidy_listed(&mut self, issuer: NodeId) {
+        let is_awaited = |one: &&Listing| {
+            let ends_ms = u64::from(one.span.ends_in_s) * 1000 + KEPT_PAST_THE_END_MS;
+            !self.is_past(one.flow(), &one.span) && self.proven_age_of(one.stamp, Some(one.issued_s)) < ends_ms
+        };
+        let awaited: Vec<Listing> = self.listings_of(issuer).iter().filter(is_awaited).cloned().collect();
+        if awaited.len() < self.listings_of(issuer).len() {
+            self.save_listings(issuer, awaited);
+        }
+    }
+
+    pub(super) fn recover_listed(&mut self, listings: Vec<Listing>, slot: NoteSlot) {
+        let needless = match listings.first() {
+            Some(first) => self.inbox.listings.insert(first.by.source, (listings, slot)).map(|(_, other)| other),
+            None => Some(slot),
+        };
+        needless.into_iter().for_each(|slot| self.vault.erase(slot));
+    }
+
+    fn listings_of(&self, issuer: NodeId) -> &[Listing] {
+        self.inbox.listings.get(&issuer).map_or(&[], |(listings, _)| listings)
+    }
+
+    fn missing_among(&self, id: FlowId, span: &Span) -> Ranges {
+        let held = self.flows.get(&id).map(|flow| flow.held().clone()).unwrap_or_default();
+        let placed = self.inbox.ledgers.get(&id).map(|ledger| ledger.placed()).unwrap_or_default();
+        Ranges::from(span.pieces()).without(&held).without(&placed)
+    }
+
+    /// With no room for the note, they are remembered until this start ends.
+    fn save_listings(&mut self, issuer: NodeId, listings: Vec<Listing>) {
+        let (_, mut slot) = self.inbox.listings.remove(&issuer).unwrap_or_default();
+        if listings.is_empty() {
+            return self.vault.erase(slot);
+        }
+        if self.vault.can_note(listings.to_bytes().len()) {
+            self.vault.rewrite(&mut slot, &Note::Listed(listings.clone()));
+        }
+        self.inbox.listings.insert(issuer, (listings, slot));
+    }
+}
