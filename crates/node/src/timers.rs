@@ -76,6 +76,7 @@ impl Timer {
                 core.destination().forget_old();
                 core.source().forget_gone_watchers();
                 core.shared().trim_retained();
+                core.confirm_decrees();
                 core.do_relay_chores();
             }
             Self::Commit => {}

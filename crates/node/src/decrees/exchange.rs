@@ -4,8 +4,9 @@
 //! has nothing in a part. So the air goes by the difference, and a meeting that is cut short loses no progress.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use embermesh_bundle::{Malformed, NodeId, Ranges, wire_struct};
+use embermesh_bundle::{Instant, Malformed, NodeId, Ranges, wire_struct};
 use embermesh_link::Lane;
 use embermesh_trust::Ruling;
 
@@ -17,6 +18,8 @@ const PART_BITS: u32 = 4;
 const ALL_KEYS: Range<u64> = 0..1 << KEY_BITS;
 /// On a busy link, one decree goes for so many bytes of readings and files, which gives decrees about a fifth.
 const BYTES_BETWEEN_DECREES: usize = 500;
+/// A neighbour that has sent no decree for this long has probably sent them all.
+const ALL_SENT_AFTER: Duration = Duration::from_secs(20);
 
 /// What the sender has of the decrees whose keys begin with the `depth` hexadecimal digits of `prefix`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +48,8 @@ pub struct DecreeQueue {
     keys: Ranges,
     /// This node has sent its first sums, and has heard none.
     awaits_sums: bool,
+    /// When the neighbour last sent a decree, if it has not been sent this node's sums since.
+    unconfirmed_at: Option<Instant>,
     /// How much else goes before the next decree.
     pause_bytes: usize,
 }
@@ -95,6 +100,10 @@ impl Core {
             return Ok(());
         }
         let own = self.sums_under(depth, theirs.prefix).sums;
+        if depth == 0 && own == theirs.sums {
+            self.decrees.storage.handle_spread();
+            self.save_decrees();
+        }
         for ((part, own), &sum) in parts_of(theirs.prefix).zip(own).zip(&theirs.sums) {
             if sum != own && sum == 0 {
                 self.queue_keys(from, keys_under(depth + 1, part));
@@ -103,6 +112,16 @@ impl Core {
             }
         }
         Ok(())
+    }
+
+    /// Shows each neighbour that has sent decrees what this node now has, so that it need not keep all that it published.
+    pub fn confirm_decrees(&mut self) {
+        let now = self.now();
+        let is_due = |queue: &mut DecreeQueue| queue.unconfirmed_at.take_if(|at| now - *at >= ALL_SENT_AFTER).is_some();
+        let due = self.neighbours.iter_mut().filter_map(|(&peer, one)| is_due(&mut one.decrees).then_some(peer));
+        for peer in due.collect::<Vec<_>>() {
+            self.tell(peer, Lane::Normal, Record::DecreeSums(self.sums_under(0, 0)));
+        }
     }
 
     /// Takes the next decree off the neighbour's queue.
@@ -127,7 +146,10 @@ impl Core {
         if self.neighbours.get_mut(&peer).is_some_and(|one| std::mem::take(&mut one.decrees.awaits_sums)) {
             self.queue_keys(peer, ALL_KEYS);
         }
-        self.neighbours.get_mut(&peer).into_iter().for_each(|one| one.decrees.keys.remove(key..key + 1));
+        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            neighbour.decrees.keys.remove(key..key + 1);
+            neighbour.decrees.unconfirmed_at = Some(self.clock.now());
+        }
     }
 
     /// The key of the decree that announces the keys in force of `node`, if it is here.

@@ -16,6 +16,8 @@ use crate::vault::NoteSlot;
 
 /// Decrees that a node only carries may take about a twentieth of its store.
 const STORE_BYTES_PER_DECREE: u64 = 8 << 10;
+/// Beyond that share, those that are published at a node leave this much for its own readings, and all that is above those.
+const LEFT_FOR_READINGS_BYTES: u64 = 16 << 10;
 /// A page is written again for each change, so it is short.
 const NODES_PER_PAGE: usize = 64;
 
@@ -118,11 +120,15 @@ impl Core {
 
     /// This node may be the only one that has it, so no other decree may displace it.
     pub(super) fn store_published(&mut self, key: u64) -> Result<(), Refusal> {
-        let Storage { needed, published, carried, unsorted, unsaved, .. } = &mut self.decrees.storage;
+        let Storage { needed, published, .. } = &self.decrees.storage;
         if needed.contains(&key) || published.contains_key(&key) {
             return Ok(());
         }
         self.vault.room_to_note(0)?;
+        if published.len() as u64 >= self.share_of_decrees() {
+            self.room().fits_as_own(LEFT_FOR_READINGS_BYTES)?;
+        }
+        let Storage { published, carried, unsorted, unsaved, .. } = &mut self.decrees.storage;
         for list in [carried, unsorted] {
             list.extract_if(.., |(one, _)| *one == key).for_each(|(_, slot)| self.vault.erase(slot));
         }
@@ -163,8 +169,12 @@ impl Core {
             if [self.role, certificate.role].contains(&Role::Post) && !self.keyring.was_enrolled_with(certificate))
     }
 
+    fn share_of_decrees(&self) -> u64 {
+        self.vault.store().capacity_bytes() / STORE_BYTES_PER_DECREE
+    }
+
     fn has_share_left(&self) -> bool {
-        (self.decrees.storage.carried.len() as u64) < self.vault.store().capacity_bytes() / STORE_BYTES_PER_DECREE
+        (self.decrees.storage.carried.len() as u64) < self.share_of_decrees()
     }
 
     fn write_decree(&mut self, key: u64) {

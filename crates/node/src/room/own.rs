@@ -34,6 +34,11 @@ impl Room<'_> {
         self.share(OWN) * 9 / 10
     }
 
+    /// Whether a reading of this size would fit, with no allowance for a trickle.
+    pub fn fits_as_own(&self, bytes: u64) -> Result<(), Full> {
+        self.fits(OWN, bytes)
+    }
+
     /// In a small store, what lies above the usual level is too few bytes for a trickle and its keys. So tasks that
     /// have had more than their own margin stop sooner.
     fn left_by_own_task(&self, bytes: u64) -> u64 {

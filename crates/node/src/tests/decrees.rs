@@ -8,6 +8,7 @@ use embermesh_trust::{Authority, Ruling};
 use super::keys::revocation;
 use super::mesh::Mesh;
 use crate::api::Outcome::Delivered;
+use crate::api::{Reply, Request};
 use crate::notes::Note;
 
 const FLEET: u32 = 4162;
@@ -146,4 +147,34 @@ fn decrees_that_are_published_at_a_lone_small_node_outlive_its_restart() {
         mesh.cut(1, 2);
     }
     assert_eq!(revoked(&mut mesh, 1), 80);
+}
+
+/// Publishes at node 2 as many as it takes of 400 announcements, and returns how many that is.
+fn publish_hundreds(mesh: &mut Mesh, first: u32) -> usize {
+    let is_taken = |&node: &u32| {
+        let decree = mesh.authority.decree(Ruling::Announce(mesh.authority.certify(NodeId(node), Sensor, false, 0)));
+        matches!(mesh.call(2, Request::Publish(Box::new(decree))), Reply::Done)
+    };
+    (first..first + 400).take_while(is_taken).count()
+}
+
+#[test]
+fn decrees_that_are_published_at_a_small_node_leave_room_for_its_messages() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[], &[(2, SMALL_BYTES)]);
+    assert!(publish_hundreds(&mut mesh, 100) >= 80);
+    for class in [Reading, Alert] {
+        mesh.send(2, 1, class, &[b'x'; 300]);
+    }
+}
+
+#[test]
+fn published_decrees_give_their_room_back_within_a_meeting() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, SMALL_BYTES)]);
+    for first in [100, 1000, 2000] {
+        mesh.run_for(90);
+        assert!(mesh.status(2).store_free_bytes > SMALL_BYTES * 2 / 3);
+        assert!(publish_hundreds(&mut mesh, first) >= 80);
+    }
+    mesh.run_for(90);
+    assert_works(&mut mesh);
 }
