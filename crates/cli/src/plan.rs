@@ -57,7 +57,7 @@ fn read(path: &Path, now: Timestamp) -> anyhow::Result<Plans> {
             return Err(row.error("`until` must be later than `from`"));
         }
         let [from_s, until_s] = [from_s, until_s].map(|seconds| u32::try_from(seconds.max(0)).unwrap_or(u32::MAX));
-        Ok((row.node("carrier")?, Visit { post: row.node("post")?, from_s, until_s }))
+        Ok((row.lone_node("carrier")?, Visit { post: row.lone_node("post")?, from_s, until_s }))
     })?;
     let mut plans = Plans::new();
     for (carrier, visit) in rows {

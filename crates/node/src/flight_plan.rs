@@ -27,6 +27,7 @@ impl Core {
             return Err(Refusal::NotAPlanner);
         }
         self.check_plan(carrier, &visits)?;
+        self.keyring.check_device(carrier)?;
         self.source().send_control(carrier, &Control::Plan(visits)).map(|_| ())
     }
 

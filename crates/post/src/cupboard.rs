@@ -7,13 +7,20 @@ use std::{fs, io};
 use embermesh_trust::Draft;
 use tokio::task::spawn_blocking;
 
+/// How the name of a [`Draft`] begins until it is kept.
+const DRAFT_PREFIX: &str = ".tmp";
+
 /// The post chooses every name. One caller at a time may write.
 #[derive(Clone)]
-pub struct Cupboard(PathBuf);
+pub struct Cupboard {
+    folder: PathBuf,
+    /// Whether the post could have chosen a name. Any other file is somebody else's.
+    is_own: fn(&str) -> bool,
+}
 
 impl Cupboard {
-    pub fn new(folder: PathBuf) -> Self {
-        Self(folder)
+    pub fn new(folder: PathBuf, is_own: fn(&str) -> bool) -> Self {
+        Self { folder, is_own }
     }
 
     pub async fn get(&self, name: String) -> io::Result<Vec<u8>> {
@@ -32,9 +39,11 @@ impl Cupboard {
 
     /// This also clears what a crash left behind.
     pub async fn keep_only(&self, names: HashSet<String>) -> io::Result<()> {
+        let is_own = self.is_own;
+        let is_spare = move |name: &str| (is_own(name) || name.starts_with(DRAFT_PREFIX)) && !names.contains(name);
         self.work(move |folder| {
             let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-            let mut others = entries.filter(|entry| !names.contains(&*entry.file_name().to_string_lossy()));
+            let mut others = entries.filter(|entry| is_spare(&entry.file_name().to_string_lossy()));
             others.try_for_each(|entry| fs::remove_file(entry.path()))
         })
         .await
@@ -44,7 +53,26 @@ impl Cupboard {
         &self,
         work: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let folder = self.0.clone();
+        let folder = self.folder.clone();
         spawn_blocking(move || work(&folder)).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_posts_own_files_and_drafts_are_cleared() {
+        let folder = tempfile::tempdir().unwrap();
+        let cupboard = Cupboard::new(folder.path().into(), |name| name.parse::<u8>().is_ok());
+        for name in ["1", "2", "ridge.jpg"] {
+            cupboard.put(name.into(), Vec::new()).await.unwrap();
+        }
+        std::mem::forget(Draft::new(&folder.path().join("3"), 0o600).unwrap());
+        cupboard.keep_only(["1".into()].into()).await.unwrap();
+        let mut left: Vec<_> = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+        left.sort();
+        assert_eq!(left, ["1", "ridge.jpg"]);
     }
 }

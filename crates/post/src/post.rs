@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::http::StatusCode;
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{MessageId, NodeId};
 use embermesh_daemon::http::Failure;
 use embermesh_daemon::{Daemon, Handle};
 use embermesh_store::{Away, Site};
@@ -73,10 +73,10 @@ impl Post {
             hide_controls: settings.hide_controls,
             sending: Arc::default(),
             troubles: Troubles::default(),
-            pictures: Cupboard::new(folder.join("pictures")),
+            pictures: Cupboard::new(folder.join("pictures"), |name| name.parse::<MessageId>().is_ok()),
             picture_bytes: settings.picture_bytes.unwrap_or(DEFAULT_PICTURE_BYTES),
             silent_after: settings.silent_after_s.map_or(DEFAULT_SILENT_AFTER, |after| after.0),
-            layers: Arc::new(Cupboard::new(folder.join("layers")).into()),
+            layers: Arc::new(Cupboard::new(folder.join("layers"), |name| name.parse::<blake3::Hash>().is_ok()).into()),
             clock: Clock::start(daemon.clock(), picture.nodes.all().filter_map(|known| known.alive).max()),
             progress: Sender::default(),
             picture: Arc::new(Mutex::new(picture)),

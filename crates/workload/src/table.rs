@@ -196,6 +196,18 @@ impl Row<'_> {
         number.map(NodeId).ok_or_else(|| self.error(cause()))
     }
 
+    /// The same, where nothing else would show that `101,102` was meant as two nodes.
+    pub fn lone_node(&self, column: &str) -> Result<NodeId, Error> {
+        let (node, text) = (self.node(column)?, self.text(column)?);
+        let groups: Vec<&str> = text.split([',', ' ']).collect();
+        if groups.len() > 1 && groups.iter().all(|group| !group.starts_with('0')) {
+            return Err(
+                self.error(format!("`{column}`: {text:?} may be several nodes; give one to a row, in digits alone"))
+            );
+        }
+        Ok(node)
+    }
+
     /// `yes`, `true` or `1`; `no`, `false`, `0` or nothing.
     pub fn flag(&self, column: &str) -> Result<bool, Error> {
         match self.optional(column).unwrap_or("no").to_lowercase().as_str() {

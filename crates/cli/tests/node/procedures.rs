@@ -49,8 +49,11 @@ async fn credentials_from_after_a_revocation_carry_it_and_no_successor_until_the
     let refusal = rig.start(2, "").await.client.submit(task()).await.unwrap_err();
     assert!(refusal.to_string().contains("revoked"), "{refusal}");
 
-    fs::remove_dir_all(rig.path(3, "")).unwrap();
-    assert!(run(rig.root(), "enrol . --replace 3").contains("announce-3-1"));
+    // The second stands for the repeat of one that was cut short once it had saved the list.
+    for _ in 0..2 {
+        fs::remove_dir_all(rig.path(3, "")).unwrap();
+        assert!(run(rig.root(), "enrol . --replace 3").contains("announce-3-1"));
+    }
     rig.start(2, "").await.client.submit(task()).await.unwrap();
 }
 
@@ -76,6 +79,10 @@ fn a_node_list_loses_no_row_in_silence() {
     fails(rig.root(), "enrol . --list list.csv", "list.csv:3: `node`");
     list("node,role,name\n1,post,\"North\n2,sensor,Ridge\n");
     fails(rig.root(), "enrol . --list list.csv", "list.csv:2: a cell runs on");
+    for several in ["node,role\n\"101,102,103\",sensor\n", "node,role\n301 302,drone\n"] {
+        list(several);
+        fails(rig.root(), "enrol . --list list.csv", "may be several nodes");
+    }
     list(
         "name,node,role,Issuer?\nHQ,1,post,no\n# the ridge, from north, to south\n#1 Ridge,2,sensor\n\"# 2\",3,sensor\n",
     );

@@ -63,7 +63,7 @@ pub fn read_members(path: &Path) -> Result<Vec<Member>, Error> {
 fn read(path: &Path, generation_in: impl Fn(&Row, &str) -> Result<Option<u16>, Error>) -> Result<Vec<Member>, Error> {
     let mut seen = BTreeSet::new();
     Table::open(path, &["node", "role"])?.with_no_row_left_out().rows(|row| {
-        let (node, role) = (row.node("node")?, row.parse("role")?);
+        let (node, role) = (row.lone_node("node")?, row.parse("role")?);
         if !seen.insert(node) {
             return Err(row.error(format!("node {node} is listed twice")));
         }

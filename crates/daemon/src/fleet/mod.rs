@@ -129,7 +129,13 @@ impl Fleet {
             true => self.save_member(Member { generation: next_generation(&member)?, ..member })?,
             false => Changes::default(),
         };
-        self.write_identity(&self.member(node)?, &self.register(&self.members)?)?;
+        let member = self.member(node)?;
+        if member.generation > 0 {
+            // An earlier try may have saved the list, and been cut short before it could say this.
+            changes.announcements =
+                vec![self.write_decree(Ruling::Announce(self.certify(&member, member.generation)))?];
+        }
+        self.write_identity(&member, &self.register(&self.members)?)?;
         self.write_settings(node)?;
         create_data_folder(&data)?;
         changes.updated.retain(|&other| other != node);

@@ -90,3 +90,9 @@ fn only_an_issuing_post_publishes_plans_and_only_about_posts() {
         assert!(matches!(publish(&mut mesh, OFFICE, post, from_s), Reply::Refused(Refusal::BadPlan { .. })));
     }
 }
+
+#[test]
+fn a_plan_for_a_carrier_that_is_not_enrolled_is_refused() {
+    let plan = Request::Plan { carrier: NodeId(301_302), visits: Vec::new() };
+    assert!(matches!(briefed(&[]).call(OFFICE, plan), Reply::Refused(Refusal::UnknownNode)));
+}
