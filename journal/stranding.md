@@ -41,4 +41,4 @@ The airtime snapshot of the crowd was renewed. Its offers of readings had gone f
 
 ## Still open
 
-[Routing](../docs/internals/routing.md#limits) lists the ways that are still not found. Each needs sensors to tell their island where a link comes and goes, or files to be left on islands as readings are.
+See [the layouts with carriers](bug-stranded-beside-carriers.md), which were mended later, and [the limits](../docs/internals/routing.md#limits).

@@ -46,9 +46,7 @@ fn messages_lie_still_on_a_cut_chain_whose_sensors_have_restarted() {
     assert_eq!(after_rounds(&mut mesh, &ids, 1, |mesh| contact(mesh, &[(POST, 2)], 60.0, 10.0)), NOTHING);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "stranded")]
 fn messages_reach_the_post_over_a_chain_that_has_a_truck_parked_beside_it() {
     let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor, Role::Truck]);
     let links = line(POST..=4);
@@ -58,5 +56,29 @@ fn messages_reach_the_post_over_a_chain_that_has_a_truck_parked_beside_it() {
     let (even, odd): (Links, Links) = links.into_iter().partition(|(a, _)| a % 2 == 0);
     let left =
         after_rounds(&mut mesh, &ids, 12, |mesh| [&even, &odd].iter().for_each(|up| contact(mesh, up, 15.0, 10.0)));
+    assert_eq!(left, NOTHING, "stranded");
+}
+
+#[test]
+fn a_large_file_for_a_device_that_is_briefly_away_floods_no_island() {
+    let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 4]].concat());
+    connect(&mut mesh, &line(POST..=4));
+    mesh.run_for(20.0);
+    let file = mesh.send(POST, 5, Class::Bulk, &vec![7; 300_000], DAY_S).unwrap();
+    mesh.run_for(300.0);
+    assert_eq!(mesh.status(4).counters.pieces_received, 0);
+    assert_eq!(after_rounds(&mut mesh, &[file], 1, |mesh| contact(mesh, &[(4, 5)], 90.0, 0.0)), NOTHING);
+}
+
+/// An open bug.
+#[test]
+#[should_panic(expected = "stranded")]
+fn a_task_crosses_a_large_island_between_links_that_are_never_both_up() {
+    let (device, mut mesh) = (43, Harness::new(&[vec![Role::Post], vec![Role::Sensor; 42]].concat()));
+    connect(&mut mesh, &line(2..=41));
+    mesh.run_for(20.0);
+    let task = send(&mut mesh, POST, device, Class::Task);
+    let ends = [vec![(POST, 2), (42, device)], vec![(41, 42)]];
+    let left = after_rounds(&mut mesh, &[task], 40, |mesh| ends.iter().for_each(|up| contact(mesh, up, 15.0, 60.0)));
     assert_eq!(left, NOTHING, "stranded");
 }

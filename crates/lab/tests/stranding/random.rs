@@ -109,6 +109,34 @@ fn chain_of_islands(world: &mut World) -> Vec<u32> {
     far
 }
 
+/// The same, with trucks parked by some of the sensors.
+fn chain_with_parked_trucks(world: &mut World) -> Vec<u32> {
+    let mut far = chain_of_islands(world);
+    for _ in 0..world.dice.random_range(1..=2) {
+        let link = (world.pick(&far), world.add(Role::Truck));
+        world.lasting.push(link);
+        far.push(link.1);
+    }
+    far
+}
+
+/// The same, with a drone that keeps calling at one sensor and goes nowhere else.
+fn chain_with_a_useless_drone(world: &mut World) -> Vec<u32> {
+    let (far, drone) = (chain_of_islands(world), world.add(Role::Drone));
+    world.visit(drone, &far);
+    far
+}
+
+/// Two carriers never meet, but call at the same island.
+fn relay_island(world: &mut World) -> Vec<u32> {
+    let places = [world.island(POST, 3), world.far_island(4), world.far_island(4)];
+    for ends in places.windows(2) {
+        let drone = world.add(Role::Drone);
+        ends.iter().for_each(|place| world.visit(drone, place));
+    }
+    places[2].clone()
+}
+
 fn play(shape: Shape, seed: u64) -> Vec<String> {
     let dice = ChaCha8Rng::seed_from_u64(seed);
     let mut world = World { dice, roles: vec![Role::Post], lasting: Vec::new(), turns: Vec::new() };
@@ -161,4 +189,19 @@ fn nothing_is_stranded_on_a_chain_of_trucks() {
 #[test]
 fn nothing_is_stranded_on_a_chain_of_islands() {
     check(chain_of_islands);
+}
+
+#[test]
+fn nothing_is_stranded_on_a_chain_with_parked_trucks() {
+    check(chain_with_parked_trucks);
+}
+
+#[test]
+fn nothing_is_stranded_on_a_chain_that_a_useless_drone_calls_at() {
+    check(chain_with_a_useless_drone);
+}
+
+#[test]
+fn nothing_is_stranded_between_carriers_that_only_share_an_island() {
+    check(relay_island);
 }

@@ -34,7 +34,9 @@ impl Core {
         let roaming = self.scheme.profile(Role::Sensor, now).roaming;
         for (&peer, neighbour) in &mut self.neighbours {
             let both_hubs = self.role != Role::Sensor && neighbour.role != Role::Sensor;
-            let has_news = neighbour.role == Role::Sensor && self.scheme.has_news_since(neighbour.greeted_at);
+            let is_parked = neighbour.role.is_carrier() && neighbour.encounter().is_some_and(|it| !it.profile.roaming);
+            let stays = neighbour.role == Role::Sensor || (is_parked && self.role == Role::Sensor);
+            let has_news = stays && self.scheme.has_news_since(neighbour.greeted_at);
             let is_due = roaming && both_hubs && now - neighbour.greeted_at >= HUBS_GREET_EVERY;
             if has_news || is_due || roaming != neighbour.told_roaming {
                 neighbour.hello_due = true;
@@ -76,7 +78,9 @@ impl Core {
             self.compare_decrees(from, hello.decrees);
         }
         // A carrier meets sensors all the time and holds many flows, so it plans only those that one could matter to.
-        let concerns_all = may_want_copies || !self.role.is_carrier();
+        let is_busy =
+            self.role.is_carrier() && self.scheme.is_roaming(now) && self.lone_from().is_none_or(|at| at > now);
+        let concerns_all = may_want_copies || !is_busy;
         let concerned = self.flows.iter().filter(|(_, flow)| concerns_all || !flow.kept().is_empty());
         self.dirty.extend(concerned.map(|(&id, _)| id));
     }

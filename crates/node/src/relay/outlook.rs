@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 use super::ROUTES_SETTLE;
 use super::plan::SHARES_REVIEWED_EVERY;
-use super::seclusion::FLOODED_AFTER;
 use crate::core::Core;
 use crate::flow::{DatedRanges, Flow};
 use crate::neighbour::{Action, Neighbour, Tier};
@@ -45,8 +44,6 @@ pub struct Outlook<'a> {
     awaits_meeting: bool,
     pub uplink: Option<NodeId>,
     pub(super) mirror: Option<(NodeId, Ranges)>,
-    /// It goes to every sensor in earshot, as a [last resort](super::seclusion).
-    floods: bool,
     /// The soonest time at which something that is ruled out now would not be.
     wake_at: Cell<Option<Instant>>,
 }
@@ -66,7 +63,6 @@ impl<'a> Outlook<'a> {
             awaits_meeting: false,
             uplink: None,
             mirror: None,
-            floods: false,
             wake_at,
         };
         let is_unmet = |_: &&Instant| !core.neighbours.contains_key(&id.destination);
@@ -78,7 +74,6 @@ impl<'a> Outlook<'a> {
             let informant = || core.way_of_news(id.destination).filter(|&(_, from)| outlook.has_come(from));
             let uplink = lifts.then(|| core.relay.uplink.or_else(|| Some(informant()?.0))).flatten();
             outlook.uplink = uplink.filter(|_| !outlook.awaits_mending());
-            outlook.floods = outlook.hops.is_empty() && core.floods_from(id).is_some_and(|at| outlook.has_come(at));
             outlook.mirror = outlook.next_mirror();
         }
         outlook
@@ -129,7 +124,7 @@ impl<'a> Outlook<'a> {
     pub fn may_concern(&self, neighbour: &Neighbour) -> bool {
         let peer = neighbour.node;
         self.hops.contains(&peer)
-            || (self.hops.is_empty() && (neighbour.may_want_copies || self.floods))
+            || (self.hops.is_empty() && (neighbour.may_want_copies || self.last_resort(neighbour).is_some()))
             || self.uplink == Some(peer)
             || self.mirror.as_ref().is_some_and(|(partner, _)| *partner == peer)
             || self.flow.absences.iter().any(|absence| absence.peer == peer)
@@ -197,11 +192,18 @@ impl<'a> Outlook<'a> {
             let (purpose, pieces, min_age) = self.copies_for(neighbour)?;
             attempt(purpose, &pieces, min_age)
         };
-        let flood = || {
-            let floods = self.floods && neighbour.role == Role::Sensor;
-            attempt(Purpose::Copy, &floods.then(|| self.lacked_by(neighbour))?, FLOODED_AFTER)
+        let last_resort = || {
+            let min_age = self.last_resort(neighbour)?;
+            attempt(Purpose::Copy, &self.lacked_by(neighbour), min_age)
         };
-        if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy).or_else(flood) }
+        if tier == Tier::Fresh { custody() } else { custody().or_else(mirror).or_else(copy).or_else(last_resort) }
+    }
+
+    /// The age from which a neighbour gets copies as a [last resort](super::seclusion).
+    fn last_resort(&self, neighbour: &Neighbour) -> Option<Duration> {
+        let is_lost = self.hops.is_empty() && !self.awaits_meeting;
+        let terms = is_lost.then(|| self.core.last_resort(self.id, neighbour))??;
+        self.has_come(terms.from).then_some(terms.min_age)
     }
 
     /// The tiers in which a step that was found for `tier` waits.

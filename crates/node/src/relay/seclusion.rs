@@ -2,12 +2,16 @@
 //!
 //! What is for a post retraces that post's news. A device sends no news, so what is for one goes to every sensor of a
 //! small island, and waits there for any link.
+//!
+//! Carriers that come may be no use either. So what has long waited for them takes the same ways, as spare copies.
 
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId};
+use embermesh_bundle::{FlowId, Instant, NodeId, Role};
+use embermesh_routing::LATE;
 
 use crate::core::Core;
+use crate::neighbour::Neighbour;
 
 /// News that is heard this soon after a carrier has gone probably came with it.
 const NEWS_SPREADS_WITHIN: Duration = Duration::from_secs(120);
@@ -15,10 +19,30 @@ const NEWS_SPREADS_WITHIN: Duration = Duration::from_secs(120);
 const ADVERT_WITHIN: Duration = Duration::from_secs(1);
 const SECLUDED_AFTER: Duration = Duration::from_secs(1800);
 /// Until then a route is likely to turn up, and would make the copies needless.
-pub(super) const FLOODED_AFTER: Duration = Duration::from_secs(60);
+const FLOODED_AFTER: Duration = Duration::from_secs(60);
+/// A flood takes some thirty times its size on air, so a file waits that long for each so many bytes.
+const FLOODED_BYTES: u64 = 32 << 10;
+/// Until then a carrier is likely to take it to its post.
+const RETRACED_AFTER: Duration = Duration::from_secs(300);
+
+/// What a node has seen of the ways out of its island.
+#[derive(Default)]
+pub(super) struct Surroundings {
+    carriers: Carriers,
+    sensors: usize,
+    is_large: bool,
+    /// When more sensors last came in reach. Sensors do not move, so a fixed link had come up.
+    joined_at: Option<Instant>,
+}
+
+/// The terms on which a neighbour gets spare copies, with or without a share.
+pub(super) struct LastResort {
+    pub from: Instant,
+    pub min_age: Duration,
+}
 
 #[derive(Clone, Copy, Default)]
-pub(super) enum Carriers {
+enum Carriers {
     #[default]
     NeverSeen,
     InReach,
@@ -37,28 +61,87 @@ impl Carriers {
 }
 
 impl Core {
-    pub(super) fn review_carriers(&mut self) {
+    pub(super) fn review_surroundings(&mut self) {
+        let (now, around) = (self.now(), &mut self.relay.surroundings);
         if self.router.hubs().any(|(hub, _)| !self.keyring.is_post(hub)) {
-            self.relay.carriers = Carriers::InReach;
-        } else if matches!(self.relay.carriers, Carriers::InReach) {
-            self.relay.carriers = Carriers::LeftAt(self.now());
+            around.carriers = Carriers::InReach;
+        } else if matches!(around.carriers, Carriers::InReach) {
+            around.carriers = Carriers::LeftAt(now);
+        }
+        around.is_large = !self.router.knows_whole_island();
+        if !around.is_large {
+            let sensors = self.router.island().count();
+            if std::mem::replace(&mut around.sensors, sensors) < sensors {
+                around.joined_at = Some(now);
+                if self.role == Role::Sensor {
+                    self.dirty.extend(self.flows.keys());
+                }
+            }
         }
     }
 
-    /// The sensor that is a step toward `post`, and from when it may be used.
+    /// The sensor that is a step toward `post`, and from when it may be given custody.
     pub(super) fn way_of_news(&self, post: NodeId) -> Option<(NodeId, Instant)> {
-        let (informant, heard_at) = self.scheme.informant(post)?;
-        // Since an earlier meeting it may have restarted, and have this node's own news for its best. That would be a loop.
-        let met_at = self.neighbours.get(&informant)?.opened_at;
-        let counts_from = self.relay.carriers.absent_by(NEWS_SPREADS_WITHIN)?.max(met_at);
+        let (informant, heard_at) = self.informant(post)?;
+        let counts_from = self.relay.surroundings.carriers.absent_by(NEWS_SPREADS_WITHIN)?;
         (heard_at >= counts_from).then_some((informant, heard_at + ADVERT_WITHIN))
     }
 
-    /// From when a flow with no route is copied to every sensor in earshot, with or without a share.
-    pub(super) fn floods_from(&self, id: FlowId) -> Option<Instant> {
-        let from = self.relay.carriers.absent_by(SECLUDED_AFTER)?;
-        let may_flood =
-            self.scheme.swaps_readings() && !self.role.is_carrier() && !self.keyring.is_post(id.destination);
-        (may_flood && self.router.knows_whole_island()).then_some(from)
+    fn informant(&self, post: NodeId) -> Option<(NodeId, Instant)> {
+        let (informant, heard_at) = self.scheme.informant(post)?;
+        // Since an earlier meeting it may have restarted, and have this node's own news for its best. That would be a loop.
+        (heard_at >= self.neighbours.get(&informant)?.opened_at).then_some((informant, heard_at))
+    }
+
+    /// What `taker` gets of a flow that has no route, when the usual ways have failed.
+    pub(super) fn last_resort(&self, id: FlowId, taker: &Neighbour) -> Option<LastResort> {
+        if !self.scheme.swaps_readings() {
+            return None;
+        }
+        let by_island = || match self.role {
+            Role::Sensor if self.outlives_shares(id) && self.relay.uplink == Some(taker.node) => Some(Instant::ZERO),
+            _ => self.lone_from().filter(|_| taker.role == Role::Sensor),
+        };
+        match self.keyring.is_post(id.destination) {
+            true => self.retracing(id.destination, taker),
+            false => self.flooding(id, taker),
+        }
+        .or_else(|| by_island().map(|from| LastResort { from, min_age: LATE }))
+    }
+
+    /// A carrier that meets no other can reach one only by what it leaves on an island that both call at.
+    pub(super) fn lone_from(&self) -> Option<Instant> {
+        self.secluded_from().filter(|_| self.role.is_carrier() && self.scheme.is_roaming(self.now()))
+    }
+
+    fn secluded_from(&self) -> Option<Instant> {
+        self.relay.surroundings.carriers.absent_by(SECLUDED_AFTER)
+    }
+
+    /// News that came as a fixed link did has probably crossed it, whatever carriers are about.
+    fn retracing(&self, post: NodeId, taker: &Neighbour) -> Option<LastResort> {
+        let around = &self.relay.surroundings;
+        let (informant, heard_at) = self.informant(post).filter(|_| !around.is_large)?;
+        let came_with_link = heard_at < around.joined_at? + NEWS_SPREADS_WITHIN;
+        (informant == taker.node && came_with_link)
+            .then_some(LastResort { from: heard_at + ADVERT_WITHIN, min_age: RETRACED_AFTER })
+    }
+
+    fn flooding(&self, id: FlowId, taker: &Neighbour) -> Option<LastResort> {
+        let around = &self.relay.surroundings;
+        if around.is_large
+            || taker.role != Role::Sensor
+            || (self.role.is_carrier() && self.scheme.is_roaming(self.now()))
+        {
+            return None;
+        }
+        let secluded_from = self.secluded_from().filter(|_| !self.role.is_carrier());
+        let has_changed = around.joined_at.is_some_and(|at| self.now() < at + NEWS_SPREADS_WITHIN);
+        if has_changed && secluded_from.is_none_or(|from| from > self.now()) {
+            return Some(LastResort { from: Instant::ZERO, min_age: LATE });
+        }
+        let flow = self.flows.get(&id)?;
+        let waits = if id.class.is_urgent() { 1 } else { flow.bytes_of(flow.held()).div_ceil(FLOODED_BYTES) };
+        Some(LastResort { from: secluded_from?, min_age: FLOODED_AFTER.saturating_mul(waits as u32).min(LATE) })
     }
 }

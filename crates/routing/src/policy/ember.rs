@@ -101,9 +101,12 @@ impl Scheme for Ember {
     }
 
     fn hear(&mut self, other: Encounter, now: Instant) {
-        // A sensor's news came from carriers that have gone, so it tells a hub only what kind of place this is.
-        if self.role == Role::Sensor || other.role != Role::Sensor {
-            self.news.hear(&other.profile.news, (other.role == Role::Sensor).then_some(other.peer), now);
+        // A sensor's news came from carriers that have gone, so it tells one that moves only what kind of place this is.
+        let stays = |role: Role, roaming: bool| role == Role::Sensor || (role.is_carrier() && !roaming);
+        let is_fixed = stays(self.role, self.is_roaming(now));
+        if is_fixed || other.role != Role::Sensor {
+            let informant = (is_fixed && stays(other.role, other.profile.roaming)).then_some(other.peer);
+            self.news.hear(&other.profile.news, informant, now);
         } else if self.role.is_carrier() {
             self.news.pass(&other.profile.prospects);
         }

@@ -164,7 +164,7 @@ pub trait Scheme: Send {
         false
     }
 
-    /// For a sensor, the sensor that brought it the freshest news of `post`, and when. These lead back to the post.
+    /// For a sensor or a parked carrier, the like of it that brought it the freshest news of `post`, and when. These lead back to the post.
     fn informant(&self, _post: NodeId) -> Option<(NodeId, Instant)> {
         None
     }
