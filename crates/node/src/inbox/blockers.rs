@@ -8,12 +8,13 @@ use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Seq};
 
 use super::precedence::Leave;
 use super::vouching::pause_after;
+use crate::clock::Age;
 use crate::context::Destination;
 use crate::control::Control;
 use crate::core::every_epoch_of;
 use crate::flow::Held;
 use crate::outbox::{Holdup, MOST_BLOCKERS};
-use crate::piece::Span;
+use crate::piece::{Piece, Span};
 
 /// Most gaps close sooner than this, and are not worth a message.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
@@ -37,11 +38,40 @@ struct Told {
     repeat_at: Instant,
 }
 
+/// An issuer's task that found no room, as it may never do while those before it are missing.
+#[derive(Debug)]
+pub struct ShutOut {
+    task: MessageId,
+    after: Vec<Span>,
+    ends_at: Instant,
+}
+
 impl Destination<'_> {
+    pub(super) fn note_shut_out(&mut self, task: MessageId, piece: &Piece, age: Age) {
+        let Some(order) = &piece.head.order else { return };
+        let is_earlier = |other: &ShutOut| other.task.flow == task.flow && other.task.seq < task.seq;
+        if !self.shut_out(task.flow.source).is_some_and(is_earlier) {
+            let left = Duration::from_millis(u64::from(piece.head.lifetime_ms).saturating_sub(age.least));
+            let shut_out = ShutOut { task, after: order.after.to_vec(), ends_at: self.now() + left };
+            self.inbox.shut_out.insert(task.flow.source, shut_out);
+        }
+    }
+
+    fn shut_out(&self, issuer: NodeId) -> Option<&ShutOut> {
+        self.inbox.shut_out.get(&issuer).filter(|ShutOut { task, after, ends_at }| {
+            let is_placed = self.inbox.ledgers.get(&task.flow).is_some_and(|one| one.placed().contains(task.seq));
+            let is_behind = after.iter().any(|span| !self.is_past(span.flow(task.flow), span));
+            self.now() < *ends_at && !is_placed && is_behind
+        })
+    }
+
     /// Keeps the issuer of a flow informed, and returns when to look again.
     pub(super) fn name_blockers(&mut self, id: FlowId, is_waiting: bool) -> Option<Instant> {
         let (now, issuer) = (self.now(), id.source);
-        if !is_waiting && !self.has_a_blocker(id) {
+        if self.shut_out(issuer).is_none() {
+            self.inbox.shut_out.remove(&issuer);
+        }
+        if !is_waiting && !self.has_a_blocker(id) && !self.inbox.shut_out.contains_key(&issuer) {
             let mut flows = self.flows.range(every_epoch_of(id));
             let is_free = self.inbox.waits.contains_key(&issuer)
                 && flows.all(|(&id, _)| !self.has_a_blocker(id) && self.waiting(id, 1).is_empty());
@@ -106,6 +136,12 @@ impl Destination<'_> {
             for task in flow.whole_messages(&flow.in_doubt) {
                 held_up.insert((id.epoch, task.seq));
                 name(id, task.onward(), false);
+            }
+        }
+        if let Some(ShutOut { task, after, .. }) = self.shut_out(id.source) {
+            held_up.insert((task.flow.epoch, task.seq));
+            for span in after {
+                self.still_to_come(span.flow(task.flow), span).for_each(|one| name(span.flow(task.flow), one, false));
             }
         }
         let stalled = self.inbox.stalled(self.flows, self.clock).remove(&id.source).unwrap_or_default();

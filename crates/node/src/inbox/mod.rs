@@ -114,6 +114,7 @@ pub struct Inbox {
     doubts: Doubts,
     arriving: BTreeMap<MessageId, Arriving>,
     turned_away: BTreeMap<FlowId, Vec<TurnedAway>>,
+    shut_out: BTreeMap<NodeId, blockers::ShutOut>,
     stranded: BTreeMap<MessageId, Stranded>,
 }
 
@@ -136,6 +137,7 @@ impl Inbox {
             doubts: Doubts::default(),
             arriving,
             turned_away,
+            shut_out: BTreeMap::new(),
             stranded: BTreeMap::new(),
         }
     }

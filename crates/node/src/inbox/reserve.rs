@@ -135,7 +135,11 @@ impl Destination<'_> {
                 !one.pieces.is_empty()
             });
         }
-        match need.place(self.room()).inspect_err(|_| self.turn_away(id, message.clone(), need))? {
+        let placement = need.place(self.room()).inspect_err(|_| {
+            self.turn_away(id, message.clone(), need);
+            self.note_shut_out(key, piece, age);
+        });
+        match placement? {
             Placement::Store if pieces > 1 => {
                 _ = self.inbox.arriving.insert(key, Arriving { pieces, bytes_each, arrival, progress: (0, self.now()) })
             }

@@ -83,3 +83,21 @@ fn a_full_device_keeps_no_room_for_a_task_that_has_expired() {
     let case = Case::from_script(include_str!("../cases/851009054.jsonl"), Default::default()).unwrap();
     assert_eq!(case.symptoms(), []);
 }
+
+/// The issuer burns when its mirror has only part of a large task, and the device has room for one such task and a half.
+#[test]
+fn a_task_that_finds_no_room_names_the_one_that_it_waits_for() {
+    let mut mesh = with_caps(&[Post, Sensor, Sensor], &[4_000_000, 128_000, 128_000]);
+    let large = |mesh: &mut Harness| mesh.send(1, 2, Class::Task, &[1; 60_000], DAY_S).unwrap();
+    let part = large(&mut mesh);
+    mesh.connect(1, 3);
+    let pieces_on = |mesh: &mut Harness| mesh.holdings(3).iter().map(|one| one.held.count()).sum::<u64>();
+    assert!(mesh.run_until(60.0, |mesh| pieces_on(mesh) >= 12));
+    mesh.act(1, WIPE);
+    assert!(mesh.run_until(120.0, |mesh| mesh.holds(1, part)));
+    let next = large(&mut mesh);
+    mesh.meet(1, 2, 90.0);
+    holdups::release(&mut mesh, &[part]);
+    mesh.meet(1, 2, 30.0);
+    assert_eq!(mesh.delivered(2), [next]);
+}
