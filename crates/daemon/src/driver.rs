@@ -220,7 +220,9 @@ impl<'a> Driver<'a> {
             any = true;
             if let Reply::Status(status) = &mut reply {
                 self.world.watch_disk_space(&self.node);
-                status.faults = self.world.faults();
+                let around = self.world.faults();
+                status.faults.retain(|own| around.iter().all(|other| other.part != own.part));
+                status.faults.extend(around);
                 status.radios.iter_mut().zip(&self.world.radio_names).for_each(|(it, name)| it.name.clone_from(name));
             }
             self.world.observers.iter_mut().for_each(|observer| observer.reply(id, &reply));

@@ -272,9 +272,9 @@ impl Flow {
         self.held().without(self.damaged()).without(&self.disowned.pieces)
     }
 
-    /// The pieces that no neighbour in earshot is known to have.
+    /// The pieces that no neighbour in earshot has promised to keep.
     pub fn on_one_disk(&self) -> Ranges {
-        self.exchanges.iter().fold(self.sendable(), |alone, exchange| alone.without(&exchange.has))
+        self.exchanges.iter().fold(self.sendable(), |alone, exchange| alone.without(&exchange.promised()))
     }
 
     pub fn active(&self) -> Ranges {

@@ -7,7 +7,7 @@ use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use crate::Node;
 use crate::api::{Reply, RequestId};
 use crate::core::{Core, Effect};
-use crate::flow::{Flow, Held};
+use crate::flow::{Exchange, Flow, Held};
 use crate::outbox::Told;
 use crate::status::{Backlog, Holding, NeighbourStatus, State, Status, Trace};
 use crate::tally::Tally;
@@ -105,7 +105,7 @@ impl Core {
             in_earshot: 0,
             strangers: Vec::new(),
             counters: self.counters.clone(),
-            faults: Vec::new(),
+            faults: self.vault.hang(now).into_iter().collect(),
         }
     }
 
@@ -117,7 +117,10 @@ impl Core {
         let stamp = held.map(|held| held.stamp).or(awaited.map(|awaited| awaited.stamp));
         let pieces = held.map_or(id.seq..id.seq + 1, Held::onward);
         let exchanges = flow.iter().flat_map(|flow| &flow.exchanges);
-        let present = exchanges.filter(|exchange| exchange.has.covers(pieces.clone())).map(|exchange| exchange.peer);
+        // A source speaks only of the copies that it can count on.
+        let copies = |one: &Exchange| if id.flow.source == self.me { one.promised() } else { one.has.clone() };
+        let present =
+            exchanges.filter(|exchange| copies(exchange).covers(pieces.clone())).map(|exchange| exchange.peer);
         let absences = flow.iter().flat_map(|flow| &flow.absences);
         let absent = absences.filter(|absence| absence.pieces.covers(pieces.clone())).map(|absence| absence.peer);
         let (state, waiting_for) = match flow.filter(|_| held.is_some()) {

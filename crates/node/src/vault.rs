@@ -11,9 +11,11 @@ use crate::clock::Dater;
 use crate::escape_buffer::EscapeBuffer;
 use crate::flow::Held;
 use crate::notes::{Note, Origin, Outline, StoredPiece};
+use crate::status::FaultStatus;
 
 /// A removal that a crash undoes costs only an offer, so it can wait for a sync that is needed anyway.
 const TIDY_WITHIN: Duration = Duration::from_secs(45);
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 /// Enough for the few fixed-size notes that any one step writes.
 const STEP_BYTES: usize = 1536;
 
@@ -48,6 +50,7 @@ pub struct Vault {
     /// The records of the pieces that have an [`Outline`], each with where that is.
     outlines: BTreeMap<RecordId, RecordId>,
     begun: Ticket,
+    begun_at: Instant,
     synced: Ticket,
     /// The latest commit that something waits for.
     demanded: Ticket,
@@ -68,6 +71,7 @@ impl Vault {
             dater: Dater::default(),
             outlines: BTreeMap::new(),
             begun: none,
+            begun_at: Instant::ZERO,
             synced: none,
             demanded: none,
             untidy: false,
@@ -115,7 +119,14 @@ impl Vault {
         }
         self.save_notes_checksum();
         (self.begun, self.untidy, self.tidy_at) = (self.ticket(), false, None);
+        self.begun_at = now;
         Some(self.store.begin_commit())
+    }
+
+    /// A disk that hangs returns no error, so only the wait shows it.
+    pub fn hang(&self, now: Instant) -> Option<FaultStatus> {
+        let waited = Some(now - self.begun_at).filter(|&waited| self.begun > self.synced && waited >= HUNG_AFTER)?;
+        Some(FaultStatus { part: "disk".into(), cause: "a write has not returned".into(), for_s: waited.as_secs_f64() })
     }
 
     pub fn handle_committed(&mut self, done: Committed) -> Result<(), Failed> {

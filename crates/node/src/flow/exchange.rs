@@ -84,6 +84,11 @@ impl Exchange {
         open.fold(Ranges::default(), |all, one| all.union(&one.open))
     }
 
+    /// The pieces that it has promised to keep. Any other copy is a spare, which it may evict without a word.
+    pub fn promised(&self) -> Ranges {
+        self.succeeds.union(&self.answers_for).union(&self.mirrors)
+    }
+
     /// The pieces whose custody it has taken from this node, or has been asked to take.
     pub fn handed_on(&self) -> Ranges {
         self.open(Purpose::moves_custody).union(&self.succeeds)

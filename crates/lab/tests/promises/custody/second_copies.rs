@@ -1,6 +1,6 @@
 //! Two disks means two whole copies, whatever becomes of the first neighbour or of the source.
 
-use embermesh_bundle::Role::{Post, Sensor, Truck};
+use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_lab::faults::Action::Kill;
 use embermesh_node::status::{State, Trace};
 
@@ -74,4 +74,36 @@ fn gaps_in_a_lost_sources_backlog_do_not_stop_its_mirror() {
     mesh.act(2, [Kill]);
     mesh.meet(1, 3, 300.0);
     assert_eq!(mesh.received(1).len(), live.len());
+}
+
+#[test]
+fn a_copy_that_may_be_evicted_is_no_second_disk() {
+    let mut mesh = Harness::new(&[Post, Truck, Drone]);
+    mesh.meet(1, 3, 30.0);
+    mesh.run_for(60.0);
+    mesh.connect(2, 3);
+    mesh.run_for(30.0);
+    let id = mesh.reading(2, 1, DAY_S);
+    let has_a_spare = |mesh: &mut Harness| {
+        let mut holdings = mesh.holdings(3).into_iter();
+        holdings.any(|one| one.flow == id.flow && !one.held.is_empty() && one.owed.is_empty())
+    };
+    assert!(mesh.run_until(11.0, has_a_spare), "no spare was made, so this tests nothing");
+    mesh.run_for(0.5);
+    assert_eq!((mesh.status(2).on_one_disk, trace(&mut mesh, id).copies_on), (1, vec![]));
+    mesh.run_for(30.0);
+    assert_eq!((mesh.status(2).on_one_disk, trace(&mut mesh, id).copies_on), (0, vec![NodeId(3)]));
+}
+
+#[test]
+fn a_disk_that_hangs_shows_as_a_fault() {
+    let mut mesh = pair();
+    mesh.run_for(60.0);
+    mesh.mesh().delay_commits(NodeId(2), Duration::from_secs(100)).unwrap();
+    mesh.mesh().request(NodeId(2), submit(envelope(1, Class::Reading, None))).unwrap();
+    let failing = [5.0, 10.0, 90.0].map(|seconds| {
+        mesh.run_for(seconds);
+        mesh.status(2).faults.into_iter().map(|fault| fault.part).collect::<String>()
+    });
+    assert_eq!(failing, ["", "disk", ""]);
 }
