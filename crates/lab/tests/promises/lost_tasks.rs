@@ -360,3 +360,21 @@ fn a_task_that_clocks_cannot_place_does_not_run_from_an_old_disk() {
     release(&mut mesh, &[old]);
     assert_eq!(mesh.delivered(2), [new]);
 }
+
+#[test]
+fn a_device_that_restarts_between_a_carriers_visits_takes_its_replaced_issuers_word() {
+    let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+    let first = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 2, 30.0);
+    for fault in [POWER_CUT, WIPE] {
+        mesh.act(1, fault);
+        mesh.run_for(3.0);
+    }
+    let second = mesh.task(1, 2, DAY_S);
+    for _ in 0..3 {
+        mesh.meet(1, 3, 30.0);
+        mesh.meet(2, 3, 30.0);
+        mesh.act(2, POWER_CUT);
+    }
+    assert_eq!(mesh.delivered(2), [first, second]);
+}

@@ -133,3 +133,26 @@ fn neither_a_retry_nor_a_copy_from_before_two_lost_disks_runs_after_a_task_in_th
     crate::holdups::release(&mut mesh, &[retried, old]);
     assert!(mesh.delivered(2) == [new], "{:?}", mesh.inbox(2));
 }
+
+#[test]
+fn a_task_that_ran_is_not_served_as_skipped_from_a_backup_that_has_outlived_it() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    mesh.act(2, [Action::StopApplication]);
+    let task = mesh.task(1, 2, 15.0);
+    mesh.run_for(2.0);
+    mesh.act(2, [Action::Kill, Action::Snapshot(0), Action::Start, Action::StartApplication]);
+    mesh.run_for(60.0);
+    mesh.act(2, [Action::StopApplication, Action::Kill, Action::Restore(0), Action::Start]);
+    mesh.run_for(20.0);
+    mesh.act(2, [Action::StartApplication]);
+    // The application hears that its record is wanted, and takes a while to present it.
+    assert!(mesh.run_until(1.0, |mesh| mesh.mesh().node(NodeId(2)).unwrap().status().inbox_unread == 0));
+    mesh.act(2, [Action::StopApplication]);
+    mesh.run_for(5.0);
+    present(&mut mesh, 2, None);
+    mesh.act(2, [Action::StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!((mesh.delivered(2), mesh.inbox(2).len(), mesh.holdings(2)), (vec![task], 1, vec![]));
+}

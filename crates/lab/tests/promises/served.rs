@@ -205,3 +205,20 @@ fn a_replaced_device_that_is_read_once_in_each_start_passes_a_missing_task_from_
     let is_passed = matches!(&page[..], [(Entry::Skipped(one), _), (Entry::Message(task), _)] if (*one, task.id) == (missing, next));
     assert!(is_passed, "{page:?}");
 }
+
+#[test]
+fn a_receipt_for_what_was_in_hand_through_a_restart_settles_overdue_at_once() {
+    for class in [Class::Task, Class::Reading] {
+        let mut mesh = pair();
+        mesh.connect(1, 2);
+        mesh.act(2, [Action::StopApplication]);
+        let id = mesh.send(1, 2, class, &READING, 5.0).unwrap();
+        let page = read(&mut mesh, None, 1);
+        mesh.run_for(700.0);
+        mesh.act(2, POWER_CUT);
+        mesh.run_for(10.0);
+        read(&mut mesh, Some(page.next), 0);
+        mesh.run_for(30.0);
+        assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Delivered], "{class}");
+    }
+}

@@ -107,6 +107,18 @@ impl Destination<'_> {
     ///
     /// Those with no entry are only dropped. Their age was in relays' hands, so it is for the source to close them.
     pub fn expire_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
+        let tasks =
+            if id.class == Class::Task { self.messages_touched(id, &doubted, pieces) } else { Ranges::default() };
+        // A task in doubt ends as `skipped`, which the application must not be told of one that its record has.
+        if !tasks.is_empty() && (self.awaits_a_record() || !self.settle_unaided(id)) {
+            self.end_arrivals(id, &pieces.without(&tasks));
+            return false;
+        }
+        self.end_arrivals(id, pieces)
+    }
+
+    fn end_arrivals(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         let queued = self.inbox.ledgers.get(&id).map(|ledger| ledger.queued.clone()).unwrap_or_default();
         let doubted = self.flows.get(&id).map(|flow| flow.in_doubt.clone()).unwrap_or_default();
         let [messages, doubted] = [&queued, &doubted].map(|set| self.messages_touched(id, set, pieces));

@@ -1,9 +1,11 @@
 //! Rebuilding the inbox from its notes.
 
+use embermesh_bundle::Ranges;
+
 use super::Ledger;
 use crate::context::Destination;
 use crate::core::flows_to;
-use crate::flow::Proof;
+use crate::flow::{Held, Proof};
 use crate::log::Kind;
 use crate::notes::Note;
 use crate::vault::NoteSlot;
@@ -57,5 +59,17 @@ impl Destination<'_> {
             }
         }
         self.recover_lacked();
+        self.recover_questions();
+    }
+
+    /// A source may have asked about what the application has in hand, and asks ever more rarely. So it is told
+    /// unasked of whatever may be stale, which after a start is every task.
+    fn recover_questions(&mut self) {
+        for (id, pieces) in self.entries_before(self.inbox.served.end()).collect::<Vec<_>>() {
+            let Some(flow) = self.flows.get(&id) else { continue };
+            let may_be_asked = |held: &&Held| !held.is_in_time(id.class, self.clock);
+            let asked: Ranges = flow.whole_messages(&pieces.into()).filter(may_be_asked).map(Held::onward).collect();
+            self.ledger_mut(id).untold.add(&asked);
+        }
     }
 }

@@ -139,7 +139,9 @@ impl Destination<'_> {
     pub fn hear_voucher(&mut self, from: Epoch, query: Query, voucher: Voucher, hindsight: Hindsight) {
         let id = query.flow;
         let is_same_loss = query.loss.map(|(at, _)| at) == self.inbox.lost_at.map(|lost_at| lost_at.at);
-        if query.start == self.epoch && is_same_loss && self.flows.contains_key(&id) {
+        // A carrier may bring the answer many starts later. If this disk then shows as old, the answer is dropped.
+        let is_own = query.start == self.epoch || self.inbox.log.served_in().any(|start| start == query.start);
+        if is_own && is_same_loss && self.flows.contains_key(&id) {
             let vouching = &mut self.ledger_mut(id).vouching;
             vouching.answer = Some(Box::new((query, voucher, hindsight)));
             vouching.asked.iter_mut().for_each(|asked| asked.is_answered = true);
