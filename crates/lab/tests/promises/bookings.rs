@@ -355,6 +355,20 @@ fn a_first_try_under_a_booking_from_before_a_restart_is_told_to_book_again() {
 }
 
 #[test]
+fn a_task_with_no_booking_does_not_pass_one_of_its_batch_whose_booking_has_lapsed() {
+    for key in [None, Some("fire")] {
+        let mut mesh = pair();
+        let mut arm = booked(&mut mesh, Class::Task, 300, DAY_S);
+        arm.envelope.booking = arm.envelope.booking.map(|booking| booking.for_first_try(true));
+        let fire = Submission { envelope: envelope(2, Class::Task, key), body: b"fire".to_vec() };
+        mesh.act(1, POWER_CUT);
+        let Reply::Submitted(results) = mesh.call(1, Request::Submit(vec![arm, fire])) else { panic!() };
+        assert_eq!(results, [Err(Refusal::BookingLapsed), Err(Refusal::BookingLapsed)]);
+        assert_eq!(mesh.holdings(1), []);
+    }
+}
+
+#[test]
 fn a_booking_that_was_passed_an_hour_ago_lapses_and_its_later_use_is_never_lost_in_silence() {
     for lifetime_s in [5.0, DAY_S] {
         let mut mesh = pair();

@@ -68,7 +68,7 @@ impl Source<'_> {
             };
             match refused.holds_up(to, class) {
                 // That refusal says that the message was never sent, and this one may have been.
-                Err(Refusal::BookingLapsed) if !matches!(place, IdSource::Booked(_)) => {}
+                Err(Refusal::BookingLapsed) if matches!(place, IdSource::Retried(..)) => {}
                 verdict => verdict?,
             }
             let mut draft = refused.note(to, class, self.check_envelope(envelope, len, place))?;
