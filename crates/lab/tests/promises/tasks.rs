@@ -104,3 +104,14 @@ fn a_task_whose_upload_was_abandoned_holds_up_nothing() {
 fn only_an_issuer_can_send_a_task() {
     assert_eq!(pair().send(2, 1, Class::Task, b"stand down", DAY_S), Err(Refusal::NotAnIssuer));
 }
+
+/// They are 6 kB in all, which the link carries in 29 s when they have one lifetime.
+#[test]
+fn queued_tasks_of_mixed_lifetimes_cross_a_slow_link_in_time() {
+    let mut workload = Harness::workload(&[Post, Sensor]);
+    workload.radios[0].rate_bps = 20_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    let tasks: Vec<_> = [2.0, 1.0].into_iter().cycle().take(300).map(|hours| mesh.task(1, 2, hours * HOUR_S)).collect();
+    mesh.meet(1, 2, 60.0);
+    assert!(mesh.delivered(2) == tasks, "{} arrived", mesh.delivered(2).len());
+}

@@ -45,14 +45,18 @@ impl Source<'_> {
         }
         open.sort_unstable_by_key(|span| (span.epoch.is_none(), span.epoch, span.first));
         let merged_until = open.len().saturating_sub(LISTED_SINGLY);
-        // A task that shares a span with a longer one is waited for until that one's end, so that is the last resort.
+        // A task that shares a span with a longer one is waited for until that one's end. That costs nothing if the
+        // longer one is the later, since its own list knows better. Otherwise it is the last resort.
         let merge = |mixes_ends: bool| {
             let mut after: Vec<Span> = Vec::new();
-            for (index, span) in open.iter().enumerate() {
-                let may_merge =
-                    |last: &&mut Span| index < merged_until && (mixes_ends || last.ends_in_s <= span.ends_in_s);
-                if !after.last_mut().filter(may_merge).is_some_and(|last| last.absorb(span)) {
-                    after.push(*span);
+            for (index, &span) in open.iter().enumerate() {
+                after.push(span);
+                while let [.., earlier, last] = after.as_mut_slice()
+                    && index < merged_until
+                    && (mixes_ends || earlier.ends_in_s <= last.ends_in_s)
+                    && earlier.absorb(last)
+                {
+                    after.pop();
                 }
             }
             (after.len() <= MOST_SPANS).then_some(after)
