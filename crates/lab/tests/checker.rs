@@ -472,3 +472,19 @@ fn a_file_gets_30_s_and_the_time_to_carry_what_is_under_way() {
     assert_eq!(broken(10_000, 1_000_000, 280.0), NOTHING);
     assert_eq!(broken(3_000_000, 10_000, 590.0), NOTHING, "it may not fit its destination");
 }
+
+#[test]
+fn a_reading_may_be_refused_only_while_others_wait_for_the_air() {
+    let is_blamed = |other_bytes, delivered_s| {
+        let run = faultless().moved(50.0, Accepted, READING).with(|run| {
+            run.workload.traffic.push(Traffic { at_s: 1.0, bytes: other_bytes, ..run.workload.traffic[0] });
+        });
+        run.add(1.0, Accepted, 4)
+            .add(delivered_s, Delivered, 4)
+            .broken()
+            .contains(&"kept waiting by a source with room")
+    };
+    assert!(!is_blamed(5000, 102.0));
+    assert!(is_blamed(3000, 102.0));
+    assert!(is_blamed(5000, 30.0));
+}

@@ -1,5 +1,6 @@
 //! Stores stay under their caps and take what they have room for; radios are not saturated.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use embermesh_bundle::{Class, NodeId};
@@ -10,11 +11,13 @@ use embermesh_workload::Message;
 use rustc_hash::FxHashMap;
 
 use super::history::Story;
-use super::{Case, Findings, Promise};
+use super::{Case, Findings, Promise, SLACK_S};
 use crate::Msg;
 
 const MOST_BUSY: f64 = 0.9;
 const PATIENCE_S: f64 = 30.0;
+/// A source may refuse readings while the air has yet to carry this much of them away, with their heads.
+const WAITING_BYTES: u64 = 4 << 10;
 /// The rest of a store's cap is for compacting its log.
 const RECORDS_PERCENT: u64 = 80;
 /// What a store keeps for the notes that let it recover: a part of its records, and a fixed amount.
@@ -51,15 +54,35 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
         let largest = &mut largest[case.script.index_of(row.from)];
         *largest = row.bytes.max(*largest);
     }
+    let readings = LazyCell::new(|| readings_by_flow(case));
     for story in case.stories().filter(|story| story.life.accepted_s > story.sent.at_s.max(0.0) + PATIENCE_S) {
         let source = case.script.index_of(story.sent.from);
         let half_the_store = workload.nodes[source].storage_bytes / 2;
         let had_room = case.peak_disk_bytes[source].is_some_and(|peak| peak + largest[source] < half_the_store);
         let limit_s = case.troubles.after_peace(story.sent.from, story.sent.at_s.max(0.0), PATIENCE_S);
-        if had_room && must_be_taken(&story.sent) && story.life.accepted_s.min(workload.duration_s) > limit_s {
+        let is_late = story.life.accepted_s.min(workload.duration_s) > limit_s;
+        if had_room && must_be_taken(&story.sent) && is_late && !waited_for_air(&readings, &story, limit_s) {
             findings.add(Promise::Storage, "kept waiting by a source with room", || story.describe());
         }
     }
+}
+
+type Flows<'a> = FxHashMap<(NodeId, NodeId), Vec<Story<'a>>>;
+
+fn readings_by_flow<'a>(case: &'a Case) -> Flows<'a> {
+    let mut flows = Flows::default();
+    for story in case.accepted().filter(|story| story.sent.kind == Class::Reading) {
+        flows.entry((story.sent.from, story.sent.to)).or_default().push(story);
+    }
+    flows
+}
+
+/// Whether earlier readings of its flow were still undelivered in its last seconds. A record shows no second copies.
+fn waited_for_air(flows: &Flows, story: &Story, limit_s: f64) -> bool {
+    let flow = flows.get(&(story.sent.from, story.sent.to)).filter(|_| story.sent.kind == Class::Reading);
+    let is_waiting = |one: &&Story| one.life.accepted_s <= limit_s && one.life.delivered_s > limit_s - SLACK_S;
+    let waiting = flow.into_iter().flatten().filter(is_waiting);
+    waiting.map(|one| stored_bytes(one.sent.bytes)).sum::<u64>() >= WAITING_BYTES
 }
 
 /// For each message that was never accepted: from when its source could take it only by dropping one that it had to keep.
