@@ -10,9 +10,8 @@ import sys
 from pathlib import Path
 
 import pytest
+from listing import BINARY, ROOT, listed
 
-ROOT = Path(__file__).parents[2]
-BINARY = os.environ.get("EMBERMESH_BINARY", str(ROOT / "target/debug/embermesh"))
 FINDS = Path(os.environ.get("FINDS", ROOT.parent / "shared/finds"))
 PATIENCE_S = 420
 TIMINGS = 20
@@ -20,15 +19,8 @@ TIMINGS = 20
 pytestmark = pytest.mark.xfail(reason="an open bug")
 
 
-def listed(name):
-    lines = (Path(__file__).parent / name).read_text().splitlines()
-    return [entry for line in lines if (entry := line.partition("#")[0].strip())]
-
-
-def build(commit, folder):
-    recipe = f'git archive {commit} | tar -xC "$0" && cd "$0" && cargo build -q --target-dir target'
-    subprocess.run(["sh", "-c", recipe, folder], cwd=ROOT, check=True)
-    return str(folder / "target/debug/embermesh")
+def build(commit):
+    return subprocess.check_output([ROOT / ".ci/released", commit], text=True).strip()
 
 
 def assert_succeeds(*command, **settings):
@@ -55,13 +47,11 @@ def test_a_scenario_keeps_every_promise(path, tmp_path):
 
 
 @pytest.mark.parametrize("line", listed("scripts.txt"))
-def test_real_processes_do_right(line, tmp_path):
+def test_real_processes_do_right(line):
     path, *words = line.split()
     settings = dict(word.split("=") for word in words)
     settings |= {
-        name: build(it[1:], tmp_path)
-        for name, it in settings.items()
-        if it.startswith("@")
+        name: build(it[1:]) for name, it in settings.items() if it.startswith("@")
     }
     own, kits = Path(__file__).parent / "scripts" / path, (FINDS / path).parent
     assert_succeeds(

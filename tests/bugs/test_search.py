@@ -1,0 +1,25 @@
+"""Plays fixed ranges of the fault search. Only the seeds that are listed as open bugs may fail."""
+
+import re
+import subprocess
+
+import pytest
+from listing import BINARY, listed
+
+RANGES = {
+    "ordinary": (0, 4000),
+    "full stores": (850_000_000, 1500),
+    "many posts": (950_000_000, 500),
+    "overloads": (2_000_007_000, 20),
+    "damage": (3_000_000_000, 500),
+    "jitter": (4_000_000_000, 500),
+}
+
+
+@pytest.mark.parametrize("first, count", RANGES.values(), ids=RANGES)
+def test_no_other_seed_fails(first, count):
+    search = [BINARY, "sim", "--explore", f"--first-seed={first}", f"--seeds={count}"]
+    said = subprocess.run(search, capture_output=True, text=True, check=False).stdout
+    named = re.findall(r"\d+", " ".join(re.findall("the first seeds: (.*)", said)))
+    assert f"{len(set(named))} of {count} seeds failed" in said, said
+    assert set(named) <= set(listed("seeds.txt")), said
