@@ -1,6 +1,6 @@
 //! A few bytes on a node's state, which ride to its post in the sealed head of a reading.
 //!
-//! Readings earn the bytes. A node that sends none gives a rare [checkup](super::checkups) instead.
+//! Readings earn the bytes. A node that sends too few gives a rare [checkup](super::checkups) instead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +28,7 @@ const HOPS_A_TURN: u32 = 6;
 const FIRST_CHECKUP: Duration = Duration::from_secs(60);
 /// Carriers are few, and a commander wants to see one soon after it is switched on.
 const CARRIERS_SPREAD: Duration = Duration::from_secs(120);
+const NEW_GAUGE_SPREAD: Duration = Duration::from_secs(240);
 const MOST_GAUGES: usize = 4;
 const MOST_NAME_BYTES: usize = 16;
 
@@ -99,15 +100,19 @@ pub struct Pulse {
     /// What the last attempt would have needed. It spares the node a survey for each reading.
     needed_bytes: u64,
     quiet_until: Instant,
-    /// How many times a checkup has fallen due, and whether a reading has been sent since the last.
+    /// How many times a checkup has fallen due, and whether readings have stood in for the next.
     checkups: u32,
     has_read: bool,
+    /// The uptime at which the application named a gauge that has not been sent yet, and at which one was last sent out of turn.
+    new_gauge_at: Option<Duration>,
+    last_extra_at: Option<Duration>,
 }
 
 impl Pulse {
     /// Counts a message to a post. Returns whether to [`poll`](Self::poll) for it.
     fn handle_message(&mut self, class: Class, len: u64, now: Instant) -> bool {
-        self.has_read |= class == Class::Reading;
+        // Readings need time to earn the first figures.
+        self.has_read |= class == Class::Reading && self.checkups == 0;
         self.earned_bytes += if class == Class::Reading { len } else { 0 };
         class == Class::Reading && now >= self.quiet_until && self.earned_bytes > self.needed_bytes
     }
@@ -115,8 +120,13 @@ impl Pulse {
     /// Whether to make a checkup now. Each node has its own phase, so a fleet that starts together sends no burst.
     pub(super) fn poll_checkup(&mut self, me: NodeId, role: Role, uptime: Duration, hops: u32) -> bool {
         let spread = if role.is_carrier() { CARRIERS_SPREAD } else { CHECKUP_EVERY };
-        let phase = spread * u32::from(blake3::hash(&me.to_bytes()).as_bytes()[0]) / 256;
-        let Some(since) = uptime.checked_sub(FIRST_CHECKUP + phase) else { return false };
+        let phase = |spread: Duration| spread * u32::from(blake3::hash(&me.to_bytes()).as_bytes()[0]) / 256;
+        let is_rested = self.last_extra_at.is_none_or(|at| uptime >= at + EVERY);
+        if self.new_gauge_at.take_if(|at| is_rested && uptime >= *at + phase(NEW_GAUGE_SPREAD)).is_some() {
+            self.last_extra_at = Some(uptime);
+            return true;
+        }
+        let Some(since) = uptime.checked_sub(FIRST_CHECKUP + phase(spread)) else { return false };
         let due = 1 + (since.as_secs() / CHECKUP_EVERY.as_secs()) as u32;
         let has_turn = (due - 1).is_multiple_of(hops.div_ceil(HOPS_A_TURN).max(1));
         std::mem::replace(&mut self.checkups, due) < due && !std::mem::take(&mut self.has_read) && has_turn
@@ -130,6 +140,7 @@ impl Pulse {
         self.needed_bytes = PRICE * bytes;
         (self.earned_bytes > self.needed_bytes).then(|| {
             (self.earned_bytes, self.needed_bytes, self.quiet_until) = (0, 0, now + EVERY);
+            (self.has_read, self.new_gauge_at) = (true, None);
             extension
         })
     }
@@ -144,7 +155,11 @@ impl Source<'_> {
     }
 
     pub fn set_gauges(&mut self, gauges: Gauges) -> Result<(), Refusal> {
-        self.outbox.pulse.gauges = Some(gauges).filter(are_sound).ok_or(Refusal::BadGauges)?;
+        let (gauges, pulse) = (Some(gauges).filter(are_sound).ok_or(Refusal::BadGauges)?, &mut self.outbox.pulse);
+        if gauges.keys().any(|name| !pulse.gauges.contains_key(name)) {
+            pulse.new_gauge_at.get_or_insert(self.clock.uptime());
+        }
+        pulse.gauges = gauges;
         Ok(())
     }
 
