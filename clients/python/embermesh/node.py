@@ -141,20 +141,25 @@ class Node:
         return Page([Report.from_json(report) for report in page["reports"]], page["next"])
 
     def follow_inbox(
-        self, bookmark: Bookmark, *, most: int = 1000, recorder: Recorder | None = None
+        self, bookmark: Bookmark, *, most: int | None = None, recorder: Recorder | None = None
     ) -> Iterator[Message | Skipped]:
         """Yields entries for ever. One counts as handled when the next is asked for.
 
         The position is saved after each page and when the loop ends. A crash repeats up to `most` entries.
         A `FileBookmark` gets a record beside it, unless a `recorder` is given.
+
+        By default `most` is 1,000 at a post and 1 elsewhere. The node cannot know that a task in a page never started.
         """
         if recorder is None and isinstance(bookmark, FileBookmark):
             recorder = Recorder(f"{bookmark.path}.record")
-        return _follow(
-            bookmark,
-            lambda position: self.read_inbox(position, most=most, wait_s=LONG_POLL_S, recorder=recorder),
-            recorder,
-        )
+
+        def read(position: str | None) -> Page[Message | Skipped]:
+            nonlocal most
+            if most is None:
+                most = 1000 if self.status()["role"] == "post" else 1
+            return self.read_inbox(position, most=most, wait_s=LONG_POLL_S, recorder=recorder)
+
+        return _follow(bookmark, read, recorder)
 
     def follow_reports(self, bookmark: Bookmark, *, most: int = 1000) -> Iterator[Report]:
         """Like `follow_inbox`. It needs a bookmark of its own."""

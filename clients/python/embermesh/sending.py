@@ -3,7 +3,10 @@
 import copy
 import hashlib
 import json
-from collections.abc import Callable, Sequence
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 from typing import BinaryIO
 
 from .errors import NotSent, Refused, Unreachable
@@ -13,11 +16,14 @@ from .transport import Transport
 Answer = Accepted | Refused
 Submit = Callable[[list[tuple[Outgoing, Json]]], list[Json]]
 
+TURN_AWAITED_S = 10.0
+
 
 class Sender:
     def __init__(self, transport: Transport) -> None:
         self._patient, self._once = transport, copy.copy(transport)
         self._once.patience_s = 0
+        self._turns: dict[To, threading.Lock] = {}
 
     def book(self, message: Outgoing, file: BinaryIO | None = None) -> str:
         intent = _intent(message, file)
@@ -58,12 +64,13 @@ class Sender:
         unsent, silence = list(range(len(messages))), None
         for _ in self._patient.attempts():
             while unsent:
-                self._book_missing({at: (messages[at], intents[at]) for at in unsent}, answers)
-                try:
-                    self._try({at: messages[at] for at in unsent if at not in answers}, submit, answers)
-                except Unreachable as error:
-                    silence = error
-                    break
+                with self._turn_for(messages[at] for at in unsent):
+                    self._book_missing({at: (messages[at], intents[at]) for at in unsent}, answers)
+                    try:
+                        self._try({at: messages[at] for at in unsent if at not in answers}, submit, answers)
+                    except Unreachable as error:
+                        silence = silence if silence and isinstance(error, NotSent) else error
+                        break
                 # A booking that the application gave is for the application to replace.
                 lapsed = refused(lambda at, it: it.cause == "booking_lapsed" and not messages[at].booking)
                 for at in lapsed:
@@ -83,6 +90,18 @@ class Sender:
         if silence:
             raise silence
         return [answers[at] for at in range(len(messages))]
+
+    @contextmanager
+    def _turn_for(self, messages: Iterable[Outgoing]) -> Iterator[None]:
+        """A task lapses every earlier booking for its device, and the node bears only so many of those."""
+        until = time.monotonic() + TURN_AWAITED_S
+        with ExitStack() as held:
+            for device in sorted({message.to for message in messages if message.class_ == "task"}, key=str):
+                turn = self._turns.setdefault(device, threading.Lock())
+                # A thread that waits for a node that is away must not add its patience to the others'.
+                if turn.acquire(timeout=max(0, until - time.monotonic())):
+                    held.callback(turn.release)
+            yield
 
     def _book_missing(self, unsent: dict[int, tuple[Outgoing, Json]], answers: dict[int, Answer]) -> None:
         """Leaves an answer only for those that cannot be tried now."""

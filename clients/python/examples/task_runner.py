@@ -32,14 +32,19 @@ def run(command: Sequence[str], task: bytes) -> Result:
 
 def tell_results(node: Node, record: sqlite3.Connection) -> None:
     """A result that the node cannot take now waits here, so that a full store stops no task."""
+    refused = set()
     for task, succeeded, text in record.execute("SELECT * FROM untold").fetchall():
+        # The node has room for each issuer's results apart.
+        if (issuer := task.split("-")[0]) in refused:
+            continue
         try:
             node.finish(task, Result(bool(succeeded), text))
         except Unreachable:
             return
         except Refused as refusal:
             if refusal.retry:
-                return
+                refused.add(issuer)
+                continue
             print(f"cannot tell the result of {task}: {refusal}", file=sys.stderr)
         with record:
             record.execute("DELETE FROM untold WHERE task = ?", (task,))

@@ -107,6 +107,13 @@ def test_threads_that_task_one_device_lose_none_to_each_other(rig):
     assert sorted((int(entry.body), entry.id) for entry in page.items) == list(enumerate(ids))
 
 
+def test_threads_that_task_a_device_that_is_away_do_not_use_up_its_bookings(rig):
+    rig.enrol().start(1)
+    post = Node(rig.home(1) / "api.sock", patience_s=0)
+    with ThreadPoolExecutor(8) as pool:
+        assert len(set(pool.map(lambda number: post.send(Outgoing(2, str(number), "task")), range(1500)))) == 1500
+
+
 def test_following_resumes_at_the_entry_that_was_not_finished(rig):
     post, sensor = rig.enrol().start(1), rig.start(2)
     ids = sensor.send_batch([Outgoing(1, bytes([number])) for number in range(10)])

@@ -1,5 +1,6 @@
 """The console hides no alert, tasks only whom it names, and says of a task only what is so."""
 
+import shutil
 import signal
 
 import pytest
@@ -182,3 +183,43 @@ def test_a_late_retry_of_refused_members_does_not_say_that_nothing_was_sent(rig,
         send(page, "2, 3", "drop")
         expect(page.locator("#sent")).to_contain_text(said)
     assert post.status()["counters"]["accepted"] == 2
+
+
+def test_the_resend_of_an_order_that_has_ended_says_so_though_a_member_is_always_refused(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    post.set_group("north", [2, 3])
+    rig.run("revoke", "fleet", "3")
+    rig.run("publish", "fleet/decrees/revoke-3-0", "-s", rig.home(1) / "api.sock")
+    log_in(page, rig)
+    lose_next_reply(page, "/v1/post/orders")
+    send(page, "north", "drop")
+    expect(page.locator("#sent")).to_contain_text("Sending the same again is safe")
+    post.cancel(post.call("GET", "/v1/post/tasks")["tasks"][0]["id"])
+    sensor = rig.start(2)
+    skipped = eventually(lambda: sensor.read_inbox(None, wait_s=1).items)
+    sensor.read_inbox(skipped[-1].next, most=0)
+    eventually(lambda: post.call("GET", "/v1/post/tasks")["counts"] == {"expired": 1})
+    page.click("#send")
+    expect(page.locator("#sent")).to_contain_text("Nothing new was sent")
+
+
+def test_a_task_in_doubt_can_be_cancelled(rig, page):
+    post = rig.enrol().start(1, "[post]")
+    drone = rig.start(3)
+    post.send(Outgoing(3, "drop", "task"))
+    eventually(lambda: drone.read_inbox(None).items)
+    rig.kill(3)
+    shutil.rmtree(rig.home(3) / "data")
+    (rig.home(3) / "data").mkdir()
+    drone = rig.restart(3)
+    eventually(lambda: drone.read_inbox(None) and post.call("GET", "/v1/post/tasks")["counts"] == {"in_doubt": 1})
+    log_in(page, rig)
+    page.locator("#tasks").get_by_role("button", name="Cancel").click()
+    eventually(lambda: page.wait_for_timeout(20) or not drone.doubts())
+
+
+def test_numbers_with_thousands_separators_are_not_taken_for_more_nodes(rig, page):
+    rig.enrol().start(1, "[post]")
+    log_in(page, rig)
+    send(page, "2,003 2,002", "drop")
+    expect(page.locator("#sent")).to_contain_text("could be one node or two")

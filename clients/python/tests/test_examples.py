@@ -28,9 +28,28 @@ def test_the_sensor_still_raises_an_alert_once_its_readings_are_refused(rig):
     eventually(lambda: any(backlog["class"] == "alert" for backlog in sensor.status()["owed"]))
 
 
-def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
+def import_runner():
     spec = importlib.util.spec_from_file_location("task_runner", PACKAGE / "examples/task_runner.py")
     spec.loader.exec_module(runner := importlib.util.module_from_spec(spec))
+    return runner
+
+
+def test_a_result_that_is_refused_for_now_holds_up_none_for_another_issuer():
+    class FullForOne:
+        def finish(self, task, _):
+            if task.startswith("1-"):
+                raise Refused({"cause": "store_full", "message": "full", "retry": True})
+
+    runner, record = import_runner(), sqlite3.connect(":memory:")
+    record.executescript(runner.SCHEMA)
+    tasks = [("1-3-task-00c0ffee1234-0",), ("2-3-task-00c0ffee1234-0",)]
+    record.executemany("INSERT INTO untold VALUES (?, 1, '')", tasks)
+    runner.tell_results(FullForOne(), record)
+    assert record.execute("SELECT task FROM untold").fetchall() == tasks[:1]
+
+
+def test_the_runner_starts_a_task_without_waiting_for_a_node_that_has_gone(rig):
+    runner = import_runner()
     post, _ = rig.enrol().start(1), rig.start(3)
     post.send(Outgoing(3, "drop", "task"))
     has_started = threading.Event()
@@ -52,11 +71,20 @@ def test_following_starts_no_task_that_expired_while_an_earlier_one_ran(rig):
     post, drone = rig.enrol().start(1), rig.start(3)
     _, short = post.send_batch([Outgoing(3, "climb", "task"), Outgoing(3, "drop", "task", lifetime_s=5)])
     eventually(lambda: drone.read_inbox(None) and drone.status()["inbox_unread"] == 2)
-    entries = drone.follow_inbox(FileBookmark(rig.folder / "position"))
+    entries = drone.follow_inbox(FileBookmark(rig.folder / "position"), most=1000)
     assert isinstance(next(entries), Message)
     eventually(lambda: post.trace(short)["state"] in ("overdue", "expired"))
     time.sleep(1.1)
     assert isinstance(next(entries), Skipped)
+
+
+def test_a_task_that_expires_behind_the_one_in_hand_is_reported_expired(rig):
+    post, drone = rig.enrol().start(1), rig.start(3)
+    _, short = post.send_batch([Outgoing(3, "climb", "task"), Outgoing(3, "drop", "task", lifetime_s=5)])
+    eventually(lambda: drone.read_inbox(None, most=0) and drone.status()["inbox_unread"] == 2)
+    entries = drone.follow_inbox(FileBookmark(rig.folder / "position"))
+    next(entries)
+    eventually(lambda: (short, "expired") in [(it.id, it.outcome) for it in post.read_reports(None).items])
 
 
 def test_a_loop_that_is_closed_late_does_not_move_the_position_back(rig):

@@ -85,3 +85,11 @@ def test_an_order_is_one_order_on_a_replaced_post_however_its_group_is_typed(rig
 
     first = ids_of_order(post, "sector 7")
     assert first[0] and ids_of_order(rig.replace_post(), "Sector  7") == first
+
+
+def test_a_replaced_post_is_not_given_one_groups_bookings_for_another(rig):
+    rig.enrol().start(1, "[post]").set_group("north", [2, 3])
+    assert command(rig, 1, "group", "send", "north", "drop", "--key", "drop").returncode == 0
+    rig.replace_post().set_group("south", [3])
+    done = command(rig, 1, "group", "send", "south", "drop", "--key", "drop")
+    assert done.returncode == 1 and "already names" in str(done.stderr)

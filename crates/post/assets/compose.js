@@ -30,7 +30,7 @@ function nodesNumbered(words) {
   const [, role, list] = words.match(/^(?:(?:node|(sensor|drone|truck|post))s? ?)?#?(\d[\d ,;]*)$/) ?? [];
   if (!list) return null;
   // The console itself writes 1,040 for a count, and that must not task nodes 1 and 40.
-  if (/^\d{1,3},\d{3}$/.test(list)) return { problem: `${list} could be one node or two; leave out the comma, or put a space after it` };
+  if (/(^|[ ;])\d{1,3},\d{3},?([ ;]|$)/.test(list)) return { problem: `${list} could be one node or two; leave out the comma, or put a space after it` };
   const [byNumber, found] = [new Map(nodes.map((node) => [node.node, node])), []];
   for (const id of new Set(list.match(/\d+/g).map(Number))) {
     const node = byNumber.get(id);
@@ -168,7 +168,9 @@ async function sendToMany(attempt) {
   // A booking begins with its source and its destination.
   state.bookings = state.bookings.filter((booking) => !lapsed.has(Number(booking.split("-")[1])));
   if (lapsed.size && !cancelled) return sendToMany(attempt);
-  return { refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || members.every((member) => ENDED.includes(member.state))) };
+  const possible = members.filter((member) => !member.refused || member.refused.retry);
+  const isOver = possible.length > 0 && possible.every((member) => ENDED.includes(member.state));
+  return { refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || isOver) };
 }
 
 byId("to").oninput = labelButton;

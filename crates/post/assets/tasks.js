@@ -33,13 +33,15 @@ export function showTasks({ tasks, counts }, filter, hasMore) {
 }
 
 function taskRow(task) {
-  const canCancel = ["accepted", "handed_on"].includes(task.state);
+  const isAlive = ["accepted", "handed_on"].includes(task.state);
+  // One in doubt holds up its device's later tasks until it is cancelled.
+  const canCancel = isAlive || task.state === "in_doubt";
   return row(
     task.sent_s_ago == null ? "not known" : ago(task.sent_s_ago),
     button("link", "select", task.to, `node ${task.to}`),
     element("span", { title: task.id }, task.body ? excerpt(task.body) : note("not seen")),
     pill(task.state),
-    detail(task, canCancel),
+    detail(task, isAlive),
     canCancel ? button("", "cancelTask", task.id, "Cancel") : null,
   );
 }

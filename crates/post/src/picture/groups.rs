@@ -148,7 +148,7 @@ impl Order {
 }
 
 /// What is left of a name once it has been read aloud.
-fn fold(name: &str) -> String {
+pub fn fold(name: &str) -> String {
     name.nfkc().collect::<String>().to_lowercase().split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
