@@ -11,5 +11,3 @@ Found by the tester of the operator's tools, a model, with real processes.
 **Test.** `crates/cli/tests/node/procedures.rs`: `a_post_with_a_console_starts_on_a_blank_card`.
 
 **Cost.** It gives no status during those 15 s.
-
-**Left as it is.** If the post's folder is shown to be on a disk that is away, the process still exits with that cause, and starts once the disk is there. The console's routes are mounted before the server starts, and need the folder.

@@ -53,3 +53,17 @@ def test_a_change_that_could_not_be_saved_is_not_called_refused(rig):
     resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
     with pytest.raises(Unreachable, match="partly done"):
         Node(rig.home(1) / "api.sock", patience_s=0).set_group("wing", [3])
+
+
+def test_the_node_works_while_the_posts_folder_is_away_and_the_console_returns_with_it(rig):
+    rig.enrol().start(1, "[post]").set_group("wing", [3])
+    rig.kill(1)
+    (rig.home(1) / "post").rename(rig.folder / "aside")
+    post = rig.restart(1)
+    assert [fault["part"] for fault in post.status()["faults"]] == ["the post's folder"]
+    post.send(Outgoing(3, "climb", "task"))
+    (rig.folder / "aside").rename(rig.home(1) / "post")
+    eventually(lambda: not post.status()["faults"])
+    post.send_order("wing", "land", lifetime_s=600)
+    drone = rig.start(3)
+    eventually(lambda: [entry.body for entry in drone.read_inbox(None).items] == [b"climb", b"land"])

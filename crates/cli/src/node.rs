@@ -31,24 +31,28 @@ impl AllSettings {
         Ok(Self { settings: file.settings()?, post })
     }
 
-    async fn start(self) -> Result<Daemon> {
+    /// Returns true if the node has to begin again, because its post's folder has come.
+    async fn serve(self) -> Result<bool> {
         let mut daemon = Daemon::open(self.settings)?;
+        let mut folder_comes = None;
         if let Some(post) = &self.post {
-            embermesh_post::Post::attach(post, &mut daemon)?;
+            folder_comes = embermesh_post::await_folder(post, &mut daemon)?;
+            if folder_comes.is_none() {
+                embermesh_post::Post::attach(post, &mut daemon)?;
+            }
         }
-        Ok(daemon)
+        embermesh_heap::trim();
+        sd_notify::notify(false, &[sd_notify::NotifyState::Ready])?;
+        tokio::select! {
+            stopped = daemon.run() => stopped.map(|()| false),
+            () = folder_comes.unwrap_or_else(|| Box::pin(std::future::pending())) => Ok(true),
+        }
     }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     start_logging()?;
-    let settings = AllSettings::read(&args.settings)?;
-    Daemon::runtime()?.block_on(async {
-        let daemon = settings.start().await?;
-        embermesh_heap::trim();
-        sd_notify::notify(false, &[sd_notify::NotifyState::Ready])?;
-        daemon.run().await
-    })?;
+    while Daemon::runtime()?.block_on(AllSettings::read(&args.settings)?.serve())? {}
     Ok(ExitCode::SUCCESS)
 }
 

@@ -4,6 +4,7 @@
 //! console, GeoJSON and Cursor-on-Target are views of that picture. The MQTT bridge is different: it is an application,
 //! and takes that place.
 
+mod absence;
 pub mod clock;
 mod cot;
 mod cupboard;
@@ -19,6 +20,7 @@ pub mod shelf;
 mod troubles;
 mod watch;
 
+pub use absence::await_folder;
 pub use post::Post;
 pub use settings::Settings;
 pub use watch::{Calls, Watcher, trace};

@@ -109,11 +109,15 @@ impl Settings {
 
     /// Reads every file that the post will need, and is safe beside a running node.
     pub fn check(&self, node: &NodeSettings) -> Result<()> {
-        ensure!(!self.folder(node).starts_with(&node.data), "`post.folder` must be outside the data folder");
-        members(&node.members)?;
+        self.check_all_but_the_folder(node)?;
         let folder = self.folder(node);
         let found = Site::new(&folder, &node.credentials)?.check();
-        found.with_context(|| format!("cannot open the post's folder {}", folder.display()))?;
+        found.with_context(|| format!("cannot open the post's folder {}", folder.display()))
+    }
+
+    pub(crate) fn check_all_but_the_folder(&self, node: &NodeSettings) -> Result<()> {
+        ensure!(!self.folder(node).starts_with(&node.data), "`post.folder` must be outside the data folder");
+        members(&node.members)?;
         self.mqtt.iter().try_for_each(|mqtt| mqtt.login().and(mqtt.tls()).map(drop))
     }
 
