@@ -10,5 +10,3 @@
 - **Test.** In `clients/python/tests/test_mqtt_faults.py`: `test_one_post_sends_each_task…`, with three more pasts. `test_a_replacement_post_answers_what_waits…`
   guards the other side.
 - **Cost.** 300 ms, once. What a replaced post sees in that look counts as repeated, so it is refused as `in_doubt`.
-- **Left.** A cleared claim leaves no trace, so a post cannot tell whether an earlier one exists. If none does, what is published in the round
-  trips before its first claim gets no reply, like what is published before it starts. To answer too would give two replies where one does.

@@ -19,3 +19,5 @@ shows it to the bridge.
 every 10 s, is for all clients together, and names no message. Holding every receipt until the count had stood still would let one abandoned
 session stop the bridge, and repeat each page to every other consumer for ever. MQTT tells a client nothing of a broker's disk either. Only
 an acknowledgement from the consumer itself would prove delivery, and every consumer would have to be changed to give one.
+
+The kill was [mended later](bug-broker-loses-what-it-acknowledged.md).

@@ -13,6 +13,7 @@ from contextlib import suppress
 import pytest
 import test_mqtt
 from rig import PATIENCE_S, eventually
+from test_console import photograph
 from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks, troubles
 
 from embermesh import Outgoing
@@ -48,6 +49,10 @@ class Link:
                     sink.sendall(sent)
         with suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
+
+    def cut_for_good(self):
+        self.is_up = False
+        self.cut()
 
     def cut(self):
         for end in self.ends:
@@ -140,18 +145,18 @@ def test_a_file_goes_on_in_smaller_parts_on_a_link_that_no_full_part_fits_and_an
         return True
 
     post = broker.start_post(may_send=False, port=Link(broker, cut_soon).port)
-    drone, photograph = rig.start(3), os.urandom(400_000)
-    sent = drone.send(Outgoing(1, photograph, "bulk", receipt=True))
+    drone, picture = rig.start(3), os.urandom(400_000)
+    sent = drone.send(Outgoing(1, picture, "bulk", receipt=True))
     await_published(broker, "bulk/3")
     drone.send(Outgoing(1, "fire", "alert"))
     eventually(lambda: "delivered" in outcomes(drone, sent) and not post.status()["inbox_unread"])
     broker.client.publish("embermesh/1/end", "0", qos=1)
     await_published(broker, "end")
-    joined = bytearray(len(photograph))
+    joined = bytearray(len(picture))
     for part in broker.on("bulk/3"):
         body = base64.b64decode(part["base64"])
         joined[part["offset"] : part["offset"] + len(body)] = body
-    assert joined == photograph
+    assert joined == picture
     topics = [topic for topic, _ in broker.seen]
     assert "embermesh/1/bulk/3" in topics[topics.index("embermesh/1/alert/3") :]
 
@@ -360,6 +365,8 @@ def test_one_post_sends_each_task_that_is_published_just_before_or_after_a_new_c
     second = broker.start_post(rig=other_fleet, port=Link(broker, publish_around_the_claim).port)
     eventually(lambda: broker.replies("before") and broker.replies("after"))
     assert (texts_of_tasks(first), texts_of_tasks(second)) == (["before"], ["after"])
+    time.sleep(7)
+    assert len(broker.replies("before")) == 1
 
 
 def test_a_replacement_post_answers_what_waits_for_it_though_its_claim_was_cleared(rig, broker):
@@ -405,3 +412,52 @@ def test_the_post_says_when_the_broker_drops_what_it_has_acknowledged(rig, broke
     post = broker.start_post(may_send=False)
     rig.start(2).send_batch([Outgoing(1, f"smoke={number}") for number in range(100)])
     eventually(lambda: "max_queued_messages" in troubles(post))
+
+
+def test_a_lone_post_answers_what_comes_between_its_subscription_and_its_first_claim(rig, broker):
+    def publish_before_the_claim(sent, _):
+        if b'"client_id"' in sent and not published:
+            published.append(broker.publish(task("early")))
+        return True
+
+    published = []
+    broker.start_post(port=Link(broker, publish_before_the_claim).port)
+    assert eventually(lambda: broker.replies("early"))[0]["refused"]["cause"] == "in_doubt"
+
+
+def test_a_report_passes_any_number_that_nobody_subscribes_to(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/report/3")
+    post = broker.start_post(may_send=False)
+    post.send_batch([Outgoing(2, "smoke=4", receipt=True, lifetime_s=1) for _ in range(1200)])
+    eventually(lambda: post.status()["reports_unread"] >= 1200)
+    wanted = post.send(Outgoing(3, "land", "task", lifetime_s=1))
+    assert await_published(broker, "report/3")[0]["id"] == wanted
+    broker.client.subscribe("embermesh/1/report/2", qos=1)
+    eventually(lambda: not post.status()["reports_unread"])
+    assert len(broker.on("report/3")) == len({one["outcome"] for one in broker.on("report/3")})
+
+
+def test_the_console_keeps_each_picture_that_passes_a_backlog(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/bulk/#")
+    rig.secret(1, "password", "two words")
+    login = f"broker = '127.0.0.1:{broker.port}'\nusername = 'post'\npassword_file = 'password'"
+    post, drone = rig.start(1, f"storage_bytes = 80000000\n[post.mqtt]\n{login}"), rig.start(3)
+    for _ in range(49):
+        drone.send_batch([Outgoing(1, os.urandom(1900)) for _ in range(500)])
+    eventually(lambda: post.status()["inbox_unread"] == 24_500)
+    picture = photograph(140)
+    sent = {one for _ in range(5) for one in drone.send_batch([Outgoing(1, picture, "bulk") for _ in range(30)])}
+    eventually(lambda: {one["id"] for one in broker.on("bulk/3")} == sent)
+    last = drone.send(Outgoing(1, "fire", "alert"))
+    eventually(lambda: last in [one["id"] for one in post.alerts()])
+    assert {one["id"] for one in post.files(most=1000) if one["picture"]} == sent
+
+
+def test_a_task_passes_an_order_that_the_posts_folder_cannot_save(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    (rig.home(1) / "post").rename(rig.folder / "aside")
+    broker.publish({"members": [3], "key": "all", "lifetime_s": 600, "text": "climb"})
+    broker.publish(task("land"))
+    assert "id" in eventually(lambda: broker.replies("land"))[0]
+    assert broker.replies("all")[0]["refused"]["cause"] == "unavailable"

@@ -69,9 +69,9 @@ def test_a_post_counts_the_time_for_which_it_slept(rig, asleep):
 
 
 def test_a_gateway_does_not_forward_a_bundle_that_expired_while_it_slept(rig, asleep):
-    """Node 1's gateway exports to node 3's, which gives what it gets to node 2."""
-    rig.enrol().start(1)
-    sensor, port = rig.start(2), free_port()
+    """Node 3's gateway exports tasks to node 1's, which gives what it gets to node 2."""
+    post, sensor, port = rig.enrol().start(1), rig.start(2), free_port()
+    rig.start(3)
 
     def start_gateway(node, settings, peer):
         peer += "\nplaintext = true"
@@ -82,13 +82,12 @@ def test_a_gateway_does_not_forward_a_bundle_that_expired_while_it_slept(rig, as
             rig.spawn([BINARY, "gateway", "--settings", "gateway.toml"], cwd=rig.home(node), stderr=log)
 
     export = f"listen = '127.0.0.1:{port}'\nexport = {{ to = 'ipn:2.3', lifetime_s = {ASLEEP_S} }}"
-    start_gateway(1, export, "id = 'ipn:3.0'\naccept_from = ['127.0.0.1']\nreaches = ['ipn:2']")
-    sensor.send(Outgoing(1, "stale", receipt=True))
-    eventually(lambda: sensor.read_reports(None).items)
+    start_gateway(3, export, "id = 'ipn:1.0'\naccept_from = ['127.0.0.1']\nreaches = ['ipn:2']")
+    post.send(Outgoing(3, "stale", "task"))
+    eventually(lambda: post.read_reports(None).items)
     with asleep():
-        rig.start(3)
-        start_gateway(3, "mesh = ['ipn:2']\nexport.to = 'ipn:1.1'", f"id = 'ipn:1.0'\nconnect = '127.0.0.1:{port}'")
+        start_gateway(1, "mesh = ['ipn:2']\nexport.to = 'ipn:3.1'", f"id = 'ipn:3.0'\nconnect = '127.0.0.1:{port}'")
 
-    eventually(lambda: sensor.send(Outgoing(1, "fresh")) and sensor.read_inbox(None, wait_s=1).items)
+    eventually(lambda: post.send(Outgoing(3, "fresh", "task")) and sensor.read_inbox(None, wait_s=1).items)
     assert {entry.body for entry in sensor.read_inbox(None).items} == {b"fresh"}
-    assert "its lifetime is over" in (rig.home(1) / "log").read_text()
+    assert "its lifetime is over" in (rig.home(3) / "log").read_text()

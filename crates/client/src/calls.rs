@@ -171,6 +171,10 @@ impl Client {
             Request::ReadReports(read) => self.reports(read).await.map(Reply::Reports),
             Request::ReadInboxAs(reader, read) => self.reading_as(reader).inbox(read).await.map(Reply::Inbox),
             Request::ReadReportsAs(reader, read) => self.reading_as(reader).reports(read).await.map(Reply::Reports),
+            Request::AcknowledgeAhead(reader, ids) => {
+                let acknowledgement = json::Acknowledgement { reader: reader.name, ids };
+                self.post_for_done("/v1/inbox/acknowledge", &acknowledgement).await.map(|()| Reply::Done)
+            }
             Request::WatchInbox(watch) => self.watch_inbox(watch).await.map(Reply::InboxView),
             Request::WatchReports(watch) => self.watch_reports(watch).await.map(Reply::ReportsView),
             Request::Resign(reader) => self.resign(reader).await.map(|()| Reply::Done),

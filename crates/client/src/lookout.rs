@@ -2,13 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use embermesh_node::api::{Delivery, Entry, Position, Read, Reader, Reply, Request, Sighting, Vantage, View, Watch};
+use embermesh_node::api::{
+    Delivery, Entry, MAX_INLINE_BYTES, Position, Read, Reader, Reply, Request, Sighting, Vantage, View, Watch,
+};
 
 const VIEW_ENTRIES: usize = 500;
+/// Half of what the node puts in one view at most.
+const SHORT_VIEW_BYTES: usize = 1 << 20;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// It may show a message twice, and the inbox serves each again in its turn.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Lookout {
     vantage: Option<Vantage>,
     is_at_end: bool,
@@ -19,6 +23,11 @@ impl Lookout {
     /// Whether the last look reached the end of the inbox.
     pub fn is_at_end(&self) -> bool {
         self.is_at_end
+    }
+
+    /// Whether it has looked, and `position` acknowledges all that it saw.
+    pub fn is_passed_by(&self, position: Position) -> bool {
+        self.is_at_end && self.vantage.is_some_and(|vantage| position.having_seen(vantage) == Some(position))
     }
 
     /// The owner could not take some of what it was shown, so the search will begin again.
@@ -50,17 +59,26 @@ impl Lookout {
         };
 
         let Reply::InboxView(view) = watch(VIEW_ENTRIES, wait).await? else { return None };
-        let (count, next) = (view.items.len(), view.next);
+        let (next, is_at_end) = (view.next, is_short(&view));
         let mut messages = wanted(view);
         if !messages.is_empty() {
             let read = Read { from: Some(position.having_seen(next)?), max_entries: 0, wait: Duration::ZERO };
             let Reply::Inbox(_) = node(Request::ReadInboxAs(owner, read)).await? else { return None };
             // One of them may have expired meanwhile.
-            let Reply::InboxView(view) = watch(count, Duration::ZERO).await? else { return None };
+            let Reply::InboxView(view) = watch(VIEW_ENTRIES, Duration::ZERO).await? else { return None };
             let alive = wanted(view);
             messages.retain(|message| alive.iter().any(|it| it.id == message.id));
         }
-        (self.vantage, self.is_at_end) = (Some(next), count < VIEW_ENTRIES);
+        (self.vantage, self.is_at_end) = (Some(next), is_at_end);
         Some(messages)
     }
+}
+
+/// Whether it ended for lack of entries. Those that the node no longer keeps take up places too.
+fn is_short(view: &View<Sighting>) -> bool {
+    let bodies = view.items.iter().filter_map(|(seen, _)| match &seen.entry {
+        Entry::Message(message) => Some(message.len.min(MAX_INLINE_BYTES) as usize),
+        Entry::Skipped(_) => None,
+    });
+    view.items.len() + (view.missed as usize) < VIEW_ENTRIES && bodies.sum::<usize>() < SHORT_VIEW_BYTES
 }

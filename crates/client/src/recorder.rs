@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use embermesh_bundle::Ranges;
+use embermesh_bundle::{MessageId, Ranges};
 use embermesh_node::api::{Delivery, Entry, Page, Position, Read, Record};
 use embermesh_trust::Draft;
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,12 @@ impl Recorder {
     /// The position that was last saved, for an application that keeps none of its own.
     pub fn position(&self) -> Option<Position> {
         self.place.next
+    }
+
+    /// Whether it has saved this message, and not forgotten it.
+    pub fn has_had(&self, id: MessageId) -> bool {
+        let mut parts = self.halves.iter().chain([&self.last_save]);
+        parts.any(|part| part.had.get(&id.flow).is_some_and(|had| had.contains(id.seq)))
     }
 
     /// Reads the inbox. It first saves what `read.from` acknowledges, and presents the record if the node wants it.

@@ -129,6 +129,13 @@ impl Application<'_> {
             self.gateway.with(|agent| agent.set_position(Log::Inbox, next));
         }
         self.gateway.with(|agent| agent.set_position(Log::Inbox, page.next));
+        // What was acknowledged before its turn is not served again, so only this shows that its turn is over.
+        let mut lookouts = self.lookouts.lock().await;
+        let mut used = lookouts.iter().filter(|lookout| **lookout != Lookout::default()).peekable();
+        if used.peek().is_some() && used.all(|lookout| lookout.is_passed_by(page.next)) {
+            *lookouts = Default::default();
+            self.gateway.with(Agent::handle_empty_inbox);
+        }
         Ok(())
     }
 
@@ -157,7 +164,11 @@ impl Application<'_> {
             }
             if !messages.is_empty() {
                 self.gateway.committed(commits).await;
+                let ids = messages.iter().map(|message| message.id).collect();
                 self.recorder.lock().await.save_ahead(messages).map_err(Error::Local)?;
+                if !matches!(call(Request::AcknowledgeAhead(owner(), ids)).await, Some(Reply::Done)) {
+                    lookout.look_again();
+                }
             }
             if lookout.is_at_end() {
                 break;

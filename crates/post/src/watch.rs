@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId};
 use embermesh_daemon::{Observer, Unavailable};
-use embermesh_node::api::{Entry, Envelope, Reply, Request, RequestId};
+use embermesh_node::api::{Entry, Envelope, Position, Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
 use futures_util::future::{BoxFuture, try_join_all};
 use tokio::sync::oneshot;
@@ -26,6 +26,8 @@ const SAMPLES_PER_TRACE: usize = 5;
 pub struct Watcher {
     post: Post,
     calls: Calls,
+    /// The end of the last page that had entries. The owner may acknowledge any of them before its turn.
+    page_end: Option<Position>,
 }
 
 /// The requests that have had no reply yet.
@@ -41,7 +43,7 @@ enum Awaited {
 
 impl Watcher {
     pub fn new(post: Post) -> Self {
-        Self { post, calls: Calls::default() }
+        Self { post, calls: Calls::default(), page_end: None }
     }
 }
 
@@ -51,8 +53,12 @@ impl Observer for Watcher {
     }
 
     fn hold_back(&mut self, request: &Request) -> Option<BoxFuture<'static, ()>> {
-        let (Request::ReadInbox(read) | Request::ReadInboxAs(_, read)) = request else { return None };
-        follow::until_kept(&self.post, read.from?)
+        let position = match request {
+            Request::ReadInbox(read) | Request::ReadInboxAs(_, read) => read.from,
+            Request::AcknowledgeAhead(..) => self.page_end,
+            _ => None,
+        };
+        follow::until_kept(&self.post, position?)
     }
 
     /// Nothing in the node's logs would bring back a task's words after a crash, so they reach the disk before it does.
@@ -66,6 +72,9 @@ impl Observer for Watcher {
     }
 
     fn reply(&mut self, id: RequestId, reply: &Reply) {
+        if let Reply::Inbox(page) = reply {
+            self.page_end = page.items.last().map(|&(_, next)| next).or(self.page_end);
+        }
         self.post.with(|picture, now| self.calls.end(id, reply, picture, now));
     }
 

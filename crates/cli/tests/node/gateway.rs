@@ -5,9 +5,10 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
-use embermesh_bundle::Class;
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_node::api::{Entry, Outcome, Submission, Watch};
+use embermesh_bundle::{Class, MessageId};
+use embermesh_client::Client;
+use embermesh_node::api::{Entry, Envelope, Outcome, Submission, Watch};
 
 use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually};
 
@@ -44,11 +45,13 @@ async fn the_issuer_of_a_task_that_expires_in_the_spool_hears_that_it_failed() {
     let _gateway = start_gateway(&rig, 2, settings);
     let task = Submission { envelope: envelope(2, Class::Task), body: b"land".to_vec() };
     let task = post.client.submit(task).await.unwrap().id;
-    eventually(async || {
-        let reports = post.client.watch_reports(Watch { max_entries: 9, ..FIRST }).await.unwrap().items;
-        reports.iter().any(|(it, _)| it.id == task && matches!(&it.outcome, Outcome::Finished(it) if !it.succeeded))
-    })
-    .await;
+    let has_failed = |outcome: &Outcome| matches!(outcome, Outcome::Finished(result) if !result.succeeded);
+    eventually(async || has_report(&post.client, task, has_failed).await).await;
+}
+
+async fn has_report(source: &Client, id: MessageId, is_meant: impl Fn(&Outcome) -> bool) -> bool {
+    let reports = source.watch_reports(Watch { max_entries: 10_000, ..FIRST }).await.unwrap().items;
+    reports.iter().any(|(report, _)| report.id == id && is_meant(&report.outcome))
 }
 
 fn start_gateway(rig: &Rig, node: u32, settings: String) -> Process {
@@ -83,7 +86,8 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
         .await
         .unwrap();
     eventually(async || post.client.status().await.unwrap().inbox_unread > count as u64 + 1).await;
-    sensor.client.submit(Submission { envelope: envelope(1, class), body: b"fire".to_vec() }).await.unwrap();
+    let fire = Submission { envelope: Envelope { receipt: true, ..envelope(1, class) }, body: b"fire".to_vec() };
+    let fire = sensor.client.submit(fire).await.unwrap().id;
     let _gateway = start_gateway(&rig, 1, settings);
 
     let mut stream = None;
@@ -101,4 +105,5 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
     // What was exported in its turn is no longer there to be found and exported ahead of the file.
     let head = post.client.watch_inbox(FIRST).await.unwrap().items.remove(0).0.entry;
     assert!(matches!(head, Entry::Message(message) if message.id != early));
+    eventually(async || has_report(&sensor.client, fire, |outcome| *outcome == Outcome::Delivered).await).await;
 }

@@ -305,6 +305,16 @@ pub struct Doubts {
     pub ids: Vec<MessageId>,
 }
 
+/// Messages in the inbox that its owner has dealt with before their turn.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Acknowledgement {
+    /// The owner's name.
+    #[serde(default)]
+    pub reader: String,
+    pub ids: Vec<MessageId>,
+}
+
 /// What the application's own record says of messages in doubt.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

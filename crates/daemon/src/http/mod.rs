@@ -32,6 +32,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/posts", get(state::posts))
         .route("/v1/files", post(files::upload))
         .route("/v1/inbox", get(receiving::inbox))
+        .route("/v1/inbox/acknowledge", post(receiving::acknowledge))
         .route("/v1/reports", get(receiving::reports))
         .route("/v1/inbox/watch", get(receiving::watch_inbox))
         .route("/v1/reports/watch", get(receiving::watch_reports))
@@ -62,6 +63,7 @@ fn routes(node: Handle) -> Router {
         state::posts,
         files::upload,
         receiving::inbox,
+        receiving::acknowledge,
         receiving::reports,
         receiving::watch_inbox,
         receiving::watch_reports,

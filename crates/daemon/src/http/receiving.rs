@@ -3,10 +3,10 @@
 use axum::extract::State;
 use axum::response::Response;
 use embermesh_client::json::{
-    Done, DoubtQuery, Doubts, Inbox, ReadQuery, Record, Reports, ResignQuery, SeenEntry, SeenReport, Settlement, View,
-    WatchQuery,
+    Acknowledgement, Done, DoubtQuery, Doubts, Inbox, ReadQuery, Record, Reports, ResignQuery, SeenEntry, SeenReport,
+    Settlement, View, WatchQuery,
 };
-use embermesh_node::api::{Reply, Request};
+use embermesh_node::api::{Claim, Reader, Reply, Request};
 
 use super::reply::PageTurn;
 use super::sending::done;
@@ -25,6 +25,20 @@ pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) ->
         Reply::Inbox(page) => Ok(turn.reply(&Inbox::from(page))),
         other => Err(other.into()),
     }
+}
+
+/// Acknowledge messages before their turn
+///
+/// For an owner that cannot take the head of its inbox yet. Their sources hear `delivered`, and reads pass over them.
+#[utoipa::path(
+    post, path = "/v1/inbox/acknowledge", operation_id = "acknowledge_ahead", request_body = Acknowledgement,
+    responses((status = 200, body = Done), Failure),
+)]
+pub async fn acknowledge(
+    State(node): State<Handle>,
+    Json(Acknowledgement { reader, ids }): Json<Acknowledgement>,
+) -> Result<Json<Done>, Failure> {
+    done(node.call(Request::AcknowledgeAhead(Reader { name: reader, claim: Claim::Own }, ids)).await?)
 }
 
 /// Read or follow the reports on messages that this node accepted

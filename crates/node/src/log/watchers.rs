@@ -14,9 +14,9 @@ use crate::vault::{NoteSlot, Ticket, Vault};
 const EXPECTED_FOR: Duration = Duration::from_secs(86_400);
 
 impl Vantage {
-    /// Whether `position`, if this start gave it out, acknowledges an item that the watcher has yet to see.
+    /// Whether `position`, if this start gave it out, acknowledges or has in hand an item that the watcher has yet to see.
     pub fn is_behind(self, position: Position) -> bool {
-        self.epoch == position.start() && self.index < position.place.index
+        self.epoch == position.start() && self.index < position.reach().index
     }
 }
 

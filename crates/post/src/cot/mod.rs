@@ -33,7 +33,7 @@ const SEARCH_EVERY: Duration = Duration::from_millis(250);
 const NOT_KNOWN: &str = "9999999.0";
 
 pub async fn feed(post: Post, settings: Cot) -> Result<()> {
-    let mut schedule = post.with(|picture, _| Schedule::new(&settings, picture));
+    let mut schedule = Schedule::new(&settings);
     loop {
         let Err(failure) = connect_and_send(&post, &settings, &mut schedule).await;
         post.troubles.begin(Part::Tak, format!("cannot send to {}: {failure:#}", settings.address));
@@ -98,9 +98,6 @@ struct Schedule {
     node_every: Duration,
     stale_after: Duration,
     sent: HashMap<Subject, Sent>,
-    /// When each alert that has come since the post started was first seen. One that was long on its way is still news.
-    alerts_seen: HashMap<u64, Moment>,
-    newest_at_start: Option<u64>,
     /// Every node that is due has its turn before any has another.
     nodes_due: VecDeque<NodeId>,
     alerts_due: Vec<u64>,
@@ -110,22 +107,11 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn new(settings: &Cot, picture: &Picture) -> Self {
+    fn new(settings: &Cot) -> Self {
         let [node_every, stale_after] =
             [settings.node_every_s, settings.stale_after_s].map(|seconds| Duration::from_secs(seconds.get().into()));
-        let (sent, alerts_seen, nodes_due, alerts_due, last_was_alert) = Default::default();
-        let (searched, newest_at_start) = (Moment(0), picture.alerts.newest_first().next().map(|(number, _)| number));
-        Self {
-            node_every,
-            stale_after,
-            sent,
-            alerts_seen,
-            newest_at_start,
-            nodes_due,
-            alerts_due,
-            searched,
-            last_was_alert,
-        }
+        let (sent, nodes_due, alerts_due, last_was_alert) = Default::default();
+        Self { node_every, stale_after, sent, nodes_due, alerts_due, searched: Moment(0), last_was_alert }
     }
 
     fn next(&mut self, picture: &Picture, now: Moment) -> Option<String> {
@@ -140,7 +126,7 @@ impl Schedule {
         };
         // It may have gone stale while it waited for its turn.
         let event = Event::about(subject, picture)?;
-        let fresh_for = self.fresh_for(subject, &event, now)?;
+        let fresh_for = self.fresh_for(picture, subject, &event, now)?;
         let last = self.sent.get(&subject).filter(|last| last.observed == event.observed);
         let corrections = last.map_or(0, |last| last.corrections + u32::from(last.point != event.point()));
         self.sent.insert(subject, Sent { at: now, observed: event.observed, point: event.point(), corrections });
@@ -148,8 +134,9 @@ impl Schedule {
     }
 
     /// For how long from its observation an event is not stale. `None` once that is over.
-    fn fresh_for(&self, subject: Subject, event: &Event, now: Moment) -> Option<Duration> {
-        let seen = if let Subject::Alert(number) = subject { self.alerts_seen.get(&number) } else { None };
+    fn fresh_for(&self, picture: &Picture, subject: Subject, event: &Event, now: Moment) -> Option<Duration> {
+        // An alert that was long on its way is still news.
+        let seen = if let Subject::Alert(number) = subject { picture.alerts.get(number)?.arrived } else { None };
         let on_its_way = seen.map_or(Duration::ZERO, |seen| seen.since(event.observed));
         Some(on_its_way + self.stale_after).filter(|&span| now.since(event.observed) < span)
     }
@@ -158,11 +145,6 @@ impl Schedule {
         self.searched = now;
         self.sent
             .retain(|subject, _| !matches!(subject, Subject::Alert(number) if picture.alerts.get(*number).is_none()));
-        self.alerts_seen.retain(|&number, _| picture.alerts.get(number).is_some());
-        for (number, _) in picture.alerts.newest_first().take_while(|&(number, _)| Some(number) > self.newest_at_start)
-        {
-            self.alerts_seen.entry(number).or_insert(now);
-        }
         let is_due = |subject| {
             Event::about(subject, picture).is_some_and(|event| {
                 let is_wanted = self.sent.get(&subject).is_none_or(|last| {
@@ -174,7 +156,7 @@ impl Schedule {
                             _ => REPEAT_EVERY.max(self.node_every),
                         }
                 });
-                is_wanted && self.fresh_for(subject, &event, now).is_some()
+                is_wanted && self.fresh_for(picture, subject, &event, now).is_some()
             })
         };
         // Every node's latest goes before any node's second latest, so a flood from one holds up no other fire.
@@ -268,7 +250,7 @@ mod tests {
             ..Member::new(NodeId(node), if node == 10 { Role::Drone } else { Role::Sensor })
         };
         let picture = Picture::load([].into_iter(), &(1..=10).map(member).collect::<Vec<_>>(), &[]).unwrap();
-        let schedule = Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap(), &picture);
+        let schedule = Schedule::new(&serde_json::from_str(r#"{"address": "127.0.0.1:1"}"#).unwrap());
         (picture, schedule)
     }
 
@@ -333,6 +315,14 @@ mod tests {
         hear(&mut picture, 1, "alert", 0, 7200, "fire");
         let has_marker = [0, 3500, 3900].map(|t| schedule.next(&picture, at(t)).is_some());
         assert_eq!(has_marker, [true, true, false]);
+    }
+
+    #[test]
+    fn a_late_alert_has_its_marker_after_a_restart() {
+        let (mut picture, mut schedule) = fleet();
+        hear(&mut picture, 1, "alert", 0, 7200, r#"{"lat": 38, "lon": -122}"#);
+        let picture = Picture::load([].into_iter(), &[], &picture.take_rows(crate::shelf::Which::All)).unwrap();
+        assert!(schedule.next(&picture, at(10)).unwrap().contains("ALERT"));
     }
 
     #[test]

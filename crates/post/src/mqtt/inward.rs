@@ -9,7 +9,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::http::StatusCode;
 use embermesh_client::json::{Message, Problem};
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::Submission;
@@ -23,9 +22,10 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
+use super::marks::Marks;
 use super::packets::{MAX_PACKET_BYTES, Verdict};
 use super::session::{Broker, Door, Memory, Publications};
-use super::to_json;
+use super::{to_json, unclaimed};
 use crate::clock::Moment;
 use crate::http::groups::{NewOrder, OrderView};
 use crate::troubles::Part;
@@ -35,6 +35,8 @@ use crate::{Post, once};
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
 const KEY_MEMORY: Duration = Duration::from_secs(3600);
+/// A copy of the folder that is made within this of the post's last task may pass for the folder itself.
+const MARK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
@@ -43,11 +45,19 @@ const CATCH_UP_EVERY: Duration = Duration::from_secs(60);
 const DROPPED_TOPIC: &str = "$SYS/broker/publish/messages/dropped";
 
 /// What outlasts a connection.
-#[derive(Default)]
 pub struct Lasting {
     /// The short forms of the replies to orders that the broker has not yet taken. It may refuse a long one and hang up,
     /// and yet have taken the acknowledgement behind it, so the order does not come again.
     unconfirmed: Mutex<BTreeSet<Vec<u8>>>,
+    marks: Marks,
+    /// Whether this start has asked the broker if its folder is an old copy.
+    is_checked: AtomicBool,
+}
+
+impl Lasting {
+    pub fn new(marks: Marks) -> Self {
+        Self { unconfirmed: Mutex::default(), marks, is_checked: false.into() }
+    }
 }
 
 pub struct Inward {
@@ -102,7 +112,8 @@ impl Inward {
             let trouble =
                 format!("the broker refuses {topic}, so a second fleet on this topic would take its tasks too");
             self.post.troubles.begin(Part::Claim, trouble);
-            self.post.with(|picture, _| picture.intake.is_ceded.remove(&root));
+            self.post
+                .with(|picture, _| (picture.intake.is_ceded.remove(&root), picture.intake.unclaimed.remove(&root)));
         }
         Ok(())
     }
@@ -124,10 +135,14 @@ impl Inward {
             if !is_resumed || !(is_known || self.has_tasks_waiting(&broker, publications).await?) {
                 self.post.with(|picture, now| {
                     picture.intake.is_ceded.insert(self.topic.clone(), true);
+                    picture.intake.unclaimed.insert(self.topic.clone(), ());
                     // A new session has given nothing to a post that is lost.
                     (!is_resumed).then(|| picture.intake.catch_up(now));
                 });
                 let _ = self.post.save().await;
+            }
+            if self.is_unclaimed() {
+                broker.subscribe(&format!("{}/reply", self.topic)).await?;
             }
             self.subscribe(&broker).await
         };
@@ -147,7 +162,7 @@ impl Inward {
 
     /// Asks for something that changes nothing.
     fn await_answer(&self, broker: &Broker) -> impl Future<Output = Result<Verdict>> + use<> {
-        broker.unsubscribe(&format!("{}/reply", self.topic))
+        broker.unsubscribe(&format!("{}/mark", self.topic))
     }
 
     fn object_to(&self, claim: &Publish) -> String {
@@ -166,7 +181,10 @@ impl Inward {
     async fn hear_claim(&self, broker: &Broker, root: &str, claim: &Publish) {
         if !claim.payload.is_empty() {
             let is_ceded = claim.payload != self.own_claim;
-            self.post.with(|picture, _| picture.intake.is_ceded.insert(root.to_owned(), is_ceded));
+            self.post.with(|picture, _| {
+                picture.intake.is_ceded.insert(root.to_owned(), is_ceded);
+                picture.intake.unclaimed.remove(&root.to_owned());
+            });
             let _ = self.post.save().await;
             let is_listening = root == self.topic && self.objection.is_none();
             match (is_listening, is_ceded) {
@@ -184,6 +202,10 @@ impl Inward {
         let root = send_topic.strip_suffix("/send").unwrap_or(send_topic);
         let is_ceded = self.post.with(|picture, _| picture.intake.is_ceded.get(root).copied());
         is_ceded.unwrap_or(self.is_outclaimed && root == self.topic)
+    }
+
+    fn is_unclaimed(&self) -> bool {
+        self.post.with(|picture, _| picture.intake.unclaimed.contains_key(&self.topic))
     }
 
     fn hear_drops(&self, count: &[u8]) {
@@ -225,7 +247,7 @@ impl Inward {
     }
 
     pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
-        let left_over = self.unconfirmed().clone();
+        let (left_over, marks) = (self.unconfirmed().clone(), &self.lasting.marks);
         let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
@@ -234,9 +256,18 @@ impl Inward {
             for reply in left_over {
                 self.reply_briefly(broker, reply).await?;
             }
+            unclaimed::answer_the_rest(&self.post, broker, &self.topic).await?;
             pending().await
         };
         let answer = async {
+            if !self.lasting.is_checked.load(Relaxed) {
+                if marks.have_parted(broker).await? {
+                    self.post.with(|picture, _| picture.intake.fall_behind());
+                }
+                marks.step(broker).await?;
+                self.lasting.is_checked.store(true, Relaxed);
+            }
+            let mut mark_at = Instant::now();
             // Not awaited one by one: an acknowledgement can be behind publications that wait for this very loop.
             let (mut replies, mut catch_up_at) = (FuturesUnordered::new(), Instant::now());
             loop {
@@ -260,18 +291,31 @@ impl Inward {
                     self.hear_drops(&publication.payload);
                 } else if let Some(root) = topic.strip_suffix("/claim") {
                     self.hear_claim(broker, root, &publication).await;
+                } else if topic.ends_with("/reply") {
+                    unclaimed::hear_reply(&self.post, &publication.payload);
+                    broker.acknowledge(&publication);
                 } else if self.is_ceded(&topic) && !publication.retain {
                     info!("left a publication on {topic} to the post that has claimed it");
+                    if topic == self.send_topic && self.is_unclaimed() {
+                        unclaimed::leave(&self.post, &publication.payload);
+                        let _ = self.post.save().await;
+                    }
                     broker.acknowledge(&publication);
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let mut taking = pin!(self.take(broker, publication));
+                    let mut taking = pin!(async {
+                        if mark_at <= Instant::now() {
+                            marks.step(broker).await?;
+                            mark_at = Instant::now() + MARK_EVERY;
+                        }
+                        anyhow::Ok(self.take(broker, publication).await)
+                    });
                     let reply = loop {
                         tokio::select! {
                             biased;
                             Some(sent) = replies.next() => sent?,
-                            reply = &mut taking => break reply,
+                            reply = &mut taking => break reply?,
                         }
                     };
                     replies.push(reply.boxed());
@@ -370,8 +414,8 @@ impl Inward {
             (caught_up, was_taken)
         });
         if publication.dup && caught_up.is_none() && !was_taken && booking.is_none() {
-            let doubt = "the broker first gave this to a post whose folder is lost, which may have sent it";
-            return json!({ "key": key, "refused": Problem::from(Failure::new(StatusCode::CONFLICT, "in_doubt", doubt)) });
+            let why = "the broker first gave this to a post whose folder is lost, which may have sent it";
+            return unclaimed::in_doubt(key.as_ref(), why);
         }
         let objection = if was_taken && !publication.retain {
             // Whatever has changed since, a refusal might be untrue.
@@ -386,16 +430,22 @@ impl Inward {
         } else {
             self.objection.clone()
         };
+        let is_order = group.or(members).is_some();
         loop {
             let outcome = match &objection {
                 Some(objection) => Err(Failure::bad_request(objection)),
-                None if group.or(members).is_some() => send_order(&self.post, payload).await,
+                None if is_order => send_order(&self.post, payload).await,
                 None => send_message(&self.post, payload).await,
             };
             match outcome.map_err(Problem::from) {
                 Ok(reply) => return reply,
                 // It may have taken effect, so it can be called neither accepted nor refused.
-                Err(problem) if problem.cause == "unavailable" => sleep(RETRY_AFTER).await,
+                // But an order needs the post's folder, and tasks that need only the node must not wait behind it.
+                Err(problem)
+                    if problem.cause == "unavailable" && !(is_order && self.post.troubles.has(Part::Folder)) =>
+                {
+                    sleep(RETRY_AFTER).await;
+                }
                 Err(problem) => return json!({ "key": key, "refused": problem }),
             }
         }

@@ -29,6 +29,7 @@ impl fmt::Display for Kind {
     }
 }
 
+#[derive(Clone)]
 pub struct Item {
     pub id: MessageId,
     pub content: Content,
@@ -38,6 +39,7 @@ pub struct Item {
     pub is_taken: bool,
 }
 
+#[derive(Clone)]
 pub enum Content {
     /// With the moment at which its source accepted it.
     Message(Delivery, Moment),
@@ -64,16 +66,18 @@ impl Item {
         Self { id, content, next, is_taken: false }
     }
 
-    pub fn of_report(report: (Report, Position)) -> Self {
+    pub fn of_report(Report { id, outcome }: Report, next: Option<Position>) -> Self {
         #[derive(Serialize)]
         struct Outcome {
             id: MessageId,
             #[serde(flatten)]
             outcome: json::Outcome,
         }
-        let next = Some(report.1);
-        let json::Report { id, outcome, .. } = report.into();
-        Self { id, content: Content::Report(to_json(&Outcome { id, outcome })), next, is_taken: false }
+        Self { id, content: Content::Report(to_json(&Outcome { id, outcome: outcome.into() })), next, is_taken: false }
+    }
+
+    pub fn is_alive(&self, now: Moment) -> bool {
+        !matches!(&self.content, Content::Message(message, accepted) if now.since(*accepted) >= message.lifetime)
     }
 
     pub fn kind(&self) -> Kind {

@@ -3,10 +3,12 @@
 
 mod inward;
 mod items;
+mod marks;
 mod outward;
 mod packets;
 mod publisher;
 mod session;
+mod unclaimed;
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -25,10 +27,12 @@ use tracing::info;
 
 use self::inward::Inward;
 pub use self::items::Kind;
+use self::marks::Marks;
 use self::outward::Reader;
 use self::publisher::Publisher;
 use self::session::{Door, Memory, TurnedAway};
 use crate::picture::Log;
+use crate::picture::marks::Marker;
 use crate::troubles::Part;
 use crate::{Post, settings};
 
@@ -44,6 +48,7 @@ pub struct Bridge {
     earlier_id: Option<String>,
     lasting: Arc<inward::Lasting>,
     topic: String,
+    mark_prefix: String,
     may_send: bool,
     may_drop: Vec<Kind>,
     recorder: Option<Recorder>,
@@ -62,13 +67,17 @@ impl Bridge {
         let recorder = Some(Recorder::open(folder.join("mqtt.record"))?);
         post.with(|picture, now| picture.intake.begin(!picture.bookmarks.is_empty(), now));
         let door = Door::new(settings)?;
+        let session = blake3::hash(format!("{} {client_id}", door.address()).as_bytes());
+        let mark_prefix = format!("{topic}/mark/{:.8}-", session.to_hex().as_str());
+        let lasting = inward::Lasting::new(Marks::new(post.clone(), Marker::Intake, &mark_prefix));
         Ok(Self {
             post,
             door,
             client_id,
             earlier_id,
-            lasting: Arc::default(),
+            lasting: lasting.into(),
             topic,
+            mark_prefix,
             may_send: settings.may_send,
             may_drop: settings.may_drop.clone(),
             recorder,
@@ -79,7 +88,8 @@ impl Bridge {
         let mut readers = Log::ALL.map(|log| {
             let recorder = self.recorder.take_if(|_| log == Log::Inbox);
             let publisher = Publisher::new(self.post.clone(), log, &self.topic, self.may_drop.clone());
-            Reader::new(self.post.clone(), log, publisher, recorder)
+            let marks = Marks::new(self.post.clone(), Marker::Publisher(log), &self.mark_prefix);
+            Reader::new(self.post.clone(), log, publisher, marks, recorder)
         });
         loop {
             for reader in &mut readers {
@@ -147,6 +157,8 @@ impl Bridge {
 pub async fn resign(post: Post) -> Result<()> {
     // Presented much later, an old position would pass for a lost disk.
     post.with(|picture, _| Log::ALL.iter().for_each(|log| _ = picture.bookmarks.remove(log)));
+    // What another application reads must never be replayed.
+    post.with(|picture, _| Log::ALL.iter().for_each(|&log| _ = picture.trails.remove(&Marker::Publisher(log))));
     while !matches!(post.node.call(Request::Resign(READER.into())).await, Ok(Reply::Done)) {
         sleep(RECONNECT_AFTER).await;
     }

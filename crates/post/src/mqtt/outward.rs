@@ -3,6 +3,8 @@
 //! What the broker has not taken within a round goes back to the node, and is read again. So nothing is published after
 //! its lifetime, and something urgent can pass it.
 
+mod replay;
+
 use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::io;
@@ -10,15 +12,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_client::{Lookout, Recorder};
-use embermesh_node::api::{self, Claim, Delivery, Entry, Position, Read, Reply, Request};
+use embermesh_node::api::{self, Claim, Delivery, Entry, Position, Read, Reply, Request, Vantage, View, Watch};
+use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::READER;
 use super::items::{Content, Item};
+use super::marks::Marks;
 use super::publisher::Publisher;
 use super::session::Broker;
 use crate::Post;
@@ -42,6 +46,11 @@ pub struct Reader {
     alerts_due: Option<Instant>,
     /// One for each [`Passing`].
     lookouts: [Lookout; 2],
+    /// How far the search for reports that can pass has come, and the messages of which one could not.
+    passing_reports: (Option<Vantage>, HashSet<MessageId>),
+    marks: Marks,
+    /// What is left of a page that is being published again, and where the replay goes on.
+    replaying: Option<(Vec<Item>, Option<Vantage>)>,
     /// What the broker has had of the inbox, from which the node settles its doubts after a lost disk.
     recorder: Option<Arc<Mutex<Recorder>>>,
 }
@@ -70,6 +79,10 @@ impl Ahead {
         }
     }
 
+    fn is_empty(&self) -> bool {
+        self.entries.is_empty() && self.reports.is_empty()
+    }
+
     fn insert(&mut self, Item { id, content, .. }: &Item) {
         match content {
             Content::Report(payload) => _ = self.reports.insert(payload.clone()),
@@ -79,10 +92,10 @@ impl Ahead {
 }
 
 impl Reader {
-    pub fn new(post: Post, log: Log, publisher: Publisher, recorder: Option<Recorder>) -> Self {
+    pub fn new(post: Post, log: Log, publisher: Publisher, marks: Marks, recorder: Option<Recorder>) -> Self {
         let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
-        let (in_hand, ahead, alerts_due, lookouts) = Default::default();
-        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, recorder }
+        let (in_hand, ahead, alerts_due, lookouts, passing_reports, replaying) = Default::default();
+        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, passing_reports, marks, replaying, recorder }
     }
 
     /// Tells the node how far the broker has got, without taking more. Until then it delivers and expires nothing.
@@ -92,10 +105,18 @@ impl Reader {
     }
 
     pub async fn publish_to(&mut self, broker: &Broker) -> Result<Infallible> {
+        self.check_the_broker(broker).await?;
         loop {
             if self.alerts_due.is_some_and(|due| due <= Instant::now()) {
                 self.publish_ahead(broker, Passing::Alerts).await?;
                 self.alerts_due = Some(Instant::now() + ROUND);
+            }
+            if self.marks.replay().is_some() {
+                self.alerts_due.get_or_insert_with(Instant::now);
+                if self.replay(broker).await? == Progress::Stuck {
+                    self.pass_what_is_stuck(broker).await?;
+                }
+                continue;
             }
             let from = self.bookmark();
             let has_notices = self.publish_notices(broker).await?;
@@ -106,24 +127,59 @@ impl Reader {
                 Some(Reply::Inbox(page)) => {
                     (page.items.into_iter().map(|(it, next)| Item::of_entry(it, Some(next), now)).collect(), page.next)
                 }
-                Some(Reply::Reports(page)) => (page.items.into_iter().map(Item::of_report).collect(), page.next),
+                Some(Reply::Reports(page)) => {
+                    (page.items.into_iter().map(|(it, next)| Item::of_report(it, Some(next))).collect(), page.next)
+                }
                 _ => {
                     sleep(ROUND).await;
                     continue;
                 }
             };
             if items.is_empty() && from == Some(next) {
-                (self.ahead, self.alerts_due, self.lookouts) = Default::default();
+                if self.alerts_due.is_some() {
+                    // The broker may have saved the last mark, and not the page behind it.
+                    self.marks.step(broker).await?;
+                }
+                (self.ahead, self.alerts_due, self.lookouts, self.passing_reports) = Default::default();
                 (!has_notices).then(|| self.publisher.handle_drained());
             } else {
                 self.alerts_due.get_or_insert_with(|| Instant::now() + ROUND);
             }
             if self.offer(broker, items, Some(next)).await? == Progress::Stuck {
-                let until = Instant::now() + ROUND;
-                self.publish_ahead(broker, Passing::AllButTasks).await?;
-                sleep_until(until).await;
+                self.pass_what_is_stuck(broker).await?;
             }
         }
+    }
+
+    async fn pass_what_is_stuck(&mut self, broker: &Broker) -> Result<()> {
+        let until = Instant::now() + ROUND;
+        match self.log {
+            Log::Inbox => self.publish_ahead(broker, Passing::AllButTasks).await?,
+            // A report that is to be replayed may be an earlier one on the same message.
+            Log::Reports if self.marks.replay().is_some() => {}
+            Log::Reports => self.publish_reports_ahead(broker, until).await?,
+        }
+        sleep_until(until).await;
+        Ok(())
+    }
+
+    async fn publish_reports_ahead(&mut self, broker: &Broker, until: Instant) -> Result<()> {
+        while Instant::now() < until {
+            let (from, held_up) = &self.passing_reports;
+            let Some(view) = self.watch(*from, PAGE_ITEMS).await.filter(|view| !view.items.is_empty()) else {
+                self.passing_reports = Default::default();
+                break;
+            };
+            let items = view.items.into_iter().map(|(item, _)| item).filter(|item| !held_up.contains(&item.id));
+            let items: Vec<_> = items.collect();
+            let offered = items.clone();
+            if self.offer(broker, items, None).await? != Progress::Partial {
+                let left = offered.iter().filter(|item| !self.ahead.has(item));
+                self.passing_reports.1.extend(left.map(|item| item.id));
+                self.passing_reports.0 = Some(view.next);
+            }
+        }
+        Ok(())
     }
 
     /// Offers the notices that were put by. Returns whether there were any.
@@ -140,8 +196,15 @@ impl Reader {
 
     async fn offer(&mut self, broker: &Broker, mut items: Vec<Item>, next: Option<Position>) -> Result<Progress> {
         items.iter_mut().for_each(|item| item.is_taken = self.ahead.has(item));
+        if self.marks.is_milestone_due()
+            && let Some(view) = self.watch(None, 0).await
+        {
+            self.marks.add_milestone(broker, view.next).await?;
+        }
         self.in_hand = (items, next);
-        let may_go_on = self.publisher.offer(broker, &mut self.in_hand.0, Instant::now() + ROUND).await?;
+        let marked = self.publisher.has_due(&mut self.in_hand.0).then(|| self.marks.step(broker));
+        let offered = self.publisher.offer(broker, &mut self.in_hand.0, Instant::now() + ROUND);
+        let (_, may_go_on) = tokio::try_join!(try_join_all(marked), offered)?;
         let is_done = self.in_hand.0.iter().all(|item| item.is_taken);
         self.settle().await;
         Ok(if is_done {
@@ -216,6 +279,24 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// With no vantage, it begins at what is not acknowledged. It leaves out what is in doubt.
+    async fn watch(&self, from: Option<Vantage>, max_entries: usize) -> Option<View<Item>> {
+        let watch = Watch { from, max_entries, wait: Duration::ZERO };
+        let request = if self.log == Log::Inbox { Request::WatchInbox(watch) } else { Request::WatchReports(watch) };
+        match (self.post.node.call(request).await.ok()?, self.post.now()) {
+            (Reply::InboxView(View { items, next, missed, has_lost_track }), now) => {
+                let items = items.into_iter().filter(|(seen, _)| !seen.in_doubt);
+                let items = items.map(|(seen, after)| (Item::of_entry(seen.entry, None, now), after)).collect();
+                Some(View { items, next, missed, has_lost_track })
+            }
+            (Reply::ReportsView(View { items, next, missed, has_lost_track }), _) => {
+                let items = items.into_iter().map(|(report, after)| (Item::of_report(report, None), after)).collect();
+                Some(View { items, next, missed, has_lost_track })
+            }
+            _ => None,
+        }
     }
 
     fn bookmark(&self) -> Option<Position> {

@@ -127,6 +127,10 @@ impl Publisher {
         }
     }
 
+    pub fn has_due(&mut self, items: &mut [Item]) -> bool {
+        !self.due(items).is_empty()
+    }
+
     /// The items that can go now, each with its topic, the most urgent first.
     fn due(&mut self, items: &mut [Item]) -> Vec<(usize, String)> {
         let now = Instant::now();

@@ -13,7 +13,7 @@ use futures_util::{FutureExt, SinkExt, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
     Codec, ConnAckProperties, Connect, ConnectProperties, ConnectReturnCode, Filter, Login, Packet, PingReq, PubAck,
-    Publish, RetainForwardRule, Subscribe, SubscribeReasonCode, Unsubscribe,
+    Publish, RetainForwardRule, Subscribe, SubscribeReasonCode, UnsubAckReason, Unsubscribe,
 };
 use socket2::Socket;
 use tokio::io::{AsyncRead, AsyncWrite, ReadHalf, WriteHalf, split};
@@ -185,7 +185,10 @@ impl Session {
                 };
                 let (id, verdict) = match packet.context("it hung up")?? {
                     Incoming::Verdict(id, verdict) => (id, verdict),
-                    Incoming::Other(Packet::UnsubAck(reply)) => (reply.pkid, Verdict::Taken),
+                    Incoming::Other(Packet::UnsubAck(reply)) => match reply.reasons[..] {
+                        [UnsubAckReason::NoSubscriptionExisted] => (reply.pkid, Verdict::Unheard),
+                        _ => (reply.pkid, Verdict::Taken),
+                    },
                     Incoming::Other(Packet::SubAck(reply)) => match reply.return_codes[..] {
                         [SubscribeReasonCode::Success(QoS::AtLeastOnce)] => (reply.pkid, Verdict::Taken),
                         _ => (reply.pkid, Verdict::Forbidden),

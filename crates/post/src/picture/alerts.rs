@@ -8,6 +8,7 @@ use embermesh_bundle::{MessageId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::nodes::{Heard, Place};
+use crate::clock::Moment;
 use crate::shelf::{Row, Table, Which};
 
 /// More than a fleet has nodes, so each keeps its latest.
@@ -32,6 +33,8 @@ pub struct Alert {
     /// A disk that this post has lost may have delivered it.
     #[serde(default)]
     pub possible_repeat: bool,
+    /// When the post first saw it. Releases before 0.4.0 did not keep that.
+    pub arrived: Option<Moment>,
 }
 
 impl Alerts {
@@ -61,7 +64,7 @@ impl Alerts {
     }
 
     /// An alert that is here already keeps its number and its acknowledgement.
-    pub fn raise(&mut self, heard: Heard, possible_repeat: bool) {
+    pub fn raise(&mut self, heard: Heard, possible_repeat: bool, now: Moment) {
         if let Some(number) = self.numbers.get(&heard.id) {
             if let Some(alert) = self.table.edit(number) {
                 alert.possible_repeat &= possible_repeat;
@@ -74,7 +77,7 @@ impl Alerts {
         }
         self.numbers.insert(heard.id, number);
         self.by_node.entry(heard.id.flow.source).or_default().insert(number);
-        self.table.insert(number, Alert { heard, acknowledged: false, possible_repeat });
+        self.table.insert(number, Alert { heard, acknowledged: false, possible_repeat, arrived: Some(now) });
     }
 
     /// An alert overtakes readings, so the fix from just before it can come afterwards.

@@ -10,16 +10,27 @@ pub struct Intake {
     caught_up: Table<(), Option<Moment>>,
     /// For each topic, whether the last claim to come through the broker's queue was another post's.
     pub is_ceded: Table<String, bool>,
+    /// The topics that are ceded only because no claim has come through the queue yet.
+    pub unclaimed: Table<String, ()>,
+    /// The keys of what came on those, and has had no reply so far, with when it came.
+    pub left: Table<String, Moment>,
 }
 
 impl Intake {
     pub fn load(saved: &[Row]) -> Result<Self> {
-        Ok(Self { caught_up: Table::load("caught_up", saved)?, is_ceded: Table::load("is_ceded", saved)? })
+        Ok(Self {
+            caught_up: Table::load("caught_up", saved)?,
+            is_ceded: Table::load("is_ceded", saved)?,
+            unclaimed: Table::load("unclaimed", saved)?,
+            left: Table::load("left", saved)?,
+        })
     }
 
     pub fn take_rows(&mut self, which: Which, out: &mut Vec<Row>) {
         self.caught_up.take_rows(which, out);
         self.is_ceded.take_rows(which, out);
+        self.unclaimed.take_rows(which, out);
+        self.left.take_rows(which, out);
     }
 
     /// Releases before 0.4.0 kept no row. If one `has_bridged` from this folder, it is taken to have caught up.
@@ -32,6 +43,11 @@ impl Intake {
     /// Whatever the broker repeats was first given to this post, and after this moment.
     pub fn caught_up(&self) -> Option<Moment> {
         *self.caught_up.get(&())?
+    }
+
+    /// The folder is an old copy, so the broker may repeat what a later state of it had taken.
+    pub fn fall_behind(&mut self) {
+        self.caught_up.insert((), None);
     }
 
     pub fn catch_up(&mut self, moment: Moment) {

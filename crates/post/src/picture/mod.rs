@@ -6,6 +6,7 @@ pub mod files;
 pub mod groups;
 pub mod history;
 pub mod intake;
+pub mod marks;
 pub mod nodes;
 pub mod tasks;
 
@@ -41,6 +42,7 @@ pub struct Picture {
     pub bookmarks: Table<Log, Position>,
     /// The skipped messages whose notices wait for a subscriber.
     pub notices: Table<MessageId, ()>,
+    pub trails: Table<marks::Marker, marks::Trail>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,6 +53,10 @@ pub enum Log {
 
 impl Log {
     pub const ALL: [Self; 2] = [Self::Inbox, Self::Reports];
+
+    pub fn items(self) -> &'static str {
+        if self == Self::Inbox { "messages" } else { "reports" }
+    }
 }
 
 impl Picture {
@@ -75,6 +81,7 @@ impl Picture {
             missed: 0,
             bookmarks: Table::load("bookmarks", saved)?,
             notices: Table::load("notices", saved)?,
+            trails: Table::load("trails", saved)?,
         })
     }
 
@@ -91,6 +98,7 @@ impl Picture {
         self.vantages.take_rows(which, &mut rows);
         self.notices.take_rows(which, &mut rows);
         self.bookmarks.take_rows(which, &mut rows);
+        self.trails.take_rows(which, &mut rows);
         rows
     }
 
@@ -104,7 +112,7 @@ impl Picture {
             heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
             // An alert is small, and its last words may be those that matter.
             heard.body.text = message.body.clone().and_then(|body| String::from_utf8(body).ok());
-            self.alerts.raise(heard, in_doubt);
+            self.alerts.raise(heard, in_doubt, now);
         }
     }
 
