@@ -215,7 +215,7 @@ def test_a_task_in_doubt_can_be_cancelled(rig, page):
     eventually(lambda: drone.read_inbox(None) and post.call("GET", "/v1/post/tasks")["counts"] == {"in_doubt": 1})
     log_in(page, rig)
     page.locator("#tasks").get_by_role("button", name="Cancel").click()
-    eventually(lambda: page.wait_for_timeout(20) or not drone.doubts())
+    eventually(lambda: page.wait_for_timeout(20) or (drone.read_inbox(None) and not drone.doubts()))
 
 
 def test_numbers_with_thousands_separators_are_not_taken_for_more_nodes(rig, page):
