@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use embermesh_bundle::{MessageId, Ranges};
 use embermesh_client::Client;
 use embermesh_client::json::limits::MAX_PAGE_ENTRIES;
@@ -64,6 +64,29 @@ enum Served {
     Skipped,
 }
 
+/// What a file says of each message that it names.
+#[derive(Debug, Default)]
+struct Record {
+    served: HashMap<MessageId, Served>,
+    /// Ids that stand where no entry has its own, each with its file and line.
+    strays: HashMap<MessageId, String>,
+}
+
+impl Record {
+    /// A stray may be in a line about something else, so it matters only if it would count as lacking.
+    fn ensure_clear_of(&self, ids: &[MessageId]) -> Result<()> {
+        if let Some((id, place)) =
+            ids.iter().filter(|id| !self.served.contains_key(id)).find_map(|id| self.strays.get_key_value(id))
+        {
+            bail!(
+                "{place}: {id} is in doubt, and does not begin this line; take away what stands before it, such as a \
+                 file's name or a date, or settle it with --had or --lacks"
+            );
+        }
+        Ok(())
+    }
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.action {
         Action::List { target } => target.run(async |client| {
@@ -90,14 +113,15 @@ async fn settle(client: &Client, had: Vec<MessageId>, lacks: Vec<MessageId>) -> 
     Ok(counts)
 }
 
-async fn settle_all(client: &Client, record: &HashMap<MessageId, Served>) -> Result<(usize, usize)> {
+async fn settle_all(client: &Client, record: &Record) -> Result<(usize, usize)> {
     let mut totals = (0, 0);
     loop {
         let ids = client.in_doubt(MAX_PAGE_ENTRIES).await?;
         let last_page = ids.len() < MAX_PAGE_ENTRIES;
+        record.ensure_clear_of(&ids)?;
         // One that was skipped may have been reported expired, so it is neither had nor to be asked for.
-        let unskipped = ids.into_iter().filter(|id| record.get(id) != Some(&Served::Skipped));
-        let (had, lacks) = unskipped.partition(|id| record.contains_key(id));
+        let unskipped = ids.into_iter().filter(|id| record.served.get(id) != Some(&Served::Skipped));
+        let (had, lacks) = unskipped.partition(|id| record.served.contains_key(id));
         let counts = settle(client, had, lacks).await?;
         totals = (totals.0 + counts.0, totals.1 + counts.1);
         if last_page || counts == (0, 0) {
@@ -107,15 +131,23 @@ async fn settle_all(client: &Client, record: &HashMap<MessageId, Served>) -> Res
 }
 
 /// A line that is not understood stops everything, because passing over it would deliver its message twice.
-fn read_record(path: &Path) -> Result<HashMap<MessageId, Served>> {
+fn read_record(path: &Path) -> Result<Record> {
     let text = fs::read_to_string(path).with_context(|| path.display().to_string())?.replace("\r\n", "\n");
     let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim).zip(1..);
-    let (mut record, mut parts) = (HashMap::new(), HashMap::<MessageId, Ranges>::new());
+    let (mut record, mut parts) = (Record::default(), HashMap::<MessageId, Ranges>::new());
     for (line, number) in lines.filter(|(line, _)| !line.is_empty()) {
-        let Some(line) = read_line(line).with_context(|| format!("{}:{number}", path.display()))? else { continue };
+        if is_failure(line) {
+            continue;
+        }
+        let place = || format!("{}:{number}", path.display());
+        let entry = read_line(line).with_context(place)?;
+        for stray in ids_in(line).filter(|&id| entry.as_ref().is_none_or(|entry| entry.id != id)) {
+            record.strays.entry(stray).or_insert_with(place);
+        }
+        let Some(line) = entry else { continue };
         let is_whole = match (line.bytes, line.offset) {
             (None, _) => {
-                record.entry(line.id).or_insert(Served::Skipped);
+                record.served.entry(line.id).or_insert(Served::Skipped);
                 false
             }
             (Some(_), None) => true,
@@ -125,7 +157,7 @@ fn read_record(path: &Path) -> Result<HashMap<MessageId, Served>> {
                 had.covers(0..bytes)
             }
         };
-        record.extend(is_whole.then_some((line.id, Served::Whole)));
+        record.served.extend(is_whole.then_some((line.id, Served::Whole)));
     }
     Ok(record)
 }
@@ -140,12 +172,23 @@ struct Line {
     base64: Option<Base64>,
 }
 
-/// An id, or a line that `embermesh recv` or `mosquitto_sub` printed. `None` for a failure of `recv --json`, and
-/// for the bridge's other topics.
+/// `recv --json` prints one among its entries.
+fn is_failure(line: &str) -> bool {
+    serde_json::from_str::<Problem>(line).is_ok()
+}
+
+/// Every id in a text, whatever it touches.
+fn ids_in(text: &str) -> impl Iterator<Item = MessageId> {
+    const PARTS: usize = 5;
+    text.split(|c: char| !c.is_ascii_alphanumeric() && c != '-').flat_map(|word| {
+        let parts: Vec<&str> = word.split('-').collect();
+        let parse = |parts: &[&str]| parts.join("-").trim_matches(|c: char| !c.is_ascii_digit()).parse().ok();
+        parts.windows(PARTS).filter_map(parse).collect::<Vec<_>>()
+    })
+}
+
+/// An id, or a line that `embermesh recv` or `mosquitto_sub` printed. `None` for the bridge's other topics.
 fn read_line(line: &str) -> Result<Option<Line>> {
-    if serde_json::from_str::<Problem>(line).is_ok() {
-        return Ok(None);
-    }
     if line.starts_with('{') {
         return Ok(Some(serde_json::from_str(line)?));
     }
@@ -174,8 +217,28 @@ mod tests {
     #[test]
     fn a_failure_among_the_entries_is_passed_over() {
         let failure = r#"{"cause":"unreachable","message":"cannot reach a node","retry":true}"#;
-        assert!(read_line(failure).unwrap().is_none());
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, failure).unwrap();
+        assert!(read_record(file.path()).unwrap().served.is_empty());
         assert!(read_line(r#"{"bytes":3}"#).is_err());
+    }
+
+    #[test]
+    fn an_id_that_does_not_begin_its_line_is_never_taken_for_one_that_the_application_lacks() {
+        let (id, other) = ("1-3-task-b9a175d84ce1-0", "1-3-task-b9a175d84ce1-1");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for line in [
+            format!("logs/monday.log:{id} \"climb\""),
+            format!("logs/monday.log-{id} \"climb\""),
+            format!("2027/01/06 10:00:00 {id} \"climb\""),
+            format!("2027/01/06 {{\"entry\": {{\"id\": \"{id}\"}}}}"),
+            format!("{other} \"cut sho{id} \"climb\""),
+        ] {
+            fs::write(&file, format!("fleet/status online\n{line}")).unwrap();
+            let record = read_record(file.path()).unwrap();
+            assert!(record.ensure_clear_of(&[id.parse().unwrap()]).unwrap_err().to_string().contains(":2: "), "{line}");
+            record.ensure_clear_of(&[other.parse().unwrap()]).unwrap();
+        }
     }
 
     #[test]
@@ -184,7 +247,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, format!("{} skipped\n\n{} \"skipped\"\n", ids[0], ids[1])).unwrap();
         let record = read_record(file.path()).unwrap();
-        assert_eq!(ids.map(|id| &record[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
+        assert_eq!(ids.map(|id| &record.served[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
     }
 
     #[test]
@@ -192,7 +255,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let count = |between: &str| {
             fs::write(&file, ["1-3-task-b9a175d84ce1-0", "1-3-task-b9a175d84ce1-1"].join(between)).unwrap();
-            read_record(file.path()).ok().map(|record| record.len())
+            read_record(file.path()).ok().map(|record| record.served.len())
         };
         assert_eq!(["\n", "\r\n", "\r", " "].map(count), [Some(2), Some(2), Some(2), None]);
     }
@@ -216,7 +279,7 @@ mod tests {
             fs::write(&file, format!("{lines}fleet/status online\nfleet/task/2 {{\"text\": \"climb\"}}\n")).unwrap();
             let record = read_record(file.path()).unwrap();
             let (whole, skipped) = (Some(&Served::Whole), Some(&Served::Skipped));
-            let served = [0, 1, 2, 3, 4].map(|seq| record.get(&id(seq).parse().unwrap()));
+            let served = [0, 1, 2, 3, 4].map(|seq| record.served.get(&id(seq).parse().unwrap()));
             assert_eq!(served, [whole, skipped, skipped, whole, None]);
 
             fs::write(&file, &lines[..lines.len() - 5]).unwrap();
@@ -234,6 +297,6 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, entries.map(line).join("\n")).unwrap();
         let record = read_record(file.path()).unwrap();
-        assert_eq!(entries.map(|(id, _)| &record[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
+        assert_eq!(entries.map(|(id, _)| &record.served[&id.parse().unwrap()]), [&Served::Skipped, &Served::Whole]);
     }
 }

@@ -1,16 +1,22 @@
 //! Prepares a data folder for its node.
 
 use std::fs::{self, DirBuilder, File};
+use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use embermesh_node::Node;
-use embermesh_store::{FolderDisk, LOST_NAME, LogStore, MIN_CAP_BYTES};
+use embermesh_store::{FolderDisk, LOST_NAME, LogStore, MIN_CAP_BYTES, SUCCESSOR};
 
 /// Creates the data folder of a node whose disk is lost.
 pub fn create_data_folder(path: &Path) -> Result<()> {
-    create_whole(path, |draft| Ok(File::create(draft.join(LOST_NAME)).and_then(|_| File::open(draft)?.sync_all())?))
+    create_whole(path, |draft| {
+        let mut word = File::create(draft.join(LOST_NAME))?;
+        word.write_all(SUCCESSOR.as_bytes())?;
+        word.sync_all()?;
+        Ok(File::open(draft)?.sync_all()?)
+    })
 }
 
 pub fn create_empty_folder(path: &Path) -> Result<()> {

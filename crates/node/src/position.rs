@@ -33,21 +33,21 @@ pub struct Origin {
 }
 
 impl Origin {
-    const LOGS: [(Kind, &str); 2] = [(Kind::Inbox, "i"), (Kind::Reports, "r")];
+    const LOGS: [(Kind, &str); 2] = [(Kind::Inbox, "task"), (Kind::Reports, "alert")];
 
     fn parse(fields: &[&str]) -> Option<Self> {
-        let [letter, node, first, elder, _, _] = fields else { return None };
-        let (log, _) = Self::LOGS.into_iter().find(|(_, own)| own == letter)?;
+        let [word, node, first, elder, "2", "1"] = fields else { return None };
+        let (log, _) = Self::LOGS.into_iter().find(|(_, own)| own == word)?;
         Some(Self { log, node: NodeId(node.parse().ok()?), first: first.parse().ok()?, elder: elder.parse().ok()? })
     }
 }
 
-/// Six fields, since that is how many 0.3.0 passes over. Its clients, and a node that has gone back to it, read these.
+/// Older clients, and a node that has gone back to an older release, read this. So it has the form in which 0.2.0 named a
+/// recent message, and which 0.3.0 passes over: class, source, start, mark, and two dates, here in an order that none has.
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let letter: String =
-            Self::LOGS.iter().filter(|(kind, _)| *kind == self.log).map(|(_, letter)| *letter).collect();
-        write!(f, "{letter}.{}.{}.{}.0.0", self.node.0, self.first, self.elder)
+        let word: String = Self::LOGS.iter().filter(|(kind, _)| *kind == self.log).map(|(_, word)| *word).collect();
+        write!(f, "{word}.{}.{}.{}.2.1", self.node.0, self.first, self.elder)
     }
 }
 
@@ -178,7 +178,7 @@ mod tests {
         assert_eq!(late.to_string().parse().ok(), Some(late));
         let text = late.to_string();
         // The start comes first, as the interface says. What precedes the origin is a position of 0.3.0.
-        assert_eq!(text, "000000000007.2.late3of5.r.4.000000000005.000000000006.0.0");
+        assert_eq!(text, "000000000007.2.late3of5.alert.4.000000000005.000000000006.2.1");
         let cuts = text.match_indices('.').filter_map(|(at, _)| text[..at].parse().ok());
         assert_eq!(cuts.collect::<Vec<Position>>(), [Position { origin: None, ..late }]);
         let text = Position { place, is_late: false, page_end: 3, origin: None }.to_string();

@@ -33,6 +33,8 @@ pub struct Table {
     body_offset: usize,
     /// Whether a `#` before a required cell makes a comment of a row.
     may_leave_out_rows: bool,
+    /// Tells a row that an unclosed quote has swallowed from a line of a cell's own text.
+    row_test: Option<fn(&str) -> bool>,
 }
 
 /// One row of a [`Table`]. Its errors name the file, the line and the column.
@@ -75,6 +77,7 @@ impl Table {
                         columns,
                         body_offset,
                         may_leave_out_rows: true,
+                        row_test: None,
                     });
                 }
                 if missing.len() < nearest.0.len() {
@@ -91,11 +94,17 @@ impl Table {
         Self { may_leave_out_rows: false, ..self }
     }
 
+    /// For a table that a program wrote. A line within a cell is a swallowed row only if one of its cells passes `test` too.
+    pub fn with_rows_known_by(self, test: fn(&str) -> bool) -> Self {
+        Self { row_test: Some(test), ..self }
+    }
+
     /// Whether a line of text reads as a row that has a number in a required column, and nothing missing.
     fn is_like_a_row(&self, line: &str) -> bool {
         let cells: Vec<&str> = line.split(char::from(self.separator)).map(str::trim).collect();
         let required: Option<Vec<_>> = self.required.iter().map(|&at| cells.get(at)).collect();
-        required.is_some_and(|cells| cells.iter().any(|cell| cell.parse::<u64>().is_ok()))
+        let has = |test: fn(&str) -> bool| required.iter().flatten().any(|cell| test(cell));
+        has(|cell| cell.parse::<u64>().is_ok()) && self.row_test.is_none_or(has)
     }
 
     fn decimal_mark(&self) -> Option<char> {
@@ -114,7 +123,7 @@ impl Table {
                 return Ok(converted);
             }
             let row = Row { table: self, cells: &cells, offset };
-            if cells.iter().flat_map(|cell| cell.lines().skip(1)).any(|line| self.is_like_a_row(line)) {
+            if cells.iter().flat_map(|cell| cell.split(['\r', '\n']).skip(1)).any(|line| self.is_like_a_row(line)) {
                 return Err(row.error("a cell runs on into the next rows; is a `\"` not closed?"));
             }
             if row.is_filler() {

@@ -21,7 +21,10 @@ fn members(folder: &TempDir) -> String {
 }
 
 fn is_marked(data: &Path) -> bool {
-    fs::read_dir(data).unwrap().any(|file| file.unwrap().metadata().unwrap().len() > 0)
+    fs::read_dir(data)
+        .unwrap()
+        .map(Result::unwrap)
+        .any(|file| file.file_name() != "lost" && file.metadata().unwrap().len() > 0)
 }
 
 #[test]

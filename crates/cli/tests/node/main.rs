@@ -1,5 +1,6 @@
 //! The `embermesh` binary as its users meet it: real processes, sockets and disks.
 
+mod cards;
 mod disks;
 mod enrolment;
 mod gateway;

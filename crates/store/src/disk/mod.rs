@@ -3,6 +3,7 @@
 mod folder;
 mod journal;
 mod memory;
+mod mounts;
 mod peek;
 mod sim;
 mod site;
@@ -15,7 +16,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use folder::FolderDisk;
 pub use peek::PeekDisk;
 pub use sim::{DiskStats, SimDisk};
-pub use site::{Away, LOST_NAME, Site};
+pub use site::{Away, LOST_NAME, SUCCESSOR, Site};
 pub use unsynced::Loss;
 
 pub(crate) const SMALL_FILES_BYTES: u64 = (site::TAG_CONTENT.len() + folder::SYNCED_BYTES) as u64;

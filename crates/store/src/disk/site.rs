@@ -9,14 +9,19 @@ use std::fs::{self, File, FileTimes};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use super::folder::{create_private, holds_a_store};
+use super::mounts::{is_missing, is_mount, missing_mounts, mount_of};
 
 /// A file of this name in a folder is somebody's word that the store which was last seen there is gone for good.
 pub const LOST_NAME: &str = "lost";
+/// What enrolment writes in that file. It cannot know whether the successor's own disk is mounted.
+pub const SUCCESSOR: &str = "This node succeeds a lost one.\n";
+/// The `StateDirectory` of the package's services.
+const PACKAGE_STATE: &str = "/var/lib/embermesh";
 /// How long an empty folder that may be a mount point waits for its disk.
 const LATE_MOUNT: Duration = Duration::from_secs(15);
 const TAG_PREFIX: &str = "tag-";
@@ -45,6 +50,8 @@ pub struct Site {
     folder: PathBuf,
     /// The file that keeps `last_seen`.
     record: PathBuf,
+    /// Leads commands that run outside a service to its record.
+    signpost: PathBuf,
     last_seen: Option<Sighting>,
     /// The folder has a tag that this process made. It needs no other, however often it is opened.
     is_tagged: bool,
@@ -72,17 +79,24 @@ enum Fate {
 
 impl Site {
     /// The record goes in the service's own state folder if systemd gives one, and otherwise beside `own_file`.
+    ///
+    /// A command in a shell must judge by the same record as the service. The package's sandbox lets no signpost be left.
     pub fn new(folder: &Path, own_file: &Path) -> io::Result<Self> {
         let (folder, own_file) = (std::path::absolute(folder)?, std::path::absolute(own_file)?);
         let mut digest = crc64fast::Digest::new();
         digest.write(folder.as_os_str().as_bytes());
         let name = format!("store-{:08x}.site", digest.sum64() as u32);
+        let beside = own_file.with_file_name(&name);
+        let signpost = beside.with_extension("service");
         let record = match std::env::var_os("STATE_DIRECTORY") {
-            Some(state) => Path::new(&state).join(name),
-            None => own_file.with_file_name(name),
+            Some(state) => std::path::absolute(Path::new(&state).join(name))?,
+            None => {
+                let mut of_services = fs::read_link(&signpost).into_iter().chain([Path::new(PACKAGE_STATE).join(name)]);
+                of_services.find(|record| record.exists()).unwrap_or(beside)
+            }
         };
-        let last_seen = Sighting::read(&record);
-        Ok(Self { folder, last_seen, record, is_tagged: false, empty_since: None, fstab: "/etc/fstab".into() })
+        let (last_seen, fstab) = (Sighting::read(&record), "/etc/fstab".into());
+        Ok(Self { folder, last_seen, record, signpost, is_tagged: false, empty_since: None, fstab })
     }
 
     /// Succeeds if the folder holds the store, or if that is shown to be lost. It changes nothing in the folder.
@@ -90,23 +104,33 @@ impl Site {
         let folder = self.folder.canonicalize().unwrap_or_else(|_| self.folder.clone());
         let has_store = holds_a_store(&folder);
         let is_own = self.last_seen.as_ref().map_or(has_store, |seen| folder.join(&seen.tag).exists());
+        // The last opening may have been killed between making the link and writing the record.
+        let is_own = is_own || self.is_linked_in(&folder);
         let has_moved = self.last_seen.as_ref().is_some_and(|seen| seen.mount != mount_of(&folder));
         self.is_tagged &= is_own && !has_moved;
         self.empty_since.take_if(|_| has_store || is_own);
         // One from before the last opening lay hidden under a mount, and says nothing of the store that was opened.
         let written_at = |path: &Path| path.metadata().and_then(|facts| facts.modified()).ok();
         let (lost_at, opened_at) = (written_at(&folder.join(LOST_NAME)), written_at(&self.record));
-        if lost_at.is_some() && lost_at >= opened_at {
+        let is_given_up = lost_at.is_some() && lost_at >= opened_at;
+        let is_successor = || fs::read(folder.join(LOST_NAME)).is_ok_and(|word| word == SUCCESSOR.as_bytes());
+        // Whatever lies under the mount point may be a copy of the store and of the record, so neither excuses a mount.
+        let waived = fs::read_to_string(self.waivers()).unwrap_or_default();
+        let mut missing = missing_mounts(&self.fstab, &folder).into_iter();
+        if let Some((_, mount)) = missing.find(|(line, _)| !waived.lines().any(|one| one == line))
+            && (!is_given_up || is_successor())
+        {
+            return Err(Away::Unmounted { mount, witness: self.fstab.clone() });
+        }
+        if is_given_up {
             return Ok(());
         }
-        let mut expected: Vec<_> = self.last_seen.iter().map(|seen| (seen.mount.clone(), &self.record)).collect();
-        if !has_store || self.last_seen.is_none() {
-            expected.extend(mounts_in(&self.fstab).into_iter().map(|mount| (mount, &self.fstab)));
-        }
         // A disk that holds the record too is evidently there, however it is attached now.
-        let is_away = |mount: &Path| folder.starts_with(mount) && !self.record.starts_with(mount) && !is_mount(mount);
-        if let Some((mount, witness)) = expected.into_iter().find(|(mount, _)| is_away(mount)) {
-            return Err(Away::Unmounted { mount, witness: witness.clone() });
+        if let Some(Sighting { mount, .. }) = &self.last_seen
+            && is_missing(mount, &folder)
+            && !self.record.starts_with(mount)
+        {
+            return Err(Away::Unmounted { mount: mount.clone(), witness: self.record.clone() });
         }
         match self.fate() {
             _ if is_own => Ok(()),
@@ -148,8 +172,10 @@ impl Site {
             return Ok(());
         }
         self.is_tagged = true;
+        let tagged = self.tag();
+        // Until the record is written, the next start needs this word too.
         let _ = fs::remove_file(self.folder.join(LOST_NAME));
-        self.tag().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.record.display())))
+        tagged.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.record.display())))
     }
 
     /// The recorded tag goes last, so that the folder always has it. After an error, only this process remembers.
@@ -158,9 +184,7 @@ impl Site {
         let tag = format!("{TAG_PREFIX}{:016x}", RandomState::new().hash_one(SystemTime::now()));
         let (path, seen) = (folder.join(&tag), Sighting { tag, mount: mount_of(&folder) });
         make_tag(&path).and_then(|()| File::open(&folder)?.sync_all()).inspect_err(|_| _ = fs::remove_file(&path))?;
-        let _ = fs::remove_file(self.link());
-        let _ = fs::hard_link(&path, self.link());
-        let written = seen.write(&self.record);
+        let written = self.waive_missing_mounts(&folder).and(self.write_record(&seen, &path));
         let in_use = [Some(&seen), Sighting::read(&self.record).as_ref()].map(|it| it.map(|it| it.tag.clone()));
         self.last_seen = Some(seen);
         for name in fs::read_dir(&folder)?.flatten().filter_map(|entry| entry.file_name().into_string().ok()) {
@@ -169,6 +193,38 @@ impl Site {
             }
         }
         written
+    }
+
+    /// After a kill at any point, the link or the record names a tag in the folder, or both are as they were.
+    fn write_record(&self, seen: &Sighting, tag: &Path) -> io::Result<()> {
+        let draft = self.record.with_extension("link");
+        let _ = fs::remove_file(&draft);
+        let linked = fs::hard_link(tag, &draft).and_then(|()| fs::rename(&draft, self.link()));
+        let written = replace(&self.record, &seen.to_bytes());
+        if linked.is_err() {
+            let _ = fs::remove_file(self.link());
+        }
+        let _ = fs::remove_file(&self.signpost);
+        if self.record.parent() != self.signpost.parent() {
+            let _ = symlink(&self.record, &self.signpost);
+        }
+        written
+    }
+
+    /// A store is opened without a disk only once that is given up. This holds until it is mounted, or its line changes.
+    fn waive_missing_mounts(&self, folder: &Path) -> io::Result<()> {
+        let lines: String = missing_mounts(&self.fstab, folder).into_iter().map(|(line, _)| line + "\n").collect();
+        if lines.is_empty() && !self.waivers().exists() { Ok(()) } else { replace(&self.waivers(), lines.as_bytes()) }
+    }
+
+    fn waivers(&self) -> PathBuf {
+        self.record.with_extension("waived")
+    }
+
+    fn is_linked_in(&self, folder: &Path) -> bool {
+        let identity = |facts: fs::Metadata| (facts.dev(), facts.ino());
+        let mut files = fs::read_dir(folder).into_iter().flatten().flatten().flat_map(|entry| entry.metadata());
+        self.link().metadata().map(identity).is_ok_and(|link| files.any(|file| identity(file) == link))
     }
 
     fn link(&self) -> PathBuf {
@@ -206,35 +262,18 @@ impl Sighting {
         Some(Self { tag: str::from_utf8(tag).ok()?.into(), mount })
     }
 
-    fn write(&self, record: &Path) -> io::Result<()> {
-        let draft = record.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&[self.tag.as_bytes(), b" ", self.mount.as_os_str().as_bytes(), b"\n"].concat())?;
-        file.sync_all()?;
-        fs::rename(draft, record)?;
-        File::open(record.with_file_name(""))?.sync_all()
+    fn to_bytes(&self) -> Vec<u8> {
+        [self.tag.as_bytes(), b" ", self.mount.as_os_str().as_bytes(), b"\n"].concat()
     }
 }
 
-fn mount_of(folder: &Path) -> PathBuf {
-    folder.ancestors().find(|path| is_mount(path)).unwrap_or(folder).to_owned()
-}
-
-/// By device, since a service's sandbox makes a bind mount of every folder that it may write, bare or not.
-fn is_mount(path: &Path) -> bool {
-    let device = |path: &Path| path.metadata().map(|facts| facts.dev()).ok();
-    path.parent().is_none_or(|parent| device(path).is_some_and(|own| Some(own) != device(parent)))
-}
-
-/// The mount points of whole file systems.
-fn mounts_in(fstab: &Path) -> Vec<PathBuf> {
-    let mount = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [device, ..] if device.starts_with('#') => None,
-        [_, _, _, options, ..] if options.split(',').any(|option| option.ends_with("bind")) => None,
-        [_, mount, ..] => Some(PathBuf::from(mount.replace("\\040", " "))),
-        _ => None,
-    };
-    String::from_utf8_lossy(&fs::read(fstab).unwrap_or_default()).lines().filter_map(mount).collect()
+fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(content)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.with_file_name(""))?.sync_all()
 }
 
 #[cfg(test)]
@@ -254,6 +293,61 @@ mod tests {
         site.look().unwrap();
         fs::write(&fstab, line).unwrap();
         assert!(matches!(site.look(), Err(Away::Unmounted { mount, .. }) if mount == folder));
+    }
+
+    fn site_in(root: &Path) -> Site {
+        Site { fstab: root.join("fstab"), ..Site::new(&root.join("data"), &root.join("credentials")).unwrap() }
+    }
+
+    fn used_site() -> tempfile::TempDir {
+        let root = tempfile::tempdir().unwrap();
+        FolderDisk::open(root.path().join("data")).unwrap().create(1).unwrap();
+        site_in(root.path()).remember().unwrap();
+        root
+    }
+
+    fn list_card(root: &Path, label: &str, mount: &Path) {
+        fs::write(root.join("fstab"), format!("LABEL={label} {} ext4 nofail 0 2\n", mount.display())).unwrap();
+    }
+
+    #[test]
+    fn a_store_that_was_copied_to_a_card_does_not_run_under_its_mount_point() {
+        let root = used_site();
+        for mount in [root.path(), &root.path().join("data")] {
+            list_card(root.path(), "card", mount);
+            assert!(matches!(site_in(root.path()).look(), Err(Away::Unmounted { .. })));
+        }
+    }
+
+    #[test]
+    fn a_card_that_the_operator_gave_up_is_not_waited_for_again_but_the_next_one_is() {
+        let root = used_site();
+        let (root, data) = (root.path(), root.path().join("data"));
+        list_card(root, "dead", &data);
+        fs::write(data.join(LOST_NAME), SUCCESSOR).unwrap();
+        assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
+        fs::write(data.join(LOST_NAME), "").unwrap();
+        for _ in 0..3 {
+            let mut site = site_in(root);
+            site.look().unwrap();
+            site.remember().unwrap();
+        }
+        list_card(root, "new", &data);
+        assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
+    }
+
+    #[test]
+    fn a_restored_store_opens_whichever_of_its_link_and_its_record_was_written() {
+        for extension in ["site", "tag"] {
+            let root = used_site();
+            let (data, mut site) = (root.path().join("data"), site_in(root.path()));
+            let (unwritten, kept) = (site.record.with_extension(extension), root.path().join("kept"));
+            fs::remove_file(data.join(&site.last_seen.as_ref().unwrap().tag)).unwrap();
+            fs::hard_link(&unwritten, &kept).unwrap();
+            site.remember().unwrap();
+            fs::rename(kept, unwritten).unwrap();
+            site_in(root.path()).look().unwrap();
+        }
     }
 
     #[test]
