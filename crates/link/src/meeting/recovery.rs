@@ -66,6 +66,8 @@ pub struct Recovery {
     radio: usize,
     /// How many share the peer's radio, as it last said.
     peer_crowd: u32,
+    /// When all the frames that are missing were last echoed.
+    echoed_at: Instant,
 }
 
 impl Recovery {
@@ -142,6 +144,14 @@ impl Recovery {
             }
             _ => Duration::ZERO,
         };
+        let is_far = self.min_round_trip() > LONG_ROUND_TRIP;
+        let echoes_all = is_far && now >= self.echoed_at + self.min_round_trip();
+        if echoes_all {
+            self.echoed_at = now;
+        }
+        // With nothing else to send, a needless repeat delays nothing.
+        let is_idle = !lanes.iter().any(SendLane::has_news);
+        let patience = grace * if is_far && is_idle { LATENESS / 2 } else { LATENESS };
         // Data that went down with a probe may have been lost to a cut, which says nothing of the link. So may several probes.
         let lost_probes = self.in_flight.range(..covered).filter(|frame| frame.reply == Reply::Now && !arrived(frame));
         let lost_probes = lost_probes.count();
@@ -149,9 +159,10 @@ impl Recovery {
         for place in 0..covered {
             let frame = &self.in_flight[place];
             let lost = !arrived(frame);
-            if lost && now < frame.at + grace * LATENESS {
-                // It may yet come, so it goes again only if nothing else waits.
-                if now >= frame.at + grace && !frame.is_echoed {
+            if lost && now < frame.at + patience {
+                // It may yet come, so it goes again only if nothing else waits. Where each wait is long, an echo may
+                // be as late, so one goes in every round trip.
+                if echoes_all || !frame.is_echoed && (is_far || now >= frame.at + grace) {
                     frame.echo(lanes);
                     self.in_flight[place].is_echoed = true;
                 }
