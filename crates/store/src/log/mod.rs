@@ -26,7 +26,7 @@ use batch::{Batch, Head};
 use budget::Budget;
 pub use budget::MIN_CAP_BYTES;
 pub use entry::FORMAT_VERSION;
-use entry::{Address, Tombstone};
+use entry::{Address, HEADER_BYTES, Tombstone};
 use index::{Index, Place, Slot};
 use reader::{Found, Reader};
 use segments::{Segments, push_tombstone};
@@ -51,6 +51,14 @@ struct Pending {
     removed_records: u64,
 }
 
+impl Pending {
+    fn push(&mut self, id: RecordId, record: &[u8]) {
+        self.puts.push((id, self.bytes.len()));
+        self.bytes.extend_from_slice(record);
+        self.entry_bytes += (HEADER_BYTES + record.len()) as u64;
+    }
+}
+
 /// The [`Store`] that nodes run on.
 pub struct LogStore {
     disk: Arc<dyn Disk>,
@@ -66,6 +74,8 @@ pub struct LogStore {
     in_flight: Option<Arc<Batch>>,
     /// The disk's free space when `free_bytes` last looked. `put` honours it, even if the disk has filled since.
     promised_available_bytes: Cell<u64>,
+    /// The most that the disk has had for the reserve since the store was opened.
+    peak_spare_bytes: u64,
     bad_sectors: BadSectors,
     lost: u64,
     /// Kept so that a record which is repaired at every read is counted once.
@@ -88,6 +98,7 @@ impl LogStore {
         let budget = if limit.is_exceeded_by(used_bytes) { limit.stretched_to(used_bytes) } else { limit };
         batch::keep_reserve(&disk, budget.reserve_bytes(recovered.segments.largest_bytes()))?;
         Ok(Self {
+            peak_spare_bytes: disk.available_bytes().saturating_add(disk.reserve_bytes()),
             disk: Arc::new(disk),
             limit,
             budget,
@@ -139,13 +150,9 @@ impl LogStore {
     }
 
     fn append(&mut self, record: &[u8]) -> RecordId {
-        let offset = self.pending.bytes.len();
-        let slot = Slot::new(Place::Pending(offset), record.len());
-        let id = self.index.insert(slot);
+        let id = self.index.insert(Slot::new(Place::Pending(self.pending.bytes.len()), record.len()));
         self.used_bytes += cost_bytes(record.len());
-        self.pending.bytes.extend_from_slice(record);
-        self.pending.puts.push((id, offset));
-        self.pending.entry_bytes += slot.entry_bytes();
+        self.pending.push(id, record);
         id
     }
 
@@ -176,6 +183,19 @@ impl Store for LogStore {
 
     fn keep_apart(&mut self, id: RecordId) {
         self.index.keep_apart(id);
+    }
+
+    fn move_apart(&mut self, id: RecordId) {
+        let (slot, spare_bytes) = (self.index.get(id), self.spare_bytes(self.disk.available_bytes()));
+        let is_affordable = self.apart_bytes(spare_bytes.saturating_sub(slot.entry_bytes())) > 0;
+        if let Some(address) = slot.address().filter(|_| is_affordable)
+            && let Ok(record) = self.read(id, &mut Reader::new(0), <[u8]>::to_vec)
+        {
+            self.bury(address, slot);
+            self.index.set_place(id, Place::Pending(self.pending.bytes.len()));
+            self.pending.push(id, &record);
+        }
+        self.keep_apart(id);
     }
 
     fn free_bytes_for(&self, reserve: Reserve) -> u64 {
@@ -252,6 +272,7 @@ impl Store for LogStore {
 
     fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {
         self.in_flight = None;
+        self.peak_spare_bytes = self.peak_spare_bytes.max(self.disk.reserve_bytes());
         self.budget = self.budget.narrowed(self.limit, self.used_bytes);
         self.promised_available_bytes.set(0);
         done.outcome().inspect_err(|Failed(error)| self.failure = Some(copy_of(error)))

@@ -64,7 +64,13 @@ impl LogStore {
             Reserve::Settling => 5,
             Reserve::Freeing => 3,
         };
-        let kept = self.full_reserve_bytes() / 8 * eighths_kept + in_flight + self.pending.entry_bytes;
+        // A store that opens short of its reserve can win that back only by freeing room, so it shares out what it has.
+        let full_bytes = self.full_reserve_bytes();
+        let shared_bytes = match reserve {
+            Reserve::Bookkeeping => full_bytes,
+            Reserve::Settling | Reserve::Freeing => self.peak_spare_bytes.clamp(full_bytes / 4, full_bytes),
+        };
+        let kept = shared_bytes / 8 * eighths_kept + in_flight + self.pending.entry_bytes;
         self.disk.available_bytes().saturating_add(self.disk.reserve_bytes()).saturating_sub(kept)
     }
 

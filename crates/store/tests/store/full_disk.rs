@@ -6,7 +6,7 @@ use std::iter::repeat_with;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use embermesh_store::{FolderDisk, Full, LogStore, RECORD_OVERHEAD, Reserve, SimDisk, Store};
+use embermesh_store::{Disk, FolderDisk, Full, LogStore, RECORD_OVERHEAD, Reserve, SimDisk, Store};
 
 use crate::{LARGE_CAP, commit, contents, fill, open, record, settle};
 
@@ -64,6 +64,19 @@ fn removals_are_recorded_while_another_program_takes_every_free_byte() {
 
     disk.set_size_limit(None);
     assert_eq!((store.free_bytes(), store.limit()), (store.capacity_bytes() - store.used_bytes(), Full::Cap));
+}
+
+#[test]
+fn a_store_that_opens_with_half_its_reserve_can_still_free_room() {
+    let disk = SimDisk::new();
+    disk.set_size_limit(Some(1 << 20));
+    fill_disk(&mut open(&disk, LARGE_CAP), 50);
+    disk.set_reserve(disk.reserve_bytes() / 2).unwrap();
+    disk.set_size_limit(Some(0));
+    let mut store = open(&disk, LARGE_CAP);
+    assert!(store.free_bytes_for(Reserve::Settling) > 4000);
+    thin_out(&mut store, || ());
+    assert!(store.free_bytes() > 100_000);
 }
 
 #[test]
