@@ -13,6 +13,9 @@ const LONGEST_RETRY: Duration = Duration::from_secs(16);
 /// A lost route that a refresh may restore is not retracted for this long, which spares all that lie behind it.
 const MENDED_WITHIN: Duration = Duration::from_millis(300);
 
+/// By then every neighbour has heard an advert, or its meeting has ended.
+const SURELY_HEARD_AFTER: Duration = Duration::from_secs(60);
+
 /// What one neighbour advertises.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Candidate {
@@ -50,6 +53,8 @@ pub(crate) struct Gradient {
     pub downhill: SmallVec<[NodeId; 4]>,
     /// The best that this node has advertised. A neighbour that beats it cannot be routing through here.
     best_advertised: Option<Distance>,
+    /// The best that it has advertised since some time, while it [looks further](Self::look_further).
+    best_since: Option<(Distance, Instant)>,
     last_refresh: Option<Request>,
     /// The cost of the route that has just been lost, and when to admit the loss.
     mending: Option<(u32, Instant)>,
@@ -66,6 +71,7 @@ impl Gradient {
             changed_at: now,
             downhill: SmallVec::new(),
             best_advertised: None,
+            best_since: None,
             last_refresh: None,
             mending: None,
         }
@@ -121,6 +127,21 @@ impl Gradient {
         if self.best_advertised.is_none_or(|best| distance.beats(best)) {
             self.best_advertised = Some(distance);
         }
+        if let Some((best, _)) = self.best_since.as_mut().filter(|(best, _)| distance.beats(*best)) {
+            *best = distance;
+        }
+    }
+
+    /// Forgets the adverts that no neighbour can still go by, which unlocks routes with no new serial. Returns when to call
+    /// it again.
+    pub fn look_further(&mut self, now: Instant) -> Option<Instant> {
+        let present = self.selected?.distance();
+        if let Some((best, _)) = self.best_since.take_if(|(_, since)| now - *since >= SURELY_HEARD_AFTER) {
+            // Neighbours are not told of small changes.
+            let told = Distance { cost: best.cost / 2, ..best };
+            self.best_advertised = self.best_advertised.map(|old| if old.beats(told) { told } else { old });
+        }
+        Some(self.best_since.get_or_insert((present, now)).1 + SURELY_HEARD_AFTER)
     }
 
     /// The neighbour and serial that would unlock a much better route than any that is feasible now.

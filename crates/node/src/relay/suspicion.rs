@@ -1,6 +1,7 @@
 //! A neighbour can lie about its routes and about custody, but it cannot sign for a destination. So one through
 //! which no signed word comes back is routed around, and what it was given is sent again.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
@@ -15,6 +16,8 @@ pub(super) const SILENCE: Duration = Duration::from_secs(120);
 const NEGLECT: Duration = Duration::from_secs(600);
 /// No piece is held against a neighbour sooner.
 const LEAST_WAIT: Duration = Duration::from_secs(20);
+/// A neighbour that has been away for longer has left time for another route to be tried, and so starts afresh.
+const REMEMBERED_FOR: Duration = Duration::from_secs(30);
 
 /// A flow's oldest unsettled piece, and whose move it has been since when.
 #[derive(Clone, Copy, Debug)]
@@ -24,7 +27,7 @@ pub struct Stall {
     since: Instant,
 }
 
-/// Whether one neighbour is thought to discard what it takes. It lasts no longer than the meeting.
+/// Whether one neighbour is thought to discard what it takes.
 #[derive(Debug, Default)]
 pub struct Suspicion {
     /// Since when it has had custody on a live route with no notice coming back through it.
@@ -32,7 +35,14 @@ pub struct Suspicion {
     is_suspect: bool,
     /// Until then, no notice clears it.
     on_probation_until: Instant,
+    /// The piece that had been its move for longest when its last meeting ended.
+    left_over: Option<(FlowId, Stall)>,
 }
+
+/// What was thought of the neighbours that have just gone, and when each went. Otherwise a black hole could clear itself
+/// by ending its meetings.
+#[derive(Default)]
+pub(super) struct Departed(BTreeMap<NodeId, (Instant, Suspicion)>);
 
 impl Suspicion {
     pub fn is_suspect(&self) -> bool {
@@ -64,6 +74,26 @@ impl Suspicion {
 }
 
 impl Core {
+    pub(super) fn suspend_suspicion(&mut self, peer: NodeId, mut suspicion: Suspicion) {
+        let now = self.now();
+        let stalls = self.flows.iter().filter_map(|(&id, flow)| Some((id, flow.stall.filter(|one| one.with == peer)?)));
+        suspicion.left_over = stalls.min_by_key(|(_, stall)| stall.since).or(suspicion.left_over);
+        let Departed(departed) = &mut self.relay.departed;
+        departed.retain(|_, (at, _)| now - *at < REMEMBERED_FOR);
+        if suspicion.is_suspect || suspicion.left_over.is_some() {
+            departed.insert(peer, (now, suspicion));
+        }
+    }
+
+    /// The time for which it was away does not count against it.
+    pub(super) fn resume_suspicion(&mut self, peer: NodeId) -> Option<Suspicion> {
+        let (left_at, mut suspicion) = self.relay.departed.0.remove(&peer)?;
+        let away = Some(self.now() - left_at).filter(|&away| away < REMEMBERED_FOR)?;
+        let left_over = suspicion.left_over.as_mut().map(|(_, stall)| &mut stall.since);
+        suspicion.unanswered_since.iter_mut().chain(left_over).for_each(|since| *since += away);
+        Some(suspicion)
+    }
+
     /// Looks for a neighbour that sits on the flow. Returns when to look again.
     pub(super) fn review_successors(&mut self, id: FlowId) -> Option<Instant> {
         let (now, route) = (self.now(), self.router.route(id.destination));
@@ -78,12 +108,15 @@ impl Core {
             };
         let neighbour = self.neighbours.get_mut(&with).filter(|_| with != id.destination)?;
         if neighbour.suspicion.is_suspect() {
-            if via != with {
-                self.take_up_again(id, &given);
+            if via == with {
+                return self.router.look_further(id.destination, now);
             }
+            self.take_up_again(id, &given);
             return None;
         }
-        let since = earlier.filter(|old| (old.seq, old.with) == (seq, with)).map_or(now, |old| old.since);
+        let left_over = neighbour.suspicion.left_over.filter(|&(flow, _)| flow == id).map(|(_, stall)| stall);
+        let same = [left_over, earlier].into_iter().flatten().find(|old| (old.seq, old.with) == (seq, with));
+        let since = same.map_or(now, |old| old.since);
         flow.stall = Some(Stall { seq, with, since });
         let owes_word = !given.is_empty() || !neighbour.holds.contains(&Queue::of(id, false));
         if let Some(due) = neighbour.suspicion.handle_stall(since, owes_word, now) {

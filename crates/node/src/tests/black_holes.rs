@@ -180,3 +180,34 @@ fn a_post_whose_application_is_down_makes_nobody_suspect() {
     mesh.run_for(30);
     assert_eq!((mesh.bodies(1).len(), mesh.hosts[&4].reports.len()), (40, 40));
 }
+
+/// Sensor 7, at the end of a line, sends "fire" and then a reading at each of the rogue's restarts.
+#[track_caller]
+fn assert_restarts_do_not_help<C: Conduct>(next_to: &[u32], stays_s: u64, within_s: u64, conduct: impl Fn() -> C) {
+    let links: Vec<_> = (1..7).map(|node| (node, node + 1)).collect();
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor, Sensor, Sensor, Sensor], &links);
+    mesh.capture(next_to, conduct());
+    mesh.run_for(30);
+    mesh.send(7, 1, Reading, b"fire");
+    for _ in 0..within_s / stays_s {
+        mesh.run_for(stays_s);
+        mesh.capture(next_to, conduct());
+        mesh.send(7, 1, Reading, b"calm");
+    }
+    assert!(mesh.bodies(1).contains(&"fire"), "{next_to:?}, {stays_s}");
+}
+
+#[test]
+fn one_that_is_believed_by_every_neighbour_that_could_take_its_place() {
+    assert_restarts_do_not_help(&[6, 7], 400, 400, || black_hole);
+    assert_restarts_do_not_help(&[4, 5, 6, 7], 900, 900, || black_hole);
+}
+
+#[test]
+fn one_that_keeps_ending_its_meetings() {
+    for stays_s in [5, 15, 45, 100] {
+        assert_restarts_do_not_help(&[6, 7], stays_s, 400, || black_hole);
+        // Each neighbour in turn must find it out.
+        assert_restarts_do_not_help(&[4, 5, 6, 7], stays_s, 900, || black_hole);
+    }
+}

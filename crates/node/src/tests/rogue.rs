@@ -32,7 +32,8 @@ pub struct Voice {
 
 impl Rogue {
     pub fn new(credentials: Credentials, now: Now, conduct: impl Conduct) -> Self {
-        let link = Link::new(credentials.clone(), &[RADIO], now.mono, [0; 32]);
+        let seed = blake3::hash(&now.mono.as_millis().to_bytes()).into();
+        let link = Link::new(credentials.clone(), &[RADIO], now.mono, seed);
         let voice = Voice { keyring: Keyring::new(credentials), now, queues: BTreeMap::new() };
         Self { link, voice, conduct: Box::new(conduct) }
     }

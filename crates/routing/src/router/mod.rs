@@ -215,6 +215,17 @@ impl Router {
         }
     }
 
+    /// The route to `destination` is through a suspect, which may also be sitting on the refresh that would unlock another.
+    /// Returns when to call it again.
+    pub fn look_further(&mut self, destination: NodeId, now: Instant) -> Option<Instant> {
+        let gradient = self.gradients.get_mut(destination)?;
+        let (was_starved, again_at) = (gradient.starved().is_some(), gradient.look_further(now));
+        if was_starved && gradient.starved().is_none() {
+            self.unsettled.insert(destination);
+        }
+        again_at
+    }
+
     pub fn part(&mut self, peer: NodeId, now: Instant) {
         self.neighbours.remove(&peer);
         self.told_of_me.remove(&peer);
