@@ -46,6 +46,8 @@ pub struct Host {
 
 pub struct Mesh {
     now: Instant,
+    /// The Unix time at which it began.
+    pub began_ms: i64,
     starts: u8,
     pub authority: Authority,
     pub roster: Roster,
@@ -53,6 +55,7 @@ pub struct Mesh {
     pub decrees: Vec<Decree>,
     caps: BTreeMap<u32, u64>,
     burnt: BTreeSet<u32>,
+    old_disks: BTreeMap<u32, SimDisk>,
     pub hosts: BTreeMap<u32, Host>,
     rogue: Option<Rogue>,
     links: BTreeSet<(u32, u32)>,
@@ -76,12 +79,14 @@ impl Mesh {
         let caps = caps.iter().copied().collect();
         let mut mesh = Self {
             now,
+            began_ms: 1_800_000_000_000,
             starts,
             authority,
             roster,
             decrees,
             caps,
             burnt,
+            old_disks: BTreeMap::new(),
             hosts,
             rogue,
             links: BTreeSet::new(),
@@ -107,7 +112,7 @@ impl Mesh {
         let leaves_reports = self.hosts.get(&node).is_some_and(|host| host.leaves_reports);
         let (disk, reads, inbox, reports) = match self.hosts.remove(&node) {
             Some(Host { disk, reads, inbox, reports, .. }) => (disk, reads, inbox, reports),
-            None => (SimDisk::new(), [first_read; 2], Vec::new(), Vec::new()),
+            None => (self.old_disks.remove(&node).unwrap_or_default(), [first_read; 2], Vec::new(), Vec::new()),
         };
         disk.power_loss(1);
         let mut store = LogStore::open(disk.clone(), self.caps.get(&node).copied().unwrap_or(CAP_BYTES)).unwrap();
@@ -133,6 +138,13 @@ impl Mesh {
     pub fn burn(&mut self, node: u32) {
         self.hosts.remove(&node);
         self.burnt.insert(node);
+    }
+
+    /// Starts a node, with a new application, on a disk that another release wrote.
+    pub fn start_on(&mut self, node: u32, disk: SimDisk) {
+        self.burn(node);
+        self.old_disks.insert(node, disk);
+        self.start(node);
     }
 
     /// Puts a captured sensor next to `neighbours`.
@@ -268,7 +280,7 @@ impl Mesh {
     }
 
     fn clocks(&self) -> Now {
-        Now { mono: self.now, wall_ms: 1_800_000_000_000 + self.now.as_millis() as i64 }
+        Now { mono: self.now, wall_ms: self.began_ms + self.now.as_millis() as i64 }
     }
 
     fn drain(&mut self, node: u32) {

@@ -410,3 +410,44 @@ fn a_carrier_that_has_old_seals_from_a_mirror_takes_the_new_from_their_source() 
     }
     assert_eq!(mesh.bodies(1), ["reading"]);
 }
+
+#[test]
+fn a_source_whose_mirror_is_revoked_counts_it_no_more_and_finds_another() {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor, Sensor], &[(2, 3)]);
+    let id = mesh.send(3, 1, Reading, b"reading");
+    mesh.run_for(60);
+    assert!(mesh.owes(2, id));
+    mesh.publish(3, revocation(2));
+    mesh.run_for(1);
+    assert_eq!(mesh.status(3).on_one_disk, 1);
+    mesh.connect(3, 4);
+    // As long as it waits for any mirror that has gone.
+    mesh.run_for(75);
+    assert!(mesh.owes(4, id));
+}
+
+/// The source is cut off for good once it has a mirror, and then `rekeyed` gets new keys.
+fn assert_a_mirrors_copy_outlives_new_keys(rekeyed: u32) {
+    let mut mesh = Mesh::new(&[Post, Sensor, Sensor], &[(2, 3)]);
+    mesh.send(3, 1, Reading, b"reading");
+    mesh.run_for(60);
+    mesh.cut(2, 3);
+    rekey(&mut mesh, rekeyed, &[1]);
+    mesh.connect(1, 2);
+    mesh.run_for(600);
+    assert!(!mesh.bodies(1).is_empty(), "lost with its key");
+}
+
+/// A known failure: journal/bug-revocation-loses-a-burnt-sources-messages.md.
+#[test]
+#[should_panic(expected = "lost with its key")]
+fn a_burnt_sources_reading_outlives_the_revocation_of_its_own_key() {
+    assert_a_mirrors_copy_outlives_new_keys(3);
+}
+
+/// The same.
+#[test]
+#[should_panic(expected = "lost with its key")]
+fn a_burnt_sources_reading_outlives_the_revocation_of_its_posts_key() {
+    assert_a_mirrors_copy_outlives_new_keys(1);
+}

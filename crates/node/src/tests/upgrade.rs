@@ -1,19 +1,35 @@
-//! A power cut while a store of an earlier release is first opened loses nothing. fixtures/README.md says what is in them.
+//! A store of an earlier release loses nothing when it is first opened, and works again if it was jammed. fixtures/README.md says what is in them.
 
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 use std::{fs, iter};
 
+use embermesh_bundle::Class::{Reading, Task};
+use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Instant, Now};
 use embermesh_store::{Disk, LogStore, PeekDisk, SimDisk};
-use embermesh_trust::Credentials;
+use embermesh_trust::{Authority, Credentials};
+use tempfile::TempDir;
 
-use super::mesh::RADIO;
+use super::mesh::{Mesh, RADIO};
+use crate::api::Outcome::{Delivered, Expired};
 use crate::api::{Delivery, Entry, Read, Reply, Request, RequestId};
 use crate::{Config, Node, Tuning};
 
 const CAP_BYTES: u64 = 4_000_000;
+
+fn unpack(fixture: &str) -> TempDir {
+    let fleet = tempfile::tempdir().unwrap();
+    let archive = &format!("{}/../../fixtures/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&fleet).status().unwrap().success());
+    fleet
+}
+
+fn a_minute_after(fleet: &TempDir) -> i64 {
+    let written_at: i64 = fs::read_to_string(fleet.path().join("written-at")).unwrap().trim().parse().unwrap();
+    (written_at + 60) * 1000
+}
 
 fn copy_of(folder: &Path) -> SimDisk {
     let (real, disk) = (PeekDisk::open(folder).unwrap(), SimDisk::new());
@@ -78,11 +94,8 @@ fn a_power_cut_at_any_write_of_the_first_start_loses_nothing() {
 }
 
 fn cut_power_at_every_write(release: &str, nodes: &[u32]) {
-    let fleet = tempfile::tempdir().unwrap();
-    let archive = &format!("{}/../../fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&fleet).status().unwrap().success());
-    let written_at: i64 = fs::read_to_string(fleet.path().join("written-at")).unwrap().trim().parse().unwrap();
-    let now = Now { mono: Instant::ZERO, wall_ms: (written_at + 60) * 1000 };
+    let fleet = unpack(release);
+    let now = Now { mono: Instant::ZERO, wall_ms: a_minute_after(&fleet) };
     for &node in nodes {
         let folder = fleet.path().join(format!("nodes/{node}"));
         let (old, credentials) =
@@ -103,5 +116,34 @@ fn cut_power_at_every_write(release: &str, nodes: &[u32]) {
             outcomes.fold(false, |any, this| any | this)
         };
         assert!((0..).take_while(is_cut_short).count() >= 3);
+    }
+}
+
+#[test]
+fn stores_that_0_3_0_had_jammed_report_all_that_they_accepted_and_work_again() {
+    let fleet = unpack("0.3.0-jammed");
+    for node in [2, 3, 4] {
+        let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor, Sensor], &[], &[(node, 128_000)]);
+        mesh.authority = Authority::load(&fleet.path().join("authority")).unwrap();
+        mesh.roster = mesh.roster.iter().map(|old| mesh.authority.certify(old.node, old.role, old.issuer, 0)).collect();
+        mesh.began_ms = a_minute_after(&fleet);
+        mesh.hosts.clear();
+        mesh.start(1);
+        mesh.start_on(node, copy_of(&fleet.path().join(format!("nodes/{node}/data"))));
+        mesh.connect(1, node);
+        mesh.run_for(90);
+
+        let accepted = fs::read_to_string(fleet.path().join(format!("accepted-{node}"))).unwrap_or_default();
+        assert_eq!(accepted.lines().count() > 1000, node != 4);
+        for id in accepted.lines() {
+            assert_eq!(mesh.outcomes(id.parse().unwrap()).last(), Some(&Expired), "{id}");
+        }
+        assert_eq!(mesh.core(node).keyring.revocations().len() > 400, node == 4);
+        mesh.cut(1, node);
+        let mut ids: Vec<_> = (0..100).map(|_| mesh.send(node, 1, Reading, &[b'x'; 300])).collect();
+        ids.push(mesh.send(1, node, Task, b"task"));
+        mesh.connect(1, node);
+        mesh.run_for(90);
+        assert!(ids.iter().all(|&id| mesh.outcomes(id) == [Delivered]), "{node}");
     }
 }
