@@ -1,21 +1,24 @@
 # A crash at hand-over leaves a task that never ran `in_doubt`
 
-**Still open.** No node can mend it by itself.
+**Still open.** Two fixes were built, and no design can close it for a plain reader. The report is true: the node cannot tell.
 
 **Found by** the exhaustive check, and shown on real processes by the tester of the clients' record, a model.
 
 **Shows as** `overdue`, then `in_doubt`, if a device is killed within a millisecond of handing a task over, and the lifetime ends before the next read.
 
-**Why.** Take two histories. In one, the node syncs that it is serving the task and dies before the reply is written. In the other, the reply arrives, the application starts the task, and both lose
-power before it stores anything. The node's disk, the application's position and its record are the same in both. `expired` is false in the second, so it cannot be said in the first.
+**Proof.** Writing the reply and writing the disk are two steps, and the power can fail between any two. Take the last moment before the reply leaves, and the first after it, with no write to the disk between.
+Cut the power at each. In the second history the application starts the task, and is cut off before it stores anything. Both come back with the same disk, position and record, so the node must say the same in both.
+`expired` is false in the second and `delivered` in the first. Only `in_doubt` is true in both.
 
-**Ways that were weighed.**
+**What was tried.** The script aims some 75 kills in a run. Unchanged, it fails within 8 to 18 tasks, in 3 runs of 3.
 
-| way | why not |
-| --- | --- |
-| Ask for the application's record after an unclean stop, and expire what it lacks. | A record is stored after the work. A power cut during any task would then be reported `expired`, which trades a millisecond of true doubt for minutes of false certainty. |
-| Write an unsynced mark just before the reply. | It narrows the window for a kill, closes nothing, and does nothing for a power cut. |
-| Let a reader say that it has been running throughout, and got no reply. | It is sound for an application that outlives its node, but is a new call, and helps no reader that does not make it. |
+| way | the script | why it lost |
+| --- | --- | --- |
+| `experiments/unserved-after-a-restart.patch`: what is asked for again counts as never served | passes | Six tests of `served` fail: a task that was in the application's hand is reported `expired`. The finder's idea, to expire what the record lacks, does the same, since a record is stored after the work. |
+| `experiments/unsynced-served-mark.patch`: the daemon notes each page in an unsynced file just before the reply, and believes that within one boot | passes 2 runs of 3, with 1 doubt in 456 tasks | It takes the sync out of the window, but the step from the file to the socket remains, and a power cut gains nothing. A file that a failed write leaves stale would give a false `expired`, which is worse than a true doubt. |
+| A reader says that it ran throughout and got no reply | not built | It is sound for an application that outlives its node, but is a new call, and the script's reader does not make it. |
+
+**What was mended.** A process that outlives [a failed commit](bug-failed-sync-leaves-a-doubt.md) does know, and no longer doubts.
 
 **The check.** The exhaustive check tries plain keys again, and allows `in_doubt` only for a task in a reply that it dropped itself, or if the crash fell within a commit and the disk marks the task as served.
 The strict form had lacked only that second case. Counting just the replies that the commit would have released was tried, and is too narrow: a task can go stale while its mark is being synced, and

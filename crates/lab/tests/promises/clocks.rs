@@ -315,3 +315,19 @@ fn an_issuer_that_returns_among_strangers_asks_a_former_neighbour_for_its_time_o
         }
     }
 }
+
+/// An open bug. The truck and the device see just what they would if both their clocks were an hour ahead.
+#[test]
+#[should_panic(expected = "the live task waits")]
+fn a_device_passes_a_task_that_went_stale_while_its_carrier_was_off() {
+    use embermesh_bundle::Role::{Post, Sensor, Truck};
+    let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+    let [_, live] = [1800.0, DAY_S].map(|lifetime_s| mesh.task(1, 2, lifetime_s));
+    mesh.meet(1, 3, 30.0);
+    mesh.act(3, [Kill]);
+    mesh.run_for(HOUR_S);
+    mesh.act(3, [Start]);
+    mesh.meet(2, 3, 90.0);
+    assert!(mesh.holds(2, live) || mesh.delivered(2) == [live]);
+    assert!(mesh.delivered(2) == [live], "the live task waits");
+}

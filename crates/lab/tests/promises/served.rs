@@ -189,13 +189,14 @@ fn a_task_that_was_served_is_not_reported_expired_after_a_month_apart() {
 fn a_replaced_device_that_is_read_once_in_each_start_passes_a_missing_task_from_after_its_loss() {
     let mut mesh = pair();
     mesh.act(2, WIPE);
-    mesh.meet(1, 2, 60.0);
+    mesh.run_for(20.0);
     mesh.act(2, [Action::StopApplication]);
     let before = mesh.disk(1).data_bytes();
     let missing = mesh.send(1, 2, Class::Task, &[0; 2000], 30.0).unwrap();
     mesh.disk(1).scramble_at(before + 1000, 16);
     let next = mesh.task(1, 2, DAY_S);
     mesh.meet(1, 2, 10.0);
+    assert!(mesh.holds(2, next) && !mesh.holds(2, missing));
     mesh.act(1, WIPE);
     mesh.act(2, POWER_CUT);
     mesh.connect(1, 2);
