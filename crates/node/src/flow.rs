@@ -91,8 +91,10 @@ pub struct Absence {
 #[derive(Debug, Default)]
 pub struct Flow {
     pub holdings: Holdings,
-    /// The part of `kept` that may still be given a new mirror.
+    /// The part of `kept`, or at their destination of `alone`, that may still be given a new mirror.
     pub repairable: Ranges,
+    /// They wait at their destination, and at the last chores no neighbour in earshot had them.
+    pub alone: Ranges,
     /// Their destination has them in doubt.
     pub in_doubt: Ranges,
     /// Their source has raised `overdue`.
@@ -182,7 +184,7 @@ impl Flow {
         mut dispose: impl FnMut(Held, &mut Vault),
     ) {
         let removed = self.holdings.remove(pieces, proof, |held| dispose(held, vault));
-        let marks = [&mut self.repairable, &mut self.overdue, &mut self.in_doubt, &mut self.too_old];
+        let marks = [&mut self.repairable, &mut self.alone, &mut self.overdue, &mut self.in_doubt, &mut self.too_old];
         let hints = [
             &mut self.sole_copy,
             &mut self.fresh,
@@ -232,7 +234,9 @@ impl Flow {
         ];
         of_held.into_iter().try_for_each(|set| require_within(set, held))?;
         require_within(("no_share", &self.no_share), spent)?;
-        require_within(("repairable", &self.repairable), kept)?;
+        require_within(("alone", &self.alone), held)?;
+        let in_need = if id.destination == me { ("alone", &self.alone) } else { kept };
+        require_within(("repairable", &self.repairable), in_need)?;
         require_within(("overdue", &self.overdue), kept)?;
         self.absences.iter().try_for_each(|absence| require_within(("absence", &absence.pieces), kept))?;
         if id.source == me {

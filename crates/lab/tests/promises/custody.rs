@@ -1,6 +1,7 @@
 //! What is accepted is kept, moves on, and arrives once.
 
 mod full_air;
+mod last_disk;
 mod second_copies;
 
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};

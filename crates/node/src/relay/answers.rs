@@ -46,7 +46,8 @@ impl Core {
                 self.gain_mirror(id, from, &taken);
             }
         }
-        if let Some((Reason::Invalid, pieces)) = refused {
+        // A destination has checked the seals itself.
+        if let Some((Reason::Invalid, pieces)) = refused.filter(|_| id.destination != self.me) {
             self.dispute(id, from, &pieces);
         }
     }

@@ -97,7 +97,7 @@ impl Outlook<'_> {
             let is_awaited = one.mirror_asked_at.is_some() && !self.is_unresponsive(one.node);
             one.contenders > 0 && (is_awaited || !self.has_come(one.mirrors_paid_at))
         };
-        self.next_hop().is_some()
+        (self.next_hop().is_some() || self.id.destination == self.core.me)
             && !self.id.class.is_urgent()
             && self.core.neighbours.values().any(|one| is_unpaid(one))
     }
@@ -129,11 +129,12 @@ impl Outlook<'_> {
             let lasting = neighbour.stays_put() && !(core.role.is_carrier() && neighbour.role == Role::Sensor);
             let has_it = flow.exchange(neighbour.node).is_some_and(|exchange| exchange.has.contains(first));
             let on_the_way = self.next_hop().or(self.uplink) == Some(neighbour.node);
-            let is_source = neighbour.node == self.id.source;
+            // A mirror gives pieces back to their source. But what has arrived would only be outstanding there again.
+            let suits = (neighbour.node == self.id.source) != (self.id.destination == core.me);
             let is_partner = flow.exchange(neighbour.node).is_some_and(|exchange| !exchange.mirrors.is_empty());
             (
                 !self.is_unresponsive(neighbour.node),
-                is_source,
+                suits,
                 lasting,
                 has_it,
                 on_the_way,
@@ -160,6 +161,8 @@ impl Outlook<'_> {
             }
             if exchange.peer == self.id.destination {
                 unpaired.subtract(&exchange.succeeds);
+            } else if self.id.destination == self.core.me {
+                unpaired.subtract(&exchange.has);
             }
         }
         unpaired
@@ -232,7 +235,8 @@ impl Core {
         }
         flow.absences.retain(|absence| !absence.pieces.is_empty());
         flow.open_exchange(peer, self.relay.rounds).mirrors.add(pieces);
-        if let Some(partner) = self.neighbours.get_mut(&peer).filter(|_| self.router.route(id.destination).is_some()) {
+        let is_paced = id.destination == self.me || self.router.route(id.destination).is_some();
+        if let Some(partner) = self.neighbours.get_mut(&peer).filter(|_| is_paced) {
             let airtime_us = flow.bytes_of(&new) * u64::from(partner.cost) / 1000;
             let price = Duration::from_micros(airtime_us * u64::from(partner.contenders) * CHANNEL_PARTS);
             partner.mirrors_paid_at = partner.mirrors_paid_at.max(self.clock.now()) + price;

@@ -2,13 +2,16 @@
 //!
 //! So a piece that has no mirror yet travels with the right to make one, and that right moves with its custody. A
 //! custodian that is left alone with such a piece, and cannot move it on, becomes its keeper.
+//!
+//! A destination can be left alone too, with a message that it has not answered. It cannot tell whether any keeper is
+//! left, so it makes mirrors of its own.
 
 use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Ranges};
 
 use super::mirrors_for;
-use crate::core::Core;
+use crate::core::{Core, flows_to};
 use crate::flow::{Flow, Held};
 use crate::wire::Purpose;
 
@@ -25,6 +28,18 @@ impl Flow {
             _ => 1,
         }
     }
+
+    /// Finds the whole messages that their destination has had alone at two chores running.
+    fn review_alone(&mut self) {
+        let unshared = self.exchanges.iter().fold(self.sendable(), |left, exchange| left.without(&exchange.has));
+        let alone = match unshared.is_empty() {
+            true => unshared,
+            false => self.whole_messages(self.held()).map(Held::onward).collect::<Ranges>().intersection(&unshared),
+        };
+        let still_alone = alone.intersection(&self.alone);
+        self.repairable = self.among(&still_alone).filter(|held| held.mirrors > 0).map(|held| held.seq).collect();
+        self.alone = alone;
+    }
 }
 
 impl Core {
@@ -40,6 +55,10 @@ impl Core {
             if self.may_keep(id, &orphans) && self.become_keeper(id, &orphans, None) {
                 self.dirty.insert(id);
             }
+        }
+        for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
+            flow.review_alone();
+            self.dirty.extend((!flow.repairable.is_empty()).then_some(id));
         }
     }
 }

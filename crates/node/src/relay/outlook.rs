@@ -188,6 +188,9 @@ impl<'a> Outlook<'a> {
             })
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
+        if self.id.destination == self.core.me {
+            return (tier != Tier::Fresh).then(mirror)?;
+        }
         let copy = || {
             let (purpose, pieces, min_age) = self.copies_for(neighbour)?;
             attempt(purpose, &pieces, min_age)
@@ -222,6 +225,7 @@ impl<'a> Outlook<'a> {
         match purpose {
             _ if exchange.is_some_and(|exchange| exchange.refusals.any_for(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
+            Purpose::Mirror if self.id.destination == self.core.me => Ranges::default(),
             Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.sole_copy),
             Purpose::Forward => {
                 // A custodian's few bytes are not worth a round trip at every hop, even if some are duplicates.

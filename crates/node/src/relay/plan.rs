@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::may_split;
 use super::outlook::Outlook;
 use crate::core::{Core, LinkCall};
-use crate::flow::{DatedRanges, Held};
+use crate::flow::{DatedRanges, Flow, Held};
 use crate::inbox::Announcement;
 use crate::neighbour::{Action, Tier};
 use crate::wire::Purpose;
@@ -91,18 +91,26 @@ impl Core {
             Some(Announcement::Later(at)) => Some(at),
             None => None,
         };
-        retry_at.into_iter().flatten().chain(notice_at).min()
+        let is_mirroring =
+            |flow: &Flow| !flow.repairable.is_empty() || flow.exchanges.iter().any(|one| !one.transfers.is_empty());
+        let wake_at = self.flows.get(&id).is_some_and(|flow| is_mirroring(flow)).then(|| self.plan_turns(id)).flatten();
+        retry_at.into_iter().chain([notice_at, wake_at]).flatten().min()
     }
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
-        let now = self.now();
         self.heed_cancellations(id);
         self.review_ages(id);
         let retry_at = self.review_disowned(id);
         let query_at = self.inquire(id);
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));
         let ripe_at = id.class.is_urgent().then(|| self.copying(|copies, view| copies.handle_flow(view, id))).flatten();
-        let flow = self.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
+        self.flows.get(&id).filter(|flow| !flow.held().is_empty())?;
+        [self.plan_turns(id), suspicion_at, answer_by, ripe_at, query_at, retry_at].into_iter().flatten().min()
+    }
+
+    /// Queues a flow wherever it has something to send, and returns when that may change.
+    fn plan_turns(&mut self, id: FlowId) -> Option<Instant> {
+        let (now, flow) = (self.now(), self.flows.get(&id)?);
         let outlook = Outlook::new(self, id, flow);
         let mut turns: SmallVec<[(NodeId, Tier, Action, Purpose); 4]> = SmallVec::new();
         for neighbour in self.neighbours.values().filter(|neighbour| outlook.may_concern(neighbour)) {
@@ -132,10 +140,10 @@ impl Core {
                 self.link_calls.push(LinkCall::Wake(peer, tier.lane()));
             }
         }
-        if let Some(demand) = demand {
+        if let Some(demand) = demand.filter(|_| id.destination != self.me) {
             self.router.seek(id.destination, self.keyring.is_post(id.destination), demand, now);
         }
-        [wake_at, suspicion_at, answer_by, ripe_at, query_at, retry_at].into_iter().flatten().min()
+        wake_at
     }
 
     /// A stalled link takes no record, so a mirror's time runs from now. One that is paced may yet wait for its share.

@@ -1,0 +1,104 @@
+//! What waits unread at its destination gets a new second disk when its last other holder is lost.
+
+use embermesh_bundle::Role::{Drone, Post, Sensor};
+use embermesh_lab::faults::Action::{Kill, StartApplication, StopApplication};
+use embermesh_node::api::Outcome;
+
+use crate::*;
+
+/// Node 1 has `sensors` neighbours, and its application has stopped.
+fn unattended(role: Role, sensors: u32) -> Harness {
+    let mut mesh = Harness::new(&[vec![role], vec![Sensor; sensors as usize], vec![Post]].concat());
+    (2..sensors + 2).for_each(|node| mesh.connect(1, node));
+    mesh.run_for(20.0);
+    mesh.act(1, [StopApplication]);
+    mesh
+}
+
+fn outlives_the_disk_of_its_destination(mesh: &mut Harness, id: MessageId) -> bool {
+    mesh.act(1, WIPE);
+    mesh.act(1, [StartApplication]);
+    mesh.run_for(90.0);
+    mesh.delivered(1).contains(&id) || mesh.in_doubt(1).contains(&id)
+}
+
+#[test]
+fn an_unread_message_outlives_its_source_and_later_its_destinations_disk() {
+    for (class, bytes) in [(Class::Alert, 80), (Class::Reading, 300), (Class::Bulk, 100_000)] {
+        for loss in [&WIPE[..], &[Kill]] {
+            for lost_after_s in [5.0, 200.0] {
+                let mut mesh = unattended(Post, 2);
+                let id = mesh.send(2, 1, class, &vec![1; bytes], DAY_S).unwrap();
+                mesh.run_for(lost_after_s);
+                mesh.act(2, loss.to_vec());
+                mesh.run_for(120.0);
+                assert!(outlives_the_disk_of_its_destination(&mut mesh, id), "{class:?} {loss:?} {lost_after_s}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_destination_replaces_a_mirror_that_is_lost_and_releases_the_last() {
+    let mut mesh = unattended(Post, 4);
+    let id = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(5.0);
+    for _ in 0..3 {
+        let holders: Vec<_> = (2..6).filter(|&node| mesh.holds(node, id)).collect();
+        assert_eq!(holders.len(), 1);
+        mesh.cut(1, holders[0]);
+        mesh.act(holders[0], WIPE);
+        mesh.run_for(120.0);
+    }
+    mesh.act(1, POWER_CUT);
+    mesh.run_for(120.0);
+    assert_eq!((2..6).filter(|&node| mesh.holds(node, id)).count(), 1);
+    mesh.act(1, [StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.delivered(1), [id]);
+    assert!((2..6).all(|node| !mesh.holds(node, id)));
+}
+
+#[test]
+fn a_destination_that_roams_leaves_only_a_few_mirrors() {
+    let mut mesh = Harness::new(&[vec![Drone, Post], vec![Sensor; 10]].concat());
+    mesh.act(1, [StopApplication]);
+    let id = mesh.task(2, 1, DAY_S);
+    (2..=12).for_each(|node| mesh.meet(1, node, 200.0));
+    assert_eq!((3..=12).filter(|&node| mesh.holds(node, id)).count(), 3);
+}
+
+#[test]
+fn a_destination_leaves_a_small_neighbour_room_for_others_only_copies() {
+    let mut mesh = with_small_stores(&[Post, Sensor, Sensor, Sensor, Sensor, Sensor], &[6]);
+    mesh.act(1, [StopApplication]);
+    for source in 2..6 {
+        mesh.connect(1, source);
+        mesh.readings(source, 1, 100);
+        mesh.run_for(20.0);
+        mesh.act(source, [Kill]);
+    }
+    mesh.connect(1, 6);
+    mesh.run_for(300.0);
+    let status = mesh.status(6);
+    let percent_full = 100 - 100 * status.store_free_bytes / status.store_capacity_bytes;
+    assert!((45..=56).contains(&percent_full), "{percent_full}");
+}
+
+#[test]
+fn unread_reports_outlive_their_keeper_and_later_their_own_disk() {
+    for loss in [&WIPE[..], &[Kill]] {
+        let mut mesh = unattended(Post, 1);
+        mesh.connect(1, 3);
+        let task = mesh.task(1, 3, DAY_S);
+        mesh.run_for(30.0);
+        assert_eq!((mesh.holdings(2).len(), mesh.holdings(3).len()), (1, 0));
+        mesh.act(2, loss.to_vec());
+        mesh.run_for(120.0);
+        mesh.act(1, WIPE);
+        mesh.act(1, [StartApplication]);
+        mesh.run_for(90.0);
+        assert_eq!(mesh.outcomes(task), [Outcome::Delivered], "{loss:?}");
+        assert_eq!(mesh.holdings(3), []);
+    }
+}
