@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use embermesh_bundle::{
-    Class, FlowId, Instant, Malformed, MessageId, NodeId, Reader, Role, Seq, Variant, Wire, wire_enum,
+    Class, FlowId, Instant, Malformed, MessageId, NodeId, Ranges, Reader, Role, Seq, Variant, Wire, wire_enum,
 };
 
 use crate::api::{MAX_LIFETIME, MAX_PLAN_SPAN, MAX_RESULT_BYTES, Outcome, Refusal, Report, TaskResult, Visit};
@@ -29,8 +29,9 @@ pub enum Control {
     Close { flow: FlowId, spans: Vec<Span> },
     /// The same, as 0.2.0 wrote it. One may have been on its way during an upgrade.
     CloseV1 { flow: FlowId, spans: Vec<Span>, marked: Vec<Marked> },
-    /// From a source: it knows every outcome below this, so the gaps there need not be remembered.
-    Floor { flow: FlowId, floor: Seq },
+    /// From a source: it knows every outcome below this, and in these stretches above, so the gaps there need not be
+    /// remembered.
+    Floor { flow: FlowId, floor: Seq, known: Trailing<Ranges> },
     /// From a destination: how some messages ended. The source passes it on to its mirrors, and back to a device that
     /// has since lost its disk.
     Outcomes(SharedNotice),
@@ -65,7 +66,7 @@ wire_enum!(Control {
     8 => Close { flow, spans },
     9 => Vouch { query, can_wait },
     10 => Vouched { query, voucher, hindsight },
-    11 => Floor { flow, floor },
+    11 => Floor { flow, floor, known },
     20 => Lodge(lodged),
     21 => Returned(lodged),
     80 => HeldUp(holdup),
@@ -200,8 +201,8 @@ impl Core {
             {
                 self.destination().close(flow, &spans, sent)
             }
-            Ok(Control::Floor { flow, floor }) if between(&flow, sender, self.me) => {
-                self.destination().hear_floor(flow, floor)
+            Ok(Control::Floor { flow, floor, known }) if between(&flow, sender, self.me) => {
+                self.destination().hear_floor(flow, floor, &known.0.unwrap_or_default())
             }
             Ok(Control::Vouch { query, can_wait }) if between(&query.flow, self.me, sender) => {
                 self.source().vouch(query, can_wait.0 == Some(true), sent)

@@ -278,7 +278,7 @@ impl Mesh {
     fn any_notice(&self, signer: usize, dice: &mut Dice) -> SharedNotice {
         let flow = FlowId { destination: NodeId(signer as u32), ..self.any_flow(dice.below(ROLES.len()), dice) };
         let [delivered, expired, in_doubt] = [(); 3].map(|()| Ranges::from(dice.number()..dice.number()));
-        let tally = Tally { floor: dice.number(), delivered, expired, in_doubt };
+        let tally = Tally { floor: dice.number(), delivered, expired, in_doubt, ..Tally::default() };
         SharedNotice(Arc::new(self.cores[signer].keyring.sign_notice(flow, tally, 0)))
     }
 

@@ -223,7 +223,12 @@ impl Keyring {
     /// The tasks in doubt below `end` are [given up](Notice::given_up).
     pub fn sign_notice(&self, flow: FlowId, tally: Tally, end: Seq) -> Notice {
         let says_more = flow.class == Class::Task && tally.in_doubt.first().is_some_and(|first| first < end);
-        self.sign_tally(flow, tally, None, if says_more { end.to_bytes() } else { Vec::new() })
+        let extra = match says_more {
+            _ if !tally.forgotten.is_empty() => (end, tally.forgotten.clone()).to_bytes(),
+            true => end.to_bytes(),
+            false => Vec::new(),
+        };
+        self.sign_tally(flow, tally, None, extra)
     }
 
     pub fn sign_pending(&self, flow: FlowId, pending: Pending) -> Notice {

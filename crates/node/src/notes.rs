@@ -43,6 +43,13 @@ pub enum Note {
         tally: Tally,
         touched: Stamp,
     },
+    /// One whose tally has [forgotten](Tally::forgotten) something.
+    ThinnedLedger {
+        flow: FlowId,
+        tally: Tally,
+        touched: Stamp,
+        forgotten: Ranges,
+    },
     Issuer(Issuer),
     InboxMarks(Marks),
     InboxRun {
@@ -161,12 +168,20 @@ wire_enum!(Note {
     90 => Ended(ended),
     100 => Fold(fold),
     101 => PackedReports(reports),
+    102 => ThinnedLedger { flow, tally, touched, forgotten },
     110 => RevokedKeys(page),
     111 => Generation(generation),
     115 => Published(decree),
 });
 
 impl Note {
+    pub fn ledger(flow: FlowId, tally: Tally, touched: Stamp) -> Self {
+        match tally.forgotten.is_empty() {
+            true => Self::Ledger { flow, tally, touched },
+            false => Self::ThinnedLedger { flow, forgotten: tally.forgotten.clone(), tally, touched },
+        }
+    }
+
     /// A hash of the note's `bytes` if a message could be delivered wrongly without it, and otherwise zero.
     pub fn fingerprint(&self, bytes: &[u8]) -> u32 {
         let counts = match bytes[0] {
@@ -178,6 +193,7 @@ impl Note {
                     | Self::MayHaveRun { .. }
                     | Self::Calendar(_)
                     | Self::Ledger { .. }
+                    | Self::ThinnedLedger { .. }
                     | Self::Issuer(_)
                     | Self::InboxMarks(_)
                     | Self::InboxRun { .. }
@@ -198,7 +214,7 @@ impl Note {
             Self::Ended(ended) => Some(ended.noted.at),
             Self::Listed(listings) => listings.iter().map(|one| one.stamp.at).max(),
             Self::Pack(pack) => Some(pack.packed.at),
-            Self::Ledger { touched, .. } => Some(touched.at),
+            Self::Ledger { touched, .. } | Self::ThinnedLedger { touched, .. } => Some(touched.at),
             Self::UnreadSince(at) => Some(*at),
             Self::Grace(reads) => reads.last().copied(),
             Self::FlightPlan(plan) => Some(plan.published.at),

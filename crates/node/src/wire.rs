@@ -259,7 +259,8 @@ pub struct Notice {
     pub pending: Option<Box<Pending>>,
     /// Left out by posts, whose certificates every node has.
     pub certificate: Option<Box<Certificate>>,
-    /// Optional signed fields. The first is for [`Notice::given_up`]. Relays pass on those of a later release.
+    /// Optional signed fields. The first is for [`Notice::given_up`], and the second is [`Tally::forgotten`].
+    /// Relays pass on those of a later release.
     pub extra: Vec<u8>,
     pub signature: Signature,
 }
@@ -296,13 +297,14 @@ impl Wire for Notice {
     }
 
     fn decode(input: &mut Reader) -> Result<Self, Malformed> {
-        let ((flow, tally), flags): (_, u8) = input.get()?;
+        let ((flow, mut tally), flags): ((_, Tally), u8) = input.get()?;
         let certificate = (flags & 1 != 0).then(|| input.get()).transpose()?;
         let extra: Vec<u8> = (flags & 2 != 0).then(|| input.get()).transpose()?.unwrap_or_default();
         let pending = (flags & 4 != 0).then(|| input.get()).transpose()?;
         if flags > 7 || extra.len() > usize::from(u8::MAX) {
             return Err(Malformed("a notice has fields that no release writes"));
         }
+        (_, tally.forgotten) = Reader::new(&extra).get::<(Seq, Ranges)>().unwrap_or_default();
         Ok(Self { flow, tally, pending, certificate, extra, signature: input.get()? })
     }
 }

@@ -14,15 +14,16 @@ use crate::room::Arrival;
 use crate::wire::Reason;
 
 impl Destination<'_> {
-    /// Takes a source's word of its floor, when no piece has brought it. Returns false if there is no room to note it.
-    pub fn hear_floor(&mut self, id: FlowId, floor: Seq) -> bool {
+    /// Takes a source's word of its floor, and of what is `known` above it. Returns false if there is no room to note it.
+    pub fn hear_floor(&mut self, id: FlowId, floor: Seq, known: &Ranges) -> bool {
         if self.inbox.ledgers.get(&id).is_none() {
             return true;
         }
-        let fits = self.can_amend(id, 0);
+        let fits = self.can_amend(id, known.iter().len());
         if fits {
             self.raise_floor(id, floor);
-            self.amend(id, |_| {});
+            let known = known.without(&self.ledger_mut(id).queued);
+            self.amend(id, |tally| tally.forget(&known));
         }
         fits
     }

@@ -107,10 +107,12 @@ impl Ledger {
         Some(())
     }
 
-    /// Whether its tally is synced, and is all that there is to remember.
+    /// Whether its tally is synced, and a pack can hold all that there is to remember.
     pub(super) fn is_finished(&self) -> bool {
         let pending = [&self.queued, &self.once_in_doubt, &self.lacked, &self.untold, &self.may_have_run.0];
-        pending.iter().all(|set| set.is_empty()) && self.published.arrived() == self.tally.arrived()
+        pending.iter().all(|set| set.is_empty())
+            && self.tally.forgotten.is_empty()
+            && self.published.arrived() == self.tally.arrived()
     }
 
     /// Whether its tally alone would let a message expire that was served.
@@ -155,9 +157,12 @@ impl Destination<'_> {
         let progress = |ledger: &Ledger| (ledger.touched.at, ledger.tally.closed().count());
         let Some(mut other) = self.inbox.ledgers.replace(id, ledger) else { return };
         let ledger = self.ledger_mut(id);
-        if progress(&other) > progress(ledger) {
+        // Notes are read in the order of their tags, so the other may have been begun only to hold this.
+        let may_have_run = std::mem::take(&mut other.may_have_run);
+        if other.slot.is_written() && progress(&other) > progress(ledger) {
             std::mem::swap(ledger, &mut other);
         }
+        ledger.may_have_run = may_have_run;
         other.erase(self.vault);
     }
 
@@ -172,7 +177,6 @@ impl Destination<'_> {
         }
     }
 
-    /// The flow's ledger has been recovered, since notes are read in the order of their tags.
     pub(super) fn recover_may_have_run(&mut self, id: FlowId, pieces: &Ranges, slot: NoteSlot) {
         let (known, kept) = &mut self.ledger_mut(id).may_have_run;
         known.add(pieces);
@@ -187,7 +191,9 @@ impl Destination<'_> {
 
     /// The size of a ledger's note after it has changed in `ranges` places.
     pub(super) fn ledger_bytes(&self, id: FlowId, ranges: usize) -> usize {
-        let bytes = |ledger: &Ledger| ledger.tally.to_bytes().len() + 12 * ledger.may_have_run.0.iter().len();
+        let bytes = |Ledger { tally, may_have_run, .. }: &Ledger| {
+            tally.to_bytes().len() + 12 * (tally.forgotten.iter().len() + may_have_run.0.iter().len())
+        };
         self.inbox.ledgers.get(&id).map_or(0, bytes) + 12 * ranges.min(MOST_RANGES_CHARGED) + 64
     }
 
@@ -207,7 +213,7 @@ impl Destination<'_> {
         ledger.touched = touched;
         let (tally, mut slot) = (ledger.tally.clone(), std::mem::take(&mut ledger.slot));
         let resolved = ledger.once_in_doubt.extract(&closed);
-        self.vault.rewrite(&mut slot, &Note::Ledger { flow: id, tally: tally.clone(), touched });
+        self.vault.rewrite(&mut slot, &Note::ledger(id, tally.clone(), touched));
         self.ledger_mut(id).slot = slot;
         let flow = self.flows.entry(id).or_default();
         flow.discard(&closed, Proof::Ledger(&tally), self.vault);

@@ -99,7 +99,10 @@ impl Destination<'_> {
                 || tally.expired.contains(seq - 1)
                 || tally.arrived().contains(seq)
         };
-        self.may_record(id, seq) && self.inbox.ledgers.get(&id).is_none_or(is_affordable)
+        // Live messages may have filled the ledger, and only the gaps between them let their source have them forgotten.
+        let is_one_of_few = |ledger: &Ledger| (ledger.tally.expired.iter().len() as u64) < FRONT_PIECES;
+        let ledger = self.inbox.ledgers.get(&id);
+        ledger.is_some_and(is_one_of_few) || (self.may_record(id, seq) && ledger.is_none_or(is_affordable))
     }
 
     fn most_ledger_bytes(&self) -> u64 {
@@ -118,7 +121,7 @@ impl Destination<'_> {
         let front_end = tally.floor.saturating_add(FRONT_PIECES);
         let extends_front = || tally.arrived().union(held.unwrap_or(&Ranges::default())).covers(front_end - 1..seq);
         // A question about what is here already adds nothing.
-        let is_known = || sets.clone().any(|set| set.contains(seq));
+        let is_known = || sets.clone().any(|set| set.contains(seq)) || tally.forgotten.contains(seq);
         // Only its source can close a flow's gaps, and that may be gone for good.
         let most_bytes = self.most_ledger_bytes();
         ranges < most

@@ -8,6 +8,7 @@ use crate::core::flows_to;
 use crate::flow::{Held, Proof};
 use crate::log::Kind;
 use crate::notes::Note;
+use crate::tally::Tally;
 use crate::vault::NoteSlot;
 
 impl Destination<'_> {
@@ -24,6 +25,9 @@ impl Destination<'_> {
             }
             Note::Listed(listings) => self.recover_listed(listings, slot),
             Note::Ledger { flow, tally, touched } => self.recover_ledger(flow, Ledger::new(tally, touched, slot)),
+            Note::ThinnedLedger { flow, tally, touched, forgotten } => {
+                self.recover_ledger(flow, Ledger::new(Tally { forgotten, ..tally }, touched, slot))
+            }
             Note::Issuer(issuer) => self.inbox.issuers.recover(issuer, slot),
             Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.vault),
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, slot),

@@ -9,6 +9,7 @@ mod checkups;
 mod devices;
 mod ended;
 mod exposure;
+mod floors;
 mod folded;
 mod health;
 mod holdups;
@@ -84,8 +85,8 @@ struct Outflow {
 pub struct Outbox {
     outflows: BTreeMap<FlowId, Outflow>,
     keys: Keys,
-    /// The last floor that was sent in a message of its own.
-    floor_told: Option<(FlowId, Seq)>,
+    /// The outcomes that the last message about a floor said were known.
+    floor_told: Option<(FlowId, Ranges)>,
     /// There was a start before this one, of which the disk may have lost all or part.
     has_a_past: bool,
     lineage: Lineage,
@@ -199,6 +200,13 @@ impl Outbox {
 
     pub fn next_seq(&self, flow: FlowId) -> Seq {
         self.outflows.get(&flow).map_or(0, |outflow| outflow.numbering.next())
+    }
+
+    /// The numbers that a message of this start may still use.
+    fn yet_to_send(&self, flow: FlowId) -> Ranges {
+        let drafts = self.uploads.values().filter_map(|upload| upload.draft.as_ref());
+        let uploading: Ranges = drafts.filter(|draft| draft.id.flow == flow).map(Draft::pieces).collect();
+        self.outflows.get(&flow).map(|outflow| outflow.numbering.open()).unwrap_or_default().union(&uploading)
     }
 
     /// The lowest piece of a flow whose outcome is still open, given the pieces that are `held`.

@@ -56,6 +56,11 @@ impl Numbering {
         self.unused.first().unwrap_or(self.next)
     }
 
+    /// The unused numbers, and the next.
+    pub fn open(&self) -> Ranges {
+        self.unused.union(&(self.next..self.next + 1).into())
+    }
+
     pub fn standing(&self, pieces: Range<Seq>) -> BookingState {
         let seq = pieces.start;
         match seq {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Wire};
 
 use super::CONCLUDED;
 use super::awaited::{AWAITED_BYTES, Awaited, MOST_UNFOLDED_AT_ONCE, Told};
@@ -10,14 +10,11 @@ use super::reports::PER_BATCH;
 use crate::api::{Outcome, Report};
 use crate::clock::Clock;
 use crate::context::Source;
-use crate::control::Control;
 use crate::flow::{Held, Proof};
 use crate::notes::{Note, Origin};
 use crate::piece::Retried;
 use crate::tally::Tally;
 
-/// Well below what one notice can list, and what the smallest ledger takes.
-const GAPS_WORTH_CLOSING: usize = 64;
 const MOST_FLOWS_REMEMBERED: usize = 8192;
 const MOST_RANGES_REMEMBERED: usize = 256;
 
@@ -27,7 +24,7 @@ impl Source<'_> {
     /// A notice does not show that the destination's application knows of an early end, so only an answer settles that.
     /// Nor does it settle a doubt, which the exact age in a question may clear.
     pub fn conclude_from_notice(&mut self, id: FlowId, tally: &Tally) -> bool {
-        let ended = tally.expired.without(&(0..tally.floor).into());
+        let ended = tally.expired.without(&tally.known_to_source());
         if id.class == Class::Control || (ended.is_empty() && tally.in_doubt.is_empty()) {
             return self.conclude(id, tally);
         }
@@ -45,43 +42,6 @@ impl Source<'_> {
         self.outbox.awaited_in(id).for_each(|one| tally.in_doubt.remove(one.pieces()));
         tally.in_doubt.subtract(&self.outbox.folds.pieces(id));
         self.conclude(id, &tally)
-    }
-
-    /// Messages that expired here are gaps in their destination's ledger, which takes only so many. A piece carries the
-    /// floor of the moment when it was sealed, so only new pieces close them, and there may be none.
-    ///
-    /// A notice lists only some of the gaps, so those that are remembered here count too.
-    pub fn tell_floor(&mut self, id: FlowId, tally: &Tally) {
-        let remembered = self.outbox.remembered.get(&id);
-        let known = remembered.map_or(0, |known| known.expired.without(&(0..tally.floor).into()).iter().len());
-        if known.max(tally.most_ranges()) < GAPS_WORTH_CLOSING {
-            return;
-        }
-        let Some(floor) = self.sure_floor(id) else { return };
-        let told = self.outbox.floor_told.filter(|&(flow, _)| flow == id).map_or(0, |(_, told)| told);
-        if floor >= told.max(tally.floor) + GAPS_WORTH_CLOSING as u64
-            && self.send_control(id.destination, &Control::Floor { flow: id, floor }).is_ok()
-        {
-            self.outbox.floor_told = Some((id, floor));
-            if self.outbox.lowest_awaited(id).is_some() {
-                // Its last question may have found no room in the ledger.
-                self.inquire_afresh(id);
-            }
-        }
-    }
-
-    /// The lowest piece of an open flow whose outcome is not known, if this start can vouch for that.
-    fn sure_floor(&self, id: FlowId) -> Option<Seq> {
-        let awaited = self.outbox.lowest_awaited(id);
-        let lowest = self.flows.get(&id).and_then(|flow| flow.all().next());
-        if id.epoch == self.epoch {
-            return (lowest.is_some() || awaited.is_some()).then(|| self.floor_of(id));
-        }
-        // Below a piece that came back, or a retry, there may be others that a lost disk had and a mirror keeps.
-        let is_first_try = |held: &&Held| {
-            matches!(held.origin, Origin::Accepted | Origin::AcceptedWithReceipt) && !held.retried.is_one()
-        };
-        lowest.filter(is_first_try).map(|lowest| awaited.map_or(lowest.seq, |awaited| awaited.min(lowest.seq)))
     }
 
     /// Reports what an answer to a question settles. Returns whether there was room.

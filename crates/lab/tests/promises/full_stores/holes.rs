@@ -85,10 +85,38 @@ fn behind_a_damaged_reading(storage_bytes: u64, pairs: usize) -> (Harness, Vec<[
 
 #[test]
 fn a_damaged_reading_withholds_no_report_of_later_ones() {
-    let (mesh, ids) = behind_a_damaged_reading(1 << 30, 6000);
-    let [short, live] = [0, 1].map(|which| ids.iter().map(|pair| pair[which]).collect::<Vec<_>>());
-    assert_eq!(mesh.received(1), live);
-    assert!(all_end_as(&mesh, &short, Outcome::Expired));
+    for storage_bytes in [1 << 30, 128_000] {
+        let (mesh, ids) = behind_a_damaged_reading(storage_bytes, 6000);
+        assert_all_ended(&mesh, &ids);
+    }
+}
+
+fn assert_all_ended(mesh: &Harness, pairs: &[[MessageId; 2]]) {
+    let [short, live] = [0, 1].map(|which| pairs.iter().map(|pair| pair[which]).collect::<Vec<_>>());
+    let received = mesh.received(1);
+    assert!(received == live, "{} of {} came", received.len(), live.len());
+    assert!(all_end_as(mesh, &short, Outcome::Expired));
+}
+
+/// The post has forgotten how they ended. A mirror that comes later must still be released, and bring none again.
+#[test]
+fn thousands_of_outcomes_behind_an_oversize_reading_are_forgotten_and_stay_over() {
+    for restarts in [false, true] {
+        let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
+        workload.nodes.iter_mut().zip([128_000, 1 << 30, 1 << 30]).for_each(|(node, cap)| node.storage_bytes = cap);
+        let mut mesh = Harness::of(workload, Options::default());
+        let oversize = mesh.send(2, 1, Class::Reading, &[1; 600_000], DAY_S).unwrap();
+        let ids = by_turns(&mut mesh, [5.0, DAY_S], 4000);
+        mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        mesh.meet(2, 3, 90.0);
+        mesh.meet(1, 2, 180.0);
+        assert_all_ended(&mesh, &ids);
+
+        mesh.act(1, POWER_CUT);
+        mesh.meet(1, 3, 180.0);
+        assert_all_ended(&mesh, &ids);
+        assert!(mesh.holds(3, oversize) && ids.iter().all(|pair| !mesh.holds(3, pair[1])), "{restarts}");
+    }
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! A source tells a destination which outcomes it knows, so that the ledger there need not remember them.
+
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
+
+use super::Told;
+use crate::context::Source;
+use crate::control::{Control, Trailing};
+use crate::flow::Held;
+use crate::notes::Origin;
+use crate::tally::Tally;
+
+/// Well below what one notice can list, and what the smallest ledger takes.
+const GAPS_WORTH_CLOSING: usize = 64;
+/// About as many as a ledger can name.
+const MOST_STRETCHES_TOLD: usize = 64;
+
+impl Source<'_> {
+    /// Messages that expired here are gaps in their destination's ledger, which takes only so many. A piece carries the
+    /// floor of the moment when it was sealed, so only new pieces close them, and there may be none.
+    ///
+    /// A notice lists only some of the gaps, so those that are remembered here count too.
+    pub fn tell_floor(&mut self, id: FlowId, tally: &Tally) {
+        let remembered = self.outbox.remembered.get(&id);
+        let gaps = remembered.map(|known| known.expired.without(&tally.known_to_source())).unwrap_or_default();
+        if gaps.iter().len().max(tally.most_ranges()) < GAPS_WORTH_CLOSING {
+            return;
+        }
+        let Some(floor) = self.sure_floor(id) else { return };
+        let told = self.outbox.floor_told.as_ref().filter(|(flow, _)| *flow == id);
+        let told = told.map_or_else(|| tally.known_to_source(), |(_, told)| told.union(&tally.known_to_source()));
+        let closes_gaps = |known: &Ranges| {
+            let gaps_in = |set: &Ranges| set.intersection(known).without(&told).iter().len();
+            [&gaps, &tally.delivered, &tally.expired].into_iter().any(|set| gaps_in(set) >= GAPS_WORTH_CLOSING / 2)
+        };
+        let known = Some(self.known_above(id, floor)).filter(closes_gaps);
+        let has_risen = Ranges::from(0..floor).without(&told).count() >= GAPS_WORTH_CLOSING as u64;
+        let word = Control::Floor { flow: id, floor, known: Trailing(known.clone()) };
+        if (has_risen || known.is_some()) && self.send_control(id.destination, &word).is_ok() {
+            self.outbox.floor_told = Some((id, known.unwrap_or_default().union(&(0..floor).into())));
+            if self.outbox.lowest_awaited(id).is_some() {
+                // Its last question may have found no room in the ledger.
+                self.inquire_afresh(id);
+            }
+        }
+    }
+
+    /// The lowest piece of an open flow whose outcome is not known, if this start can vouch for that.
+    fn sure_floor(&self, id: FlowId) -> Option<Seq> {
+        let awaited = self.outbox.lowest_awaited(id);
+        let lowest = self.flows.get(&id).and_then(|flow| flow.all().next());
+        if id.epoch == self.epoch {
+            return (lowest.is_some() || awaited.is_some()).then(|| self.floor_of(id));
+        }
+        lowest
+            .filter(|held| is_first_try(held))
+            .map(|lowest| awaited.map_or(lowest.seq, |awaited| awaited.min(lowest.seq)))
+    }
+
+    fn is_awaited_first_try(&self, flow: FlowId, seq: Seq) -> bool {
+        let awaited = self.outbox.awaiting(MessageId { flow, seq });
+        awaited.is_some_and(|one| matches!(one.told, Told::Nothing | Told::Overdue) && !one.retried.is_one())
+    }
+
+    /// The long stretches that the floor would pass, if the messages below them were over.
+    fn known_above(&self, id: FlowId, floor: Seq) -> Ranges {
+        // The order of tasks rests on each one's outcome.
+        let flow = self.flows.get(&id).filter(|_| !matches!(id.class, Class::Task | Class::Control));
+        let Some(flow) = flow else { return Ranges::default() };
+        let mut open = flow.held().union(&self.outbox.folds.pieces(id)).union(&self.outbox.yet_to_send(id));
+        self.outbox.awaited_in(id).for_each(|one| open.insert(one.pieces()));
+        let is_sure = |end: Seq| {
+            let next_held = || flow.among(&(end..Seq::MAX).into()).next().copied();
+            id.epoch == self.epoch
+                || next_held().map_or_else(|| self.is_awaited_first_try(id, end), |held| is_first_try(&held))
+        };
+        let stretches = Ranges::from(floor..open.last().unwrap_or(floor).max(floor)).without(&open);
+        let long = stretches.iter().filter(|one| one.end - one.start >= GAPS_WORTH_CLOSING as u64 && is_sure(one.end));
+        long.take(MOST_STRETCHES_TOLD).collect()
+    }
+}
+
+/// Below a piece that came back, or a retry, there may be others that a lost disk had and a mirror keeps.
+fn is_first_try(held: &Held) -> bool {
+    matches!(held.origin, Origin::Accepted | Origin::AcceptedWithReceipt) && !held.retried.is_one()
+}
