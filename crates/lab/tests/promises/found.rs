@@ -44,6 +44,7 @@ cases! {
     a_failed_sync_leaves_no_doubt_about_the_page_that_it_held_back: [120_020_867],
     a_copy_that_comes_back_to_the_start_that_ended_it_is_not_reported_again: [853_003_687],
     a_restore_counts_as_time_off_though_the_first_start_on_it_was_too_brief_to_tell: [961_009_847],
+    a_holder_asks_about_what_it_has_handed_back_to_the_one_before_it: [72_169_679],
     a_jump_that_is_taken_back_after_a_restart_is_no_time_off: [71_608_083, 960_002_784],
     a_crash_while_a_stale_task_holds_up_a_page_leaves_no_doubt: [71_459_489],
     a_copy_of_a_new_disk_is_known_for_old_after_another_loss: [70_263_041],

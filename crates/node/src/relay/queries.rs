@@ -151,7 +151,9 @@ impl Flow {
     fn unconfirmed(&self, is_source: bool) -> Ranges {
         // Their destination would only ask for those that are too old again and again.
         let pieces = self.sendable().without(&self.too_old).without(&self.active().without(&self.refused()));
-        if is_source { pieces } else { pieces.without(&self.counted_on()) }
+        // One that has been handed them back is no longer before it, and may since have dropped them as cancelled.
+        let asked_about = self.exchanges.iter().map(|exchange| exchange.precedes.without(&exchange.succeeds));
+        if is_source { pieces } else { asked_about.fold(pieces, |left, theirs| left.without(&theirs)) }
     }
 
     fn refused(&self) -> Ranges {
