@@ -1,0 +1,27 @@
+# How the leads on the clients and the post ended
+
+Models found all of these, most by reading. "Fixed" names its entry, as bug-NAME.md.
+
+| lead | end |
+| --- | --- |
+| One refused result holds up the runner's others | Fixed: runner-withholds-results-from-a-near-post. |
+| Threads lapse each other's bookings | Fixed: threads-use-up-a-devices-bookings. |
+| `group send` finds another group's bookings | Fixed: order-takes-another-groups-bookings. |
+| An ended order with a refused member reads as a live repeat | Fixed: ended-order-is-called-a-live-repeat. |
+| No Cancel button for a task in doubt | Fixed: doubted-task-has-no-cancel-button. |
+| "1,040 1,041" is three nodes | Fixed: separators-are-read-as-more-nodes. |
+| The post deletes files that it does not know | Fixed in `post/src/cupboard.rs`. |
+| Python reports "not sent" after a try that had no answer | Mended, with no test of its own. The class that said so is not exported. |
+| A delayed first try aborts a live upload | Not a bug. The upload is refused as `upload_interrupted`, and both clients repeat it under its booking. |
+| The console keeps an unanswered task for ever | Not a bug. After a minute it says in red how old the try is, and the next Send is a new task. |
+| A repeat under a key with another lifetime is the same message | Not a bug. The gateway relies on that, since its retries have less time left. |
+| `recv` with a full disk for its position, or no output; `group send`'s exit status; a proxy's 502; `first_try`; a local file's error; a late generator | Fixed earlier, with recv-acknowledges-what-it-cannot-print, send-says-refused-of-a-delivered-message and late-generator-moves-the-position-back. |
+| An alert or a picture in doubt is missed by the console | Fixed: pictures-are-not-kept. |
+| `read_inbox(most=0)` in the middle of a page drops the rest from the record | Not a bug, by reading. The record sees the gap at the next read, and vouches for less. |
+| A crash in the middle of an order leaves tasks as `unknown` | Not a bug. The order shows as `incomplete`, and a repeat completes it. |
+| A caller that half-closes gets no reply; a path with a space gets a 400 with no JSON | Open. The first looks like a caller that has left, and the HTTP library gives the second. Nothing is lost. |
+| Damage to the newest order's row lets its number be used again | Open, not reproduced. The next order's counts would include the lost one's tasks. |
+| Cancelling an order on a restored disk takes `unknown_message` for success | Open, not reproduced. |
+| After a clock that was ahead, "heard … ago" leaves out time switched off | Open, not reproduced. |
+| `recv --wait` of over an hour ends after one | Open. It acknowledges nothing that it has not printed, and `--follow` has no limit. |
+| `post picture` does not flush | Mended earlier: its output has no buffer. |
