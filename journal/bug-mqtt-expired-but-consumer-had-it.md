@@ -10,6 +10,4 @@
 
 **Test.** In `clients/python/tests/test_mqtt_faults.py`: `test_the_record_has…`.
 
-**Left.** The broker takes a message before the record has it. If the post dies in between and also loses its data disk, the message is
-published again if it is alive, and called `expired` if it is not. Recording it first would be worse: a record can say only "had" or
-"skipped", and either would lose a live message that the broker never got.
+The broker still takes a message before the record has it. That gap was [closed later](bug-mqtt-expired-as-the-disk-is-lost.md).

@@ -461,3 +461,40 @@ def test_a_task_passes_an_order_that_the_posts_folder_cannot_save(rig, broker):
     broker.publish(task("land"))
     assert "id" in eventually(lambda: broker.replies("land"))[0]
     assert broker.replies("all")[0]["refused"]["cause"] == "unavailable"
+
+
+def test_tasks_pass_any_number_that_nobody_subscribes_to_in_order_and_not_once_cancelled(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    post, drone = start_device(rig, broker)
+    post.send_batch([Outgoing(3, f"smoke={number}") for number in range(1200)])
+    eventually(lambda: drone.status()["inbox_unread"] == 1200)
+    tasks = post.send_batch([Outgoing(3, step, "task") for step in ("climb", "drop", "land")])
+    eventually(lambda: drone.status()["inbox_unread"] == 1203)
+    time.sleep(5)
+    post.cancel(tasks[1])
+    # It follows the cancellation down the same link.
+    post.send(Outgoing(3, "return", "task"))
+    eventually(lambda: drone.status()["inbox_unread"] == 1204)
+    time.sleep(5)
+    broker.client.subscribe("embermesh/1/task/#", qos=1)
+    eventually(lambda: broker.on("task/1")[2:])
+    assert [one["text"] for one in broker.on("task/1")] == ["climb", "land", "return"]
+
+
+def test_what_a_consumer_had_as_the_node_lost_its_disk_is_not_called_expired(rig, broker):
+    def pass_it_and_lose_the_answer(sent, _):
+        if b"fire" in sent:
+            rig.nodes[1].send_signal(signal.SIGSTOP)
+        return True
+
+    broker.start_post(may_send=False, port=Link(broker, pass_it_and_lose_the_answer).port)
+    sensor = rig.start(2)
+    first = sensor.send(Outgoing(1, "smoke=4", receipt=True))
+    eventually(lambda: outcomes(sensor, first))
+    time.sleep(2)
+    alert = sensor.send(Outgoing(1, "fire", "alert", receipt=True, lifetime_s=10))
+    await_published(broker, "alert/2")
+    lose_the_nodes_disk(rig)
+    eventually(lambda: "overdue" in outcomes(sensor, alert))
+    rig.restart(1)
+    assert eventually(lambda: set(outcomes(sensor, alert)) - {"overdue"}) == {"in_doubt"}

@@ -47,6 +47,8 @@ pub enum Request {
     /// Acknowledges these messages, which the reader of this name has been served or has in hand, before those ahead of
     /// them. The inbox does not serve them again. Replies `Done` once that is synced.
     AcknowledgeAhead(Reader, Vec<MessageId>),
+    /// Replies `Tasks` with the first so many that the owner has in hand, and that wait only for others' entries.
+    ListTasksInTurn { max_entries: usize },
     /// Replies `InboxView` with what follows `from`, and acknowledges nothing.
     WatchInbox(Watch),
     /// Part of the body of an entry that is unacknowledged or kept for watchers, or of one in doubt. Replies `Body`.
@@ -114,6 +116,8 @@ pub enum Reply {
     InboxView(View<Sighting>),
     ReportsView(View<Report>),
     InDoubt(Vec<MessageId>),
+    /// Each issuer's are in their order.
+    Tasks(Vec<Delivery>),
     Trace(Trace),
     Posts(Posts),
     Health(Vec<HealthReport>),
@@ -422,6 +426,8 @@ pub struct Record {
     /// These hold the number of each message. They may hold those of its other pieces, to make the ranges fewer.
     pub had: BTreeMap<FlowId, Ranges>,
     pub skipped: BTreeMap<FlowId, Ranges>,
+    /// It may have acted on these, and would take them again. So they can end in doubt, but not as expired.
+    pub unsure: BTreeMap<FlowId, Ranges>,
     /// The last task that it had from each issuer, under its `later_start` if it had one.
     pub last_tasks: BTreeMap<NodeId, MessageId>,
 }

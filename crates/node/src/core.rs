@@ -136,6 +136,9 @@ impl Core {
                 let acknowledged = self.destination().acknowledge_ahead(&reader, &messages);
                 acknowledged.map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
+            Request::ListTasksInTurn { max_entries } => {
+                at_once(Reply::Tasks(self.destination().tasks_in_turn(max_entries)))
+            }
             Request::SettleDoubt { had, lacks } => {
                 self.destination().settle_doubt(&had, &lacks).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }

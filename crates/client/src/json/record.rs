@@ -63,6 +63,7 @@ impl From<Record> for api::Record {
             covers: json.covers_s.map(|seconds| seconds.0),
             had: json.had.into(),
             skipped: json.skipped.into(),
+            unsure: BTreeMap::new(),
             last_tasks: json.last_tasks.into_iter().map(|id| (id.flow.source, id)).collect(),
         }
     }

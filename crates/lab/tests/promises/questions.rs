@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role::{Post, Sensor, Truck};
 use embermesh_lab::faults::Action::StopApplication;
-use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::{Page, Position, Read};
 
 use crate::*;
@@ -47,6 +47,34 @@ fn a_cancellation_that_shares_its_question_with_a_task_in_hand_is_obeyed() {
     mesh.call(1, Request::Cancel(second));
     mesh.meet(1, 2, 60.0);
     assert_eq!(read_one(&mut mesh, Some(next)).items[0].0, Entry::Skipped(second));
+}
+
+#[test]
+fn a_task_that_is_cancelled_in_hand_can_be_acknowledged_but_is_not_served_again() {
+    for (restarts, asks_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut mesh = pair();
+        mesh.connect(1, 2);
+        mesh.run_for(10.0);
+        mesh.act(2, [StopApplication]);
+        let [task, later] = [(); 2].map(|()| mesh.task(1, 2, DAY_S));
+        let mut next = read_one(&mut mesh, None).next;
+        mesh.call(1, Request::Cancel(task));
+        mesh.run_for(20.0);
+        if restarts {
+            mesh.cut(1, 2);
+            mesh.act(2, POWER_CUT);
+            mesh.act(2, [StopApplication]);
+        }
+        if asks_again {
+            let page = read_one(&mut mesh, None);
+            assert_eq!(page.items.first().map(|(entry, _)| entry), Some(&Entry::Skipped(task)));
+            next = page.next;
+        }
+        mesh.meet(1, 2, 60.0);
+        assert!(matches!(&read_one(&mut mesh, Some(next)).items[0].0, Entry::Message(it) if it.id == later));
+        mesh.meet(1, 2, HOUR_S);
+        assert_eq!(mesh.outcomes(task).last(), Some(if asks_again { &InDoubt } else { &Delivered }));
+    }
 }
 
 /// Truck 3 goes from node 1 to node 2 and back.

@@ -1,7 +1,7 @@
 //! The application's record is the ledger's second copy.
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_node::api::Outcome::{Delivered, Expired};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt};
 use embermesh_node::api::Record;
 
 use crate::bookings::{booked, try_once};
@@ -155,4 +155,23 @@ fn a_task_that_ran_is_not_served_as_skipped_from_a_backup_that_has_outlived_it()
     mesh.act(2, [Action::StartApplication]);
     mesh.run_for(60.0);
     assert_eq!((mesh.delivered(2), mesh.inbox(2).len(), mesh.holdings(2)), (vec![task], 1, vec![]));
+}
+
+#[test]
+fn what_a_record_is_unsure_of_is_delivered_again_or_ends_in_doubt() {
+    for (is_task, is_in_time) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut mesh = Harness::new(&[Post, Sensor, Drone]);
+        let [unsure, other] =
+            [(); 2].map(|()| if is_task { mesh.task(1, 2, 600.0) } else { mesh.reading(1, 2, 600.0) });
+        mesh.meet(1, 3, 30.0);
+        mesh.act(2, WIPE);
+        mesh.run_for(1.0);
+        let mut record = Record::default();
+        record.note_unsure(unsure, 1);
+        mesh.call(2, Request::PresentRecord(Box::new(record)));
+        mesh.run_for(if is_in_time { 1.0 } else { HOUR_S });
+        mesh.meet(1, 2, HOUR_S);
+        let ends = if is_in_time { [Delivered, Delivered] } else { [InDoubt, Expired] };
+        assert_eq!([unsure, other].map(|id| mesh.outcomes(id).pop().unwrap()), ends, "{is_task}");
+    }
 }

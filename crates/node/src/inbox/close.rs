@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, Ranges, Seq};
 
-use crate::clock::Stamp;
+use crate::clock::{Age, Stamp};
 use crate::context::Destination;
 use crate::core::every_epoch_of;
 use crate::flow::Held;
-use crate::piece::Span;
+use crate::notes::StoredPiece;
+use crate::piece::{Piece, Span};
 
 /// More than an honest source can have awaited in one question.
 const MOST_MESSAGES_CLOSED: u64 = 1 << 22;
@@ -36,6 +37,9 @@ impl Destination<'_> {
                 break;
             }
             let pieces = Ranges::from(span.pieces());
+            if span.ends_in_s > 0 && !self.call_off(id, &pieces) {
+                return false;
+            }
             let may_have_arrived = self.may_have_delivered(id, asked_at, span.oldest_s);
             if may_have_arrived && self.awaits_a_record() {
                 // Only a record can tell what a lost disk delivered. What has an entry must not be served meanwhile.
@@ -170,11 +174,58 @@ impl Destination<'_> {
         served.is_empty()
     }
 
+    /// Has those of `pieces` that the application's record is unsure of end in doubt. Returns whether there was room.
+    pub(super) fn keep_from_expiring(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+        let unsure = self.inbox.recall.unsure(id).intersection(pieces);
+        let fits = unsure.is_empty() || self.can_amend(id, unsure.iter().len());
+        if fits {
+            self.note_may_have_run(id, &unsure);
+        }
+        fits
+    }
+
+    /// Ends the lifetimes of cancelled messages that have been served. The application can still acknowledge them, but
+    /// if it asks for one again, that comes as skipped. Returns whether there was room.
+    fn call_off(&mut self, id: FlowId, cancelled: &Ranges) -> bool {
+        let served = self.ledger_mut(id).queued.intersection(cancelled).intersection(&self.served_in(id));
+        if served.is_empty() {
+            return true;
+        } else if !self.can_amend(id, served.iter().len()) {
+            return false;
+        }
+        self.note_may_have_run(id, &served);
+        let firsts: Vec<Held> = self.flow_mut(id).whole_messages(&served).copied().collect();
+        for first in firsts {
+            let lifetime_ms = u64::from(first.lifetime_ms);
+            if self.clock.age(first.stamp).least < lifetime_ms {
+                self.restamp(id, Held { stamp: self.clock.stamp(Age::default().plus(lifetime_ms)), ..first });
+            }
+        }
+        true
+    }
+
+    /// In a full store, the new stamp lasts only until the node stops.
+    fn restamp(&mut self, id: FlowId, held: Held) {
+        let has_room = self.vault.room_to_note(held.bytes.into()).is_ok();
+        let mut rewrite = || {
+            let StoredPiece { origin, piece: Piece { seq, head, travel, sealed }, .. } =
+                self.vault.get_piece(held.record).filter(|_| has_room)?;
+            let sealed = &sealed.to_vec();
+            let piece = Piece { seq, head, travel, sealed };
+            let stored = StoredPiece { flow: id, stamp: held.stamp, origin, piece };
+            let (record, bytes) = self.vault.put_piece(&stored).ok()?;
+            self.vault.remove(held.record);
+            Some(Held::new(&stored, record, bytes))
+        };
+        let held = rewrite().unwrap_or(held);
+        self.flow_mut(id).holdings.replace(held);
+    }
+
     fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> bool {
         if pieces.is_empty() {
             return true;
         }
-        let fits = self.can_amend(id, pieces.iter().len());
+        let fits = self.keep_from_expiring(id, pieces) && self.can_amend(id, pieces.iter().len());
         if fits {
             self.counters.expired += messages as u64;
             self.amend(id, |tally| tally.expired.add(pieces));

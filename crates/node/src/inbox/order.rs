@@ -59,7 +59,9 @@ impl Destination<'_> {
         let placed = self.ledger_mut(id).placed();
         let missing: Vec<_> = messages.into_iter().filter(|message| !placed.contains(message.start)).collect();
         missing.chunks(16).all(|batch| {
-            let fits = self.can_amend(id, 20 * batch.len()) && self.enter(id, batch.iter().cloned());
+            let fits = self.keep_from_expiring(id, &batch.iter().cloned().collect())
+                && self.can_amend(id, 20 * batch.len())
+                && self.enter(id, batch.iter().cloned());
             if fits {
                 self.counters.expired += batch.len() as u64;
                 self.amend(id, |tally| batch.iter().for_each(|message| tally.expired.insert(message.clone())));

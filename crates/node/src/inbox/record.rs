@@ -21,6 +21,11 @@ impl Record {
             }
         }
     }
+
+    /// Adds a message of `len` bytes that the application may have acted on.
+    pub fn note_unsure(&mut self, id: MessageId, len: u64) {
+        self.unsure.entry(id.flow).or_default().insert(id.seq..id.seq + pieces_in(len));
+    }
 }
 
 /// A record as it was presented to this start. Until one is, it knows nothing.
@@ -78,6 +83,10 @@ impl Recall {
     pub fn seen(&self, id: FlowId) -> Ranges {
         let skipped = self.presented.as_ref().and_then(|(record, _)| record.skipped.get(&id));
         self.had(id).union(&skipped.cloned().unwrap_or_default())
+    }
+
+    pub fn unsure(&self, id: FlowId) -> Ranges {
+        self.presented.as_ref().and_then(|(record, _)| record.unsure.get(&id)).cloned().unwrap_or_default()
     }
 
     pub fn last_start(&self, issuer: NodeId) -> Option<Epoch> {

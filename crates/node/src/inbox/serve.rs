@@ -1,13 +1,13 @@
 //! The owner reads its inbox. The position that it presents is its acknowledgement.
 //!
-//! An entry that was served, and is asked for again after its lifetime, is shown as skipped so that it never starts
+//! An entry that was served, and is asked for again after its lifetime or a cancellation, is shown as skipped so that it never starts
 //! late. Acknowledging the first serving delivers it. Acknowledging the second leaves it in doubt, never expired.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, MessageId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq};
 
 use super::RECORDED;
 use crate::api::{Delivery, Entry, Health, MAX_INLINE_BYTES, Page, Position, Read, Reader, Refusal, Reply, RequestId};
@@ -91,6 +91,30 @@ impl Destination<'_> {
             }
         }
         Ok(())
+    }
+
+    pub fn tasks_in_turn(&mut self, most: usize) -> Vec<Delivery> {
+        let (end, mut held_up, mut tasks, mut bytes) = (self.inbox.served.end(), BTreeSet::new(), Vec::new(), 0);
+        let runs = self.inbox.log.unacknowledged().filter(|(stored, _)| stored.batch.flow.class == Class::Task);
+        let entries = runs.flat_map(|(stored, items)| {
+            items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
+        });
+        for (index, id, pieces) in entries.take_while(|&(index, ..)| index < end).collect::<Vec<_>>() {
+            if tasks.len() >= most || bytes >= MOST_PAGE_BYTES {
+                break;
+            } else if held_up.contains(&id.source) {
+                continue;
+            }
+            match self.standing(index, id, pieces) {
+                EntryState::Ready(task) => {
+                    bytes += task.len;
+                    tasks.push(task);
+                }
+                EntryState::Stale | EntryState::Damaged => _ = held_up.insert(id.source),
+                EntryState::Skipped | EntryState::Late | EntryState::Passed => {}
+            }
+        }
+        tasks
     }
 
     /// Has the disk say that the waiting owner's next page may have been served. If a stale entry holds that page up, the
@@ -256,9 +280,11 @@ impl Destination<'_> {
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return EntryState::Damaged };
         let was_served = index < self.inbox.served.end();
         let is_over = self.clock.age(first.stamp).least >= first.lifetime_ms.into();
+        // Its age may then be its source's word, by a cancellation.
+        let is_called_off = self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.has_had_its_turn(seq));
         if first.is_in_time(id.class, self.clock) {
             self.delivery_of(MessageId { flow: id, seq }).map_or(EntryState::Damaged, EntryState::Ready)
-        } else if was_served && is_over && self.is_surely_ending(id.class, &first) {
+        } else if was_served && is_over && (is_called_off || self.is_surely_ending(id.class, &first)) {
             EntryState::Late
         } else {
             EntryState::Stale

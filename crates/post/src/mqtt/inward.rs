@@ -35,8 +35,8 @@ use crate::{Post, once};
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
 const KEY_MEMORY: Duration = Duration::from_secs(3600);
-/// A copy of the folder that is made within this of the post's last task may pass for the folder itself.
-const MARK_EVERY: Duration = Duration::from_secs(1);
+/// A copy of the folder that is made within this of its last contact with the broker may pass for the folder itself.
+const MARK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
@@ -248,6 +248,20 @@ impl Inward {
 
     pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
         let (left_over, marks) = (self.unconfirmed().clone(), &self.lasting.marks);
+        if !self.lasting.is_checked.load(Relaxed) {
+            if marks.have_parted(broker).await? {
+                self.post.with(|picture, _| picture.intake.fall_behind());
+            }
+            marks.step(broker).await?;
+            self.lasting.is_checked.store(true, Relaxed);
+        }
+        let mark = async {
+            while self.objection.is_none() {
+                marks.step(broker).await?;
+                sleep(MARK_EVERY).await;
+            }
+            pending().await
+        };
         let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
@@ -260,14 +274,6 @@ impl Inward {
             pending().await
         };
         let answer = async {
-            if !self.lasting.is_checked.load(Relaxed) {
-                if marks.have_parted(broker).await? {
-                    self.post.with(|picture, _| picture.intake.fall_behind());
-                }
-                marks.step(broker).await?;
-                self.lasting.is_checked.store(true, Relaxed);
-            }
-            let mut mark_at = Instant::now();
             // Not awaited one by one: an acknowledgement can be behind publications that wait for this very loop.
             let (mut replies, mut catch_up_at) = (FuturesUnordered::new(), Instant::now());
             loop {
@@ -304,25 +310,19 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let mut taking = pin!(async {
-                        if mark_at <= Instant::now() {
-                            marks.step(broker).await?;
-                            mark_at = Instant::now() + MARK_EVERY;
-                        }
-                        anyhow::Ok(self.take(broker, publication).await)
-                    });
+                    let mut taking = pin!(self.take(broker, publication));
                     let reply = loop {
                         tokio::select! {
                             biased;
                             Some(sent) = replies.next() => sent?,
-                            reply = &mut taking => break reply?,
+                            reply = &mut taking => break reply,
                         }
                     };
                     replies.push(reply.boxed());
                 }
             }
         };
-        tokio::select! { failure = subscribe => failure, failure = answer => failure }
+        tokio::select! { failure = subscribe => failure, failure = answer => failure, failure = mark => failure }
     }
 
     /// Empties a session that other fleets' posts may share, so it leaves what was published on their topics.

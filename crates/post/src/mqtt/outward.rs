@@ -26,11 +26,12 @@ use super::marks::Marks;
 use super::publisher::Publisher;
 use super::session::Broker;
 use crate::Post;
-use crate::picture::Log;
+use crate::picture::{Log, Picture};
 use crate::troubles::Part;
 
 /// Also the most that is published twice after a failure.
 const PAGE_ITEMS: usize = 500;
+const MOST_OFFERS: u64 = 256;
 const LONG_POLL: Duration = Duration::from_secs(60);
 const ROUND: Duration = Duration::from_secs(1);
 
@@ -61,7 +62,7 @@ enum Passing {
     /// They pass a backlog or a file.
     Alerts,
     /// They pass what the broker does not take.
-    AllButTasks,
+    Any,
 }
 
 /// What the broker has taken before its turn, and is not to have again.
@@ -154,12 +155,29 @@ impl Reader {
     async fn pass_what_is_stuck(&mut self, broker: &Broker) -> Result<()> {
         let until = Instant::now() + ROUND;
         match self.log {
-            Log::Inbox => self.publish_ahead(broker, Passing::AllButTasks).await?,
+            Log::Inbox => {
+                self.publish_tasks_ahead(broker).await?;
+                self.publish_ahead(broker, Passing::Any).await?;
+            }
             // A report that is to be replayed may be an earlier one on the same message.
             Log::Reports if self.marks.replay().is_some() => {}
             Log::Reports => self.publish_reports_ahead(broker, until).await?,
         }
         sleep_until(until).await;
+        Ok(())
+    }
+
+    async fn publish_tasks_ahead(&mut self, broker: &Broker) -> Result<()> {
+        let request = Request::ListTasksInTurn { max_entries: PAGE_ITEMS };
+        // A task that is to be replayed is an earlier one, and a bridge that is not the owner has none in hand.
+        if self.marks.replay().is_none()
+            && matches!(self.read(0, Duration::ZERO).await, Some(Reply::Inbox(_)))
+            && let Ok(Reply::Tasks(tasks)) = self.post.node.call(request).await
+        {
+            let now = self.post.now();
+            let items = tasks.into_iter().map(|task| Item::of_entry(Entry::Message(task), None, now)).collect();
+            self.offer(broker, items, None).await?;
+        }
         Ok(())
     }
 
@@ -202,11 +220,14 @@ impl Reader {
             self.marks.add_milestone(broker, view.next).await?;
         }
         self.in_hand = (items, next);
-        let marked = self.publisher.has_due(&mut self.in_hand.0).then(|| self.marks.step(broker));
+        let has_due = self.publisher.has_due(&mut self.in_hand.0);
+        let noted = if has_due { self.note_offer().await } else { None };
+        let marked = has_due.then(|| self.marks.step(broker));
         let offered = self.publisher.offer(broker, &mut self.in_hand.0, Instant::now() + ROUND);
         let (_, may_go_on) = tokio::try_join!(try_join_all(marked), offered)?;
         let is_done = self.in_hand.0.iter().all(|item| item.is_taken);
         self.settle().await;
+        noted.map(|number| self.post.with(|picture, _| picture.offers.remove(&number)));
         Ok(if is_done {
             Progress::Done
         } else if may_go_on {
@@ -214,6 +235,24 @@ impl Reader {
         } else {
             Progress::Stuck
         })
+    }
+
+    /// The record learns of a message only after the broker has it. A node that lost its disk in between would call it
+    /// expired.
+    async fn note_offer(&self) -> Option<u64> {
+        let messages = self.in_hand.0.iter().filter(|item| !item.is_taken).filter_map(|item| match &item.content {
+            Content::Message(message, _) => Some((item.id, message.len)),
+            _ => None,
+        });
+        let messages = Some(messages.collect::<Vec<_>>()).filter(|messages| !messages.is_empty())?;
+        let number = self.post.with(|Picture { offers, .. }, _| {
+            let number = offers.last_key_value().map_or(0, |(last, _)| last + 1);
+            offers.insert(number, messages);
+            number.checked_sub(MOST_OFFERS).and_then(|oldest| offers.remove(&oldest));
+            number
+        });
+        let _ = self.post.save().await;
+        Some(number)
     }
 
     /// Notes what the broker has taken of the items in hand, and lets go of the rest. If it is cut short, call it again.
@@ -245,7 +284,7 @@ impl Reader {
         self.in_hand = Default::default();
     }
 
-    /// For a round at most. Tasks never pass, since only a read keeps their order.
+    /// For a round at most. It only takes tasks in hand, since a watch does not show whose turn it is.
     async fn publish_ahead(&mut self, broker: &Broker, passing: Passing) -> Result<()> {
         let (until, node) = (Instant::now() + ROUND, self.post.node.clone());
         let call = |request| {
@@ -254,7 +293,7 @@ impl Reader {
         };
         let is_wanted = |message: &Delivery| match passing {
             Passing::Alerts => message.id.flow.class == Class::Alert,
-            Passing::AllButTasks => message.id.flow.class != Class::Task,
+            Passing::Any => true,
         };
         while let Some(left) = until.checked_duration_since(Instant::now()).filter(|_| self.log == Log::Inbox) {
             let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await else { break };
@@ -265,7 +304,11 @@ impl Reader {
             let Some(messages) = lookout.next(call, (owner, page.next), wait, is_wanted).await else { break };
             let after = std::mem::replace(lookout, before);
             let now = self.post.now();
-            let items = messages.into_iter().map(|it| Item::of_entry(Entry::Message(it), None, now)).collect();
+            let items = messages
+                .into_iter()
+                .filter(|it| it.id.flow.class != Class::Task)
+                .map(|it| Item::of_entry(Entry::Message(it), None, now))
+                .collect();
             let progress = self.offer(broker, items, None).await?;
             let lookout = &mut self.lookouts[passing as usize];
             if progress != Progress::Partial {
@@ -323,7 +366,10 @@ impl Reader {
         }
         if let (Reply::Inbox(page), Some(recorder)) = (&reply, &self.recorder) {
             let wanted = recorder.lock().await.handle_page(from, page);
-            if let Some(record) = wanted {
+            if let Some(mut record) = wanted {
+                self.post.with(|picture, _| {
+                    picture.offers.values().flatten().for_each(|&(id, len)| record.note_unsure(id, len));
+                });
                 self.post.node.call(Request::PresentRecord(Box::new(record))).await.ok()?;
             }
         }

@@ -42,6 +42,8 @@ pub struct Picture {
     pub bookmarks: Table<Log, Position>,
     /// The skipped messages whose notices wait for a subscriber.
     pub notices: Table<MessageId, ()>,
+    /// The latest offers to the broker that had no answer, with the length of each message.
+    pub offers: Table<u64, Vec<(MessageId, u64)>>,
     pub trails: Table<marks::Marker, marks::Trail>,
 }
 
@@ -81,6 +83,7 @@ impl Picture {
             missed: 0,
             bookmarks: Table::load("bookmarks", saved)?,
             notices: Table::load("notices", saved)?,
+            offers: Table::load("offers", saved)?,
             trails: Table::load("trails", saved)?,
         })
     }
@@ -98,6 +101,7 @@ impl Picture {
         self.vantages.take_rows(which, &mut rows);
         self.notices.take_rows(which, &mut rows);
         self.bookmarks.take_rows(which, &mut rows);
+        self.offers.take_rows(which, &mut rows);
         self.trails.take_rows(which, &mut rows);
         rows
     }
