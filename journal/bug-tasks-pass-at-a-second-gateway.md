@@ -8,3 +8,4 @@
 - **Not chosen.** Naming its predecessor in a block needs no round trip. But a far gateway that had forgotten that bundle would wait out its lifetime, and one of 0.3.0 would not wait at all.
 - **Test.** In `crates/gateway/tests/gateway/tasks.rs`: `a_task_for_another_gateway_waits…` and `tasks_from_another_gateway_leave_in_order…`.
 - **Cost.** One round trip through the mesh for each task from one source to one destination. That is any bundle of up to 64 KiB for service 1.
+  Between two neighbours on loopback, 40 tasks took 43 s, where they had taken 2 s. That run kept its order before the fix too.

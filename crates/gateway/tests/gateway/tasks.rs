@@ -156,8 +156,9 @@ fn a_task_for_another_gateway_waits_until_that_has_the_one_before_or_never_will(
 fn tasks_from_another_gateway_leave_in_order_whatever_their_sources_service() {
     let mut rig = Rig::new("", "", "");
     for number in [1, 2] {
-        let mut task = bundle("ipn:300.3", "ipn:200.1", number, b"land");
-        task.primary.report_to = Eid::Null;
+        let id = bundle("ipn:300.3", "ipn:200.1", number, b"").primary.id.clone();
+        let mut task = Bundle::new(id, eid("ipn:200.1"), Eid::Null, HOUR, b"land".to_vec());
+        task.set_age(SECOND);
         task.set(Type::PreviousNode, &eid("ipn:20.0"));
         rig.agent.receive(Sender::Gateway { transit: SECOND }, &task.encode()).unwrap();
     }
