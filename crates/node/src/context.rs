@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::marker::PhantomData;
 
-use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges};
+use embermesh_bundle::{Epoch, FlowId, Instant, MessageId, NodeId, Ranges, Role};
 use embermesh_link::Lane;
 use embermesh_routing::{Router, Scheme};
 
@@ -32,6 +32,7 @@ pub type Destination<'a> = Context<'a, Inbox>;
 /// With no `Part`, it has only the calls that all parts share.
 pub struct Context<'a, Part = ()> {
     pub me: NodeId,
+    role: Role,
     pub epoch: Epoch,
     pub tuning: Tuning,
     memory_bytes: u64,
@@ -57,6 +58,7 @@ macro_rules! borrow_from {
     ($lender:ident, $scheme:expr) => {
         Context {
             me: $lender.me,
+            role: $lender.role,
             epoch: $lender.epoch,
             tuning: $lender.tuning,
             memory_bytes: $lender.memory_bytes,
@@ -97,8 +99,9 @@ impl Core {
     }
 
     pub fn room(&self) -> Room<'_> {
-        let Self { me, memory_bytes, ref clock, ref vault, ref router, ref flows, ref inbox, ref outbox, .. } = *self;
-        Room { me, memory_bytes, clock, vault, router, flows, inbox, outbox }
+        let Self { me, role, memory_bytes, ref clock, ref vault, ref router, ref flows, ref inbox, ref outbox, .. } =
+            *self;
+        Room { me, role, memory_bytes, clock, vault, router, flows, inbox, outbox }
     }
 }
 
@@ -119,8 +122,8 @@ impl<Part> Context<'_, Part> {
     }
 
     pub fn room(&self) -> Room<'_> {
-        let Self { me, memory_bytes, clock, ref vault, ref router, ref flows, ref inbox, ref outbox, .. } = *self;
-        Room { me, memory_bytes, clock, vault, router, flows, inbox, outbox }
+        let Self { me, role, memory_bytes, clock, ref vault, ref router, ref flows, ref inbox, ref outbox, .. } = *self;
+        Room { me, role, memory_bytes, clock, vault, router, flows, inbox, outbox }
     }
 
     pub fn neighbours(&self) -> impl Iterator<Item = &Neighbour> {

@@ -105,6 +105,8 @@ pub struct Flow {
     pub sole_copy: Ranges,
     /// Young readings, which go ahead of any backlog.
     pub fresh: Ranges,
+    /// These copies have just made way for others, so they are no longer to count as seen.
+    pub evicted: Ranges,
     /// A hub left these on this sensor, for another to collect.
     pub cached: Ranges,
     /// Known to be still wanted since the present route appeared.

@@ -8,7 +8,7 @@ mod memory;
 mod own;
 mod usage;
 
-use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role};
 use embermesh_routing::Router;
 use embermesh_store::Full;
 
@@ -59,6 +59,8 @@ const PASSING_SHARE: u64 = 3;
 const WINDOW_PIECES: u64 = 16;
 /// What may wait ahead of a piece of a task that is taken to fill a gap.
 const FRONT_SHARE: u64 = 20;
+/// A task crosses a gap only as a spare. So many of those board a hub whatever else it holds, and stay there.
+const URGENT_SPARES_SHARE: u64 = 10;
 /// What another node's readings may take, so that one noisy source leaves room for the rest.
 const ONE_FLOW_SHARE: u64 = 40;
 /// What the placeholders of pieces in the escape buffer must leave for an entry, besides what any step asks for.
@@ -93,6 +95,7 @@ impl From<Full> for Refusal {
 #[derive(Clone, Copy)]
 pub struct Room<'a> {
     pub me: NodeId,
+    pub role: Role,
     pub memory_bytes: u64,
     pub clock: &'a Clock,
     pub vault: &'a Vault,
@@ -199,6 +202,8 @@ impl Room<'_> {
                 self.fits(level.max(PASSING), bytes)
             } else if is_on_its_way && self.is_near_the_front(id, first) {
                 self.fits(MIRRORS, bytes)
+            } else if purpose == Purpose::Copy && id.class.is_urgent() && self.is_within_urgent_share(bytes) {
+                self.fits(OWN, bytes)
             } else {
                 Err(full)
             }
@@ -293,6 +298,13 @@ impl Room<'_> {
         })
     }
 
+    /// Whether a hub's urgent spares, and `bytes` more, are within their share.
+    fn is_within_urgent_share(&self, bytes: u64) -> bool {
+        let urgent = self.flows.iter().filter(|(id, _)| id.class.is_urgent() && id.destination != self.me);
+        let spare_bytes = urgent.map(|(_, flow)| flow.bytes_of(&flow.held().without(&flow.owed())));
+        self.role != Role::Sensor && spare_bytes.sum::<u64>() + bytes <= self.share(URGENT_SPARES_SHARE)
+    }
+
     fn bytes_in_doubt(&self) -> u64 {
         self.flows.range(flows_to(self.me)).map(|(_, flow)| flow.bytes_of(&flow.in_doubt)).sum()
     }
@@ -382,16 +394,23 @@ impl<Part> Context<'_, Part> {
         let mut spares: Vec<(bool, FlowId, Ranges)> = Vec::new();
         for (&id, flow) in foreign {
             let mut spare = flow.held().without(&flow.owed());
-            let still_useful = spare.extract(&flow.active());
+            let leaving = flow.exchanges.iter().filter(|_| id.class.is_urgent()).map(|one| one.open(|_| true));
+            let still_useful = spare.extract(&leaving.fold(flow.active(), |all, pieces| all.union(&pieces)));
             spares.extend([(false, id, spare), (true, id, still_useful)].into_iter().filter(|one| !one.2.is_empty()));
         }
-        spares.sort_by_key(|&(still_useful, ..)| still_useful);
-        for (_, id, pieces) in spares {
-            if used(self) <= self.room().share(SPARES_EVICTED_TO) {
+        spares.sort_by_key(|&(still_useful, id, _)| (still_useful, id.class.is_urgent()));
+        for (still_useful, id, pieces) in spares {
+            let may_stay =
+                || needed == 0 && still_useful && id.class.is_urgent() && self.room().is_within_urgent_share(0);
+            if used(self) <= self.room().share(SPARES_EVICTED_TO) || may_stay() {
                 break;
             }
             self.counters.spares_evicted += pieces.count();
-            self.flows.entry(id).or_default().discard(&pieces, Proof::Spare, self.vault);
+            let flow = self.flows.entry(id).or_default();
+            flow.discard(&pieces, Proof::Spare, self.vault);
+            if still_useful && id.class.is_urgent() {
+                flow.evicted.add(&pieces);
+            }
             self.dirty.insert(id);
         }
     }

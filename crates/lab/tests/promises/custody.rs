@@ -3,6 +3,7 @@
 mod full_air;
 mod last_disk;
 mod second_copies;
+mod urgent_cargo;
 
 use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
 use embermesh_bundle::{Class, NodeId};

@@ -131,3 +131,38 @@ fn a_small_node_refuses_messages_before_it_has_more_unread_reports_than_a_small_
         );
     }
 }
+
+#[test]
+fn reports_that_found_no_room_go_to_a_new_neighbour_within_a_minute() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor], &[2]);
+    mesh.fill(2, 4);
+    mesh.connect(1, 2);
+    mesh.run_for(10.0);
+    mesh.act(1, [Action::StopApplication]);
+    let task = mesh.task(1, 2, DAY_S);
+    mesh.run_for(2500.0);
+    mesh.connect(1, 3);
+    mesh.run_for(60.0);
+    mesh.act(1, WIPE);
+    mesh.act(1, [Action::StartApplication]);
+    mesh.run_for(60.0);
+    assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
+}
+
+#[test]
+#[should_panic(expected = "reports were on one disk")]
+fn reports_that_have_never_been_read_outlive_the_disk_however_many_they_are() {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor, Role::Sensor], &[2, 3]);
+    mesh.act(2, [Action::StopApplication]);
+    [1, 3].into_iter().for_each(|node| mesh.connect(2, node));
+    let send = |_| {
+        mesh.run_for(0.5);
+        mesh.send(2, 1, Class::Reading, &READING, DAY_S).ok()
+    };
+    let sent = (0..20_000).map_while(send).count();
+    mesh.run_for(60.0);
+    mesh.act(2, WIPE);
+    mesh.act(2, [Action::StartApplication]);
+    mesh.run_for(300.0);
+    assert!(mesh.reports(2).len() >= sent, "{} of {sent} reports were on one disk", sent - mesh.reports(2).len());
+}

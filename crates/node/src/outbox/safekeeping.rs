@@ -67,6 +67,7 @@ pub struct Safekeeping {
     lodge_at: Option<Instant>,
     /// The indexes that have been lodged and have not come back, and when to give up on them.
     away: (Ranges, Instant),
+    lodged_at: Instant,
     /// Others wait for those to come back.
     has_more: bool,
     /// Picks the neighbour.
@@ -144,15 +145,16 @@ impl Outbox {
 
 impl Source<'_> {
     pub(super) fn lodge_reports(&mut self) {
+        let is_due = self.now() >= self.outbox.safekeeping.lodged_at + RETURNED_WITHIN && self.newcomer().is_some();
         let (now, log, keeping) = (self.clock.now(), &self.outbox.reports, &mut self.outbox.safekeeping);
         keeping.lodge_at = None;
-        if now >= keeping.away.1 && !keeping.away.0.is_empty() {
+        if (is_due || now >= keeping.away.1) && !keeping.away.0.is_empty() {
             (keeping.away.0, keeping.failures) = (Ranges::default(), keeping.failures + 1);
             keeping.failures_in_a_row += 1;
         }
         if !keeping.away.0.is_empty() {
             // The link may be slow or the neighbours full, and cancellations must not queue behind lodgings.
-            (keeping.lodge_at, keeping.has_more) = (Some(keeping.away.1), true);
+            (keeping.lodge_at, keeping.has_more) = (Some(keeping.away.1.min(now + LODGED_AT_THE_LATEST)), true);
             return;
         }
         let exposed = Ranges::from(log.acknowledged()..log.end()).without(&keeping.lodged(self.epoch));
@@ -175,8 +177,15 @@ impl Source<'_> {
         keeping.has_more = !is_all;
         keeping.lodge_at = match is_lodged {
             false => Some(now + LODGED_AT_THE_LATEST),
-            true => (!keeping.away.0.is_empty()).then_some(keeping.away.1),
+            true => (!keeping.away.0.is_empty()).then_some(keeping.away.1.min(now + LODGED_AT_THE_LATEST)),
         };
+    }
+
+    /// A neighbour that has come to stay since the last lodging. The others' failures say nothing of it.
+    fn newcomer(&self) -> Option<NodeId> {
+        self.neighbours()
+            .find(|one| one.stays_put() && one.met_at > self.outbox.safekeeping.lodged_at)
+            .map(|one| one.node)
     }
 
     /// Keys of `node` are revoked, so what it signed or returned may be no second copy. Whatever still is comes up again.
@@ -195,8 +204,13 @@ impl Source<'_> {
         let mut neighbours: Vec<_> =
             self.neighbours().map(|one| (one.role.is_carrier(), one.met_at, one.round_trip, one.node)).collect();
         neighbours.sort_unstable();
+        let newcomer = self.newcomer().filter(|_| self.outbox.safekeeping.failures_in_a_row > 0);
+        if let Some(place) = neighbours.iter().position(|&(.., node)| Some(node) == newcomer) {
+            self.outbox.safekeeping.failures = place as u32;
+        }
         let Safekeeping { failures, failures_in_a_row, .. } = self.outbox.safekeeping;
         let &(.., round_trip, neighbour) = neighbours.get((failures as usize).checked_rem(neighbours.len())?)?;
+        self.outbox.safekeeping.lodged_at = self.clock.now();
         if !self.room().has_room_to_lodge(self.me, neighbour) {
             return None;
         }

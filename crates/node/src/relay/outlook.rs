@@ -278,7 +278,7 @@ impl<'a> Outlook<'a> {
             Class::Bulk => self.flow.no_share.without(&self.late(&self.flow.no_share.intersection(&self.flow.owed()))),
             // Carriers that are full or far can use up any share, so one that is owed still goes, with none.
             Class::Reading if self.core.scheme.swaps_readings() => self.spent().without(&self.flow.owed()),
-            _ => self.spent().clone(),
+            _ => self.spent().without(&self.flow.needing_no_share(self.id)),
         }
     }
 

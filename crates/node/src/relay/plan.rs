@@ -98,6 +98,8 @@ impl Core {
     }
 
     fn plan_departures(&mut self, id: FlowId) -> Option<Instant> {
+        let evicted = std::mem::take(&mut self.flows.get_mut(&id)?.evicted);
+        self.relay.copies.forget_seen(&id, &evicted);
         self.heed_cancellations(id);
         self.review_ages(id);
         let retry_at = self.review_disowned(id);

@@ -25,7 +25,7 @@ pub(super) fn divide(policy: Policy, class: Class, purpose: Purpose, depth: u8, 
         Purpose::Move if depth != NO_SHARE => Some((NO_SHARE, depth)),
         Purpose::Lift if class == Class::Bulk && depth != NO_SHARE => Some((NO_SHARE, depth)),
         Purpose::Forward | Purpose::Mirror => Some((depth, NO_SHARE)),
-        Purpose::Lift if class == Class::Reading => Some((depth, NO_SHARE)),
+        Purpose::Lift if matches!(class, Class::Reading | Class::Control) => Some((depth, NO_SHARE)),
         _ => None,
     }
 }
@@ -60,6 +60,11 @@ impl Core {
 }
 
 impl Flow {
+    /// Carriers that drive elsewhere can use up a control message's shares, so whoever owes one gives it to any hub.
+    pub(super) fn needing_no_share(&self, id: FlowId) -> Ranges {
+        if id.class == Class::Control { self.owed() } else { Ranges::default() }
+    }
+
     pub(super) fn set_share(&mut self, seq: Seq, depth: u8, may_split: bool) {
         self.holdings.set_depth(seq, depth);
         self.no_share.remove(seq..seq + 1);

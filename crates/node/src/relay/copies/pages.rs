@@ -105,6 +105,9 @@ pub fn lacked_by(view: &View, partner: &Partner, swaps: &Swaps, id: FlowId, flow
 /// The pieces that may be copied, and that the partner's place is not known to have.
 fn unoffered(partner: &Partner, swaps: &Swaps, id: FlowId, flow: &Flow) -> Ranges {
     let mut pieces = flow.held().without(&flow.spent.pieces);
+    if partner.role != Role::Sensor {
+        pieces.add(&flow.needing_no_share(id));
+    }
     if let Some(offered) = swaps.offered(partner.place(Cargo::of(id.class)), &id) {
         pieces.subtract(offered);
     }
