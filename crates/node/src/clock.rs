@@ -443,6 +443,11 @@ impl Clock {
         unix_ms.min(rival_ms)..=unix_ms.max(rival_ms)
     }
 
+    /// It changes only by drift, and when other clocks show that the calendar was wrong.
+    pub fn offset_ms(&self) -> i64 {
+        self.calendar.offset_ms
+    }
+
     pub fn dater(&self) -> Dater {
         Dater {
             since: self.steady_at_start,

@@ -45,6 +45,7 @@ cases! {
     a_copy_that_comes_back_to_the_start_that_ended_it_is_not_reported_again: [853_003_687],
     a_restore_counts_as_time_off_though_the_first_start_on_it_was_too_brief_to_tell: [961_009_847],
     a_holder_asks_about_what_it_has_handed_back_to_the_one_before_it: [72_169_679],
+    a_retry_on_a_wrong_clock_is_dated_again_once_that_is_put_right: [74_041_918, 74_054_960],
     a_jump_that_is_taken_back_after_a_restart_is_no_time_off: [71_608_083, 960_002_784],
     a_crash_while_a_stale_task_holds_up_a_page_leaves_no_doubt: [71_459_489],
     a_copy_of_a_new_disk_is_known_for_old_after_another_loss: [70_263_041],

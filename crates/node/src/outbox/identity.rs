@@ -108,6 +108,7 @@ impl Source<'_> {
             BookingState::Forgotten if self.knows_of(id, booking.pieces()) => Ok(Identity::Repeat(id)),
             BookingState::Forgotten if booking.is_first_try() => Err(Refusal::BookingLapsed),
             BookingState::Forgotten => {
+                self.note_retry(booking);
                 // A clock that has gone back says nothing of how long ago that was.
                 let booked_s_ago = seconds(*self.clock.date_ms().end())
                     .checked_sub(booking.booked_s)

@@ -23,6 +23,7 @@ mod predecessors;
 mod recover;
 mod refused;
 mod reports;
+mod retries;
 mod safekeeping;
 mod unsent;
 mod upload;
@@ -59,6 +60,7 @@ use lineage::Lineage;
 pub use lineage::{STARTS_NAMED, first_names};
 use numbering::Numbering;
 use posts::AlertLimit;
+use retries::GuessedRetries;
 pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 pub use unsent::Unsent;
@@ -92,6 +94,7 @@ pub struct Outbox {
     lineage: Lineage,
     devices: Devices,
     holdups: Holdups,
+    guessed_retries: GuessedRetries,
     uploads: BTreeMap<MessageId, Upload>,
     gatherings: BTreeMap<MessageId, Gathering>,
     uploads_begun: u64,
@@ -138,6 +141,7 @@ impl Outbox {
             lineage: Lineage::new(epoch),
             devices: Devices::default(),
             holdups: Holdups::new(),
+            guessed_retries: GuessedRetries::new(),
             uploads: BTreeMap::new(),
             gatherings: BTreeMap::new(),
             uploads_begun: 0,

@@ -142,7 +142,8 @@ impl Source<'_> {
         let messages: Vec<Held> = flow.whole_messages(flow.held()).copied().collect();
         let is_since_loss = |held: &&Held| {
             let (question, message) = self.clock.ages_together(asked, held.stamp);
-            let first_try = message.plus(u64::from(held.retried.earlier_s()) * 1000);
+            let earlier_s = self.first_try_earlier_s(MessageId { flow: id, seq: held.seq }, held.stamp, held.retried);
+            let first_try = message.plus(u64::from(earlier_s) * 1000);
             question.plus(ago_ms).is_surely_older_than(first_try)
                 || self
                     .booked_ms_ago(id, held)
@@ -185,7 +186,7 @@ impl Source<'_> {
         retried: Retried,
         lifetime_ms: u32,
     ) -> Span {
-        let age = self.clock.age(stamp);
+        let (age, earlier_s) = (self.clock.age(stamp), self.first_try_earlier_s(id, stamp, retried));
         let seconds = |ms: u64| u32::try_from(ms.div_ceil(1000)).unwrap_or(u32::MAX);
         Span {
             epoch: Some(id.flow.epoch).filter(|&epoch| epoch != spoken_of.epoch),
@@ -193,7 +194,7 @@ impl Source<'_> {
             messages: 1,
             pieces_each,
             ends_in_s: seconds(u64::from(lifetime_ms).saturating_sub(age.least)),
-            oldest_s: if age.guessed { u32::MAX } else { seconds(age.most).saturating_add(retried.earlier_s()) },
+            oldest_s: if age.guessed { u32::MAX } else { seconds(age.most).saturating_add(earlier_s) },
         }
     }
 }
