@@ -6,7 +6,6 @@ use anyhow::Result;
 use embermesh_daemon::{Daemon, Fault, Observer};
 use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
-use embermesh_store::Site;
 use futures_util::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -20,7 +19,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 pub fn await_folder(settings: &Settings, daemon: &mut Daemon) -> Result<Option<BoxFuture<'static, ()>>> {
     settings.check_all_but_the_folder(daemon.settings())?;
     let folder = settings.folder(daemon.settings());
-    let mut site = Site::new(&folder, &daemon.settings().credentials)?;
+    let mut site = settings.site(daemon.settings())?;
     let Err(away) = site.check() else { return Ok(None) };
     let mut fault = Fault::new(Part::Folder.to_string());
     fault.fail(format!("the console and the bridges wait for {}: {away}", folder.display()));

@@ -54,7 +54,7 @@ impl Post {
         let (me, folder) = (daemon.credentials().certificate().node, settings.folder(daemon.settings()));
         let members = settings::members(&daemon.settings().members)?;
         let roles = daemon.credentials().roster().iter().map(|certificate| (certificate.node, certificate.role));
-        let mut site = Site::new(&folder, &daemon.settings().credentials)?;
+        let mut site = settings.site(daemon.settings())?;
         let open = || {
             // The wait for a late disk is counted in memory, so a restart would only begin it again.
             while matches!(site.look_or_begin(), Err(Away::Empty)) {

@@ -111,7 +111,7 @@ impl Settings {
     pub fn check(&self, node: &NodeSettings) -> Result<()> {
         self.check_all_but_the_folder(node)?;
         let folder = self.folder(node);
-        let found = Site::new(&folder, &node.credentials)?.check();
+        let found = self.site(node)?.check();
         found.with_context(|| format!("cannot open the post's folder {}", folder.display()))
     }
 
@@ -119,6 +119,11 @@ impl Settings {
         ensure!(!self.folder(node).starts_with(&node.data), "`post.folder` must be outside the data folder");
         members(&node.members)?;
         self.mqtt.iter().try_for_each(|mqtt| mqtt.login().and(mqtt.tls()).map(drop))
+    }
+
+    /// The folder follows `data` by default. A node's socket tells it from any other on its machine.
+    pub(crate) fn site(&self, node: &NodeSettings) -> std::io::Result<Site> {
+        Site::new(&self.folder(node), &node.credentials)?.followed_for(&node.api.socket)
     }
 
     pub(crate) fn folder(&self, node: &NodeSettings) -> PathBuf {

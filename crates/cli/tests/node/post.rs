@@ -309,8 +309,11 @@ async fn a_post_does_not_take_a_bare_mount_point_for_its_folder() {
     drop(post);
 
     sh(&here, "umount card");
-    fs::write(here.join("node.toml"), "[post]\nfolder = 'card/post'").unwrap();
-    fails(&here, "node --settings node.toml", "nothing is mounted");
+    let post = start_post(&rig, "folder = 'card/post'").await;
+    assert!(run(&here, "status").contains("nothing is mounted"));
+    fails(&here, "check --settings node.toml", "nothing is mounted");
+    assert!(!shell::attempt(&here, "group set tail 2").status.success());
+    drop(post);
     sh(&here, "test ! -e card/post; mount --bind away card");
     let _post = start_post(&rig, "folder = 'card/post'").await;
     assert_eq!(shell::json(&here, "group list"), json!({ "groups": { "wing": 1 } }));

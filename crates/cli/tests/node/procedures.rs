@@ -203,7 +203,8 @@ async fn adopting_the_wrong_folder_leaves_the_credentials_alone() {
         return;
     }
     let rig = Rig::new(&[Post, Sensor]);
-    drop(rig.start(1, "").await);
+    // A node answers `status` before the commit that makes the store its own is synced.
+    rig.start(1, "").await.client.submit(reading(2, b"kept")).await.unwrap();
     let script = "sed -i 's,/var/lib/embermesh/data,/var/lib/card,' /etc/embermesh/node.toml
         cp nodes/1/credentials own; embermesh-adopt nodes/1; ls /var/lib/card/*.log
         rm -r nodes/2/data

@@ -4,6 +4,7 @@ use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
 use embermesh_lab::sim::Harness;
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+use embermesh_store::Disk;
 
 use crate::*;
 
@@ -79,4 +80,42 @@ fn a_copy_that_returns_to_its_source_casts_no_doubt_on_a_final_report() {
         mesh.meet(1, 2, 60.0);
         assert_eq!(mesh.outcomes(id), [Delivered]);
     }
+}
+
+/// The backup's files replace those of the same name, and later files stay.
+#[test]
+fn a_backup_that_is_unpacked_over_the_store_takes_back_no_final_report() {
+    // The backlog decides how much of the backup's last file was still to be written.
+    (0..200).step_by(20).for_each(unpack_a_backup_with);
+}
+
+fn unpack_a_backup_with(backlog: usize) {
+    let mut mesh = Harness::new(&[Post, Sensor, Post]);
+    mesh.readings(2, 3, backlog);
+    let send = |mesh: &mut Harness, lifetime_s| {
+        let envelope = Envelope { lifetime: Duration::from_secs(lifetime_s), ..envelope(1, Class::Reading, None) };
+        accepted(mesh.call(2, submit(envelope)))
+    };
+    let first = send(&mut mesh, 60);
+    let backup = mesh.disk(2).snapshot();
+    mesh.meet(1, 2, 30.0);
+    while mesh.disk(2).list().unwrap().last() == backup.list().unwrap().last() {
+        mesh.readings(2, 3, 20);
+    }
+    mesh.reading(2, 1, 1.0);
+    mesh.run_for(60.0);
+    mesh.act(2, [Kill]);
+    for file in backup.list().unwrap() {
+        let (disk, mut bytes) = (mesh.disk(2), vec![0; backup.length(file).unwrap() as usize]);
+        backup.read(file, 0, &mut bytes).unwrap();
+        disk.create(file).and(disk.resize(file, 0)).and(disk.write(file, 0, &bytes)).and(disk.sync(file)).unwrap();
+    }
+    mesh.disk(2).note_synced_end(backup.synced_end());
+    mesh.act(2, [Start]);
+    mesh.run_for(60.0);
+    // What it accepts from now on is warned of as ever.
+    let later = send(&mut mesh, 5);
+    mesh.act(2, POWER_CUT);
+    mesh.run_for(60.0);
+    assert_eq!([first, later].map(|id| mesh.outcomes(id)), [vec![Delivered], vec![Overdue]], "{backlog}");
 }

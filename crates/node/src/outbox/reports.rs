@@ -93,7 +93,7 @@ impl Source<'_> {
         self.vault.room_to_acknowledge()?;
         if let Some(position) = read.from.filter(|&position| self.outbox.reports.is_foreign(position)) {
             if !self.outbox.reports.is_new_to(position.place) {
-                self.note_outdated(position.place.epoch);
+                self.note_outdated(Some(position.place.epoch));
             }
             self.outbox.reports.brand(position.place.revision, self.vault);
             self.withhold_outdated();
@@ -156,6 +156,10 @@ impl Source<'_> {
 
     /// Decides once for each report, so that an owner and its watchers see the same, whenever they look.
     pub(super) fn withhold_outdated(&mut self) {
+        // Such a store may have lost any report and kept the log's marks, so no position shows how old it is.
+        if self.vault.store().was_overlaid() {
+            self.note_outdated(None);
+        }
         let outdated = one_by_one(self.outbox.reports.items_from(0)).filter(|(report, _)| self.is_outdated(report));
         self.outbox.withheld = outdated.map(|(_, after)| after - 1).collect();
     }
@@ -198,12 +202,12 @@ impl Source<'_> {
     /// The application is ahead of this disk, and may know the end of any message that an earlier start left on it.
     ///
     /// If the disk is a copy from the very start that the application `last_read` in, later starts were never lost.
-    fn note_outdated(&mut self, last_read: Epoch) {
-        let is_a_copy = self.outbox.reports.last_served_in() == Some(last_read);
-        let since = if is_a_copy { self.outbox.lineage.since(last_read).to_vec() } else { Vec::new() };
+    fn note_outdated(&mut self, last_read: Option<Epoch>) {
+        let copied_in = last_read.filter(|_| self.outbox.reports.last_served_in() == last_read);
+        let since = copied_in.map_or(Vec::new(), |start| self.outbox.lineage.since(start).to_vec());
         let own = self.flows.iter().filter(|(id, _)| id.source == self.me);
         let held = own.flat_map(|(&flow, pieces)| pieces.all().map(move |held| MessageId { flow, seq: held.seq }));
-        let later = self.outbox.unread_since.as_ref().filter(|_| is_a_copy);
+        let later = self.outbox.unread_since.as_ref().filter(|_| copied_in.is_some());
         let is_later = |id: &MessageId| later.is_some_and(|&(at, _)| self.stored_at(*id) >= Some(at));
         let awaited = self.outbox.awaited.keys().copied().chain(self.outbox.folds.samples());
         let open = held.chain(awaited).filter(|&id| !self.is_new_here(id));

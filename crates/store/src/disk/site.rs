@@ -42,6 +42,8 @@ pub enum Away {
          messages, create the file `{LOST_NAME}` in this folder"
     )]
     Displaced,
+    #[error("it holds no store, and the one that was last used is in {}; move that here, or delete it", .0.display())]
+    LeftBehind(PathBuf),
 }
 
 /// Where a store is kept.
@@ -52,6 +54,8 @@ pub struct Site {
     record: PathBuf,
     /// Leads commands that run outside a service to its record.
     signpost: PathBuf,
+    /// A symbolic link to the folder that was last used, whichever that was.
+    trail: Option<PathBuf>,
     last_seen: Option<Sighting>,
     /// The folder has a tag that this process made. It needs no other, however often it is opened.
     is_tagged: bool,
@@ -83,20 +87,17 @@ impl Site {
     /// A command in a shell must judge by the same record as the service. The package's sandbox lets no signpost be left.
     pub fn new(folder: &Path, own_file: &Path) -> io::Result<Self> {
         let (folder, own_file) = (std::path::absolute(folder)?, std::path::absolute(own_file)?);
-        let mut digest = crc64fast::Digest::new();
-        digest.write(folder.as_os_str().as_bytes());
-        let name = format!("store-{:08x}.site", digest.sum64() as u32);
-        let beside = own_file.with_file_name(&name);
+        let beside = own_file.with_file_name(name_for(&folder, "site"));
         let signpost = beside.with_extension("service");
-        let record = match std::env::var_os("STATE_DIRECTORY") {
-            Some(state) => std::path::absolute(Path::new(&state).join(name))?,
-            None => {
-                let mut of_services = fs::read_link(&signpost).into_iter().chain([Path::new(PACKAGE_STATE).join(name)]);
-                of_services.find(|record| record.exists()).unwrap_or(beside)
-            }
-        };
+        let record = locate(beside, fs::read_link(&signpost).ok())?;
         let (last_seen, fstab) = (Sighting::read(&record), "/etc/fstab".into());
-        Ok(Self { folder, last_seen, record, signpost, is_tagged: false, empty_since: None, fstab })
+        Ok(Self { folder, last_seen, record, signpost, trail: None, is_tagged: false, empty_since: None, fstab })
+    }
+
+    /// For a folder whose path follows from other settings, and so changes unnoticed. `user` names whoever uses it.
+    pub fn followed_for(self, user: &Path) -> io::Result<Self> {
+        let beside = self.signpost.with_file_name(name_for(&std::path::absolute(user)?, "last"));
+        Ok(Self { trail: Some(locate(beside, None)?), ..self })
     }
 
     /// Succeeds if the folder holds the store, or if that is shown to be lost. It changes nothing in the folder.
@@ -124,6 +125,10 @@ impl Site {
         }
         if is_given_up {
             return Ok(());
+        }
+        let last_used = self.trail.as_ref().filter(|_| !has_store).and_then(|trail| fs::read_link(trail).ok());
+        if let Some(other) = last_used.filter(|other| holds_a_store(other)) {
+            return Err(Away::LeftBehind(other));
         }
         // A disk that holds the record too is evidently there, however it is attached now.
         if let Some(Sighting { mount, .. }) = &self.last_seen
@@ -204,6 +209,10 @@ impl Site {
         if linked.is_err() {
             let _ = fs::remove_file(self.link());
         }
+        if let Some(trail) = &self.trail {
+            let _ = fs::remove_file(trail);
+            let _ = symlink(&self.folder, trail);
+        }
         let _ = fs::remove_file(&self.signpost);
         if self.record.parent() != self.signpost.parent() {
             let _ = symlink(&self.record, &self.signpost);
@@ -239,6 +248,22 @@ impl Site {
             Some(_) => Fate::ReadAndDeleted,
         }
     }
+}
+
+fn name_for(path: &Path, extension: &str) -> String {
+    let mut digest = crc64fast::Digest::new();
+    digest.write(path.as_os_str().as_bytes());
+    format!("store-{:08x}.{extension}", digest.sum64() as u32)
+}
+
+/// Where a file is that would be `usual` if no service kept it.
+fn locate(usual: PathBuf, signposted: Option<PathBuf>) -> io::Result<PathBuf> {
+    let within = |folder: &Path| folder.join(usual.file_name().unwrap_or_default());
+    if let Some(state) = std::env::var_os("STATE_DIRECTORY") {
+        return std::path::absolute(within(Path::new(&state)));
+    }
+    let mut of_services = signposted.into_iter().chain([within(Path::new(PACKAGE_STATE))]);
+    Ok(of_services.find(|file| file.exists()).unwrap_or(usual))
 }
 
 /// A time of access of zero means unread. On a file system that keeps none, the tag counts as read from the start.

@@ -78,6 +78,7 @@ pub struct LogStore {
     peak_spare_bytes: u64,
     bad_sectors: BadSectors,
     lost: u64,
+    was_overlaid: bool,
     /// Kept so that a record which is repaired at every read is counted once.
     repaired: BTreeSet<Address>,
     /// Once set, every commit fails.
@@ -111,6 +112,7 @@ impl LogStore {
             promised_available_bytes: Cell::new(0),
             bad_sectors: recovered.bad_sectors,
             lost: recovered.gaps,
+            was_overlaid: recovered.was_overlaid,
             repaired: recovered.repairs.into_iter().collect(),
             failure: None,
         })
@@ -248,6 +250,10 @@ impl Store for LogStore {
 
     fn limit(&self) -> Full {
         if self.free_on_disk(self.disk.available_bytes()) < self.free_under_cap() { Full::Disk } else { Full::Cap }
+    }
+
+    fn was_overlaid(&self) -> bool {
+        self.was_overlaid
     }
 
     fn damaged_records(&self) -> u64 {

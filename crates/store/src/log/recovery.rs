@@ -18,6 +18,7 @@ pub struct Recovered {
     pub head: Head,
     /// How many stretches were illegible.
     pub gaps: u64,
+    pub was_overlaid: bool,
     /// The entries that had a flipped bit.
     pub repairs: Vec<Address>,
     pub bad_sectors: BadSectors,
@@ -38,6 +39,8 @@ struct Survey {
     last_commit: Option<(Mark, Address)>,
     /// Whether there are entries after `last_commit`.
     has_tail: bool,
+    /// The segments that have their last mark.
+    ended: Vec<u64>,
     bad_sectors: BadSectors,
 }
 
@@ -56,14 +59,18 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
 
     // Addresses salt the checksums. A secret start keeps a record's contents from passing for entries after a tear.
     let start = || Address::start_of(disk.salt() % (Address::MAX_SEGMENT / 8));
+    let was_overlaid = survey.is_overlaid(Address(disk.synced_end()));
     let damaged_end = survey.damaged_end(Address(disk.synced_end()));
     let end = damaged_end.or(survey.committed_end()).unwrap_or_else(start);
     let end = survey.erase_after(disk, end, damaged_end.is_some())?;
     survey.rewrite_last_commit(disk, end)?;
     disk.sync_folder()?;
-    disk.note_synced_end(end.0);
+    // The sign stays until the first commit, which has whatever is done about it.
+    if !was_overlaid {
+        disk.note_synced_end(end.0);
+    }
     survey.finish_retiring(disk)?;
-    Ok(survey.replay(end))
+    Ok(survey.replay(end, was_overlaid))
 }
 
 impl Survey {
@@ -85,7 +92,7 @@ impl Survey {
             };
             offset += found.body().end;
             if self.note(address, found.kind, &rest[found.body()]).is_some_and(|mark| mark.ends_segment) {
-                return;
+                return self.ended.push(start.segment());
             }
         }
     }
@@ -132,6 +139,13 @@ impl Survey {
         let start = Address::start_of(self.files.first()?.0);
         Some(synced_end)
             .filter(|&end| end > self.committed_end().unwrap_or(start) && end.segment() < Address::MAX_SEGMENT)
+    }
+
+    /// A backup that is unpacked in place brings an unfinished segment, and the note that the log ended there.
+    fn is_overlaid(&self, synced_end: Address) -> bool {
+        let segment = synced_end.segment();
+        let has_later = self.last_commit.is_some_and(|(_, end)| end.segment() > segment);
+        synced_end.0 > 0 && has_later && self.position_of(segment).is_some() && !self.ended.contains(&segment)
     }
 
     /// The next commit will reuse the addresses after `end`, so nothing that is valid there may remain.
@@ -187,7 +201,7 @@ impl Survey {
         Ok(())
     }
 
-    fn replay(mut self, end: Address) -> Recovered {
+    fn replay(mut self, end: Address, was_overlaid: bool) -> Recovered {
         let mut segments = Segments::default();
         self.files.iter().for_each(|&(file, length)| segments.grow(file, length));
         let mut dead = Vec::with_capacity(self.tombstones.len());
@@ -212,7 +226,7 @@ impl Survey {
         self.records.shrink_to_fit();
         let head = Head { address: end, file_bytes: end.offset() };
         let Self { records: slots, gaps, repairs, bad_sectors, .. } = self;
-        Recovered { slots, segments, head, gaps: gaps.len() as u64, repairs, bad_sectors }
+        Recovered { slots, segments, head, gaps: gaps.len() as u64, was_overlaid, repairs, bad_sectors }
     }
 
     fn position_of(&self, segment: u64) -> Option<usize> {
