@@ -129,7 +129,8 @@ fn plain_text_beyond_loopback_must_be_asked_for() {
 #[tokio::test]
 async fn check_fails_another_nodes_folder_and_one_that_is_away() {
     let rig = Rig::new(&[Post, Sensor]);
-    let (_post, home) = (rig.start(1, "[post]").await, rig.path(1, ""));
+    let (post, home) = (rig.start(1, "[post]").await, rig.path(1, ""));
+    post.client.submit(reading(2, b"once this is synced, the store is its own")).await.unwrap();
     run(&home, CHECK);
     fails(&home, &format!("{CHECK} --credentials ../2/credentials"), "belongs to node 1");
     for folder in ["post", "data"] {
