@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, FlowId, Instant, Ranges};
 
-use super::Draft;
+use super::{Draft, Outflow};
 use crate::api::Refusal;
 use crate::context::Source;
 use crate::neighbour::Neighbour;
@@ -46,14 +46,29 @@ impl Exposure {
 }
 
 impl Source<'_> {
+    /// A reading stops waiting for good once it has had a second disk, or has had nobody to go to.
+    pub fn review_exposure(&mut self, id: FlowId) {
+        if self.outbox.outflows.get(&id).is_none_or(|outflow| outflow.exposure.waiting.is_empty()) {
+            return;
+        }
+        let (now, is_alone) = (self.now(), self.takers(id).next().is_none());
+        let on_one_disk = self.flows.get(&id).map(|flow| flow.on_one_disk().union(flow.embargoed()));
+        self.outbox.outflows.entry(id).and_modify(|Outflow { exposure, .. }| {
+            exposure.count_departures(&on_one_disk.unwrap_or_default(), now);
+            if is_alone {
+                exposure.waiting = Ranges::default();
+            }
+        });
+    }
+
     pub(super) fn check_air(&mut self, id: FlowId) -> Result<(), Refusal> {
+        self.review_exposure(id);
         let now = self.now();
         let is_taking =
             |one: &Neighbour| one.contenders > 0 || one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
         let is_air_the_limit = self.takers(id).any(is_taking);
         let Some((flow, outflow)) = self.flows.get(&id).zip(self.outbox.outflows.get_mut(&id)) else { return Ok(()) };
         let exposure = &mut outflow.exposure;
-        exposure.count_departures(&flow.on_one_disk().union(flow.embargoed()), now);
         let oldest = flow.among(&exposure.waiting).next();
         let is_late = oldest.is_some_and(|held| self.clock.least_age(held.stamp) >= LATE_AFTER)
             && now >= exposure.clear_at + LATE_AFTER;

@@ -102,6 +102,7 @@ impl Core {
         self.relay.copies.forget_seen(&id, &evicted);
         self.heed_cancellations(id);
         self.review_ages(id);
+        self.source().review_exposure(id);
         let retry_at = self.review_disowned(id);
         let query_at = self.inquire(id);
         let (suspicion_at, answer_by) = (self.review_successors(id), self.ask_ahead(id));

@@ -84,3 +84,29 @@ fn a_backlog_from_a_time_alone_does_not_shut_out_fresh_readings() {
     mesh.connect(1, 2);
     assert!(offer(&mut mesh, &[2], 1.0, 200.0).len() >= 198);
 }
+
+#[test]
+fn readings_from_just_after_a_cut_count_as_part_of_the_backlog() {
+    let mut mesh = channel(50_000, 1);
+    mesh.cut(1, 2);
+    mesh.readings(2, 1, 20);
+    mesh.run_for(60.0);
+    mesh.readings(2, 1, 1200);
+    mesh.connect(1, 2);
+    assert!(offer(&mut mesh, &[2], 2.0, 100.0).len() >= 197);
+}
+
+#[test]
+fn readings_whose_mirror_has_gone_are_no_sign_of_full_air() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor]);
+    mesh.connect(2, 3);
+    mesh.run_for(10.0);
+    mesh.readings(2, 1, 20);
+    mesh.run_for(30.0);
+    mesh.connect(2, 4);
+    mesh.cut(2, 3);
+    for _ in 0..20 {
+        mesh.run_for(5.0);
+        mesh.reading(2, 1, DAY_S);
+    }
+}
