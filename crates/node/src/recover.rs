@@ -16,12 +16,15 @@ use crate::inbox::Inbox;
 use crate::keyring::Keyring;
 use crate::log::Batch;
 use crate::notes::version::Survey;
-use crate::notes::{FORMAT_VERSION, Note, Origin, StoredPiece, v1};
+use crate::notes::{FORMAT_VERSION, Note, OUTLINE_BYTES, Origin, StoredPiece, v1};
 use crate::outbox::Outbox;
 use crate::piece::NO_SHARE;
 use crate::relay::Relay;
 use crate::status::{Counters, Holding};
 use crate::vault::{NoteSlot, Vault};
+use crate::wire::Purpose;
+
+const OUTLINED_AT_ONCE: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -154,6 +157,10 @@ impl Core {
         };
         let notes: Vec<_> = notes.into_iter().filter_map(decode).collect();
         let version = survey.verdict()?;
+        if version < FORMAT_VERSION {
+            // Releases up to 0.3.0 wrote copies side by side, and each tombstone once.
+            store.renew();
+        }
         let past = Past { dates, ..past_of(&pieces, &notes) };
         let is_spent = |note: &Note| matches!(note, Note::MergedStarts(totals) if !totals.holds_any(&past.stamps));
         let (spent, notes): (Vec<_>, Vec<_>) = notes.into_iter().partition(|(note, _)| is_spent(note));
@@ -203,6 +210,7 @@ impl Core {
         }
         core.outbox.note_past(is_owned || has_lost);
         core.finish_recovering_decrees();
+        core.write_missing_outlines();
         core.vault.sync();
         Ok(core)
     }
@@ -263,6 +271,20 @@ impl Core {
         }
         self.flows.insert(id, Box::new(flow));
         self.dirty.insert(id);
+    }
+
+    /// Release 0.3.0 outlined only tasks, and damage can take one. They may have the room that a spare copy could.
+    fn write_missing_outlines(&mut self) {
+        for id in self.flows.keys().copied().filter(|id| id.source == self.me).collect::<Vec<_>>() {
+            let mut unseen = self.flows[&id].held().clone();
+            while !unseen.is_empty()
+                && self.room().admit(id, Purpose::Copy, 0, OUTLINED_AT_ONCE as u64 * OUTLINE_BYTES).is_ok()
+            {
+                let some: Vec<Held> = self.flows[&id].among(&unseen).take(OUTLINED_AT_ONCE).copied().collect();
+                unseen.remove(0..some.last().map_or(Seq::MAX, |last| last.seq + 1));
+                some.into_iter().for_each(|held| self.vault.outline(id, held));
+            }
+        }
     }
 
     fn recover_note(&mut self, note: Note, slot: NoteSlot) -> Result<(), OpenError> {

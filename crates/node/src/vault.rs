@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use embermesh_bundle::{Class, Instant, MessageId, Wire};
+use embermesh_bundle::{Class, FlowId, Instant, MessageId, Wire};
 use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 use crate::api::Refusal;
@@ -145,10 +145,7 @@ impl Vault {
             let bytes = self.buffer.len();
             self.buffer.resize(bytes.max(least_bytes(stored)), 0);
             let record = put(&mut *self.store, stored.flow.class, &self.buffer)?;
-            if let Some(outline) = Outline::of(stored.flow, Held::new(stored, record, bytes)).map(Note::Outline) {
-                let outline = self.store.put(&outline.to_bytes());
-                outline.into_iter().for_each(|outline| self.attach_outline(record, outline));
-            }
+            self.outline(stored.flow, Held::new(stored, record, bytes));
             return Ok((record, bytes));
         }
         let record = put_placeholder(&mut *self.store, stored.flow.class)?;
@@ -189,6 +186,14 @@ impl Vault {
         self.escape_buffer.remove(record);
         self.outlines.remove(&record).into_iter().chain([record]).for_each(|record| self.store.remove(record));
         self.untidy = true;
+    }
+
+    /// Writes the [`Outline`] of a piece, if it needs one and has none.
+    pub fn outline(&mut self, flow: FlowId, held: Held) {
+        let outline = Outline::of(flow, held).filter(|_| !self.outlines.contains_key(&held.record));
+        if let Some(Ok(outline)) = outline.map(|outline| self.store.put(&Note::Outline(outline).to_bytes())) {
+            self.attach_outline(held.record, outline);
+        }
     }
 
     pub fn attach_outline(&mut self, piece: RecordId, outline: RecordId) {

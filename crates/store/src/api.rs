@@ -92,8 +92,8 @@ pub trait Store: Send {
     /// written down, so say it again after opening. Equal records are kept apart unasked.
     fn keep_apart(&mut self, id: RecordId);
 
-    /// The same for one that may lie beside the other already. It is written again, if there is room to spare.
-    fn move_apart(&mut self, id: RecordId);
+    /// Has all that is stored written again by the next commits, as far as there is room to spare.
+    fn renew(&mut self);
 
     /// The room for the few bytes of bookkeeping that go on when `put` refuses.
     fn free_bytes_for(&self, reserve: Reserve) -> u64;

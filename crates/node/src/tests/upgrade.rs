@@ -7,7 +7,7 @@ use std::{fs, iter};
 
 use embermesh_bundle::Class::{Reading, Task};
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_bundle::{Instant, Now};
+use embermesh_bundle::{Class, Instant, Now};
 use embermesh_store::{Disk, LogStore, PeekDisk, SimDisk};
 use embermesh_trust::{Authority, Credentials};
 use tempfile::TempDir;
@@ -93,13 +93,36 @@ fn a_power_cut_at_any_write_of_the_first_start_loses_nothing() {
     cut_power_at_every_write("0.3.0", &[1, 2, 3, 4, 8]);
 }
 
-fn cut_power_at_every_write(release: &str, nodes: &[u32]) {
+fn stored_by(release: &str, node: u32) -> (SimDisk, Credentials, Now) {
     let fleet = unpack(release);
     let now = Now { mono: Instant::ZERO, wall_ms: a_minute_after(&fleet) };
+    let folder = fleet.path().join(format!("nodes/{node}"));
+    (copy_of(&folder.join("data")), Credentials::load(&folder.join("credentials")).unwrap(), now)
+}
+
+#[test]
+fn after_the_first_start_one_bad_sector_takes_no_note_and_no_trace_of_an_own_message() {
+    for (release, node) in [("0.2.0", 1), ("0.2.0", 3), ("0.3.0", 1), ("0.3.0", 3)] {
+        let (disk, credentials, now) = stored_by(release, node);
+        let own_messages = |node: &Node| -> Vec<_> {
+            let own = node.core.flows.iter().filter(|(id, _)| id.source == node.core.me && id.class != Class::Control);
+            own.flat_map(|(&id, flow)| flow.all().filter(|held| held.is_first).map(move |held| (id, held.seq)))
+                .collect()
+        };
+        let expected = own_messages(&open(&disk, &credentials, now).unwrap());
+        for position in (0..disk.data_bytes()).step_by(128) {
+            let damaged = disk.snapshot();
+            damaged.scramble_at(position, 512);
+            let found = open(&damaged, &credentials, now).unwrap();
+            assert_eq!(own_messages(&found), expected, "{release}, node {node}, byte {position}");
+            assert!(found.core.inbox.lost_at().is_none(), "{release}, node {node}, byte {position}");
+        }
+    }
+}
+
+fn cut_power_at_every_write(release: &str, nodes: &[u32]) {
     for &node in nodes {
-        let folder = fleet.path().join(format!("nodes/{node}"));
-        let (old, credentials) =
-            (copy_of(&folder.join("data")), Credentials::load(&folder.join("credentials")).unwrap());
+        let (old, credentials, now) = stored_by(release, node);
         let uncut = open(&old.snapshot(), &credentials, now).unwrap();
         assert!(!uncut.holdings().is_empty() && uncut.core.inbox.lost_at().is_some() == [4, 8].contains(&node));
         let expected = contents(uncut, now);

@@ -28,7 +28,7 @@ impl LogStore {
         }
 
         let retired = self.segments.choose(self.compaction_goal());
-        if retired.contains(&self.head.address.segment()) {
+        if mem::take(&mut self.starts_afresh) || retired.contains(&self.head.address.segment()) {
             batch.end_segment();
         }
         let spare_bytes = self.spare_bytes(available_bytes);

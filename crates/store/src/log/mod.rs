@@ -76,6 +76,10 @@ pub struct LogStore {
     promised_available_bytes: Cell<u64>,
     /// The most that the disk has had for the reserve since the store was opened.
     peak_spare_bytes: u64,
+    /// The segments with lower numbers are to be written again.
+    renew_below: u64,
+    /// The next commit begins a segment, so that what it adds can be compacted without copying older records.
+    starts_afresh: bool,
     bad_sectors: BadSectors,
     lost: u64,
     was_overlaid: bool,
@@ -97,9 +101,12 @@ impl LogStore {
         let recovered = recovery::recover(&disk)?;
         let used_bytes = recovered.slots.iter().map(|slot| cost_bytes(slot.length())).sum();
         let budget = if limit.is_exceeded_by(used_bytes) { limit.stretched_to(used_bytes) } else { limit };
-        batch::keep_reserve(&disk, budget.reserve_bytes(recovered.segments.largest_bytes()))?;
+        let reserve_bytes = budget.reserve_bytes(recovered.segments.largest_bytes());
+        batch::keep_reserve(&disk, reserve_bytes)?;
         Ok(Self {
             peak_spare_bytes: disk.available_bytes().saturating_add(disk.reserve_bytes()),
+            renew_below: 0,
+            starts_afresh: disk.reserve_bytes() < reserve_bytes / 4 * 3,
             disk: Arc::new(disk),
             limit,
             budget,
@@ -187,17 +194,8 @@ impl Store for LogStore {
         self.index.keep_apart(id);
     }
 
-    fn move_apart(&mut self, id: RecordId) {
-        let (slot, spare_bytes) = (self.index.get(id), self.spare_bytes(self.disk.available_bytes()));
-        let is_affordable = self.apart_bytes(spare_bytes.saturating_sub(slot.entry_bytes())) > 0;
-        if let Some(address) = slot.address().filter(|_| is_affordable)
-            && let Ok(record) = self.read(id, &mut Reader::new(0), <[u8]>::to_vec)
-        {
-            self.bury(address, slot);
-            self.index.set_place(id, Place::Pending(self.pending.bytes.len()));
-            self.pending.push(id, &record);
-        }
-        self.keep_apart(id);
+    fn renew(&mut self) {
+        self.renew_below = self.head.address.segment() + 1;
     }
 
     fn free_bytes_for(&self, reserve: Reserve) -> u64 {

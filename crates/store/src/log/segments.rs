@@ -36,6 +36,8 @@ pub struct Goal {
     pub disk_bytes: u64,
     /// A smaller segment is judged as if it were this large.
     pub floor_bytes: u64,
+    /// Those with lower numbers go whatever they gain.
+    pub renew_below: u64,
     /// The segment that is being appended to.
     pub head: u64,
 }
@@ -59,6 +61,10 @@ impl Segments {
 
     pub fn largest_bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.bytes).max().unwrap_or(0)
+    }
+
+    pub fn has_any_below(&self, number: u64) -> bool {
+        self.segments.first().is_some_and(|segment| segment.number < number)
     }
 
     pub fn contains(&self, number: u64) -> bool {
@@ -98,17 +104,22 @@ impl Segments {
         let free = self.segments.iter().filter(|segment| is_free(segment));
         let mut garbage = self.garbage_bytes() - free.clone().map(|segment| segment.bytes).sum::<u64>();
         let mut chosen: Vec<u64> = free.map(|segment| segment.number).collect();
-        if garbage <= goal.garbage_bytes {
+        if garbage <= goal.garbage_bytes && !self.has_any_below(goal.renew_below) {
             return chosen;
         }
 
-        let is_worthwhile = |segment: &&Segment| !is_free(segment) && segment.gain_bytes() >= MIN_GAIN_BYTES;
+        let is_old = |segment: &Segment| segment.number < goal.renew_below;
+        let is_worthwhile =
+            |segment: &&Segment| !is_free(segment) && (is_old(segment) || segment.gain_bytes() >= MIN_GAIN_BYTES);
         let mut candidates: Vec<&Segment> = self.segments.iter().filter(is_worthwhile).collect();
-        candidates.sort_by_key(|segment| (segment.bytes.max(goal.floor_bytes) << 16) / segment.gain_bytes());
+        candidates.sort_by_key(|segment| (segment.bytes.max(goal.floor_bytes) << 16) / segment.gain_bytes().max(1));
         let mut copied = 0;
         for segment in candidates {
             let limit = if copied == 0 { goal.disk_bytes } else { goal.disk_bytes.min(goal.copy_bytes) };
-            if garbage <= goal.garbage_bytes || copied + segment.cost_bytes() > limit {
+            if garbage <= goal.garbage_bytes && !is_old(segment) {
+                continue;
+            }
+            if copied + segment.cost_bytes() > limit {
                 break;
             }
             copied += segment.cost_bytes();

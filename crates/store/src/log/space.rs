@@ -84,8 +84,12 @@ impl LogStore {
         let goal_bytes = self.garbage_goal_bytes(available_bytes);
         // That commit has padding of its own, which must not call for another.
         let margin_bytes = (goal_bytes / 3).max(2 * self.apart_bytes(self.spare_bytes(available_bytes)));
-        self.segments.garbage_bytes() > goal_bytes + margin_bytes
+        (self.segments.garbage_bytes() > goal_bytes + margin_bytes || self.is_renewing(available_bytes))
             && !self.segments.choose(self.compaction_goal()).is_empty()
+    }
+
+    fn is_renewing(&self, available_bytes: u64) -> bool {
+        self.segments.has_any_below(self.renew_below) && self.apart_bytes(self.spare_bytes(available_bytes)) > 0
     }
 
     /// Aims below the garbage that may stay, so that compaction mostly rides on commits that are made anyway.
@@ -112,6 +116,7 @@ impl LogStore {
                 .saturating_add(self.disk.reserve_bytes() / 4 * 3)
                 .saturating_sub(self.pending.entry_bytes + self.pending.removed_records * PREPAID_BYTES),
             floor_bytes: self.budget.floor_bytes,
+            renew_below: if self.is_renewing(available) { self.renew_below } else { 0 },
             head: self.head.address.segment(),
         }
     }
