@@ -452,3 +452,28 @@ fn a_new_task_waits_for_one_that_its_device_has_only_seen_listed() {
         assert!(mesh.delivered(2) == [third] && mesh.was_skipped(first));
     }
 }
+
+#[test]
+fn a_retry_waits_for_a_task_that_was_listed_by_one_from_its_own_start_or_a_later_one() {
+    for restarts_after_booking in [false, true] {
+        let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+        let before = mesh.disk(1).data_bytes();
+        let first = mesh.send(1, 2, Class::Task, &[0; 2000], DAY_S).unwrap();
+        mesh.meet(1, 3, 40.0);
+        mesh.act(1, POWER_CUT);
+        let mut retry = restarts_after_booking.then(|| bookings::booked(&mut mesh, Class::Task, 300, DAY_S));
+        mesh.act(1, POWER_CUT.into_iter().filter(|_| restarts_after_booking));
+        mesh.disk(1).scramble_at(before + 1000, 16);
+        mesh.task(1, 2, 20.0);
+        let retry = retry.get_or_insert_with(|| bookings::booked(&mut mesh, Class::Task, 300, DAY_S));
+        mesh.meet(1, 2, 10.0);
+        assert!(!mesh.holds(2, first) && mesh.status(2).tasks_behind_a_gap == 1);
+        mesh.act(1, WIPE);
+        mesh.run_for(60.0);
+        let last = bookings::try_once(&mut mesh, retry);
+        mesh.meet(1, 2, 40.0);
+        mesh.meet(2, 3, 60.0);
+        mesh.meet(1, 2, 30.0);
+        assert_eq!(mesh.delivered(2), [first, last], "{restarts_after_booking}");
+    }
+}

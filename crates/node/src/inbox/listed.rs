@@ -72,12 +72,10 @@ impl Destination<'_> {
         let order = &claim.order;
         let is_before = |start| self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.vouching.is_before(start));
         let may_be_earlier = |one: &&Listing| {
-            if one.flow() == id {
-                // Only a retry was sealed by another start than the one that numbered these.
-                claim.is_retry()
-            } else {
-                one.by != id && !one.knew.contains(&id.epoch) && !is_before(one.by.epoch)
-            }
+            let is_of_its_start = one.flow() == id || one.by == id;
+            let was_unknown = !is_of_its_start && !one.knew.contains(&id.epoch) && !is_before(one.by.epoch);
+            // A retry was sealed by a later start, so its list may lack what its own start knew.
+            was_unknown || (claim.is_retry() && (is_of_its_start || claim.descent.names(one.flow().epoch)))
         };
         let mut spans = Vec::new();
         for one in self.listings_of(id.source).iter().filter(may_be_earlier) {
