@@ -9,7 +9,10 @@ The test is `reports_that_found_no_room_go_to_a_new_neighbour_within_a_minute` i
 
 **No neighbour has room: no fix exists.** An accepted message must be reported when its lifetime ends, with no path needed. If no other disk will take that report, it is on one.
 
-**The application has never read any: open.** Reports then grow without end, and neighbours' room does not. The node must either refuse messages or leave reports on one disk.
-`experiments/refuse-for-reports-never-read.patch` refuses. It brings back [the sensor that stops for good](bug-unread-reports-fill-the-store.md) because its program has no use for reports,
-and loses every later reading to protect reports that nobody wants. One read of the reports makes a node refuse instead.
-`reports_that_have_never_been_read_outlive_the_disk_however_many_they_are` is expected to fail: a 128 kB sensor gets back about 13,000 of 20,000.
+**The application has never read any: fixed for receipts and tasks.** Reports then grow without end, and neighbours' room does not, so the node must refuse messages or leave reports on one disk.
+A 128 kB sensor lost 6,715 of 20,000 receipts. A message that asks for a receipt, as every task does, is now refused once the second copies take 20% of the store, read before or not.
+The test is `receipts_that_have_never_been_read_outlive_the_disk_however_many_are_asked_for`. The cost: a program that asks for receipts and never reads them gets `store_full` about ten times sooner.
+
+**Open: expiry reports for an application that has never read a report, and asks for no receipt.** `experiments/refuse-for-reports-never-read.patch` refuses its messages too, and then loses no report.
+But a sensor whose program has no use for reports would [stop for good](bug-unread-reports-fill-the-store.md) in a long partition, and every later reading would be lost to protect reports that nobody wants.
+`expiries_that_have_never_been_read_outlive_the_disk_however_many_they_are` is expected to fail: 17,001 of 20,000 come back.

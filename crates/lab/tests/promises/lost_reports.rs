@@ -1,5 +1,7 @@
 //! Reports that the application has not read outlive the node's disk.
 
+use std::collections::BTreeSet;
+
 use embermesh_node::api::{Outcome, TaskResult};
 
 use super::*;
@@ -149,20 +151,34 @@ fn reports_that_found_no_room_go_to_a_new_neighbour_within_a_minute() {
     assert_eq!(mesh.outcomes(task), [Outcome::Delivered]);
 }
 
-#[test]
-#[should_panic(expected = "reports were on one disk")]
-fn reports_that_have_never_been_read_outlive_the_disk_however_many_they_are() {
+/// Sensor 2, which has never read its reports, sends up to 20,000 readings of 2 s and then loses its disk.
+fn lose_reports_that_were_never_read(post_is_in_reach: bool, receipt: bool) {
     let mut mesh = with_small_stores(&[Role::Post, Role::Sensor, Role::Sensor], &[2, 3]);
     mesh.act(2, [Action::StopApplication]);
-    [1, 3].into_iter().for_each(|node| mesh.connect(2, node));
-    let send = |_| {
+    mesh.connect(2, if post_is_in_reach { 1 } else { 3 });
+    mesh.run_for(20.0);
+    let reading = Envelope { receipt, lifetime: Duration::from_secs(2), ..envelope(1, Class::Reading, None) };
+    let is_accepted = |_: &u32| {
         mesh.run_for(0.5);
-        mesh.send(2, 1, Class::Reading, &READING, DAY_S).ok()
+        matches!(mesh.call(2, submit(reading.clone())), Reply::Submitted(results) if results[0].is_ok())
     };
-    let sent = (0..20_000).map_while(send).count();
+    let sent = (0..20_000).take_while(is_accepted).count();
+    assert!(sent > if receipt { 5000 } else { 19_999 }, "only {sent} were accepted");
     mesh.run_for(60.0);
     mesh.act(2, WIPE);
     mesh.act(2, [Action::StartApplication]);
     mesh.run_for(300.0);
-    assert!(mesh.reports(2).len() >= sent, "{} of {sent} reports were on one disk", sent - mesh.reports(2).len());
+    let reported: BTreeSet<_> = mesh.reports(2).iter().map(|report| report.id).collect();
+    assert_eq!(reported.len(), sent, "some reports were on one disk");
+}
+
+#[test]
+fn receipts_that_have_never_been_read_outlive_the_disk_however_many_are_asked_for() {
+    lose_reports_that_were_never_read(true, true);
+}
+
+#[test]
+#[should_panic(expected = "some reports were on one disk")]
+fn expiries_that_have_never_been_read_outlive_the_disk_however_many_they_are() {
+    lose_reports_that_were_never_read(false, false);
 }

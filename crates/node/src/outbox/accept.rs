@@ -193,7 +193,11 @@ impl Source<'_> {
         if envelope.key.is_some() && !self.outbox.keys.has_room_for(class, self.vault) {
             return Err(Refusal::TooManyKeys);
         }
-        let mut draft = Draft { origin: Origin::of(envelope), ..self.draft_at(place, to, class, lifetime, len)? };
+        let origin = Origin::of(envelope);
+        if self.room().has_too_much_lodged(class, origin == Origin::AcceptedWithReceipt) {
+            return Err(Refusal::StoreFull);
+        }
+        let mut draft = Draft { origin, ..self.draft_at(place, to, class, lifetime, len)? };
         if class == Class::Alert {
             self.outbox.alert_limit.charge(self.keyring.is_post(to).then_some(to), now);
         }

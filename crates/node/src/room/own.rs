@@ -50,9 +50,11 @@ impl Room<'_> {
         trickle_bytes + keys_bytes.saturating_sub(self.outbox.keys().stored_bytes())
     }
 
-    /// Whether more reports would be left on one disk. A sensor whose application has never read any goes on regardless.
-    fn has_too_much_lodged(&self) -> bool {
-        self.outbox.reports().last_served_in().is_some()
+    /// Whether the message's reports would be left on one disk. An application that has never read any, and asks for no
+    /// receipt, has no use for them and goes on regardless.
+    pub fn has_too_much_lodged(&self, class: Class, wants_receipt: bool) -> bool {
+        !matches!(class, Class::Control | Class::Alert)
+            && (wants_receipt || self.outbox.reports().last_served_in().is_some())
             && self.outbox.lodged_bytes() >= self.share(LODGED_REFUSING_FROM)
     }
 
@@ -81,7 +83,7 @@ impl Room<'_> {
 
 impl Source<'_> {
     pub fn admit_own(&mut self, id: FlowId, bytes: u64) -> Result<(), Full> {
-        if !matches!(id.class, Class::Control | Class::Alert) && self.room().has_too_much_lodged() {
+        if self.room().has_too_much_lodged(id.class, false) {
             return Err(Full::Cap);
         }
         self.admit_at_level(id, bytes)
