@@ -16,7 +16,7 @@ Testers left these untried. "By reading" means that the code was read again, and
 | A reading is withheld with no `overdue` while clocks differ. | Not a bug: [`overdue` goes by the shorter time](only-running-time-deletes.md). |
 | `overdue` waits while the disk is full. | Not a bug: a report is made only once it is durable. |
 | `in_doubt`, `overdue`, `in_doubt`. | Not a bug: the second answers the question, and each is true. |
-| A restored disk passes for current after 22 starts with no report. | Not a bug, by reading: the application has read nothing since, as in [this restore](bug-retry-runs-as-a-new-task.md). |
+| A restored disk passes for current after 22 starts with no report. | [Fixed](bug-restored-disk-passes-after-22-starts.md). |
 | A retry is skipped after two lost disks, or more than eight starts. | Already mended, by reading: it now waits, and is named. |
 | An alert's key `K` is the key `K/1` of a message to post 1. | Open, by reading. The second of them is refused as `key_in_use` unless it is the same alert. |
 | Ledgers with a task that was served and passed as late are never packed. | Open, by reading. It takes some 256 starts of one issuer with such a task each, within a month. The new start is refused, and nothing is lost. |

@@ -226,7 +226,8 @@ impl<'a> Driver<'a> {
                 status.radios.iter_mut().zip(&self.world.radio_names).for_each(|(it, name)| it.name.clone_from(name));
             }
             self.world.observers.iter_mut().for_each(|observer| observer.reply(id, &reply));
-            if let Some(Err(Reply::Uploading(upload))) = self.waiting.remove(&id).map(|caller| caller.send(reply)) {
+            if let Some(Reply::Uploading(upload)) = self.waiting.remove(&id).and_then(|caller| caller.send(reply).err())
+            {
                 // The caller left without learning the upload's name, so nobody else can free its space.
                 self.request(Request::AbortUpload(upload));
             }

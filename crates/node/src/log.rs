@@ -93,6 +93,8 @@ pub struct Log<B> {
     epoch: Epoch,
     marks: Marks,
     marks_slot: NoteSlot,
+    /// How many starts have been dropped from the marks.
+    forgotten: (u32, NoteSlot),
     is_seal_unsaved: bool,
     began_empty: bool,
     batches: VecDeque<Stored<B>>,
@@ -115,6 +117,7 @@ impl<B: Batch> Log<B> {
             epoch,
             marks,
             marks_slot,
+            forgotten: Default::default(),
             is_seal_unsaved: false,
             began_empty: true,
             batches,
@@ -135,6 +138,11 @@ impl<B: Batch> Log<B> {
         }
         self.marks = Marks { end: self.marks.end.max(marks.end), ..marks };
         vault.erase(std::mem::replace(&mut self.marks_slot, slot));
+    }
+
+    pub fn recover_forgotten(&mut self, count: u32, slot: NoteSlot, vault: &mut Vault) {
+        let most = count.max(self.forgotten.0);
+        vault.erase(std::mem::replace(&mut self.forgotten, (most, slot)).1);
     }
 
     pub fn recover_batch(&mut self, index: u64, batch: B, slot: NoteSlot) {
@@ -257,10 +265,11 @@ impl<B: Batch> Log<B> {
         let own = place.filter(|_| foreign.is_none() && self.marks.forgiven != reach);
         if foreign.is_some() || !self.is_open() {
             self.marks.forgiven = foreign.or(self.marks.forgiven);
-            if !self.is_open() {
-                self.begin_start(own);
-            }
+            let has_forgotten = !self.is_open() && self.begin_start(own);
             self.save_marks(vault);
+            if has_forgotten {
+                self.count_forgotten(vault);
+            }
             self.ready = vault.sync();
         }
         own.map_or(0, |position| position.index).max(self.marks.acknowledged)
@@ -314,7 +323,8 @@ impl<B: Batch> Log<B> {
 
     pub fn position(&self, index: u64) -> Position {
         let start = |at: usize| self.marks.starts.get(at).map_or(self.epoch, |start| start.epoch);
-        let origin = Origin { log: B::KIND, node: self.node, first: start(0), elder: start(ELDER) };
+        let (first, elder, forgotten) = (start(0), start(ELDER), self.forgotten.0);
+        let origin = Origin { log: B::KIND, node: self.node, first, elder, forgotten };
         Position { place: self.place(index), is_late: false, page_end: index, origin: Some(origin) }
     }
 
@@ -421,24 +431,38 @@ impl<B: Batch> Log<B> {
     }
 
     /// Whether `position` is from a start of this disk that has been forgotten. One from a later start, which went with a
-    /// newer copy of the disk, would name an elder that is still remembered, or lie beyond what the oldest had reached.
+    /// newer copy of the disk, would have forgotten more starts, name an elder that is still remembered, or lie beyond what
+    /// the oldest had reached.
     fn is_from_long_ago(&self, position: Position) -> bool {
         let (starts, reach) = (&self.marks.starts, position.reach());
         position.origin.filter(|_| starts.len() == MOST_STARTS).is_some_and(|origin| {
             origin.first == starts[0].epoch
+                && origin.forgotten <= self.forgotten.0
                 && starts[ELDER..].iter().all(|start| start.epoch != origin.elder)
                 && reach.index <= starts[ELDER].index
                 && reach.revision <= starts[ELDER].revision
         })
     }
 
-    fn begin_start(&mut self, presented: Option<Place>) {
+    /// Returns whether another had to be forgotten.
+    fn begin_start(&mut self, presented: Option<Place>) -> bool {
         let furthest = self.place(self.marks.end);
         self.marks.is_sealed = false;
         let starts = &mut self.marks.starts;
         starts.push(furthest);
-        if starts.len() > MOST_STARTS {
+        let is_full = starts.len() > MOST_STARTS;
+        if is_full {
             starts.remove(if presented.is_some_and(|position| position.epoch == starts[1].epoch) { ELDER } else { 1 });
+        }
+        is_full
+    }
+
+    /// Reading is what frees a full store, so it cannot wait for room. The count then only rises later.
+    fn count_forgotten(&mut self, vault: &mut Vault) {
+        if vault.can_note(0) {
+            let (count, slot) = &mut self.forgotten;
+            *count = count.saturating_add(1);
+            vault.rewrite(slot, &Note::ForgottenStarts { log: B::KIND, count: *count });
         }
     }
 

@@ -71,6 +71,11 @@ pub enum Note {
         log: Kind,
         history: History,
     },
+    /// How many starts a log has forgotten.
+    ForgottenStarts {
+        log: Kind,
+        count: u32,
+    },
     /// No inbox entry from this index on has been served.
     Served(u64),
     /// These were served, and lost their entries unacknowledged.
@@ -171,6 +176,7 @@ wire_enum!(Note {
     102 => ThinnedLedger { flow, tally, touched, forgotten },
     110 => RevokedKeys(page),
     111 => Generation(generation),
+    112 => ForgottenStarts { log, count },
     115 => Published(decree),
 });
 

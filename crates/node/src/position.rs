@@ -30,15 +30,18 @@ pub struct Origin {
     pub first: Epoch,
     /// One of the oldest starts that the log remembered.
     pub elder: Epoch,
+    /// How many starts the log had forgotten.
+    pub forgotten: u32,
 }
 
 impl Origin {
     const LOGS: [(Kind, &str); 2] = [(Kind::Inbox, "task"), (Kind::Reports, "alert")];
 
     fn parse(fields: &[&str]) -> Option<Self> {
-        let [word, node, first, elder, "2", "1"] = fields else { return None };
+        let [word, node, first, elder, forgotten, "1"] = fields else { return None };
         let (log, _) = Self::LOGS.into_iter().find(|(_, own)| own == word)?;
-        Some(Self { log, node: NodeId(node.parse().ok()?), first: first.parse().ok()?, elder: elder.parse().ok()? })
+        let (node, forgotten) = (NodeId(node.parse().ok()?), forgotten.parse::<u32>().ok()?.checked_sub(2)?);
+        Some(Self { log, node, first: first.parse().ok()?, elder: elder.parse().ok()?, forgotten })
     }
 }
 
@@ -47,7 +50,7 @@ impl Origin {
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let word: String = Self::LOGS.iter().filter(|(kind, _)| *kind == self.log).map(|(_, word)| *word).collect();
-        write!(f, "{word}.{}.{}.{}.2.1", self.node.0, self.first, self.elder)
+        write!(f, "{word}.{}.{}.{}.{}.1", self.node.0, self.first, self.elder, self.forgotten.saturating_add(2))
     }
 }
 
@@ -173,7 +176,13 @@ mod tests {
     #[test]
     fn a_position_survives_its_text_form_and_one_that_is_cut_short_is_refused() {
         let place = Place { epoch: Epoch::new(7), index: 3, revision: 2 };
-        let origin = Some(Origin { log: Kind::Reports, node: NodeId(4), first: Epoch::new(5), elder: Epoch::new(6) });
+        let origin = Some(Origin {
+            log: Kind::Reports,
+            node: NodeId(4),
+            first: Epoch::new(5),
+            elder: Epoch::new(6),
+            forgotten: 0,
+        });
         let late = Position { place, is_late: true, page_end: 5, origin };
         assert_eq!(late.to_string().parse().ok(), Some(late));
         let text = late.to_string();

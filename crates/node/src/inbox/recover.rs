@@ -32,6 +32,9 @@ impl Destination<'_> {
             Note::InboxMarks(marks) => self.inbox.log.recover_marks(marks, slot, self.vault),
             Note::InboxRun { index, run } => self.inbox.log.recover_batch(index, run, slot),
             Note::LogOwner { log: Kind::Inbox, owner } => self.inbox.log.ownership.recover(owner, slot, self.vault),
+            Note::ForgottenStarts { log: Kind::Inbox, count } => {
+                self.inbox.log.recover_forgotten(count, slot, self.vault)
+            }
             Note::LogHistory { log: Kind::Inbox, history } => {
                 self.inbox.log.watchers.recover(history, slot, self.vault)
             }

@@ -39,6 +39,7 @@ impl Source<'_> {
             Note::ReportMarks(marks) => self.outbox.reports.recover_marks(marks, slot, self.vault),
             Note::Reports { index, reports } => self.outbox.reports.recover_batch(index, reports, slot),
             Note::LogOwner { owner, .. } => self.outbox.reports.ownership.recover(owner, slot, self.vault),
+            Note::ForgottenStarts { count, .. } => self.outbox.reports.recover_forgotten(count, slot, self.vault),
             Note::LogHistory { history, .. } => self.outbox.reports.watchers.recover(history, slot, self.vault),
             Note::Outdated(mut epochs) => {
                 epochs.append(&mut self.outbox.outdated.0);

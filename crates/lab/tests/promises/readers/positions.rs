@@ -53,7 +53,7 @@ fn a_position_from_any_number_of_restarts_ago_shows_no_lost_disk() {
 
 #[test]
 fn a_position_from_after_the_copy_of_a_disk_shows_it_to_be_old_however_many_starts_it_has_seen() {
-    for later_starts in [1, 2, 20] {
+    for later_starts in [1, 2, 20, 22, 23, 60] {
         let mut mesh = unread_post();
         let first = read_as(&mut mesh, "", Claim::Own, None).unwrap().next;
         let copied = restart(&mut mesh, 40, first);
