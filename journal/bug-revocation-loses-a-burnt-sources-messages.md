@@ -15,3 +15,17 @@ A source that has lost its disk is in the same place. What comes back to it unde
 prevent even that. Doing so for what comes later would let a captor have forgeries signed with the new key.
 
 Where no key has leaked, nothing need be lost, since both keys work until the revocation is published.
+
+## The post's key: an attempt that failed
+
+A tag can be made by either end, so a post's captor can forge any sensor's. A signature cannot, and needs no key of the post. experiments/sign-every-piece.patch signs every piece, and the second test then passes.
+But a reading grows by 52 bytes, and that broke promises with no fault at all:
+
+| test | with signatures |
+| --- | --- |
+| a post comes late to a slow crowd | 88 of 710 readings miss the 30 s, where none did |
+| a backlog beside files | it misses its limit, at 22.6 s |
+| two tests of a 128 kB store | it no longer holds 180 readings of 300 bytes |
+| airtime of an island's mirrors | 5,978 ms, where it was 4,398 |
+
+Signing only the mirror's copy was not tried. In a backlog every reading has one, and that is where the air and the room are short.

@@ -18,3 +18,6 @@ It must deliver the first and not the second. So one of three things has to give
 | at most once, against a captor together with a lost disk | As now. |
 
 The first two harm honest fleets after every loss, and the third needs two faults. An application that keeps the ids that it has had is safe. The manual now says so, where it promised more.
+
+**A second look.** Asking the source is worse than the table says. It knows only which messages have no receipt, and a delivered one whose receipt went with the disk has none. So it can clear only what it accepted
+after it heard of the loss, and all that an honest sensor accepted until then would be in doubt. Neighbours' notices and the sealed floor do stop a replay, but only where they reach the blank disk first, and the captor chooses when to come.

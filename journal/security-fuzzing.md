@@ -21,5 +21,14 @@ Runs with libFuzzer, debug assertions on, no sanitizer, one core each, on a busy
 
 `node` manages about 140 inputs a second, and its coverage was still rising, so it deserves hours.
 
+Longer runs at aafe96c, with overflow checks and debug assertions on, no sanitizer, and one core each at a low priority:
+
+| target | seconds | inputs | edges covered | findings |
+| --- | --- | --- | --- | --- |
+| `node`, from nothing | 3,601 | 181,941 | 24,634 | 0 |
+| `gateway`, from its test vectors | 3,601 | 52.2 million | 4,568 | 0 |
+
+`node` still found new edges in its last minutes.
+
 Short inputs cannot show slow growth. Those faults were found by reading, and have tests of their own: flows that are
 only offered, ledgers for made-up epochs, notices with thousands of ranges, and a piece too long to pass on.

@@ -7,10 +7,11 @@ use std::process::Command;
 use embermesh_bundle::MessageId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_client::Client;
+use embermesh_node::api::Read;
 
 use crate::life::{assert_arrive, keyed};
 use crate::namespace::{is_inside, sh};
-use crate::rig::{BINARY, Process, Rig, Running, eventually};
+use crate::rig::{BINARY, PATIENCE, Process, Rig, Running, eventually};
 use crate::shell::run;
 
 const RATE_BPS: u64 = 20_000_000;
@@ -152,6 +153,18 @@ async fn a_card_that_comes_after_its_store_was_given_up_hides_nothing_in_silence
     let sensor = rig.start(2, "").await;
     assert!(sensor.client.submit(keyed(accepted.len())).await.unwrap_err().is_temporary());
     assert!(run(&home, "status").contains("under a mount"));
+
+    // The two stores can still be emptied in turn.
+    drop(sensor);
+    sh(&home, "umount data");
+    let sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    let post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    let first = post.client.inbox(Read { from: None, max_entries: 1, wait: PATIENCE }).await.unwrap();
+    assert_eq!(first.items.len(), 1);
+    drop(sensor);
+    sh(&home, &format!("{MOUNT}; touch data/lost"));
+    let _sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    assert_arrive(&post.client, &accepted).await;
     sh(&home, "umount --lazy data card");
 }
 
