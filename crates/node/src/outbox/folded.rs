@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
+use embermesh_store::Full;
 
 use super::{Awaited, Told};
 use crate::clock::{Clock, Stamp};
@@ -159,17 +160,23 @@ impl Source<'_> {
         by_store.min(self.room().memory_bytes / MEMORY_BYTES_A_NOTE).clamp(LEAST_NOTES, MOST_NOTES) as usize
     }
 
+    /// On a full disk the notes come out of the reserve, and what they replace is won back only a segment at a time.
+    fn most_lone(&self) -> usize {
+        let store = self.vault.store();
+        if store.limit() == Full::Disk && store.free_bytes() == 0 { LEAST_NOTES as usize } else { self.most_unfolded() }
+    }
+
     /// Call it for each message that becomes awaited. Folding reads all that is awaited, so it waits until enough has been added.
     pub(super) fn fold_if_due(&mut self) {
         self.outbox.folds.added += 1;
-        if self.outbox.folds.added >= self.most_unfolded() {
+        if self.outbox.folds.added >= self.most_lone() {
             self.fold_awaited();
         }
     }
 
     pub(super) fn fold_awaited(&mut self) {
         let most = self.most_unfolded();
-        let is_crowded = self.outbox.awaited.len() > most;
+        let is_crowded = self.outbox.awaited.len() > self.most_lone();
         // Each later task names the earlier ones, with their ages.
         let is_foldable = |id: &MessageId, (one, _): &mut (Awaited, NoteSlot)| {
             is_crowded

@@ -230,3 +230,16 @@ fn alerts_fit_on_a_full_card_of(card_bytes: u64) {
         mesh.send(2, 1, Class::Alert, &[1; 400], DAY_S).unwrap();
     }
 }
+
+#[test]
+fn what_expires_on_a_full_disk_is_noted_as_ranges_at_once() {
+    let mut workload = Harness::workload(&[Post, Sensor]);
+    workload.nodes[1].storage_bytes = 1 << 30;
+    let mut mesh = Harness::of(workload, Options::default());
+    let ids = batch(&mut mesh, 2, 1, Class::Reading, 8, 20.0, 3000);
+    mesh.disk(2).set_size_limit(Some(0));
+    mesh.act(2, POWER_CUT);
+    mesh.run_for(60.0);
+    assert!(mesh.holdings(2).iter().all(|one| one.flow != ids[0].flow));
+    assert!(mesh.status(2).store_use.awaited_outcomes < 8000);
+}
