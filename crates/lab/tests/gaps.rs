@@ -82,10 +82,10 @@ fn the_notice_of_a_file_finds_a_source_that_never_comes_near_its_post() {
 }
 
 #[test]
-fn a_carrier_remembers_a_notice_for_two_hours() {
-    for (later_s, remembers) in [(6000.0, true), (8000.0, false)] {
+fn a_carrier_remembers_a_notice_for_a_week() {
+    for (later_s, remembers) in [(6000.0, true), (8000.0, true), (600_000.0, true), (610_000.0, false)] {
         let mut mesh = after_some_rounds(Policy::Ember);
-        let id = reading(&mut mesh, SENSORS[0]);
+        let id = mesh.send(SENSORS[0], POST, Class::Reading, &[7; 200], 30.0 * 86_400.0).unwrap();
         meet(&mut mesh, SENSORS[0], COURIER, 4.0);
         meet(&mut mesh, COURIER, POST, 4.0);
         mesh.run_for(later_s);

@@ -17,6 +17,7 @@ use crate::log::{History, Kind, Marks, Owner};
 use crate::outbox::{Alike, Awaited, Ended, Fold, Holdup, Tasked, Unsent};
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
+use crate::wire::SharedNotice;
 pub use outline::{OUTLINE_BYTES, Outline};
 
 /// Raised in each release that adds a tag, so that the one before refuses the store by name. [`v1`] says how to change
@@ -126,6 +127,11 @@ pub enum Note {
         pieces: Ranges,
     },
     Tasked(Tasked),
+    /// Another's notice, on its way to its source.
+    Carried {
+        serial: u64,
+        notice: SharedNotice,
+    },
     /// One issuer's tasks that have been listed, and have not come.
     Listed(Vec<Listing>),
     /// What a device has last said holds up its tasks.
@@ -174,6 +180,7 @@ wire_enum!(Note {
     100 => Fold(fold),
     101 => PackedReports(reports),
     102 => ThinnedLedger { flow, tally, touched, forgotten },
+    106 => Carried { serial, notice },
     110 => RevokedKeys(page),
     111 => Generation(generation),
     112 => ForgottenStarts { log, count },

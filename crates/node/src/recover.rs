@@ -19,7 +19,7 @@ use crate::notes::version::Survey;
 use crate::notes::{FORMAT_VERSION, Note, OUTLINE_BYTES, Origin, StoredPiece, v1};
 use crate::outbox::Outbox;
 use crate::piece::NO_SHARE;
-use crate::relay::Relay;
+use crate::relay::{Relay, mirrors_for};
 use crate::status::{Counters, Holding};
 use crate::vault::{NoteSlot, Vault};
 use crate::wire::Purpose;
@@ -184,6 +184,8 @@ impl Core {
         }
         damaged.into_iter().for_each(|(id, seq)| core.source().lose_to_damage(id, &(seq..seq + 1).into()));
         let is_owned = notes.iter().any(|(note, _)| matches!(note, Note::Owner(_)));
+        let (notices, notes): (Vec<_>, Vec<_>) =
+            notes.into_iter().partition(|(note, _)| matches!(note, Note::Carried { .. }));
         notes.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
         core.destination().finish_recovery();
         core.source().finish_recovery();
@@ -211,6 +213,7 @@ impl Core {
         core.outbox.note_past(is_owned || has_lost);
         core.finish_recovering_decrees();
         core.write_missing_outlines();
+        notices.into_iter().try_for_each(|(note, slot)| core.recover_note(note, slot))?;
         core.vault.sync();
         Ok(core)
     }
@@ -258,6 +261,10 @@ impl Core {
             let age = Duration::from_millis(self.clock.age(held.stamp).most);
             held.depth = held.depth.max(self.tuning.policy.depth_limit(id.class, age).unwrap_or(0));
         }
+        if id.destination == self.me {
+            // Releases up to 0.3.0 stored no right to make mirrors there.
+            pieces.iter_mut().for_each(|held| held.mirrors = mirrors_for(id.class));
+        }
         let mut flow = Flow::recovered(pieces, self.now());
         if id.source == self.me {
             // An upload that a crash cut short was never accepted.
@@ -303,6 +310,7 @@ impl Core {
                 None => self.vault.erase(slot),
             },
             Note::FlightPlan(plan) => self.follow_plan(&plan, slot),
+            Note::Carried { serial, notice } => self.recover_notice(serial, &notice, slot),
             Note::Placeholder => self.vault.erase(slot),
             Note::Decree(decree) => self.recover_decree(*decree, slot, false),
             Note::Published(decree) => self.recover_decree(*decree, slot, true),

@@ -48,6 +48,9 @@ const WATCHERS_SHARE: u64 = 5;
 const WATCHERS_UNDER: u64 = 75;
 /// Each piece that is kept takes memory too.
 const MOST_FOR_WATCHERS_BYTES: u64 = 64 << 20;
+/// What notices may take on their way to their sources. Each is verified at a start, hence the most.
+const NOTICES_SHARE: u64 = 4;
+const MOST_FOR_NOTICES_BYTES: u64 = 4 << 20;
 /// What one node's unread reports may take at a neighbour, and again when they have come back.
 const LODGED_SHARE: u64 = 25;
 /// A node refuses messages from here, before its reports outgrow their share of a like neighbour.
@@ -233,6 +236,15 @@ impl Room<'_> {
         let bytes: u64 = controls.map(|(_, flow)| flow.bytes()).sum();
         let returned_bytes = if owner == self.me { self.outbox.lodged_bytes() } else { 0 };
         bytes.max(returned_bytes) < self.share(LODGED_SHARE) && self.fits(level, 0).is_ok()
+    }
+
+    pub fn room_for_notices(&self) -> u64 {
+        self.share(NOTICES_SHARE).min(MOST_FOR_NOTICES_BYTES)
+    }
+
+    /// A notice can be fetched again, so it leaves the room that is kept for tasks and for bookkeeping.
+    pub fn may_store_notice(&self, stored_bytes: u64) -> bool {
+        self.fits(OWN, stored_bytes).is_ok() && self.vault.can_note(stored_bytes as usize)
     }
 
     /// How much may be kept for watchers now.

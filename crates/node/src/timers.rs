@@ -17,6 +17,8 @@ enum Timer {
     Router,
     /// Custody signals, holds and the offers of copies. [`crate::relay::Relay::deadline`] lists them.
     Relay,
+    /// The notices that are being carried are stored.
+    Notices,
     /// The outbox asks about overdue messages, gives unread reports a second disk, and answers a waiting reader.
     Outbox,
     /// The inbox answers a waiting reader.
@@ -30,14 +32,24 @@ enum Timer {
 }
 
 impl Timer {
-    const ALL: [Self; 8] =
-        [Self::Flows, Self::Router, Self::Relay, Self::Outbox, Self::Inbox, Self::Calendar, Self::Chores, Self::Commit];
+    const ALL: [Self; 9] = [
+        Self::Flows,
+        Self::Router,
+        Self::Relay,
+        Self::Notices,
+        Self::Outbox,
+        Self::Inbox,
+        Self::Calendar,
+        Self::Chores,
+        Self::Commit,
+    ];
 
     fn due_at(self, core: &Core) -> Option<Instant> {
         match self {
             Self::Flows => core.alarms.first().map(|&(at, _)| at),
             Self::Router => core.router.deadline(),
             Self::Relay => core.relay.deadline(),
+            Self::Notices => core.notices_due_at(),
             Self::Outbox => core.outbox.poll_deadline(&core.vault),
             Self::Inbox => core.inbox.log().deadline(&core.vault),
             Self::Calendar => core.inbox.lost_at().map(|_| core.clock.save_due_at()),
@@ -60,6 +72,7 @@ impl Timer {
                 core.router.handle_timeout(now, |destination| wanted.contains(&destination));
             }
             Self::Relay => core.handle_relay_timeout(),
+            Self::Notices => core.save_notices(),
             Self::Outbox => core.source().handle_timeout(),
             Self::Inbox => core.destination().handle_timeout(),
             Self::Calendar => {

@@ -1,5 +1,6 @@
 //! What is accepted is kept, moves on, and arrives once.
 
+mod carried_receipts;
 mod full_air;
 mod last_disk;
 mod second_copies;

@@ -1,47 +1,71 @@
 //! The notices that a node keeps, to answer later offers and queries.
 
+mod carried;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges};
 
+use crate::control::QUESTION_LIFETIME;
 use crate::keyring::Verified;
+use carried::Carried;
 
 /// A doubt is not final, so word of one goes stale.
 pub(super) const DOUBT_BELIEVED_FOR: Duration = Duration::from_secs(3600);
 /// By now few copies are left for a notice to answer. Without an end, a hub's board grows for days.
 const PINNED_FOR: Duration = Duration::from_secs(7200);
+/// Its carrier may come by the source only every few days.
+const CARRIED_FOR: Duration = QUESTION_LIFETIME;
+
+struct Pinned {
+    notice: Verified,
+    at: Instant,
+    doubts_until: Instant,
+    /// Its source may hear it from nobody else.
+    is_carried: bool,
+    is_unsaved: bool,
+}
+
+impl Pinned {
+    fn new(notice: Verified, now: Instant) -> Self {
+        Self { notice, at: now, doubts_until: now + DOUBT_BELIEVED_FOR, is_carried: false, is_unsaved: false }
+    }
+}
 
 /// The latest notice heard for each of the flows most recently heard of.
 #[derive(Default)]
 pub struct NoticeBoard {
-    /// Each with when it was pinned.
-    by_flow: BTreeMap<FlowId, (Verified, Instant)>,
+    by_flow: BTreeMap<FlowId, Pinned>,
     oldest_first: VecDeque<FlowId>,
+    carried: Carried,
 }
 
 impl NoticeBoard {
     pub fn forget_old(&mut self, now: Instant) {
-        self.by_flow.retain(|_, (_, pinned_at)| now - *pinned_at < PINNED_FOR);
+        self.by_flow.retain(|_, one| now - one.at < if one.is_carried { CARRIED_FOR } else { PINNED_FOR });
+        if !self.carried.is_empty() || self.by_flow.values().any(|one| one.is_unsaved) {
+            self.carried.save_soon(now);
+        }
         if self.oldest_first.len() > self.by_flow.len() {
             self.oldest_first.retain(|id| self.by_flow.contains_key(id));
         }
     }
 
     pub fn forget_unless(&mut self, destination: NodeId, is_believed: impl Fn(&Verified) -> bool) {
-        self.by_flow.retain(|id, (notice, _)| id.destination != destination || is_believed(notice));
+        self.by_flow.retain(|id, one| id.destination != destination || is_believed(&one.notice));
         self.oldest_first.retain(|id| self.by_flow.contains_key(id));
     }
 
     pub fn get(&self, id: FlowId) -> Option<&Verified> {
-        self.by_flow.get(&id).map(|(notice, _)| notice)
+        self.by_flow.get(&id).map(|one| &one.notice)
     }
 
     /// The pieces that the flow's notice shows need go no further.
     pub fn settled(&self, id: FlowId, has_route: bool, now: Instant) -> Ranges {
-        let Some((notice, pinned_at)) = self.by_flow.get(&id) else { return Ranges::default() };
+        let Some(Pinned { notice, doubts_until, .. }) = self.by_flow.get(&id) else { return Ranges::default() };
         // A destination that can be reached speaks for itself about its doubts.
-        let believes_doubts = now - *pinned_at < DOUBT_BELIEVED_FOR && !has_route;
+        let believes_doubts = now < *doubts_until && !has_route;
         if believes_doubts { notice.tally().arrived() } else { notice.needless() }
     }
 
@@ -56,11 +80,28 @@ impl NoticeBoard {
             Some(_) => return,
             None => self.oldest_first.push_back(id),
         }
-        self.by_flow.insert(id, (notice.clone(), now));
+        let (is_carried, is_unsaved) =
+            self.by_flow.get(&id).map_or((false, false), |old| (old.is_carried, old.is_unsaved));
+        self.by_flow.insert(id, Pinned { is_carried, is_unsaved, ..Pinned::new(notice.clone(), now) });
         if self.oldest_first.len() > limit
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.by_flow.remove(&oldest);
+        }
+    }
+
+    /// Keeps the flow's notice until it is given to its source, through restarts too.
+    pub fn carry(&mut self, id: FlowId, now: Instant) {
+        if let Some(pinned) = self.by_flow.get_mut(&id) {
+            (pinned.is_carried, pinned.is_unsaved) = (true, true);
+            self.carried.save_soon(now);
+        }
+    }
+
+    /// The flow's notice is on its way to the source, which asks again if it does not come.
+    pub fn handle_brought(&mut self, id: FlowId, now: Instant) {
+        if let Some(pinned) = self.by_flow.get_mut(&id).filter(|pinned| pinned.is_carried) {
+            (pinned.at, pinned.is_carried, pinned.is_unsaved) = (now, false, false);
         }
     }
 }

@@ -46,6 +46,7 @@ impl Core {
             return self.destination().hear_former_self(&notice);
         }
         let pinned = self.relay.board.get(id).filter(|pinned| *pinned.notice() == notice).cloned();
+        let is_news = pinned.is_none();
         let Some(verified) = pinned.or_else(|| self.keyring.verify_notice(&notice)) else {
             self.counters.rejected += 1;
             return;
@@ -56,6 +57,9 @@ impl Core {
         }
         if self.tuning.notices {
             self.relay.board.pin(&verified, from, now, if self.role == Role::Sensor { 128 } else { 16_384 });
+            if ![self.me, from].contains(&id.source) && self.ends_here(id, &tally.arrived(), is_news) {
+                self.relay.board.carry(id, now);
+            }
         }
         let given_up = notice.0.given_up();
         let doubted = tally.in_doubt.without(&given_up);
@@ -105,6 +109,13 @@ impl Core {
         if !tally.in_doubt.is_empty() {
             self.relay.signals.handle_dropped(id, &settled);
         }
+    }
+
+    /// Whether a notice of `settled` has no chain of custody to follow from here back to its source.
+    fn ends_here(&self, id: FlowId, settled: &Ranges, is_news: bool) -> bool {
+        let Some(flow) = self.flows.get(&id) else { return is_news };
+        let given = flow.counted_on().intersection(settled);
+        (is_news && given.is_empty()) || !flow.held().intersection(settled).without(&given).is_empty()
     }
 
     /// Those of the `doubted` pieces that are about to go by a route that `from` is not on. The notice that `from` has
@@ -161,6 +172,9 @@ impl Core {
 
     fn send_notice(&mut self, peer: NodeId, notice: SharedNotice) {
         if let Some(neighbour) = self.neighbours.get_mut(&peer) {
+            if peer == notice.0.flow.source {
+                self.relay.board.handle_brought(notice.0.flow, self.clock.now());
+            }
             self.link_calls.push(LinkCall::Wake(peer, lane_of(notice.0.flow.class)));
             neighbour.queue_notice(notice.sent_by(self.keyring.me()));
         }

@@ -1,0 +1,120 @@
+//! A notice that has yet to reach its source is stored, since its carrier may be switched off on the way.
+//!
+//! Nothing waits for this, and pieces are released whether or not it fits. A notice that is lost costs another trip.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Instant, Wire};
+use embermesh_store::RECORD_OVERHEAD;
+
+use super::Pinned;
+use crate::core::Core;
+use crate::notes::Note;
+use crate::vault::{NoteSlot, Vault};
+use crate::wire::SharedNotice;
+
+/// The notices of this long share a sync.
+const SAVED_WITHIN: Duration = Duration::from_secs(2);
+
+struct Stored {
+    /// The lowest makes way first.
+    serial: u64,
+    bytes: u64,
+    slot: NoteSlot,
+}
+
+#[derive(Default)]
+pub(super) struct Carried {
+    stored: BTreeMap<FlowId, Stored>,
+    bytes: u64,
+    next_serial: u64,
+    save_at: Option<Instant>,
+}
+
+impl Carried {
+    pub fn save_soon(&mut self, now: Instant) {
+        self.save_at.get_or_insert(now + SAVED_WITHIN);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.stored.is_empty()
+    }
+
+    fn insert(&mut self, id: FlowId, stored: Stored, vault: &mut Vault) {
+        self.erase(id, vault);
+        self.bytes += stored.bytes;
+        self.next_serial = self.next_serial.max(stored.serial + 1);
+        self.stored.insert(id, stored);
+    }
+
+    fn erase(&mut self, id: FlowId, vault: &mut Vault) {
+        if let Some(stored) = self.stored.remove(&id) {
+            self.bytes -= stored.bytes;
+            vault.erase(stored.slot);
+        }
+    }
+
+    fn trim(&mut self, most_bytes: u64, vault: &mut Vault) {
+        if self.bytes > most_bytes {
+            let mut by_age: Vec<_> = self.stored.iter().map(|(&id, stored)| (stored.serial, id)).collect();
+            by_age.sort_unstable();
+            for (_, id) in by_age {
+                if self.bytes > most_bytes {
+                    self.erase(id, vault);
+                }
+            }
+        }
+    }
+}
+
+/// What a notice takes in the two copies of its note.
+fn stored_bytes(notice: &SharedNotice) -> u64 {
+    2 * (notice.to_bytes().len() as u64 + size_of::<u64>() as u64 + RECORD_OVERHEAD)
+}
+
+impl Core {
+    pub fn notices_due_at(&self) -> Option<Instant> {
+        self.relay.board.carried.save_at
+    }
+
+    /// Brings the disk into line with the board.
+    pub fn save_notices(&mut self) {
+        let (most_bytes, board) = (self.room().room_for_notices(), &mut self.relay.board);
+        board.carried.save_at = None;
+        let is_over = |id: &FlowId| !board.by_flow.get(id).is_some_and(|pinned| pinned.is_carried);
+        let over: Vec<_> = board.carried.stored.keys().copied().filter(is_over).collect();
+        over.into_iter().for_each(|id| board.carried.erase(id, &mut self.vault));
+        board.carried.trim(most_bytes, &mut self.vault);
+        let unsaved: Vec<_> = board.by_flow.iter().filter(|(_, one)| one.is_unsaved).map(|(&id, _)| id).collect();
+        for id in unsaved {
+            let notice = self.relay.board.by_flow[&id].notice.notice().clone();
+            let bytes = stored_bytes(&notice);
+            if !self.room().may_store_notice(bytes) {
+                continue;
+            }
+            let board = &mut self.relay.board;
+            let serial = board.carried.next_serial;
+            let slot = self.vault.write(&Note::Carried { serial, notice });
+            board.carried.insert(id, Stored { serial, bytes, slot }, &mut self.vault);
+            board.by_flow.entry(id).and_modify(|pinned| pinned.is_unsaved = false);
+            self.vault.sync();
+        }
+        self.relay.board.carried.trim(most_bytes, &mut self.vault);
+    }
+
+    /// The revoked keys must have been recovered first.
+    pub fn recover_notice(&mut self, serial: u64, notice: &SharedNotice, slot: NoteSlot) {
+        let (id, now, board) = (notice.0.flow, self.clock.now(), &mut self.relay.board);
+        let is_latest = board.carried.stored.get(&id).is_none_or(|other| other.serial < serial);
+        let Some(verified) = self.keyring.verify_notice(notice).filter(|_| is_latest) else {
+            return self.vault.erase(slot);
+        };
+        board.carried.insert(id, Stored { serial, bytes: stored_bytes(notice), slot }, &mut self.vault);
+        // Nothing says how long the node was off, so its doubts are stale.
+        let pinned = Pinned { is_carried: true, doubts_until: Instant::ZERO, ..Pinned::new(verified, now) };
+        if board.by_flow.insert(id, pinned).is_none() {
+            board.oldest_first.push_back(id);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# A carrier that was switched off on its way back brought no receipts
+
+**Found by** the tester of the core, a model.
+
+**How it showed.** A truck was restarted on each way back from the post. After five trips 207 readings were delivered, the sensor had no receipt, and it refused new readings. A leg of over two hours did the same.
+
+**Cause.** A relay deleted its pieces on a notice, and kept the notice only in memory, for two hours.
+
+**Fix.** A notice that has no chain of custody to follow back is *carried* (`relay/board/carried.rs`). It is stored within 2 s, and kept until it is given to its source or a week of running time has passed.
+Pieces are released first, whether or not it fits. After a restart its signature is checked again, and its doubts are not believed, since nothing says how old they are.
+
+**Test.** `crates/lab/tests/promises/custody/carried_receipts.rs`.
+
+**Cost.** Note 106 is new. Notices take up to 4% of a store and at most 4 MiB, and the oldest makes way. They cost at most one sync in 2 s. A relay on a live path stores none.
+
+**What is left.** A power cut within 2 s of a notice costs one trip. Word of a doubt still goes stale after an hour or a restart, and then waits for a quicker trip or a route.
