@@ -78,12 +78,12 @@ fn gaps_in_a_lost_sources_backlog_do_not_stop_its_mirror() {
 
 #[test]
 fn a_copy_that_may_be_evicted_is_no_second_disk() {
-    let mut mesh = Harness::new(&[Post, Truck, Drone]);
-    mesh.meet(1, 3, 30.0);
-    mesh.run_for(60.0);
+    let mut options = Options::default();
+    options.tuning.policy = "epidemic".parse().unwrap();
+    let mut mesh = Harness::of(Harness::workload(&[Post, Truck, Drone]), options);
     mesh.connect(2, 3);
     mesh.run_for(30.0);
-    let id = mesh.reading(2, 1, DAY_S);
+    let id = mesh.send(2, 1, Class::Bulk, &[1; 1000], DAY_S).unwrap();
     let has_a_spare = |mesh: &mut Harness| {
         let mut holdings = mesh.holdings(3).into_iter();
         holdings.any(|one| one.flow == id.flow && !one.held.is_empty() && one.owed.is_empty())
