@@ -2,16 +2,19 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 import test_mqtt
 from rig import eventually
-from test_mqtt import task, texts_of_tasks
+from test_mqtt import lose_the_nodes_disk, subscribe_only_to, task, texts_of_tasks
 from test_mqtt_faults import Link, outcomes, start_device
 
 from embermesh import Outgoing
 
 broker = test_mqtt.broker
+
+PING = b"\xc0\0"
 
 
 def leave_and_have_the_broker_save(rig, broker):
@@ -83,3 +86,116 @@ def test_a_post_that_is_restored_whole_does_not_send_again_what_it_had_not_ackno
     post = rig.restart(1)
     reply = eventually(lambda: broker.replies("land"))[0]
     assert (reply.get("refused", {}).get("cause"), texts_of_tasks(post)) == ("in_doubt", [])
+
+
+def send_and_await_receipts(post, *messages):
+    ids = post.send_batch(messages)
+    eventually(lambda: all(outcomes(post, it) for it in ids))
+
+
+def texts_once(broker, topic, last):
+    eventually(lambda: last in [one["text"] for one in broker.on(topic)])
+    return list(dict.fromkeys(one["text"] for one in broker.on(topic)))
+
+
+def cut_the_power(rig, broker, node):
+    broker.process.send_signal(signal.SIGSTOP)
+    rig.kill(node)
+    broker.process.kill()
+
+
+def test_a_kill_is_noticed_though_the_bridge_has_reconnected_since_it_last_published(rig, broker):
+    sent_by_bridge = []
+    link = Link(broker, lambda sent, _: sent_by_bridge.append(sent) or True)
+    post, _ = start_device(rig, broker, link.port)
+    leave_and_have_the_broker_save(rig, broker)
+    send_and_await_receipts(post, Outgoing(3, "climb", "task"))
+    time.sleep(1)
+    link.cut()
+    sent_by_bridge.clear()
+    # The first ping goes as the connection opens, and the second when it has long been idle.
+    eventually(lambda: sum(sent.count(PING) for sent in sent_by_bridge) > 1)
+    link.is_up = False
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    link.is_up = True
+    post.send(Outgoing(3, "land", "task"))
+    assert texts_once(broker, "task/1", "land") == ["climb", "land"]
+
+
+def test_tasks_that_passed_a_reading_are_published_again_by_a_later_start(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/task/#")
+    post, drone = start_device(rig, broker)
+    leave_and_have_the_broker_save(rig, broker)
+    post.send(Outgoing(3, "smoke=41"))
+    eventually(lambda: drone.status()["inbox_unread"])
+    send_and_await_receipts(post, Outgoing(3, "climb", "task"), Outgoing(3, "turn", "task"))
+    cut_the_power(rig, broker, 3)
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    rig.restart(3)
+    post.send(Outgoing(3, "land", "task"))
+    assert texts_once(broker, "task/1", "land") == ["climb", "turn", "land"]
+
+
+def test_readings_that_nobody_wants_again_hold_up_no_task_and_wait_for_their_subscriber(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/task/#")
+    post, _ = start_device(rig, broker)
+    leave_and_have_the_broker_save(rig, broker)
+    broker.client.reconnect()
+    broker.client.loop_start()
+    subscribe_only_to(broker, "embermesh/1/reading/#")
+    readings = post.send_batch([Outgoing(3, f"smoke={number}", receipt=True) for number in range(1200)])
+    eventually(lambda: post.status()["reports_unread"] == len(readings))
+    broker.client.disconnect()
+    broker.client.loop_stop()
+    post.send(Outgoing(3, "climb", "task"))
+    eventually(lambda: post.status()["reports_unread"] > len(readings))
+    broker.seen.clear()
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    post.send(Outgoing(3, "land", "task"))
+    assert (texts_once(broker, "task/1", "land"), broker.on("reading/1")) == (["climb", "land"], [])
+    broker.client.subscribe("embermesh/1/reading/#", qos=1)
+    eventually(lambda: {one["id"] for one in broker.on("reading/1")} == set(readings))
+
+
+def test_a_task_that_expired_while_the_post_was_off_is_not_published_again(rig, broker):
+    post, _ = start_device(rig, broker)
+    leave_and_have_the_broker_save(rig, broker)
+    send_and_await_receipts(post, Outgoing(3, "climb", "task"))
+    send_and_await_receipts(post, Outgoing(3, "drop", "task", lifetime_s=600), Outgoing(3, "turn", "task"))
+    cut_the_power(rig, broker, 3)
+    rig.kill(1)
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    restart_later(rig, 3, 900)
+    restart_later(rig, 1, 900).send(Outgoing(3, "land", "task"))
+    assert texts_once(broker, "task/1", "land") == ["climb", "turn", "land"]
+
+
+def restart_later(rig, node, seconds):
+    rig.secret(node, "offset", str(seconds))
+    settings = rig.home(node) / "node.toml"
+    # With an undo journal, the node takes its machine to have been off too.
+    settings.write_text(f"faults = {{ clock_offset_file = 'offset', undo_journal = 'undo' }}\n{settings.read_text()}")
+    return rig.restart(node)
+
+
+def test_a_task_that_a_killed_broker_gives_again_hours_later_is_sent_once(rig, broker):
+    broker.start_post()
+    broker.await_subscription()
+    broker.publish(task("climb"))
+    eventually(lambda: broker.replies("climb"))
+    rig.kill(1)
+    broker.publish(task("drop"))
+    leave_and_have_the_broker_save(rig, broker)
+    broker.client.reconnect()
+    broker.client.loop_start()
+    rig.restart(1)
+    first = eventually(lambda: broker.replies("drop"))[0]
+    cut_the_power(rig, broker, 1)
+    broker.client.disconnect()
+    broker.client.loop_stop()
+    broker.seen.clear()
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    # The node cannot prove the two hours, so its own key would hide that the post's has lapsed.
+    lose_the_nodes_disk(rig)
+    restart_later(rig, 1, 7200)
+    assert eventually(lambda: broker.replies("drop"))[0]["id"] == first["id"]

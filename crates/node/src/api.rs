@@ -49,6 +49,8 @@ pub enum Request {
     AcknowledgeAhead(Reader, Vec<MessageId>),
     /// Replies `Tasks` with the first so many that the owner has in hand, and that wait only for others' entries.
     ListTasksInTurn { max_entries: usize },
+    /// Replies `TimeLeft` with how long a message that a watch has shown will surely stay within its lifetime.
+    ReadTimeLeft(MessageId),
     /// Replies `InboxView` with what follows `from`, and acknowledges nothing.
     WatchInbox(Watch),
     /// Part of the body of an entry that is unacknowledged or kept for watchers, or of one in doubt. Replies `Body`.
@@ -118,6 +120,8 @@ pub enum Reply {
     InDoubt(Vec<MessageId>),
     /// Each issuer's are in their order.
     Tasks(Vec<Delivery>),
+    /// `None` until a neighbour has confirmed how long the node was off.
+    TimeLeft(Option<Duration>),
     Trace(Trace),
     Posts(Posts),
     Health(Vec<HealthReport>),

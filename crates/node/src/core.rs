@@ -139,6 +139,7 @@ impl Core {
             Request::ListTasksInTurn { max_entries } => {
                 at_once(Reply::Tasks(self.destination().tasks_in_turn(max_entries)))
             }
+            Request::ReadTimeLeft(message) => at_once(Reply::TimeLeft(self.destination().time_left(message))),
             Request::SettleDoubt { had, lacks } => {
                 self.destination().settle_doubt(&had, &lacks).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }

@@ -231,6 +231,12 @@ impl Destination<'_> {
         Ok(body)
     }
 
+    pub fn time_left(&self, id: MessageId) -> Option<Duration> {
+        let Some(first) = self.piece_here(id.flow, id.seq) else { return Some(Duration::ZERO) };
+        let left_ms = u64::from(first.lifetime_ms).saturating_sub(self.clock.age(first.stamp).most);
+        (!self.clock.is_unsure_of(first.stamp)).then(|| Duration::from_millis(left_ms))
+    }
+
     fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
         self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.retained.get(id, seq)).copied()
     }

@@ -248,13 +248,15 @@ impl Inward {
 
     pub async fn serve(&self, broker: &Broker, mut publications: Publications) -> Result<Infallible> {
         let (left_over, marks) = (self.unconfirmed().clone(), &self.lasting.marks);
-        if !self.lasting.is_checked.load(Relaxed) {
-            if marks.have_parted(broker).await? {
-                self.post.with(|picture, _| picture.intake.fall_behind());
-            }
-            marks.step(broker).await?;
-            self.lasting.is_checked.store(true, Relaxed);
+        if marks.have_parted(broker).await? {
+            self.post.with(|picture, now| {
+                // A broker that has gone back gives what it had queued then as if for the first time.
+                picture.intake.caught_up().inspect(|&since| picture.bookings.renew_all(since, now));
+                (!self.lasting.is_checked.load(Relaxed)).then(|| picture.intake.fall_behind());
+            });
         }
+        marks.step(broker).await?;
+        self.lasting.is_checked.store(true, Relaxed);
         let mark = async {
             while self.objection.is_none() {
                 marks.step(broker).await?;

@@ -20,8 +20,9 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::replay::Replay;
 use super::READER;
-use super::items::{Content, Item};
+use super::items::{Content, Item, Line};
 use super::marks::Marks;
 use super::publisher::Publisher;
 use super::session::Broker;
@@ -50,8 +51,7 @@ pub struct Reader {
     /// How far the search for reports that can pass has come, and the messages of which one could not.
     passing_reports: (Option<Vantage>, HashSet<MessageId>),
     marks: Marks,
-    /// What is left of a page that is being published again, and where the replay goes on.
-    replaying: Option<(Vec<Item>, Option<Vantage>)>,
+    replay: Replay,
     /// What the broker has had of the inbox, from which the node settles its doubts after a lost disk.
     recorder: Option<Arc<Mutex<Recorder>>>,
 }
@@ -80,10 +80,6 @@ impl Ahead {
         }
     }
 
-    fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.reports.is_empty()
-    }
-
     fn insert(&mut self, Item { id, content, .. }: &Item) {
         match content {
             Content::Report(payload) => _ = self.reports.insert(payload.clone()),
@@ -95,8 +91,8 @@ impl Ahead {
 impl Reader {
     pub fn new(post: Post, log: Log, publisher: Publisher, marks: Marks, recorder: Option<Recorder>) -> Self {
         let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
-        let (in_hand, ahead, alerts_due, lookouts, passing_reports, replaying) = Default::default();
-        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, passing_reports, marks, replaying, recorder }
+        let (in_hand, ahead, alerts_due, lookouts, passing_reports, replay) = Default::default();
+        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, passing_reports, marks, replay, recorder }
     }
 
     /// Tells the node how far the broker has got, without taking more. Until then it delivers and expires nothing.
@@ -159,8 +155,6 @@ impl Reader {
                 self.publish_tasks_ahead(broker).await?;
                 self.publish_ahead(broker, Passing::Any).await?;
             }
-            // A report that is to be replayed may be an earlier one on the same message.
-            Log::Reports if self.marks.replay().is_some() => {}
             Log::Reports => self.publish_reports_ahead(broker, until).await?,
         }
         sleep_until(until).await;
@@ -169,19 +163,23 @@ impl Reader {
 
     async fn publish_tasks_ahead(&mut self, broker: &Broker) -> Result<()> {
         let request = Request::ListTasksInTurn { max_entries: PAGE_ITEMS };
-        // A task that is to be replayed is an earlier one, and a bridge that is not the owner has none in hand.
-        if self.marks.replay().is_none()
-            && matches!(self.read(0, Duration::ZERO).await, Some(Reply::Inbox(_)))
+        // A bridge that is not the owner has none in hand.
+        if matches!(self.read(0, Duration::ZERO).await, Some(Reply::Inbox(_)))
             && let Ok(Reply::Tasks(tasks)) = self.post.node.call(request).await
         {
             let now = self.post.now();
-            let items = tasks.into_iter().map(|task| Item::of_entry(Entry::Message(task), None, now)).collect();
+            let items = tasks.into_iter().map(|task| Item::of_entry(Entry::Message(task), None, now));
+            let items = items.filter(|task| !self.replay.holds_up(task)).collect();
             self.offer(broker, items, None).await?;
         }
         Ok(())
     }
 
     async fn publish_reports_ahead(&mut self, broker: &Broker, until: Instant) -> Result<()> {
+        self.passing_reports.1.extend(self.replay.held_up.iter().filter_map(|line| match line {
+            Line::ReportsOn(id) => Some(id),
+            Line::TasksFrom(_) => None,
+        }));
         while Instant::now() < until {
             let (from, held_up) = &self.passing_reports;
             let Some(view) = self.watch(*from, PAGE_ITEMS).await.filter(|view| !view.items.is_empty()) else {
@@ -272,7 +270,10 @@ impl Reader {
             // Should this fail, their receipts only wait for their turn.
             let _ = self.post.node.call(Request::AcknowledgeAhead(self.owner(), ids)).await;
         }
-        early.into_iter().for_each(|item| self.ahead.insert(item));
+        for item in early {
+            self.ahead.insert(item);
+            self.marks.replay().inspect(|_| self.replay.done.insert(item));
+        }
         if let Some(position) = position {
             self.record(move |recorder| recorder.save(position)).await;
             if self.bookmark() != Some(position) {

@@ -38,6 +38,14 @@ impl Bookings {
         was_in_use
     }
 
+    /// For when repeats cannot be told from new messages.
+    pub fn renew_all(&mut self, since: Moment, now: Moment) {
+        let ending = self.table.iter().filter(|&(_, &(_, until))| until < now.plus(RENEWED_FOR));
+        for key in ending.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
+            self.renew(&key, since, now);
+        }
+    }
+
     pub fn keep(&mut self, key: String, booking: Booking, until: Moment) {
         if self.table.len() >= MOST_BOOKINGS {
             self.sweep();
