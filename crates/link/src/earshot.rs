@@ -1,6 +1,6 @@
 //! Who is heard on one radio, met or not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use embermesh_bundle::{Instant, NodeId};
@@ -18,6 +18,8 @@ const JAMMED_AFTER: Duration = Duration::from_millis(1500);
 const RUSH: Duration = Duration::from_secs(6);
 /// About how many beacons the usual gap spans.
 const MEMORY: u32 = 16;
+/// A hub that has just started has counted its throng, and said so, within this time.
+const HUB_TELLS_WITHIN: Duration = Duration::from_secs(3);
 /// Nodes that start together all say at first that they hear nobody. So many spans of listening show the truth.
 const SPANS_TO_SETTLE: u32 = 10;
 
@@ -26,11 +28,14 @@ pub struct Earshot {
     /// Each with whether it speaks of a crowd, and how many do.
     nodes: BTreeMap<NodeId, bool>,
     witnesses: u32,
+    /// The hubs that hear a throng. Each is silenced by any two of it that talk, even if they hear few others.
+    thronged: BTreeSet<NodeId>,
     beacon_at: Instant,
     usual_gap: Duration,
     /// When the last jam ended.
     clear_since: Instant,
     listens_until: Instant,
+    hub_heard_by: Instant,
     /// From when those who say that they hear few can be believed.
     settles_at: Instant,
     /// How long the latest greetings took to be answered, from their first try.
@@ -47,15 +52,20 @@ impl Earshot {
     }
 
     pub fn is_crowded(&self) -> bool {
+        self.hears_many() || !self.thronged.is_empty()
+    }
+
+    fn hears_many(&self) -> bool {
         self.crowd() > FEW || self.witnesses >= WITNESSES
     }
 
     /// Whether a node that hears `their_crowd` is met unasked: if this one hears few, or is the hub of many who do.
     ///
     /// Where all hear all, one that hears few is deaf or has just come, and the whole crowd must not call it.
+    /// In the throng of a hub, it meets only such hubs.
     pub fn meets_unasked(&self, their_crowd: u32) -> bool {
         let is_hub_of = their_crowd <= FEW && self.witnesses < WITNESSES && self.beacon_at >= self.settles_at;
-        !self.is_crowded() || is_hub_of
+        (!self.hears_many() || is_hub_of) && (self.thronged.is_empty() || their_crowd > THRONG)
     }
 
     fn is_throng(&self) -> bool {
@@ -64,12 +74,20 @@ impl Earshot {
 
     /// The first that a node hears, or one who speaks of a crowd, may be the start of one. So the node listens for
     /// `span` before it takes them for a few, and for as long again after each who comes meanwhile.
-    pub fn add(&mut self, now: Instant, node: NodeId, their_crowd: u32, span: Duration) {
+    pub fn add(&mut self, now: Instant, node: NodeId, is_hub: bool, their_crowd: u32, span: Duration) {
         let (is_first, is_witness) = (self.nodes.is_empty(), their_crowd > WITNESS_HEARS);
         let former = self.nodes.insert(node, is_witness);
+        if is_hub && their_crowd > THRONG {
+            self.thronged.insert(node);
+        } else {
+            self.thronged.remove(&node);
+        }
         self.witnesses = self.witnesses + u32::from(is_witness) - u32::from(former == Some(true));
-        if former.is_none() && !self.is_crowded() && (is_first || their_crowd > THRONG || now < self.listens_until) {
+        if former.is_none() && !self.hears_many() && (is_first || their_crowd > THRONG || now < self.listens_until) {
             self.listens_until = now + span;
+        }
+        if is_hub && (is_first || now < self.settles_at) && former.is_none() {
+            self.hub_heard_by = now + HUB_TELLS_WITHIN;
         }
         if is_first {
             self.settles_at = now + span * SPANS_TO_SETTLE;
@@ -77,11 +95,13 @@ impl Earshot {
     }
 
     pub fn remove(&mut self, node: NodeId) {
+        self.thronged.remove(&node);
         self.witnesses -= u32::from(self.nodes.remove(&node) == Some(true));
     }
 
-    pub fn listens_until(&self) -> Instant {
-        self.listens_until
+    /// Two sensors that start beside a hub wait to hear whether they are in its throng.
+    pub fn listens_until(&self, among_sensors: bool) -> Instant {
+        if among_sensors { self.listens_until.max(self.hub_heard_by) } else { self.listens_until }
     }
 
     pub fn heard_beacon(&mut self, now: Instant) {

@@ -22,6 +22,15 @@ pub struct Dialect {
     pub features: u64,
 }
 
+impl Dialect {
+    /// A grant of credit can say that it is a poll.
+    pub(crate) const POLLING: u64 = 1;
+
+    pub(crate) fn has_polling(self) -> bool {
+        self.features & Self::POLLING != 0
+    }
+}
+
 pub struct Session {
     pub certificate: Certificate,
     pub dialect: Dialect,

@@ -166,6 +166,7 @@ impl Node {
                 neighbour.spare_air.sample(&radios[link.radio], since);
             }
         }
+        self.core.router.set_congested(self.core.neighbours.values().any(|one| one.spare_air.is_none()));
     }
 
     /// Fills in what only the link knows.

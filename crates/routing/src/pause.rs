@@ -21,6 +21,8 @@ pub(crate) struct Pause {
     /// When the present one ends, or the last one did.
     ends_at: Instant,
     is_running: bool,
+    /// The node is short of air, and its pauses are as long as they can be.
+    pub is_congested: bool,
 }
 
 impl Pause {
@@ -29,7 +31,8 @@ impl Pause {
         if !std::mem::replace(&mut self.is_running, true) {
             let lulls = ((now - self.ends_at).as_secs() / LULL.as_secs()).min(16);
             self.length = (2 * self.length / (1 << lulls)).clamp(SHORTEST, LONGEST);
-            self.ends_at = now + self.length.max(crowd_round * CROWD_ROUNDS).min(LONGEST_IN_A_CROWD);
+            let least = if self.is_congested { LONGEST_IN_A_CROWD } else { crowd_round * CROWD_ROUNDS };
+            self.ends_at = now + self.length.max(least).min(LONGEST_IN_A_CROWD);
         }
     }
 

@@ -59,3 +59,37 @@ fn a_file_leaves_again_if_its_first_carrier_never_comes_back() {
     contact(&mut mesh, &[(stray, 4)], 5.0, 20.0);
     assert_eq!(after_rounds(&mut mesh, &[file], 50, fly([POST, 4])), NOTHING);
 }
+
+/// Node 2 is the drone, and sensors are numbered from 3.
+fn with_sensors(count: usize) -> Harness {
+    Harness::new(&[vec![Role::Post, Role::Drone], vec![Role::Sensor; count]].concat())
+}
+
+#[test]
+fn short_stops_bring_messages_deep_into_a_large_island() {
+    let mut mesh = with_sensors(40);
+    connect(&mut mesh, &line(3..=42));
+    mesh.run_for(20.0);
+    let ids = [Class::Task, Class::Reading].map(|class| send(&mut mesh, POST, 42, class));
+    let round = |mesh: &mut Harness| [POST, 3].into_iter().for_each(|stop| contact(mesh, &[(DRONE, stop)], 15.0, 30.0));
+    assert_eq!(after_rounds(&mut mesh, &ids, 40, round), NOTHING);
+}
+
+#[test]
+fn a_task_leaves_a_post_that_is_thirty_hops_from_the_stop() {
+    let mut mesh = with_sensors(31);
+    connect(&mut mesh, &line([POST].into_iter().chain(3..=32)));
+    mesh.run_for(20.0);
+    let task = send(&mut mesh, POST, 33, Class::Task);
+    assert_eq!(after_rounds(&mut mesh, &[task], 100, fly([32, 33])), NOTHING);
+}
+
+#[test]
+fn messages_leave_a_ring_of_sensors_whose_link_comes_and_goes() {
+    let mut mesh = with_sensors(7);
+    connect(&mut mesh, &line((4..=9).chain([4])));
+    contact(&mut mesh, &[(POST, 3), (3, 4)], 20.0, 20.0);
+    let ids = [Class::Alert, Class::Reading, Class::Bulk].map(|class| send(&mut mesh, 7, POST, class));
+    let round = |mesh: &mut Harness| [POST, 4].into_iter().for_each(|end| contact(mesh, &[(3, end)], 15.0, 20.0));
+    assert_eq!(after_rounds(&mut mesh, &ids, 20, round), NOTHING);
+}

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{NodeId, Role};
 
 use super::Link;
 use crate::earshot::FEW;
@@ -159,9 +159,10 @@ impl Link {
     pub(super) fn review_greeting(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.greeting.is_some()) else { return };
         let (is_called, is_prompt) = (peer.is_called(&self.earshots), peer.wanted || peer.session.is_some());
+        let among_sensors = self.role == Role::Sensor && peer.role == Some(Role::Sensor);
         let Some(greeting) = peer.greeting.as_mut().filter(|one| matches!(one.step, Step::Calling)) else { return };
         if is_called || peer.is_untold {
-            let listens_until = self.earshots[greeting.route.radio].listens_until();
+            let listens_until = self.earshots[greeting.route.radio].listens_until(among_sensors);
             greeting.hold_until(self.now, if is_prompt { self.now } else { listens_until });
         } else if greeting.lapse() {
             self.end_greeting(id);

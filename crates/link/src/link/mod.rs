@@ -312,8 +312,15 @@ impl Link {
         }
         for (radio, turn) in needs {
             if peer.path(radio).is_some_and(|path| path.join(turn)) {
-                // A hub that a whole crowd calls first meets those that it has something for.
-                self.radios[radio].enqueue(turn, id, turn == Turn::Greeting && peer.wanted);
+                let goes_first = match turn {
+                    // A hub that a whole crowd calls first meets those that it has something for.
+                    Turn::Greeting => peer.wanted,
+                    Turn::Grant(Lane::Normal) => {
+                        peer.meeting.as_ref().is_some_and(|it| it.keeps_its_turn(&self.radios[radio]))
+                    }
+                    _ => false,
+                };
+                self.radios[radio].enqueue(turn, id, goes_first);
             }
         }
 
@@ -382,10 +389,11 @@ impl Link {
         if peer.path(route.radio).is_none() {
             peer.paths.push(Path::new(route, self.now));
         }
+        let is_hub = peer.role.is_some_and(|role| role != Role::Sensor);
         let path = peer.path(route.radio)?;
         let (earshot, radio) = (&mut self.earshots[route.radio], &mut self.radios[route.radio]);
         let span = beacon_airtime(&radio.channel, CALL_BYTES) * LISTENS_FOR_BEACONS;
-        earshot.add(self.now, id, their_crowd.unwrap_or(path.crowd), span);
+        earshot.add(self.now, id, is_hub, their_crowd.unwrap_or(path.crowd), span);
         radio.crowd = earshot.crowd();
         if !std::mem::replace(&mut path.present, true) {
             self.has_heard_news = true;

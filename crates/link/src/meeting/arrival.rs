@@ -7,6 +7,7 @@ use embermesh_bundle::{Instant, Malformed, NodeId};
 
 use super::receipts::Receipts;
 use super::{FIRST_PATIENCE, Meeting};
+use crate::earshot::THRONG;
 use crate::radio::Radio;
 use crate::session::Session;
 use crate::wire::{Ack, Frame, Header, Pair, Reply};
@@ -81,9 +82,10 @@ impl Meeting {
             self.answer_on(radio, radios);
         }
         if newest {
-            self.liveness.heard();
+            self.liveness.heard(now, self.is_lossy);
+            self.grant.pollable = session.dialect.has_polling().then_some(peer);
             self.account(now, peer, number, bytes, &frame, radios);
-            if self.is_up() && frame.flags.follows {
+            if self.is_up() {
                 self.report_cost(session, Duration::ZERO, &radios[self.send_radio], events);
             }
         } else if frame.flags.reply == Reply::Now && radio != self.receive_radio {
@@ -101,6 +103,11 @@ impl Meeting {
             self.receiving[lane as usize].receive(segment.offset, segment.bytes, &mut deliver)?;
         }
         Ok(true)
+    }
+
+    /// Whether the peer's next grant goes ahead of others'. Only one that meets most of this radio's throng has long turns.
+    pub fn keeps_its_turn(&self, radio: &Radio) -> bool {
+        self.credit.crowd > THRONG.max(radio.crowd / 2) && self.grant.is_in_mid_turn()
     }
 
     /// Tells the peer how its marked frame was timed. After a short one it may be sending slowly until it knows.
@@ -133,12 +140,14 @@ impl Meeting {
         if std::mem::replace(&mut self.heard_bare, is_bare) && is_bare && missing <= 3 {
             radio.links.note_short(now, peer, missing);
         }
+        radio.links.to(now, peer).heard_frame(missing > 0 && !missed_padding);
         radio.hearing.heard_frame(now, missing > 0, &radio.channel);
         self.grant.redeem(now, missing, bytes, !frame.segments.is_empty(), radio);
         self.grant.wanted = frame.flags.wants;
         if frame.flags.wants.is_none() {
             self.grant.cancel(radio);
         }
+        self.grant.report_use(now, radio);
     }
 
     fn acknowledged(
@@ -172,6 +181,10 @@ impl Meeting {
             return Ok(());
         }
         self.credit.accept(now, largest, ack, self.recovery.bytes_in_flight, &channel);
+        if let Some(poll) = ack.detail.as_ref().filter(|detail| detail.polls && self.credit.asked.is_some()) {
+            let unsent = u64::from(poll.credit).saturating_sub(self.last_number - largest);
+            radios[radio].airtime.governor.polled = unsent.min(2 * channel.batch);
+        }
         if progress || arrived_bytes > 0 || self.liveness.probes == 0 && !self.liveness.probe_due {
             self.liveness.answered(largest);
             if self.recovery.round_trip.is_none() {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use embermesh_bundle::Instant;
+use embermesh_bundle::{Instant, NodeId};
 
 use crate::radio::{Channel, HEAVY_LOSS, LONG_ROUND_TRIP, Radio};
 use crate::wire::{Ack, Detail, FRAME_OVERHEAD, Level};
@@ -20,6 +20,8 @@ const LARGEST_LUMP: Duration = Duration::from_millis(16);
 const SMALLEST_ROOM: usize = FRAME_OVERHEAD + 45;
 /// A record or two may span this many frames without being a backlog.
 const SHORT_RUN: u64 = 2;
+/// The hub of a crowd holds the backlogs of many, and is granted so many batches in each turn.
+const HUB_BATCHES: u32 = 16;
 /// About how many frames an estimate of loss spans.
 const LOSS_MEMORY: f32 = 48.0;
 
@@ -157,6 +159,12 @@ pub struct Grant {
     /// The part of them that no acknowledgement has named yet.
     untold: u64,
     pub wanted: Option<Lane>,
+    /// The sender, if its release can be polled.
+    pub pollable: Option<NodeId>,
+    /// How many batches it has been granted.
+    batches: u32,
+    /// Whether the last batch was a poll.
+    pub is_polled: bool,
     /// The bytes that the sender has sent on credit since it asked.
     used: u64,
     /// A refund would come too late to be of use, so credit that went on a bare frame is renewed instead.
@@ -183,6 +191,8 @@ impl Grant {
     pub fn extend(&mut self, now: Instant, round_trip: Duration, radio: &mut Radio) {
         radio.airtime.allow_for(now, round_trip);
         self.is_far = round_trip > LONG_ROUND_TRIP;
+        self.batches = self.batches.wrapping_add(1);
+        self.is_polled = self.pollable.is_some_and(|peer| radio.poll(now, peer));
         self.outstanding += radio.channel.batch;
         self.untold += radio.channel.batch;
         radio.airtime.granted(now, radio.channel.batch_airtime());
@@ -191,6 +201,16 @@ impl Grant {
     /// A fast radio with a long delay grants thousands of batches before the first frame can come.
     pub fn is_worth_a_frame(&self, channel: &Channel) -> bool {
         8 * self.untold >= self.outstanding || self.untold * channel.frame >= LARGEST_LUMP.as_nanos() as u64
+    }
+
+    /// Whether a sender that is the hub of a crowd has more of its turn to come.
+    pub fn is_in_mid_turn(&self) -> bool {
+        !self.batches.is_multiple_of(HUB_BATCHES)
+    }
+
+    /// Tells a hub that polls how much it still awaits.
+    pub fn report_use(&self, now: Instant, radio: &mut Radio) {
+        self.pollable.into_iter().for_each(|peer| radio.polling.redeemed(now, peer, self.outstanding));
     }
 
     /// The credit to name in an acknowledgement.

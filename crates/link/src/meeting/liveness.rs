@@ -6,6 +6,8 @@ use embermesh_bundle::Instant;
 
 /// Longer than the cuts of a flapping link.
 pub const PATIENCE: Duration = Duration::from_secs(3);
+/// A peer that is heard may have gone deaf. This leaves time to take another way within the 30 s.
+const LONGEST_DEAFNESS: Duration = Duration::from_secs(15);
 /// The longest delay that is supported, both ways.
 pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(2200);
 /// However slow the radio, the peer gets this many chances, or twice as many where much may be lost.
@@ -141,9 +143,13 @@ impl Liveness {
     }
 
     /// A new frame has come from the peer. If it is being probed, its answers may be only slow, so it gets twice as long.
-    pub fn heard(&mut self) {
+    /// Where much is lost, it gets that again for each frame, since an answer must be lucky both ways.
+    pub fn heard(&mut self, now: Instant, is_lossy: bool) {
         if let Some(at) = self.give_up_at.filter(|_| !self.is_heard) {
             (self.give_up_at, self.is_heard) = (Some(at + (at - self.began)), true);
+        }
+        if let Some(at) = self.give_up_at.as_mut().filter(|_| is_lossy) {
+            *at = (now + 2 * PATIENCE).min(self.began + LONGEST_DEAFNESS).max(*at);
         }
     }
 

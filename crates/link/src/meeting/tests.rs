@@ -35,6 +35,7 @@ fn any_ack(dice: &mut ChaCha8Rng, form: AckForm, meeting: &Meeting) -> Ack {
         wait_ms,
         crowd,
         open: dice.random(),
+        polls: dice.random(),
         reordering: dice.random(),
         full: dice.random(),
         pair: dice.random_bool(0.1).then(|| Pair { bytes: any_size(dice) as u16, gap_us: any_size(dice) }),

@@ -165,6 +165,11 @@ impl Beacons {
         self.set(now + hurried.unwrap_or(settled).min(usual).mul_f32(0.95 + 0.1 * jitter) / self.turns);
     }
 
+    /// The most that any neighbour has lately said that it hears.
+    pub fn largest_crowd(&self, now: Instant) -> u32 {
+        self.any_crowd.get(now)
+    }
+
     fn set(&mut self, due: Instant) {
         (self.due, self.regular) = (due, due);
     }

@@ -6,7 +6,8 @@
 //! senders who share a bottleneck converge.
 //!
 //! Every datagram that calls for an answer is paid for from the share, and gets one answer at most. So whatever has
-//! gone wrong, a channel carries no more than its senders' shares and the answers to them.
+//! gone wrong, a channel carries no more than its senders' shares, the answers to them, and what its hubs
+//! [poll](super::polling) for.
 
 use std::time::Duration;
 
@@ -84,6 +85,8 @@ pub struct Governor {
     /// When what has been sent is paid for, and how much sooner urgent datagrams may go.
     paid_at: Instant,
     overdraft: Duration,
+    /// How many frames a hub has polled for. They go at once, and are not paid for.
+    pub polled: u64,
     usage: Usage,
     demand: Usage,
     /// By how much the latest round trips exceeded the shortest, and when each ended.
@@ -104,6 +107,7 @@ impl Governor {
             shared_until: now,
             paid_at: now,
             overdraft: Duration::ZERO,
+            polled: 0,
             usage,
             demand: usage,
             delays: [(Duration::ZERO, now); WITNESSES],
@@ -111,11 +115,11 @@ impl Governor {
     }
 
     pub fn gate(&self) -> Instant {
-        self.paid_at
+        if self.polled > 0 { Instant::ZERO } else { self.paid_at }
     }
 
     pub fn urgent_gate(&self) -> Instant {
-        earlier(self.paid_at, self.overdraft)
+        earlier(self.gate(), self.overdraft)
     }
 
     /// A long queue slows the node at once, in proportion, and so drains before the cuts could have caught up with it.
@@ -139,7 +143,9 @@ impl Governor {
         let airtime_s = seconds(airtime).max(frame_s / 8.0);
         self.usage.add(now, airtime_s, USAGE_SPAN_S);
         self.demand.add(now, airtime_s, (DEMAND_FRAMES * frame_s / share).max(USAGE_SPAN_S));
-        if share < 1.0 {
+        if self.polled > 0 {
+            self.polled -= 1;
+        } else if share < 1.0 {
             let pause = Duration::from_secs_f32(frame_s / share).min(SLOWEST);
             self.overdraft = pause.mul_f32(OVERDRAFT_FRAMES);
             // One frame can be saved up, so that a lone record does not wait.

@@ -6,6 +6,7 @@ mod channel;
 mod gauge;
 mod governor;
 mod hearing;
+mod polling;
 mod quality;
 mod recent;
 mod recent_airtime;
@@ -24,6 +25,7 @@ pub use self::channel::Channel;
 use self::gauge::Gauge;
 use self::governor::Conditions;
 use self::hearing::Hearing;
+use self::polling::Polling;
 pub use self::quality::HEAVY_LOSS;
 use self::quality::Links;
 use self::strain::Strain;
@@ -43,6 +45,10 @@ const FULL_QUEUE: Duration = Duration::from_millis(200);
 
 /// The share of a channel below which it counts as full of others' traffic.
 const HELD_BACK_BELOW: f32 = 0.15;
+
+/// A hub that polls awaits this many frames beyond those of a round trip, so that its channel is never idle.
+const POLLED_AHEAD: u64 = 2;
+const MOST_OTHER_HUBS: u32 = 2;
 
 /// A fast radio is fed several frames at each wake-up.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(2);
@@ -88,6 +94,7 @@ pub struct Radio {
     pub airtime: Airtime,
     pub beacons: Beacons,
     pub hearing: Hearing,
+    pub polling: Polling,
     /// The neighbours in earshot.
     pub crowd: u32,
     /// That of the node that it belongs to.
@@ -117,6 +124,7 @@ impl Radio {
             airtime: Airtime::new(channel, now),
             beacons: Beacons::new(role, &channel, now),
             hearing: Hearing::default(),
+            polling: Polling::default(),
             crowd: 0,
             role,
             queues: Default::default(),
@@ -282,10 +290,11 @@ impl Radio {
     }
 
     /// How many contend for the channel, or none if it is not known to be full. Where a node hears only a few, most
-    /// are out of its earshot, and show only in how little of the channel it is left.
+    /// are out of its earshot, and show only in the throng that a neighbour hears, or in how little of the channel it is left.
     pub fn contenders(&self, now: Instant) -> u32 {
         let governor = &self.airtime.governor;
-        match self.crowd {
+        let throng = Some(self.beacons.largest_crowd(now)).filter(|&crowd| crowd > THRONG);
+        match self.crowd.max(throng.unwrap_or(0)) {
             crowd if crowd > FEW && governor.suspects_sharing(now) => crowd,
             _ if self.is_held_back(now) => ((1.0 / governor.share(now)) as u32).min(2 * THRONG),
             _ => 0,
@@ -410,9 +419,28 @@ impl Radio {
             && self.airtime.grant_gate(Lane::Urgent) <= now + Duration::from_nanos(self.channel.frame)
     }
 
+    /// Counts a batch that has been granted as a poll, if this is a hub that polls. Returns whether it is.
+    pub fn poll(&mut self, now: Instant, peer: NodeId) -> bool {
+        let polls = self.polls(now);
+        if polls {
+            self.polling.poll(now, peer, self.channel.batch, self.waiting(Turn::Grant) > 0);
+        }
+        polls
+    }
+
+    /// Among many hubs most traffic is not its own, and polling would only shrink its share. And senders that all hear
+    /// one another share one queue, which their governors keep short.
+    fn polls(&self, now: Instant) -> bool {
+        let is_own_throng = self.crowd > THRONG && self.beacons.hubs.iter().sum::<u32>() <= MOST_OTHER_HUBS;
+        let is_spread_out = self.beacons.largest_crowd(now) < self.crowd / 2;
+        self.role != Role::Sensor && is_own_throng && is_spread_out && self.airtime.governor.suspects_sharing(now)
+    }
+
     /// When a peer that asks for credit now can expect it.
     pub fn grant_wait(&self, now: Instant) -> Duration {
-        self.airtime.wait(now, self.waiting(Turn::Grant), self.waiting(Turn::Send) > 0)
+        let turns = self.waiting(Turn::Grant);
+        let wait = self.airtime.wait(now, turns, self.waiting(Turn::Send) > 0);
+        if self.polls(now) { wait.max(self.polling.wait(turns)) } else { wait }
     }
 
     /// While data waits, greetings have every other turn: no fewer, and no more.
@@ -439,6 +467,9 @@ impl Radio {
         let yields = lane == Lane::Normal && has_urgent && self.airtime.owes_urgent();
         if yields || self.airtime.owes_sending(lane) && self.waiting(Turn::Send) > 0 {
             Instant::from_micros(u64::MAX)
+        } else if lane == Lane::Normal {
+            let window = POLLED_AHEAD + self.promptest.as_nanos() as u64 / self.channel.frame;
+            self.airtime.grant_gate(lane).max(self.polling.gate(window))
         } else {
             self.airtime.grant_gate(lane)
         }

@@ -2,7 +2,8 @@
 //!
 //! Short frames cross links that long ones cannot, so only frames with data set the price. Beacons, probes and
 //! acknowledgements show how much is lost at any length. When data fares far worse than they do, the link's frames are
-//! halved, and longer ones are tried now and then. All of it outlives the meeting.
+//! halved, and longer ones are tried now and then. A link that loses much of everything is *patchy*, and is priced as
+//! poor without waiting for data. All of it outlives the meeting.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +27,12 @@ const HOPE: u32 = 3;
 /// Above this share of frames lost, it pays to spend airtime on not stalling.
 pub const HEAVY_LOSS: f32 = 0.1;
 const HEAVY_SHORT_LOSS: f32 = 0.15;
+/// A link is patchy once this share of its frames follow a loss, and until so many in a row do not.
+const PATCHY_FROM: f32 = 0.45;
+const WHOLE_AFTER: u8 = 12;
+const UNHEARD: Loss = Loss { share: 0.1, frames: 6.0 };
+/// One that is not in use is expected to cost this many times a clean one, if it loses this share of short datagrams.
+const UNPROMISING: (u32, f32) = (4, 0.3);
 /// Weather changes, so a poor link that has carried nothing for this long is untried again. So is any that was not heard.
 const MEMORY: Duration = Duration::from_secs(1800);
 
@@ -53,6 +60,10 @@ impl Loss {
 pub struct Quality {
     data: Loss,
     short: Loss,
+    /// How many of the peer's frames follow a loss. A cut or a full queue counts once, however many frames it takes.
+    gaps: Loss,
+    /// While it is patchy, how many frames in a row have followed no loss.
+    patchy: Option<u8>,
     /// The longest frame to send, if the link has failed longer ones.
     limit: Option<u16>,
     /// A cumulative sum that data frames are lost for their length, and the length of the last that was.
@@ -77,6 +88,8 @@ impl Quality {
         Self {
             data: Loss { share: 0.1, frames: 16.0 },
             short: Loss { share: short_loss, frames: 8.0 },
+            gaps: UNHEARD,
+            patchy: None,
             limit: None,
             evidence: 0.0,
             lost_bytes: 0,
@@ -94,6 +107,16 @@ impl Quality {
     /// A link with a carrier at either end is soon over, and not worth a survey.
     pub fn take_on_trust(&mut self) {
         self.passes = if self.limit.is_none() { PASSES } else { self.passes };
+    }
+
+    pub fn heard_frame(&mut self, follows_loss: bool) {
+        self.gaps.note(follows_loss, 1.0, 128.0);
+        let run = self.patchy.map(|run| if follows_loss { 0 } else { run + 1 });
+        if run == Some(WHOLE_AFTER) {
+            (self.gaps, self.patchy) = (UNHEARD, None);
+        } else {
+            self.patchy = run.or((self.gaps.share > PATCHY_FROM).then_some(0));
+        }
     }
 
     pub fn loss(&self) -> f32 {
@@ -129,7 +152,8 @@ impl Quality {
     /// The price of a poor link is flat, since each change of it is told to the whole mesh.
     fn cost(&self, channel: &Channel) -> u32 {
         let shortfall = channel.frame_bytes as f32 / self.frame_bytes(channel) as f32;
-        let poor = channel.cost(0.0) as f32 * (shortfall * shortfall * shortfall).min(POOR);
+        let times = if self.patchy.is_some() { POOR } else { (shortfall * shortfall * shortfall).min(POOR) };
+        let poor = channel.cost(0.0) as f32 * times;
         channel.cost(self.data.share).max(poor as u32)
     }
 
@@ -247,6 +271,9 @@ impl Links {
     /// What a link that is not in use may turn out to cost.
     pub fn prospect(&self, peer: NodeId, channel: &Channel) -> u32 {
         let cost = self.get(peer).map_or(channel.cost(0.0), |quality| quality.cost(channel));
+        let (times, from_loss) = UNPROMISING;
+        let is_unpromising = self.get(peer).is_some_and(|quality| quality.short.share > from_loss);
+        let cost = if is_unpromising { cost.max(channel.cost(0.0).saturating_mul(times)) } else { cost };
         if self.is_wary && self.needs_survey(peer, channel) { cost.saturating_mul(HOPE) } else { cost }
     }
 

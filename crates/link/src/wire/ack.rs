@@ -39,6 +39,8 @@ pub struct Detail {
     pub crowd: Level,
     /// The receiver has airtime to spare, so frames need no credit.
     pub open: bool,
+    /// The credit is a poll. No receiver is open while it grants credit, so on air the two share a bit.
+    pub polls: bool,
     /// The receiver has seen frames pass each other.
     pub reordering: bool,
     /// The receiver's radio is so busy with its own traffic that frames must wait for it.
@@ -57,12 +59,12 @@ wire_struct!(Pair { bytes, gap_us });
 
 impl Wire for Detail {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { runs, delay_ms, credit, wait_ms, crowd, open, reordering, full, pair } = self;
+        let Self { runs, delay_ms, credit, wait_ms, crowd, open, polls, reordering, full, pair } = self;
         let terms = u64::from(*credit) << 4
             | u64::from(*full) << 3
             | u64::from(pair.is_some()) << 2
             | u64::from(*reordering) << 1
-            | u64::from(*open);
+            | u64::from(*open || *polls);
         runs.encode(out);
         [delay_ms, wait_ms, crowd].iter().for_each(|level| level.encode(out));
         terms.encode(out);
@@ -75,7 +77,8 @@ impl Wire for Detail {
         let credit = u32::try_from(terms >> 4).map_err(|_| Malformed("too much credit"))?;
         let pair = (terms & 4 != 0).then(|| input.get()).transpose()?;
         let [open, reordering, full] = [1, 2, 8].map(|bit| terms & bit != 0);
-        Ok(Self { runs, delay_ms, credit, wait_ms, crowd, open, reordering, full, pair })
+        let (open, polls) = (open && credit == 0, open && credit > 0);
+        Ok(Self { runs, delay_ms, credit, wait_ms, crowd, open, polls, reordering, full, pair })
     }
 }
 

@@ -8,6 +8,8 @@ use embermesh_link::RadioReport;
 
 /// A radio that may send for less than this share of the time is congested.
 const LEAST_PACE: f32 = 0.1;
+/// A radio that carries a backlog has less than this to spare.
+const SCARCE: f32 = 0.25;
 /// The pace recovers in seconds, and copies that came back as soon would only fill the channel again.
 const RECOVERS_IN: Duration = Duration::from_secs(10);
 
@@ -29,8 +31,16 @@ impl SpareAir {
         airtime.div_f32(self.0.max(LEAST_PACE))
     }
 
+    pub fn is_scarce(self) -> bool {
+        self.0 < SCARCE
+    }
+
+    pub fn is_none(self) -> bool {
+        self.0 <= 0.0
+    }
+
     /// What a link of this cost comes to, if there is any air to spare.
     pub fn price(self, cost: u32) -> Option<u32> {
-        (self.0 > 0.0).then(|| (cost as f32 / self.0) as u32)
+        (!self.is_none()).then(|| (cost as f32 / self.0) as u32)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{NodeId, Role};
+use embermesh_bundle::{Instant, NodeId, Role};
 use embermesh_link::Lane;
 use embermesh_routing::Encounter;
 
@@ -15,6 +15,8 @@ const FAIR_TRANSIT: Duration = Duration::from_millis(700);
 /// About one batch of a slow radio's frames.
 const TURN_BYTES: u64 = 1000;
 const HELLOS_APART: Duration = Duration::from_secs(2);
+/// A carrier that still meets this many of the sensors that it began among has not moved.
+const LANDMARKS: usize = 12;
 const MOST_DOUBLINGS: u8 = 6;
 
 impl Core {
@@ -38,7 +40,9 @@ impl Core {
             let stays = neighbour.role == Role::Sensor || (is_parked && self.role == Role::Sensor);
             let has_news = stays && self.scheme.has_news_since(neighbour.greeted_at);
             let is_due = roaming && both_hubs && now - neighbour.greeted_at >= HUBS_GREET_EVERY;
-            if has_news || is_due || roaming != neighbour.told_roaming {
+            // Whoever meets a post has a route to it, so its prospects are not worth air that a backlog needs.
+            let can_wait = self.role == Role::Post && neighbour.spare_air.is_scarce();
+            if !can_wait && (has_news || is_due || roaming != neighbour.told_roaming) {
                 neighbour.hello_due = true;
                 self.link_calls.push(LinkCall::Wake(peer, Lane::Urgent));
             }
@@ -46,7 +50,7 @@ impl Core {
     }
 
     pub(super) fn hear_hello(&mut self, from: NodeId, hello: Hello) {
-        let now = self.now();
+        let (now, stands_still) = (self.now(), self.stands_where_it_began());
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
         let last_hello = LastHello {
             profile: hello.card.profile.clone(),
@@ -61,7 +65,9 @@ impl Core {
         });
         let is_first = neighbour.last_hello.replace(last_hello).is_none();
         if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
-            self.scheme.meet(encounter, neighbour.heard_since, now);
+            // A full channel can hide a sensor's beacons for a long time.
+            let was_there = stands_still && encounter.role == Role::Sensor;
+            self.scheme.meet(encounter, if was_there { Instant::ZERO } else { neighbour.heard_since }, now);
         }
         let may_want_copies = neighbour.encounter().is_some_and(|other| self.scheme.is_candidate(other));
         neighbour.may_want_copies = may_want_copies;
@@ -83,6 +89,12 @@ impl Core {
         let concerns_all = may_want_copies || !is_busy;
         let concerned = self.flows.iter().filter(|(_, flow)| concerns_all || !flow.kept().is_empty());
         self.dirty.extend(concerned.map(|(&id, _)| id));
+    }
+
+    fn stands_where_it_began(&self) -> bool {
+        let residents =
+            self.neighbours.values().filter(|one| one.role == Role::Sensor && self.scheme.is_resident(one.node));
+        self.role.is_carrier() && residents.count() >= LANDMARKS
     }
 
     /// The longest that a run can have been on its way. If that is implausibly long, the sender's idea of this

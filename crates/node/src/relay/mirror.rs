@@ -135,6 +135,8 @@ impl Outlook<'_> {
             (
                 !self.is_unresponsive(neighbour.node),
                 suits,
+                // On a full channel any other would take the same air twice.
+                on_the_way && neighbour.contenders > 0,
                 lasting,
                 has_it,
                 on_the_way,

@@ -15,6 +15,8 @@ use crate::neighbour::{Action, Neighbour, Tier};
 use crate::wire::{Purpose, Queue};
 
 const HURRIED_BYTES: u64 = 1 << 10;
+/// A dozen readings.
+const FEW_BYTES: u64 = 4 << 10;
 /// A backlog smaller than this is not worth a detour.
 const DETOUR_FROM_BYTES: u64 = 8 << 10;
 /// A file that needs more airtime than this, over all its hops, waits for its route to last for the excess.
@@ -73,7 +75,9 @@ impl<'a> Outlook<'a> {
         } else {
             let informant = || core.way_of_news(id.destination).filter(|&(_, from)| outlook.has_come(from));
             let uplink = lifts.then(|| core.relay.uplink.or_else(|| Some(informant()?.0))).flatten();
-            outlook.uplink = uplink.filter(|_| !outlook.awaits_mending());
+            let is_late = || outlook.active.first().is_some_and(|first| outlook.is_old_enough(first, LATE));
+            let far_way = core.relay.surroundings.way_to_far_carrier.filter(|_| outlook.hops.is_empty() && is_late());
+            outlook.uplink = uplink.or(far_way).filter(|_| !outlook.awaits_mending());
             outlook.mirror = outlook.next_mirror();
         }
         outlook
@@ -222,10 +226,24 @@ impl<'a> Outlook<'a> {
     /// The part of `pieces` that is sent without asking whether the neighbour wants it.
     fn needing_no_offer(&self, neighbour: &Neighbour, purpose: Purpose, pieces: &Ranges) -> Ranges {
         let (flow, exchange) = (self.flow, self.flow.exchange(neighbour.node));
+        // In a slow crowd an offer would cost these a whole turn, and nobody in earshot is likely to have them unknown.
+        let own_few = || {
+            let is_few = self.id.source == self.core.me && flow.bytes_of(pieces) < FEW_BYTES;
+            if is_few && self.id.class == Class::Reading {
+                pieces.intersection(flow.custody())
+            } else {
+                Ranges::default()
+            }
+        };
+        let lacks_them = exchange.is_none_or(|exchange| exchange.has.intersection(pieces).is_empty());
         match purpose {
             _ if exchange.is_some_and(|exchange| exchange.refusals.any_for(purpose)) => Ranges::default(),
             Purpose::Move | Purpose::Copy => Ranges::default(),
             Purpose::Mirror if self.id.destination == self.core.me => Ranges::default(),
+            // One that roams may have them from a swap, and any may have older ones from an earlier meeting.
+            Purpose::Mirror if lacks_them && neighbour.stays_put() => {
+                pieces.intersection(&flow.sole_copy).union(&own_few().intersection(&flow.fresh))
+            }
             Purpose::Lift | Purpose::Mirror => pieces.intersection(&flow.sole_copy),
             Purpose::Forward => {
                 // A custodian's few bytes are not worth a round trip at every hop, even if some are duplicates.
@@ -234,11 +252,16 @@ impl<'a> Outlook<'a> {
                 } else {
                     neighbour.bytes_in(neighbour.round_trip / 64)
                 };
-                let hurries = flow.bytes_of(pieces) < few
-                    && exchange.is_none_or(|exchange| !exchange.refusals.any())
+                let is_welcome = exchange.is_none_or(|exchange| !exchange.refusals.any())
                     && pieces.intersection(&flow.attested.pieces).is_empty();
+                let hurries = is_welcome && flow.bytes_of(pieces) < few;
                 let mut unasked = pieces.intersection(if hurries { flow.custody() } else { &flow.sole_copy });
-                if exchange.is_none_or(|exchange| exchange.has.intersection(pieces).is_empty()) {
+                if is_welcome {
+                    // A mirror in earshot leaves them to their source.
+                    let own = own_few();
+                    flow.exchanges.iter().for_each(|partner| unasked.add(&partner.mirrors.intersection(&own)));
+                }
+                if lacks_them {
                     unasked.add(&pieces.intersection(&flow.cleared.at(self.core.now())));
                 }
                 unasked

@@ -150,7 +150,9 @@ impl Flow {
     /// The pieces that are with others or have been refused, and that no holder before this one will ask about.
     fn unconfirmed(&self, is_source: bool) -> Ranges {
         // Their destination would only ask for those that are too old again and again.
-        let pieces = self.sendable().without(&self.too_old).without(&self.active().without(&self.refused()));
+        let mut pieces = self.sendable().without(&self.too_old).without(&self.active().without(&self.refused()));
+        // These have been asked for, and only wait for their turn.
+        self.exchanges.iter().flat_map(|exchange| &exchange.transfers).for_each(|one| pieces.subtract(&one.wanted));
         // One that has been handed them back is no longer before it, and may since have dropped them as cancelled.
         let asked_about = self.exchanges.iter().map(|exchange| exchange.precedes.without(&exchange.succeeds));
         if is_source { pieces } else { asked_about.fold(pieces, |left, theirs| left.without(&theirs)) }

@@ -8,7 +8,8 @@
 use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Role};
-use embermesh_routing::LATE;
+use embermesh_routing::company::link_cost;
+use embermesh_routing::{Hop, LATE};
 
 use crate::core::Core;
 use crate::neighbour::Neighbour;
@@ -25,12 +26,17 @@ const FLOODED_BYTES: u64 = 32 << 10;
 /// Until then a carrier is likely to take it to its post.
 const RETRACED_AFTER: Duration = Duration::from_secs(300);
 
+/// A parcel goes little further than so many hops.
+const FAR_HOPS: u32 = 16;
+
 /// What a node has seen of the ways out of its island.
 #[derive(Default)]
 pub(super) struct Surroundings {
     carriers: Carriers,
     sensors: usize,
     is_large: bool,
+    /// For a post, the next hop toward a carrier that may be too far off to swap copies with.
+    pub way_to_far_carrier: Option<NodeId>,
     /// When more sensors last came in reach. Sensors do not move, so a fixed link had come up.
     joined_at: Option<Instant>,
 }
@@ -67,6 +73,14 @@ impl Core {
             around.carriers = Carriers::InReach;
         } else if matches!(around.carriers, Carriers::InReach) {
             around.carriers = Carriers::LeftAt(now);
+        }
+        let is_far = |&(hub, hop): &(NodeId, Hop)| {
+            let link = self.neighbours.get(&hop.via).filter(|_| self.role == Role::Post && !self.keyring.is_post(hub));
+            link.is_some_and(|link| hop.cost / FAR_HOPS > link_cost(link.cost))
+        };
+        let way = self.router.hubs().find(is_far).map(|(_, hop)| hop.via);
+        if std::mem::replace(&mut around.way_to_far_carrier, way) != way && way.is_some() {
+            self.dirty.extend(self.flows.keys());
         }
         around.is_large = !self.router.knows_whole_island();
         if !around.is_large {

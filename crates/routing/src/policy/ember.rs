@@ -149,6 +149,10 @@ impl Scheme for Ember {
         self.roaming.has_lately(now) || self.timetable.is_in_force()
     }
 
+    fn is_resident(&self, peer: NodeId) -> bool {
+        self.roaming.is_resident(peer)
+    }
+
     fn is_gathered(&self) -> bool {
         self.roaming.is_gathered()
     }

@@ -174,6 +174,11 @@ pub trait Scheme: Send {
         false
     }
 
+    /// Whether `peer` was in earshot when this node started.
+    fn is_resident(&self, _peer: NodeId) -> bool {
+        false
+    }
+
     /// Whether it stands among many carriers.
     fn is_gathered(&self) -> bool {
         false

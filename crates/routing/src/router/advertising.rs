@@ -22,6 +22,11 @@ impl Router {
         self.crowd_round = round;
     }
 
+    /// While the node is short of air, it gathers news of sensors that it can still reach for much longer.
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.pause.is_congested = is_congested;
+    }
+
     pub(super) fn hear_adverts(&mut self, from: NodeId, link_cost: u32, adverts: Vec<Advert>, now: Instant) {
         for Advert { destination, role, distance } in adverts.into_iter().filter(|one| one.destination != self.me) {
             if let Some(gradient) = self.gradients.entry(destination, role, now) {
@@ -169,7 +174,13 @@ impl Router {
                     if !is_news(told, peer, destination, gradient) {
                         continue;
                     }
-                    if can_wait(told, peer, destination, gradient, is_full || in_crowd) {
+                    // Each such frame takes all that has gathered with it, and so sets off more from the next node.
+                    let is_minor = self.pause.is_congested
+                        && kind == Kind::Sensor
+                        && (told.is_some() || is_full || in_crowd)
+                        && gradient.selected.is_some()
+                        && gradient.refresh_owed.is_empty();
+                    if is_minor || can_wait(told, peer, destination, gradient, is_full || in_crowd) {
                         neighbour.gathering.insert(destination);
                         self.pause.begin(self.now, self.crowd_round);
                     } else {
