@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import time
 
 import pytest
 import test_mqtt
@@ -105,16 +104,18 @@ def cut_the_power(rig, broker, node):
 
 
 def test_a_kill_is_noticed_though_the_bridge_has_reconnected_since_it_last_published(rig, broker):
+    def await_idleness():
+        eventually(lambda: sent_by_bridge[-2:] == [PING, PING])
+
     sent_by_bridge = []
     link = Link(broker, lambda sent, _: sent_by_bridge.append(sent) or True)
     post, _ = start_device(rig, broker, link.port)
     leave_and_have_the_broker_save(rig, broker)
     send_and_await_receipts(post, Outgoing(3, "climb", "task"))
-    time.sleep(1)
+    await_idleness()
     link.cut()
     sent_by_bridge.clear()
-    # The first ping goes as the connection opens, and the second when it has long been idle.
-    eventually(lambda: sum(sent.count(PING) for sent in sent_by_bridge) > 1)
+    await_idleness()
     link.is_up = False
     restart_the_broker_and_return(broker, signal.SIGKILL)
     link.is_up = True
