@@ -13,7 +13,10 @@ Pieces are released first, whether or not it fits. After a restart its signature
 
 **Cost.** Note 106 is new. Notices take up to 4% of a store and at most 4 MiB, and the oldest makes way. They cost at most one sync in 2 s. A relay on a live path stores none.
 
-**What is left.** A power cut within 2 s of a notice costs one trip. Word of a doubt still goes stale after an hour or a restart, and then waits for a quicker trip or a route.
+**What failed.** The first version passed its tests and not the tester's script. There the truck reached the post before its meeting with the sensor had timed out, so it sent the notice over a dead link and
+stored nothing. A notice that was passed back unasked is now carried after all if that meeting ends within a minute.
+
+**What is left.** A power cut within 2 s of a notice, or of the end of such a meeting, costs one trip. Word of a doubt still goes stale after an hour or a restart, and then waits for a quicker trip or a route.
 
 **What it uncovered.** The extra syncs draw on the simulator's dice, and `a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise` began to fail. It had passed by its seed:
 of seeds 0 to 15, it failed on 11 without this fix and on 10 with it. It was changed to play all 16, with the same limits.

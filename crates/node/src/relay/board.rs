@@ -17,6 +17,8 @@ pub(super) const DOUBT_BELIEVED_FOR: Duration = Duration::from_secs(3600);
 const PINNED_FOR: Duration = Duration::from_secs(7200);
 /// Its carrier may come by the source only every few days.
 const CARRIED_FOR: Duration = QUESTION_LIFETIME;
+/// A meeting outlasts its link, so what was sent this long before it ended may never have arrived.
+const UNCONFIRMED_FOR: Duration = Duration::from_secs(60);
 
 struct Pinned {
     notice: Verified,
@@ -25,11 +27,20 @@ struct Pinned {
     /// Its source may hear it from nobody else.
     is_carried: bool,
     is_unsaved: bool,
+    /// The neighbours on the way to its source that were sent it unasked, and when.
+    passed_to: Vec<(NodeId, Instant)>,
 }
 
 impl Pinned {
     fn new(notice: Verified, now: Instant) -> Self {
-        Self { notice, at: now, doubts_until: now + DOUBT_BELIEVED_FOR, is_carried: false, is_unsaved: false }
+        Self {
+            notice,
+            at: now,
+            doubts_until: now + DOUBT_BELIEVED_FOR,
+            is_carried: false,
+            is_unsaved: false,
+            passed_to: Vec::new(),
+        }
     }
 }
 
@@ -98,10 +109,24 @@ impl NoticeBoard {
         }
     }
 
+    pub fn handle_passed(&mut self, id: FlowId, peer: NodeId, now: Instant) {
+        if let Some(pinned) = self.by_flow.get_mut(&id) {
+            pinned.passed_to.retain(|&(other, _)| other != peer);
+            pinned.passed_to.push((peer, now));
+        }
+    }
+
+    pub fn handle_parting(&mut self, peer: NodeId, now: Instant) {
+        let is_lost = |&(to, at): &(NodeId, Instant)| to == peer && now - at < UNCONFIRMED_FOR;
+        let lost = self.by_flow.iter().filter(|(_, one)| one.passed_to.iter().any(is_lost)).map(|(&id, _)| id);
+        lost.collect::<Vec<_>>().into_iter().for_each(|id| self.carry(id, now));
+    }
+
     /// The flow's notice is on its way to the source, which asks again if it does not come.
     pub fn handle_brought(&mut self, id: FlowId, now: Instant) {
         if let Some(pinned) = self.by_flow.get_mut(&id).filter(|pinned| pinned.is_carried) {
             (pinned.at, pinned.is_carried, pinned.is_unsaved) = (now, false, false);
+            pinned.passed_to.clear();
         }
     }
 }

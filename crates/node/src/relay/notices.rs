@@ -146,6 +146,7 @@ impl Core {
         let splits_a_message = except != Some(id.destination)
             && flow.exchange(id.destination).is_some()
             && flow.among(settled).any(|held| !held.is_first);
+        let mut upstream = Vec::new();
         for exchange in &mut flow.exchanges {
             let theirs = match self.tuning.notices {
                 true => exchange.has.union(&exchange.open(|_| true)).union(&exchange.awaited_outcomes(now)),
@@ -155,11 +156,14 @@ impl Core {
             let is_concerned = !theirs.is_empty() && (exchange.peer != id.destination || splits_a_message);
             if Some(exchange.peer) != except && is_concerned {
                 concerned.push(exchange.peer);
+                let leads_back = exchange.peer == id.source || !exchange.precedes.intersection(settled).is_empty();
+                upstream.extend(leads_back.then_some(exchange.peer));
             }
             exchange.forget(settled);
         }
         if let Some(notice) = (!concerned.is_empty()).then(|| notice(self)).flatten() {
             concerned.into_iter().for_each(|peer| self.send_notice(peer, notice.clone()));
+            upstream.into_iter().for_each(|peer| self.relay.board.handle_passed(id, peer, now));
         }
     }
 

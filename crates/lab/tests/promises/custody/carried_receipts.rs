@@ -47,6 +47,17 @@ fn a_receipt_outlives_its_carriers_power_cuts() {
 }
 
 #[test]
+fn a_receipt_that_was_sent_over_a_link_just_cut_outlives_a_power_cut() {
+    let mut mesh = Harness::new(&[Post, Truck, Sensor]);
+    let id = with_receipt(&mut mesh, 3, 1, Class::Reading);
+    [3, 1].into_iter().for_each(|node| mesh.meet(2, node, 14.0));
+    assert_eq!((mesh.delivered(1), mesh.outcomes(id)), (vec![id], vec![]));
+    mesh.act(2, POWER_CUT);
+    mesh.meet(2, 3, 14.0);
+    assert_eq!(mesh.outcomes(id), [Outcome::Delivered]);
+}
+
+#[test]
 fn a_receipt_outlasts_a_long_leg() {
     round_trip(|mesh| mesh.run_for(10.0 * HOUR_S));
 }
