@@ -40,7 +40,7 @@ No part does it alone. Each row is one run:
 | polling, with the rules on mirrors but not the crowd | over 150 |
 | the crowd and polling, with mirrors as they were | 107 |
 | all but the wait and the gathering of news, three seeds | 91 to 109 |
-| all, five seeds | 57 to 67 |
+| all, five seeds | 57 to 70 |
 
 **What failed.** A first poll told the sender that the hub was full, so that its governor would recover. That also freed its mirrors to other sensors, which took 340 s of air.
 Batches of eight were far worse than four. Polling by drones and by a post among them made `copy-pressure` no better, so a hub among more than two others does not poll.
@@ -49,6 +49,8 @@ Treating the hub itself as one of the crowd, to be called only for a use, slowed
 **Test.** `storms::the_heal_storm_keeps_every_promise`, which plays the scenario unchanged.
 
 **Cost.** The wire has its first feature bit. Two sensors that start beside a hub meet up to 3 s later. In a throng, sensors meet only when they have a use for it.
-The judge finds nothing broken on 14 reference workloads, on seed 1. Their bytes moved by -4% to +5%, and their median waits by under 3% or for the better. The p99 of `staging`'s tasks rose from 241 s to 252 s.
+The judge finds nothing broken on 14 reference workloads, on seed 1. Their bytes moved by -4% to +7%, and their median waits by under 3%, or 0.02 s, or for the better. The p99 of `staging`'s tasks rose from 241 s to 252 s.
 
 **A risk that remains.** Polled frames go ahead of governed ones. Where the sensors do churn among themselves, as in the fourth row, polling makes the drain slower.
+
+**Not mended by this.** Of the 80 overloads from seed 2000007000, four did not recover before and five do not now: 2000007014, 015, 019, 055 and 067. We did not trace them. The storm was not played under `run`.

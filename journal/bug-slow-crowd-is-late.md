@@ -1,6 +1,6 @@
 # Partly open: a slow crowd's readings are late
 
-**Found by** the tester of the links, a model, in the workloads `slow-crowd` and `late-post`. The test `a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise` also failed on 11 of 16 seeds that it does not play.
+**Found by** the tester of the links, a model, in the workloads `slow-crowd` and `late-post`. The test `a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise` also failed on 11 of 16 seeds.
 
 **Cause.** The post's radio is full, and each sender gets a turn every 10 to 20 s. So each needless exchange costs a reading a whole round.
 
