@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use embermesh_bundle::{Instant, Malformed, NodeId, Ranges, wire_struct};
+use embermesh_bundle::{Instant, Malformed, NodeId, Ranges, Role, wire_struct};
 use embermesh_link::Lane;
 use embermesh_trust::Ruling;
 
@@ -69,7 +69,7 @@ impl Core {
     pub fn compare_decrees(&mut self, peer: NodeId, digest: u64) {
         let is_in_step = digest == self.decrees.digest;
         if is_in_step {
-            self.decrees.storage.handle_spread();
+            self.handle_in_step(peer);
         }
         if is_in_step || self.decrees.by_key.is_empty() {
             return;
@@ -101,7 +101,7 @@ impl Core {
         }
         let own = self.sums_under(depth, theirs.prefix).sums;
         if depth == 0 && own == theirs.sums {
-            self.decrees.storage.handle_spread();
+            self.handle_in_step(from);
             self.save_decrees();
         }
         for ((part, own), &sum) in parts_of(theirs.prefix).zip(own).zip(&theirs.sums) {
@@ -112,6 +112,13 @@ impl Core {
             }
         }
         Ok(())
+    }
+
+    /// A sensor's store keeps only a few of the decrees that it has in memory, so it cannot take over published ones.
+    fn handle_in_step(&mut self, peer: NodeId) {
+        if self.neighbours.get(&peer).is_some_and(|one| one.role != Role::Sensor) {
+            self.decrees.storage.handle_spread();
+        }
     }
 
     /// Shows each neighbour that has sent decrees what this node now has, so that it need not keep all that it published.

@@ -178,3 +178,18 @@ fn published_decrees_give_their_room_back_within_a_meeting() {
     mesh.run_for(90);
     assert_works(&mut mesh);
 }
+
+#[test]
+fn published_decrees_outlive_restarts_among_small_sensors() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor, Sensor], &[(2, 3)], &[(2, SMALL_BYTES), (3, SMALL_BYTES)]);
+    (100..140).for_each(|node| mesh.publish(2, revocation(node)));
+    // The neighbour shows that it has them in its sums, and after a new meeting in its hello.
+    for node in [3, 3, 2] {
+        mesh.run_for(90);
+        mesh.start(node);
+    }
+    mesh.start(3);
+    mesh.connect(1, 2);
+    mesh.run_for(90);
+    assert_eq!(revoked(&mut mesh, 1), 40);
+}
