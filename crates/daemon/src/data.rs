@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use embermesh_bundle::Now;
+use embermesh_bundle::{Instant, Now};
 use embermesh_node::{Config, Node, OpenError};
 use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site};
 use embermesh_trust::Credentials;
@@ -17,6 +17,8 @@ pub struct DataFolder {
     settings: Settings,
     config: Config,
     site: Site,
+    /// Since when the store has been away, with nothing to run on.
+    away_since: Option<Instant>,
 }
 
 impl DataFolder {
@@ -32,7 +34,7 @@ impl DataFolder {
             tuning: settings.tuning,
             memory_bytes: crate::memory::budget_bytes(),
         };
-        Ok(Self { site, settings: settings.clone(), config })
+        Ok(Self { site, settings: settings.clone(), config, away_since: None })
     }
 
     pub fn open_node(&mut self, now: Now) -> Result<Node> {
@@ -45,7 +47,7 @@ impl DataFolder {
     }
 
     fn recover(&mut self, now: Now) -> Result<Node> {
-        self.site.look()?;
+        self.site.look().inspect_err(|_| _ = self.away_since.get_or_insert(now.mono))?;
         ensure_exists(&self.settings.data)?;
         let mut disk = FolderDisk::open(&self.settings.data)?;
         if let Some(journal) = &self.settings.faults.undo_journal {
@@ -53,6 +55,7 @@ impl DataFolder {
         }
         let store = LogStore::open(disk, self.settings.storage_bytes)?;
         let mut node = Node::open(self.config.clone(), Box::new(store), now, rand::random())?;
+        self.away_since.take().into_iter().for_each(|since| node.backdate_loss(now.mono - since));
         // A kill that stands for a loss of power must not leave the machine's clock running.
         if let (Ok(boot), None) = (std::fs::read(BOOT_ID), &self.settings.faults.undo_journal) {
             node.name_boot(&boot);

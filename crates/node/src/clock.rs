@@ -99,6 +99,10 @@ pub struct Stamp {
 wire_struct!(Stamp { at, least, slack });
 
 impl Stamp {
+    pub fn older_by(self, span: Duration) -> Self {
+        Self { least: self.least.saturating_add(u32::try_from(span.as_millis()).unwrap_or(u32::MAX)), ..self }
+    }
+
     /// Leaves out time off. Steady times are rounded down, so one millisecond between two may not have passed.
     fn age_at(self, at: u64) -> Age {
         let ran_ms = at.saturating_sub(self.at);

@@ -60,6 +60,12 @@ impl Node {
         self.settle();
     }
 
+    /// Call it at once after opening, if the node has not run for `idle`. A disk that it has found lost is that much longer gone.
+    pub fn backdate_loss(&mut self, idle: Duration) {
+        self.core.destination().backdate_loss(idle);
+        self.settle();
+    }
+
     /// For the node that is opened in its place after a failed commit.
     pub fn served_so_far(&self) -> ServedSoFar {
         self.core.inbox.served_so_far()

@@ -4,14 +4,14 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
-use embermesh_bundle::MessageId;
 use embermesh_bundle::Role::{Post, Sensor};
+use embermesh_bundle::{Class, MessageId};
 use embermesh_client::Client;
-use embermesh_node::api::Read;
+use embermesh_node::api::{Entry, Read, Submission};
 
 use crate::life::{assert_arrive, keyed};
 use crate::namespace::{is_inside, sh};
-use crate::rig::{BINARY, PATIENCE, Process, Rig, Running, eventually};
+use crate::rig::{BINARY, PATIENCE, Process, Rig, Running, envelope, eventually};
 use crate::shell::run;
 
 const RATE_BPS: u64 = 20_000_000;
@@ -137,6 +137,30 @@ async fn a_loss_that_cannot_be_proved_waits_for_a_late_mount_and_then_needs_nobo
     assert_waits_for_its_disk(&rig, &sensor.client, 0).await;
     submit_when_able(&sensor.client, &mut Vec::new()).await;
     sh(Path::new("/"), &format!("umount --lazy {}", rig.root().display()));
+}
+
+#[tokio::test]
+async fn a_task_that_is_sent_while_its_device_waits_for_a_lost_disk_is_not_in_doubt() {
+    if !is_inside("disks::a_task_that_is_sent_while_its_device_waits_for_a_lost_disk_is_not_in_doubt") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    drop(rig.start(2, "").await);
+    move_to_card(&rig, 2);
+    let post = rig.start(1, &rig.radio(1, RATE_BPS, &[2])).await;
+    let sensor = rig.start(2, &rig.radio(2, RATE_BPS, &[1])).await;
+    assert_waits_for_its_disk(&rig, &sensor.client, 0).await;
+    let task = post.client.submit(Submission { envelope: envelope(2, Class::Task), body: "climb".into() }).await;
+    sh(&rig.path(2, ""), "touch data/lost");
+    let mut from = None;
+    eventually(async || {
+        let page = sensor.client.inbox(Read { from, max_entries: 1, wait: std::time::Duration::ZERO }).await;
+        page.inspect(|page| from = Some(page.next)).is_ok_and(|page| !page.items.is_empty())
+    })
+    .await;
+    let page = sensor.client.inbox(Read { from: None, max_entries: 1, wait: PATIENCE }).await.unwrap();
+    assert!(matches!(&page.items[0].0, Entry::Message(message) if message.id == task.unwrap().id));
+    sh(&rig.path(2, ""), "umount --lazy card");
 }
 
 #[tokio::test]

@@ -177,6 +177,13 @@ impl Destination<'_> {
         self.inbox.save_enrolment(self.vault);
     }
 
+    pub fn backdate_loss(&mut self, idle: Duration) {
+        if self.inbox.lost_at == Some(self.clock.start_stamp()) {
+            self.inbox.lost_at = Some(self.clock.start_stamp().older_by(idle));
+            self.inbox.save_enrolment(self.vault);
+        }
+    }
+
     /// Nobody will send the rest of a message that a lost disk has signed for, so its beginning is dropped.
     pub fn hear_former_self(&mut self, notice: &SharedNotice) {
         let id = notice.0.flow;
