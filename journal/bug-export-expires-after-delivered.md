@@ -10,7 +10,8 @@
 - **Not chosen.** Holding the receipt until the peer has the bundle. An outage longer than the message's own lifetime would then end it
   `in_doubt`, and the node's store would fill as well as the spool, with one peer's backlog in front of every other's.
 - **Test.** `crates/gateway/tests/gateway/exports.rs`, and `the_issuer_of_a_task_that_expires…` in `crates/cli/tests/node/gateway.rs`.
-- **Cost.** Spool records 10 and 11. Exports that a peer refuses for good keep their room until `export` is changed. A file in fragments starts again
-  at each renewal, so it must cross within half of the lifetime. A task that an earlier release spooled is only counted.
+- **Cost.** Spool records 10 and 11. A task that an earlier release spooled is only counted. The fix caused three bugs:
+  [a false failure](bug-task-that-ran-is-reported-failed.md), [a file that never ends](bug-renewal-restarts-a-file-for-ever.md) and
+  [a full spool](bug-refused-exports-fill-the-spool-for-good.md).
 - **Left.** Once the next node has a bundle, that node's rules apply, and that goes for a second gateway too. A file over `max_bundle_bytes` is
   spooled as separate fragments, so a peer that has had some and then stays away for their lifetime never gets it whole.

@@ -14,7 +14,7 @@ mod reassembly;
 mod to_mesh;
 mod to_peers;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::Display;
 use std::mem;
 use std::sync::Arc;
@@ -81,6 +81,8 @@ pub struct Agent {
     unsent_signals: BTreeMap<Eid, Signal>,
     /// How long each bundle that was set aside last waited.
     set_aside_ms: HashMap<Ticket, u64>,
+    /// The bundles that the next node has refused since their last renewal.
+    refused: HashSet<Ticket>,
     /// Bundles before this one have been through a time when the gateway was off.
     first_ticket: Ticket,
     last_mesh_lane: Option<Lane>,
@@ -114,6 +116,7 @@ impl Agent {
             unsent_signals: BTreeMap::new(),
             overrunning: HashMap::new(),
             set_aside_ms: HashMap::new(),
+            refused: HashSet::new(),
             first_ticket: spool.next_ticket(),
             last_mesh_lane: None,
             batch_made: Moment::default(),
@@ -178,7 +181,7 @@ impl Agent {
         }
     }
 
-    /// Only tasks expire.
+    /// Only tasks expire, and what the next node refuses.
     pub fn expired_exports(&self) -> u64 {
         self.spool.expired_exports()
     }
@@ -259,7 +262,7 @@ impl Agent {
 
     fn slot(&self, parcel: &Parcel, bundle: &Bundle) -> Slot {
         let slot = slot(&self.routes, parcel, bundle);
-        Slot { expires_ms: self.next_renewal_ms(parcel, bundle).unwrap_or(slot.expires_ms), ..slot }
+        self.next_renewal_ms(parcel, bundle).map_or(slot, |expires_ms| Slot { expires_ms, is_renewable: true, ..slot })
     }
 
     fn parcel(&self, digest: Digest, origin: Origin, age_on_arrival_ms: u64, joins: Option<Digest>) -> Parcel {
@@ -282,7 +285,9 @@ impl Agent {
                 self.queues.release(whole);
             } else if self.spool.holds(ticket) {
                 tracing::error!("a bundle is damaged in the spool, and is lost");
-                self.spool.abandon(ticket);
+                if self.spool.booked(ticket).is_none() {
+                    self.spool.abandon(ticket);
+                }
                 self.discard(ticket);
             }
             None
@@ -359,17 +364,26 @@ impl Agent {
         self.discard(ticket);
     }
 
-    /// Gives the bundle up, unless it can be renewed.
+    /// Gives the bundle up, unless it can be renewed or may have reached another gateway.
     fn delete(&mut self, ticket: Ticket, cause: &Unacceptable) {
         let ticket = self.whole_of(ticket);
-        let loaded = self.load(ticket);
-        if let Some((parcel, bundle)) = loaded.as_ref().filter(|(parcel, bundle)| self.is_renewable(parcel, bundle)) {
-            self.discard_parts(ticket);
-            self.unqueue(ticket);
-            self.queues.insert(ticket, self.slot(parcel, bundle));
-            // Not at once, since the caller may be emptying its lane.
-            return self.queues.release_at(ticket, self.clock_ms);
+        if self.awaits_receipt(ticket) && self.spool.booked(ticket).is_some() {
+            return self.await_last_report(ticket);
         }
+        match self.load(ticket) {
+            Some((parcel, bundle)) if self.is_renewable(&parcel, &bundle) && !self.must_make_room(&parcel) => {
+                self.discard_parts(ticket);
+                self.unqueue(ticket);
+                self.queues.insert(ticket, self.slot(&parcel, &bundle));
+                // Not at once, since the caller may be emptying its lane.
+                self.queues.release_at(ticket, self.clock_ms);
+            }
+            _ => self.give_up(ticket, cause),
+        }
+    }
+
+    fn give_up(&mut self, ticket: Ticket, cause: &Unacceptable) {
+        let loaded = self.load(ticket);
         self.spool.abandon(ticket);
         self.discard(ticket);
         if let Some((parcel, bundle)) = loaded {
@@ -391,6 +405,7 @@ impl Agent {
         let lane = self.queues.slot(ticket).map(|slot| slot.lane);
         self.queues.remove(ticket);
         self.set_aside_ms.remove(&ticket);
+        self.refused.remove(&ticket);
         match lane {
             Some(Lane::Peer(peer)) => self.custodians[peer].forget(ticket),
             Some(lane @ Lane::Joining(set)) if self.queues.ready_in(lane).next().is_none() => {

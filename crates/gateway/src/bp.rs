@@ -80,6 +80,12 @@ impl Primary {
         self.write_fields();
     }
 
+    /// Only for the bundle's source, since a signature covers these.
+    pub fn readdress(&mut self, destination: Eid, lifetime: Duration) {
+        (self.destination, self.lifetime) = (destination, lifetime);
+        self.write_fields();
+    }
+
     fn write_fields(&mut self) {
         let mut fields = Encoder::new();
         [&self.destination, &self.id.source, &self.report_to].into_iter().for_each(|endpoint| fields.emit(endpoint));

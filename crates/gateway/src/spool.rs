@@ -147,6 +147,10 @@ impl Spool {
         self.used_bytes.get(&origin).is_none_or(|&used| used < self.share_bytes)
     }
 
+    pub fn is_half_full(&self, origin: Origin) -> bool {
+        self.used_bytes.get(&origin).is_some_and(|&used| used >= self.share_bytes / 2)
+    }
+
     /// Alerts have a little room beyond a share, however far a large bundle has overrun it.
     pub fn has_room_for_an_alert(&self, origin: Origin) -> bool {
         self.latecomers.get(&origin).is_none_or(|&count| count * ALERT_CHARGE_BYTES < self.share_bytes / 8)

@@ -98,16 +98,22 @@ impl Agent {
         is_export(parcel, bundle) && class_of(&self.routes, parcel.origin, bundle) != Some(Class::Task)
     }
 
+    /// What the next node has refused for a whole lifetime must not keep out what it would take.
+    pub(super) fn must_make_room(&self, parcel: &Parcel) -> bool {
+        self.refused.contains(&parcel.ticket)
+            && self.clock_ms.saturating_sub(parcel.arrived_ms) >= 2 * self.renewal_step_ms()
+            && self.spool.is_half_full(Origin::Mesh)
+    }
+
     /// Each time half of its lifetime has passed in the spool, an export gets the lifetime and the destination of a new one.
     pub(super) fn renew(&self, parcel: &Parcel, bundle: &mut Bundle) {
         let Some(next_ms) = self.next_renewal_ms(parcel, bundle) else { return };
         let (export, primary) = (&self.settings.export, &mut bundle.primary);
         let held_ms = next_ms - self.renewal_step_ms() - parcel.arrived_ms;
         let lifetime = Duration::from_millis(parcel.age_on_arrival_ms + held_ms) + export.lifetime();
-        primary.lifetime = primary.lifetime.max(lifetime);
-        if let Some((_, class)) = node_and_class(&primary.id.source).filter(|_| held_ms > 0) {
-            primary.destination = export.destination(class).clone();
-        }
+        let class = node_and_class(&primary.id.source).filter(|_| held_ms > 0);
+        let destination = class.map_or(&primary.destination, |(_, class)| export.destination(class)).clone();
+        primary.readdress(destination, primary.lifetime.max(lifetime));
     }
 
     pub(super) fn next_renewal_ms(&self, parcel: &Parcel, bundle: &Bundle) -> Option<u64> {

@@ -46,7 +46,7 @@ pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
     let is_task = class == Some(Class::Task);
     let line = (is_task && matches!(lane, Lane::Peer(_) | Lane::Mesh(..)))
         .then(|| Digest::of(&hardy_cbor::encode::emit(&(&primary.id.source, &primary.destination)).0));
-    Slot { lane, rank, expires_ms: parcel.arrived_ms + left_ms, is_task, line }
+    Slot { lane, rank, expires_ms: parcel.arrived_ms + left_ms, is_task, is_renewable: false, line }
 }
 
 /// An export's source names its class, and any other bundle's destination does. What is too large for that has none.

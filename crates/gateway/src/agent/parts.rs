@@ -33,7 +33,7 @@ impl Agent {
             let parcel = self.parcel(digest, Origin::Parts, millis(age), None);
             let stored = self.spool.put_part(parcel, Part { ticket, whole, terms }, &fragment);
             stored.inspect_err(|_| self.discard_parts(whole))?;
-            self.queue_part(ticket, whole);
+            self.queue_part(&parcel, whole);
             self.uncommitted.push(ticket);
         }
         self.queues.release_at(whole, u64::MAX);
@@ -41,12 +41,12 @@ impl Agent {
     }
 
     /// At a start. Returns false if the part no longer suits, and its bundle is to be cut anew.
-    pub(super) fn resume_part(&mut self, Parcel { ticket, .. }: Parcel, part: Part) -> bool {
+    pub(super) fn resume_part(&mut self, parcel: Parcel, part: Part) -> bool {
         let lane = self.queues.slot(part.whole).map(|slot| slot.lane);
         let suits = matches!(lane, Some(Lane::Peer(peer)) if self.terms(peer) == part.terms);
         if suits {
-            self.queue_part(ticket, part.whole);
-            self.queues.release(ticket);
+            self.queue_part(&parcel, part.whole);
+            self.queues.release(parcel.ticket);
             self.queues.release_at(part.whole, u64::MAX);
         }
         suits
@@ -71,10 +71,14 @@ impl Agent {
         }
     }
 
-    fn queue_part(&mut self, ticket: Ticket, whole: Ticket) {
+    fn queue_part(&mut self, parcel: &Parcel, whole: Ticket) {
+        if self.queues.slot(whole).is_some_and(|slot| slot.is_renewable) {
+            // A renewal begins it again, so that waits until the parts have had their time.
+            self.queues.hold_until(whole, parcel.arrived_ms + millis(self.settings.export.lifetime()));
+        }
         if let Some(slot) = self.queues.slot(whole) {
             // It goes before others of its kind, so that they are not all cut at once.
-            self.queues.insert(ticket, Slot { rank: slot.rank & !1, line: None, ..slot });
+            self.queues.insert(parcel.ticket, Slot { rank: slot.rank & !1, line: None, is_renewable: false, ..slot });
         }
     }
 

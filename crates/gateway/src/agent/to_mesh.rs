@@ -15,6 +15,8 @@ const MOST_IN_A_BATCH: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
 const RESUBMIT_AFTER_MS: u64 = 60_000;
+/// How long after a task's end the mesh may still say what became of it.
+const LAST_REPORT_AWAITED_MS: u64 = 86_400_000;
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 
 pub type Batch = Vec<(Ticket, Submission)>;
@@ -82,10 +84,22 @@ impl Agent {
     }
 
     /// Bundles reach another gateway in no order, so a task keeps its place in line until that gateway has it.
-    fn awaits_receipt(&self, ticket: Ticket) -> bool {
+    pub(super) fn awaits_receipt(&self, ticket: Ticket) -> bool {
         self.queues
             .slot(ticket)
             .is_some_and(|it| it.is_task && matches!(it.lane, Lane::Mesh(to, _) if self.is_gateway(to)))
+    }
+
+    /// The task's time is over, but the other gateway may have had it. With no report, nothing can be said of it.
+    pub(super) fn await_last_report(&mut self, ticket: Ticket) {
+        let end_ms = self.load(ticket).map(|(parcel, bundle)| self.slot(&parcel, &bundle).expires_ms);
+        match end_ms.map(|end_ms| end_ms + LAST_REPORT_AWAITED_MS).filter(|&until_ms| until_ms > self.clock_ms) {
+            Some(until_ms) => {
+                self.queues.hold_until(ticket, until_ms);
+                self.queues.leave_line(ticket);
+            }
+            None => self.discard(ticket),
+        }
     }
 
     /// The node gave no answer. The bookings make it safe to ask again.
@@ -111,13 +125,16 @@ impl Agent {
                 self.queues.release(ticket);
                 self.queues.pause(lane, self.clock_ms + NODE_REST_MS);
             }
-            _ => self.set_aside(ticket, refusal),
+            _ => {
+                self.refused.insert(ticket);
+                self.set_aside(ticket, refusal);
+            }
         }
     }
 
     pub fn handle_report(&mut self, report: &Report) {
         match (self.spool.booked_as(report.id), &report.outcome) {
-            (Some(ticket), Outcome::Expired) if self.awaits_receipt(ticket) => self.delete(ticket, &expired()),
+            (Some(ticket), Outcome::Expired) if self.awaits_receipt(ticket) => self.give_up(ticket, &expired()),
             // Any other may be one whose acceptance was lost in a crash.
             (Some(ticket), outcome) if *outcome == Outcome::Delivered || !self.awaits_receipt(ticket) => {
                 self.complete(ticket, Some(report.id));

@@ -86,6 +86,9 @@ impl Agent {
     }
 
     pub fn transferred(&mut self, peer: PeerIndex, ticket: Ticket, how: Transferred) {
+        if how == Transferred::Acknowledged {
+            self.refused.remove(&self.whole_of(ticket));
+        }
         match how {
             Transferred::Acknowledged => match self.finish_part(ticket) {
                 // Only a signal or the end of its lifetime releases custody.
@@ -109,7 +112,10 @@ impl Agent {
                 self.queues.release_at(ticket, self.clock_ms + REFUSED_RETRY_MS);
                 self.queues.pause(Lane::Peer(peer), self.clock_ms + PEER_REST_MS);
             }
-            Transferred::NotAcceptable => self.set_aside(ticket, "the peer refuses it"),
+            Transferred::NotAcceptable => {
+                self.refused.insert(self.whole_of(ticket));
+                self.set_aside(ticket, "the peer refuses it");
+            }
         }
     }
 
@@ -164,6 +170,11 @@ impl Agent {
         let wanted_bytes = limit_bytes.min(paced_bytes);
         if may_be_cut && bundle.payload.data.len() + EXPORT_HEADER_BYTES > wanted_bytes {
             bundle.primary.flags.do_not_fragment = false;
+            if self.queues.slot(ticket).is_some_and(|slot| slot.is_renewable) {
+                // Parts cannot be renewed, so they get beforehand the time that they may wait here.
+                let primary = &mut bundle.primary;
+                primary.readdress(primary.destination.clone(), primary.lifetime + settings.export.lifetime());
+            }
         }
         if whole == ticket {
             bundle = peer.keys.protect(bundle, &self.own).map_err(|cause| cause.why)?;

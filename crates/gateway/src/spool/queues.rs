@@ -28,6 +28,8 @@ pub struct Slot {
     pub rank: u64,
     pub expires_ms: u64,
     pub is_task: bool,
+    /// When it expires, it gets a new lifetime.
+    pub is_renewable: bool,
     /// Of the bundles in one line, only the oldest can be taken.
     pub line: Option<Digest>,
 }
@@ -69,6 +71,13 @@ impl Queues {
 
     pub fn release_at(&mut self, ticket: Ticket, until_ms: u64) {
         self.set_stage(ticket, Stage::Waiting { until_ms });
+    }
+
+    /// It goes nowhere unless it is released, and expires at `expires_ms`.
+    pub fn hold_until(&mut self, ticket: Ticket, expires_ms: u64) {
+        self.set_stage(ticket, Stage::Busy);
+        self.slots.entry(ticket).and_modify(|(slot, _)| slot.expires_ms = expires_ms);
+        self.release_at(ticket, u64::MAX);
     }
 
     /// As [`Self::release_at`], and from now on it goes after those that have not been put back.

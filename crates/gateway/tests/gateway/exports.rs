@@ -11,9 +11,10 @@ fn export(rig: &mut Rig, class: Class, body: &[u8]) {
     rig.wait(SECOND);
 }
 
+/// A fragment has a day more, in which the others must leave.
 fn assert_has_half_a_day(rig: &Rig, bundle: &Bundle) {
-    let lifetime = bundle.primary.lifetime;
-    assert!((12 * HOUR..=24 * HOUR).contains(&(lifetime - bundle.age().unwrap())));
+    let (lifetime, more) = (bundle.primary.lifetime, 24 * HOUR * bundle.primary.flags.is_fragment.into());
+    assert!((12 * HOUR + more..=24 * HOUR + more).contains(&(lifetime - bundle.age().unwrap())));
     let created_ms = bundle.primary.id.timestamp.creation_time().map_or(0, |it| it.millisecs());
     let now_ms = (rig.now.wall_ms - DTN_EPOCH_UNIX_MS) as u64;
     assert!(created_ms + lifetime.as_millis() as u64 > now_ms, "a peer that goes by the date would delete it");
@@ -38,6 +39,16 @@ fn an_export_waits_however_long_its_peer_is_away_and_leaves_with_time_to_live() 
 }
 
 #[test]
+fn an_export_that_was_dated_as_it_was_spooled_is_renewed_too() {
+    let mut rig = Rig::new("", "", "");
+    rig.agent.export(&delivery(Class::Bulk, 0, 8), 0, b"half".to_vec()).unwrap();
+    rig.wait(SECOND);
+    rig.wait(25 * HOUR);
+    let sent = &rig.sent_to(0)[0];
+    assert!(sent.primary.lifetime >= sent.age().unwrap() + 12 * HOUR);
+}
+
+#[test]
 fn a_renewed_export_is_the_same_bundle_to_a_peer_that_had_it() {
     let mut rig = Rig::new("", "", "");
     export(&mut rig, Class::Reading, b"wind");
@@ -55,6 +66,48 @@ fn a_file_whose_first_fragments_have_expired_at_the_peer_goes_again_whole() {
     let fragments = rig.sent_within(0, 100_000);
     fragments.iter().for_each(|fragment| assert_has_half_a_day(&rig, fragment));
     assert!(joined(fragments) == payload(300_000));
+}
+
+#[test]
+fn a_file_that_takes_most_of_a_lifetime_goes_once_and_each_fragment_has_time_to_live() {
+    for (hours_before, loses_power) in [(0, false), (11, false), (11, true), (35, true)] {
+        let mut rig = Rig::new("", "", "");
+        export(&mut rig, Class::Bulk, &payload(350_000));
+        rig.wait(hours_before * HOUR);
+        let mut fragments = Vec::new();
+        for _ in 0..4 {
+            fragments.extend(rig.offer(0, 100_000, Transferred::Acknowledged));
+            let last = fragments.last().unwrap();
+            assert!(last.primary.lifetime - last.age().unwrap() >= 12 * HOUR);
+            rig.wait(7 * HOUR + HOUR / 2);
+            if loses_power {
+                rig.lose_power();
+            }
+        }
+        assert!(rig.sent_to(0).is_empty(), "it began again");
+        assert!(joined(fragments) == payload(350_000));
+    }
+}
+
+/// Exports bulk until the share is full, or `most` have gone in.
+fn export_many(rig: &mut Rig, most: u64) {
+    let is_taken = |seq: &u64| rig.agent.export(&delivery(Class::Bulk, *seq, 30_000), 0, payload(30_000)).is_ok();
+    assert!((0..most).take_while(is_taken).count() > 0);
+}
+
+#[test]
+fn only_refused_exports_expire_and_only_when_their_room_is_wanted() {
+    for (is_refused, most, expire) in [(true, 99, true), (true, 1, false), (false, 99, false)] {
+        let mut rig = Rig::new("spool_bytes = 1048576\nmax_bundle_bytes = 65536", "", "");
+        export_many(&mut rig, most);
+        for hour in 0..50 {
+            assert!(hour >= 24 || rig.agent.expired_exports() == 0);
+            while is_refused && rig.offer(0, usize::MAX, Transferred::NotAcceptable).is_some() {}
+            rig.wait(HOUR);
+        }
+        assert_eq!(rig.agent.expired_exports() > 0, expire);
+        assert_eq!(rig.agent.has_room_for_the_mesh(), expire || most == 1);
+    }
 }
 
 #[test]

@@ -153,6 +153,55 @@ fn a_task_for_another_gateway_waits_until_that_has_the_one_before_or_never_will(
 }
 
 #[test]
+fn a_task_for_another_gateway_is_retried_with_the_same_booking_and_the_same_bytes() {
+    let booking: Booking = BOOKING.parse().unwrap();
+    for (was_accepted, loses_power) in [(false, true), (true, true), (true, false)] {
+        let mut rig = Rig::new("", "", "");
+        rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", 1, b"land")).unwrap();
+        rig.wait(SECOND);
+        let batch = rig.agent.next_for_mesh();
+        rig.wait(SECOND);
+        let [(ticket, first)] = &rig.agent.booked(batch, [Ok(booking)])[..] else { panic!("it was not booked") };
+        if was_accepted {
+            rig.agent.submitted([(*ticket, Ok(booking.id()))]);
+        }
+        rig.wait(60 * SECOND);
+        if loses_power {
+            rig.lose_power();
+        }
+        let [(_, again)] = &rig.agent.next_for_mesh()[..] else { panic!("it was not retried") };
+        assert_eq!((again.envelope.booking, &again.body), (Some(booking), &first.body));
+        assert!(again.envelope.lifetime < first.envelope.lifetime);
+    }
+}
+
+#[test]
+fn only_the_mesh_can_say_that_a_task_for_another_gateway_failed() {
+    let booking: Booking = BOOKING.parse().unwrap();
+    for outcome in [Outcome::Delivered, Outcome::Expired, Outcome::InDoubt] {
+        let mut rig = Rig::with(load(&settings_text("", "", "").replace("ipn:100.7", "ipn:300.1"), &[]).unwrap());
+        let [first, second] = [0, 1].map(|seq| delivery(Class::Task, seq, 4));
+        rig.agent.export(&first, 0, b"land".to_vec()).unwrap();
+        assert_eq!(submit_under(&mut rig, booking).len(), 1);
+        rig.wait(HOUR);
+        rig.lose_power();
+        assert_eq!(submit_under(&mut rig, booking), [0; 0], "it would run late");
+        assert_eq!(rig.agent.abandoned_tasks(), []);
+
+        rig.agent.export(&second, 0, b"lift".to_vec()).unwrap();
+        rig.wait(SECOND);
+        let [(next, _)] = rig.agent.next_for_mesh()[..] else { panic!("an ended task holds up its line") };
+        rig.agent.unanswered([next]);
+        let mut failed = if outcome == Outcome::Expired { vec![first.id] } else { vec![] };
+        rig.agent.handle_report(&Report { id: booking.id(), outcome });
+        rig.wait(48 * HOUR);
+        // The second was never booked, so it cannot have left.
+        failed.push(second.id);
+        assert_eq!(rig.agent.abandoned_tasks(), failed);
+    }
+}
+
+#[test]
 fn tasks_from_another_gateway_leave_in_order_whatever_their_sources_service() {
     let mut rig = Rig::new("", "", "");
     for number in [1, 2] {
