@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
 use std::time::Duration;
 
-use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
+use embermesh_bundle::{Class, FlowId, Instant, NodeId, Ranges, Seq};
 use embermesh_store::RecordId;
 
 use crate::clock::Stamp;
@@ -215,6 +215,11 @@ impl Flow {
 
     /// Deletes pieces that nobody needs any more, and all memory of them.
     pub fn release(&mut self, pieces: &Ranges, proof: Proof, vault: &mut Vault) {
+        let is_receipt = matches!(proof, Proof::Notice(notice) if notice.notice().0.flow.class == Class::Task);
+        if is_receipt {
+            // A full device takes only the task whose turn it is, and now that is the next.
+            self.exchanges.iter_mut().for_each(|exchange| exchange.refusals.resume(Purpose::Forward));
+        }
         self.discard(pieces, proof, vault);
         self.exchanges.iter_mut().for_each(|exchange| exchange.forget(pieces));
     }

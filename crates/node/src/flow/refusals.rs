@@ -70,6 +70,11 @@ impl Refusals {
         self.retry_at[purpose as usize] = until;
     }
 
+    pub(super) fn resume(&mut self, purpose: Purpose) {
+        self.count = self.count.min(1);
+        self.pause(purpose, Instant::ZERO);
+    }
+
     pub fn pause_all(&mut self, until: Instant) {
         self.retry_at = [until; Purpose::COUNT];
     }

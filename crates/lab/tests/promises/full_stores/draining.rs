@@ -243,3 +243,16 @@ fn what_expires_on_a_full_disk_is_noted_as_ranges_at_once() {
     assert!(mesh.holdings(2).iter().all(|one| one.flow != ids[0].flow));
     assert!(mesh.status(2).store_use.awaited_outcomes < 8000);
 }
+
+#[test]
+fn a_device_on_a_full_disk_takes_a_backlog_of_tasks_without_pausing() {
+    let mut mesh = pair();
+    mesh.connect(1, 2);
+    let mut tasks = vec![mesh.task(1, 2, DAY_S)];
+    mesh.run_for(20.0);
+    mesh.disk(2).set_size_limit(Some(0));
+    tasks.extend((0..60).map(|_| mesh.task(1, 2, DAY_S)));
+    mesh.run_for(30.0);
+    let ran = mesh.delivered(2);
+    assert!(ran == tasks, "{} ran", ran.len());
+}
