@@ -14,7 +14,6 @@ DELIVERY_S = 30
 FULL_CAUSES = {"store_full", "too_many_keys"}
 TEMPORARY_CAUSES = FULL_CAUSES | {
     "disk_full",
-    "air_full",
     "too_many_unsettled",
     "rate_limited",
     "finding_post",

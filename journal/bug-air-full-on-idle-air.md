@@ -1,4 +1,4 @@
-# A source answered `air_full` on idle air
+# A source refused readings on idle air
 
 **Found by** the tester of the second round's fixes, a model. The [refusal itself](bug-backlog-stays-on-one-disk.md) caused it.
 

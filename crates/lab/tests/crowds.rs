@@ -43,7 +43,7 @@ fn offer(mesh: &mut Harness, from: u32, unsent: &mut usize) {
     while *unsent > 0 {
         match mesh.send(from, 1, Class::Reading, &[7; 300], DAY_S) {
             Ok(_) => *unsent -= 1,
-            Err(refusal) => return assert_eq!(refusal, Refusal::AirFull),
+            Err(refusal) => return assert_eq!(refusal, Refusal::RateLimited),
         }
     }
 }

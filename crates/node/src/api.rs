@@ -230,11 +230,9 @@ pub enum Refusal {
     DiskFull,
     #[error("this node holds as many messages as its memory allows")]
     MemoryFull,
-    #[error("the radio is too busy to carry this node's readings to a second disk as fast as they come")]
-    AirFull,
     #[error("too many tasks for this device still have no outcome")]
     TooManyUnsettled,
-    #[error("this node is sending alerts faster than its limit")]
+    #[error("this node is sending alerts faster than its limit, or readings faster than its radio can carry them")]
     RateLimited,
     #[error("the keys of the last hour fill their share of the store; send under a booking, which takes no room")]
     TooManyKeys,
@@ -298,7 +296,6 @@ impl Refusal {
             Self::StoreFull
                 | Self::DiskFull
                 | Self::MemoryFull
-                | Self::AirFull
                 | Self::TooManyUnsettled
                 | Self::RateLimited
                 | Self::TooManyKeys

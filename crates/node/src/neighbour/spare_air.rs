@@ -12,35 +12,50 @@ const LEAST_PACE: f32 = 0.1;
 const SCARCE: f32 = 0.25;
 /// The pace recovers in seconds, and copies that came back as soon would only fill the channel again.
 const RECOVERS_IN: Duration = Duration::from_secs(10);
+/// A few radios fill a channel when each is this busy.
+const BUSY_FROM: f32 = 0.25;
+const HELD_BACK_BELOW: f32 = 0.5;
+/// Longer than the lulls of a full channel.
+const FULL_FOR: Duration = Duration::from_secs(30);
 
-/// A share of the time. It is below zero for a while after congestion.
 #[derive(Clone, Copy, Debug)]
-pub struct SpareAir(f32);
+pub struct SpareAir {
+    /// Of the time. It is below zero for a while after congestion.
+    share: f32,
+    /// How long since the radio was busy, or held back by others.
+    since_full: Duration,
+}
 
 impl SpareAir {
-    pub const ALL: Self = Self(1.0);
+    pub const ALL: Self = Self { share: 1.0, since_full: Duration::MAX };
     pub const SAMPLED_EVERY: Duration = Duration::from_secs(1);
 
     pub fn sample(&mut self, radio: &RadioReport, since_last: Duration) {
+        let is_full = radio.load > BUSY_FROM || radio.pace < HELD_BACK_BELOW;
+        self.since_full = if is_full { Duration::ZERO } else { self.since_full.saturating_add(since_last) };
         let free = if radio.pace < LEAST_PACE { -1.0 } else { 1.0 - radio.load };
-        self.0 = free.min(self.0 + since_last.div_duration_f32(RECOVERS_IN));
+        self.share = free.min(self.share + since_last.div_duration_f32(RECOVERS_IN));
     }
 
     /// How long `airtime` takes if it gets only what is spare, or a tenth of the time if that is more.
     pub fn stretch(self, airtime: Duration) -> Duration {
-        airtime.div_f32(self.0.max(LEAST_PACE))
+        airtime.div_f32(self.share.max(LEAST_PACE))
+    }
+
+    pub fn was_full_lately(self) -> bool {
+        self.since_full < FULL_FOR
     }
 
     pub fn is_scarce(self) -> bool {
-        self.0 < SCARCE
+        self.share < SCARCE
     }
 
     pub fn is_none(self) -> bool {
-        self.0 <= 0.0
+        self.share <= 0.0
     }
 
     /// What a link of this cost comes to, if there is any air to spare.
     pub fn price(self, cost: u32) -> Option<u32> {
-        (!self.is_none()).then(|| (cost as f32 / self.0) as u32)
+        (!self.is_none()).then(|| (cost as f32 / self.share) as u32)
     }
 }

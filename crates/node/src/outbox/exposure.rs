@@ -11,6 +11,7 @@ use super::{Draft, Outflow};
 use crate::api::Refusal;
 use crate::context::Source;
 use crate::neighbour::Neighbour;
+use crate::relay::MIRROR_AFTER_MS;
 
 /// A reading that is on one disk at this age is about to miss the 30 s.
 const LATE_AFTER: Duration = Duration::from_secs(20);
@@ -18,6 +19,7 @@ const LATE_AFTER: Duration = Duration::from_secs(20);
 const LEAST_WAITING_BYTES: u64 = 4 << 10;
 /// Beyond that, what waits should leave in this time. The rest of the 30 s is for the rate to fall.
 const LEAVES_WITHIN: Duration = Duration::from_secs(6);
+const MIRROR_AFTER: Duration = Duration::from_millis(MIRROR_AFTER_MS);
 /// A refused application builds up a queue, which it would hand over all at once.
 const METERED_FOR: Duration = Duration::from_secs(60);
 /// Unless the channel is known to be full, a neighbour that has taken nothing for so long is not just slow.
@@ -64,19 +66,26 @@ impl Source<'_> {
     pub(super) fn check_air(&mut self, id: FlowId) -> Result<(), Refusal> {
         self.review_exposure(id);
         let now = self.now();
-        let is_taking =
-            |one: &Neighbour| one.contenders > 0 || one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
-        let is_air_the_limit = self.takers(id).any(is_taking);
+        let is_short_of_air = |one: &Neighbour| {
+            let is_taking = one.last_progress.is_some_and(|at| now < at + DEAF_AFTER);
+            one.contenders > 0 || (is_taking && one.spare_air.was_full_lately())
+        };
+        if !self.takers(id).any(is_short_of_air) {
+            return Ok(());
+        }
+        // With no route, each reading waits for its mirror on purpose.
+        let may_wait =
+            LEAVES_WITHIN + if self.router.route(id.destination).is_some() { Duration::ZERO } else { MIRROR_AFTER };
         let Some((flow, outflow)) = self.flows.get(&id).zip(self.outbox.outflows.get_mut(&id)) else { return Ok(()) };
         let exposure = &mut outflow.exposure;
         let oldest = flow.among(&exposure.waiting).next();
         let is_late = oldest.is_some_and(|held| self.clock.least_age(held.stamp) >= LATE_AFTER)
             && now >= exposure.clear_at + LATE_AFTER;
-        let has_enough =
-            flow.bytes_of(&exposure.waiting) >= LEAST_WAITING_BYTES && exposure.waiting.count() as f64 >= exposure.left;
-        if is_air_the_limit && has_enough && (is_late || now < exposure.metered_until) {
+        let has_enough = flow.bytes_of(&exposure.waiting) >= LEAST_WAITING_BYTES
+            && exposure.waiting.count() as f64 >= exposure.left * may_wait.div_duration_f64(LEAVES_WITHIN);
+        if has_enough && (is_late || now < exposure.metered_until) {
             exposure.metered_until = now + METERED_FOR;
-            return Err(Refusal::AirFull);
+            return Err(Refusal::RateLimited);
         }
         Ok(())
     }

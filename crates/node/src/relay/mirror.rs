@@ -14,7 +14,7 @@ use crate::notes::Note;
 use crate::wire::Purpose;
 
 /// On a live path the receipt comes well before this, and no mirror is needed.
-const MIRROR_AFTER_MS: u64 = 12_000;
+pub const MIRROR_AFTER_MS: u64 = 12_000;
 const REPLACE_AFTER: Duration = Duration::from_secs(70);
 /// A carrier that has been in earshot for less is probably just passing.
 const CARRIER_PROVEN_AFTER: Duration = Duration::from_secs(8);

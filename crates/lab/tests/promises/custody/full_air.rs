@@ -28,7 +28,7 @@ fn offer(mesh: &mut Harness, sources: &[u32], a_second: f64, seconds: f64) -> Ve
             let reading = Submission { envelope: envelope(1, Class::Reading, None), body: READING.to_vec() };
             let batch = vec![reading; (((now_s - from_s) * a_second) as usize + 1).saturating_sub(*count)];
             let Reply::Submitted(results) = mesh.call(source, Request::Submit(batch)) else { panic!() };
-            assert!(results.iter().all(|result| matches!(result, Ok(_) | Err(Refusal::AirFull))), "{results:?}");
+            assert!(results.iter().all(|result| matches!(result, Ok(_) | Err(Refusal::RateLimited))), "{results:?}");
             *count += results.iter().flatten().map(|one| accepted.push((now_s, one.id))).count();
         }
         mesh.run_for(1.0);
@@ -117,4 +117,17 @@ fn readings_whose_mirror_has_gone_are_no_sign_of_full_air() {
         mesh.reading(4, 1, DAY_S);
         mesh.run_for(5.0);
     }
+}
+
+#[test]
+fn a_source_with_no_route_takes_all_again_once_a_burst_has_gone() {
+    let mut workload = Harness::workload(&[Post, Sensor, Sensor]);
+    workload.radios[0].rate_bps = 50_000;
+    let mut mesh = Harness::of(workload, Options::default());
+    mesh.connect(2, 3);
+    mesh.run_for(10.0);
+    mesh.readings(2, 1, 400);
+    let refused = (0..400).filter(|_| (mesh.run_for(0.5), mesh.send(2, 1, Class::Reading, &READING, DAY_S)).1.is_err());
+    let last = refused.last();
+    assert!(last.is_none_or(|turn| turn < 160), "{last:?}");
 }
