@@ -7,7 +7,7 @@
 **Cause.** A keeper counts the destination as its second disk, and makes no mirror. A destination never made one. The same happened when the source was lost in its first 12 s, or when the last of its mirrors was.
 
 **Fix.** A destination makes mirrors of the whole messages that it has not answered, once no neighbour in earshot has had them at two chores running, which takes 30 to 60 s (`relay/orphans.rs`).
-It makes as many as a source may, so one that roams leaves only a few. A neighbour takes such readings and files only up to 55% of its store, because they may have keepers elsewhere and others' first mirrors have none.
+It makes as many as a source may, so one that roams leaves only a few. They may have keepers elsewhere, so [a neighbour gives them little room](bug-unread-backlog-shuts-a-ferry.md).
 A mirror's refusal of a seal deletes nothing at a destination, which has checked it.
 
 **Test.** `crates/lab/tests/promises/custody/last_disk.rs`.

@@ -4,45 +4,67 @@
 //! custodian that is left alone with such a piece, and cannot move it on, becomes its keeper.
 //!
 //! A destination can be left alone too, with a message that it has not answered. It cannot tell whether any keeper is
-//! left, so it makes mirrors of its own.
+//! left, so it makes mirrors of its own. Those may be needless, so they get little room, and make no more.
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, FlowId, Ranges};
+use embermesh_bundle::{Class, FlowId, NodeId, Ranges};
 
 use super::mirrors_for;
+use crate::clock::Clock;
 use crate::core::{Core, flows_to};
 use crate::flow::{Flow, Held};
-use crate::wire::Purpose;
+use crate::wire::{Purpose, Terms};
 
 /// Most are delivered sooner. With the wait for the chores, the second disk comes within two minutes.
 const ADOPTED_AFTER: Duration = Duration::from_secs(60);
+/// The percent of a store that one neighbour's unanswered messages may take, and again its urgent ones. It is well under
+/// the levels at which a node stops carrying.
+const UNANSWERED_SHARE: u64 = 25;
 
 impl Flow {
     /// How many mirrors the taker of a piece may make.
-    pub(super) fn mirrors_to_give(&self, id: FlowId, held: &Held, purpose: Purpose, is_source: bool) -> u8 {
+    pub(super) fn mirrors_to_give(&self, id: FlowId, held: &Held, purpose: Purpose, me: NodeId) -> u8 {
         match purpose {
+            _ if id.destination == me => 0,
             Purpose::Mirror => held.mirrors.saturating_sub(1),
             _ if !purpose.moves_custody() || id.class == Class::Control || held.mirrors == 0 => 0,
-            _ if self.kept().contains(held.seq) => u8::from(is_source && held.mirrors == mirrors_for(id.class)),
+            _ if self.kept().contains(held.seq) => u8::from(id.source == me && held.mirrors == mirrors_for(id.class)),
             _ => 1,
         }
     }
 
     /// Finds the whole messages that their destination has had alone at two chores running.
-    fn review_alone(&mut self) {
+    fn review_alone(&mut self, clock: &Clock) {
         let unshared = self.exchanges.iter().fold(self.sendable(), |left, exchange| left.without(&exchange.has));
         let alone = match unshared.is_empty() {
             true => unshared,
             false => self.whole_messages(self.held()).map(Held::onward).collect::<Ranges>().intersection(&unshared),
         };
         let still_alone = alone.intersection(&self.alone);
-        self.repairable = self.among(&still_alone).filter(|held| held.mirrors > 0).map(|held| held.seq).collect();
+        // What has been served stays past its lifetime, but no neighbour would store it.
+        let may_go = |held: &&Held| held.mirrors > 0 && clock.age(held.stamp).least < held.lifetime_ms.into();
+        self.repairable = self.among(&still_alone).filter(may_go).map(|held| held.seq).collect();
         self.alone = alone;
     }
 }
 
 impl Core {
+    /// How many more bytes to mirror for `from`, if it asks that as their destination.
+    pub(super) fn room_for_unanswered(&self, from: NodeId, Terms { flow: id, purpose, .. }: Terms) -> Option<u64> {
+        if purpose != Purpose::Mirror || from != id.destination || id.source == self.me {
+            return None;
+        }
+        if self.role.is_carrier() && self.scheme.is_roaming(self.now()) {
+            // It would take them away from where they are wanted, and from the notice that frees their room.
+            return Some(0);
+        }
+        let is_alike = |other: &FlowId| other.source != self.me && other.class.is_urgent() == id.class.is_urgent();
+        let alike = self.flows.range(flows_to(from)).filter(|(other, _)| is_alike(other));
+        let kept_bytes = alike.map(|(_, flow)| flow.bytes_of(flow.kept())).sum();
+        Some((self.vault.store().capacity_bytes() / 100 * UNANSWERED_SHARE).saturating_sub(kept_bytes))
+    }
+
     pub(super) fn adopt_orphans(&mut self) {
         let orphans_in = |flow: &Flow| -> Ranges {
             let alone = flow.custody().without(flow.kept()).without(&flow.counted_on());
@@ -57,7 +79,7 @@ impl Core {
             }
         }
         for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
-            flow.review_alone();
+            flow.review_alone(&self.clock);
             self.dirty.extend((!flow.repairable.is_empty()).then_some(id));
         }
     }

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{Kill, StartApplication, StopApplication};
-use embermesh_node::api::Outcome;
+use embermesh_node::api::{Outcome, Read};
 
 use crate::*;
 
@@ -82,7 +82,55 @@ fn a_destination_leaves_a_small_neighbour_room_for_others_only_copies() {
     mesh.run_for(300.0);
     let status = mesh.status(6);
     let percent_full = 100 - 100 * status.store_free_bytes / status.store_capacity_bytes;
-    assert!((45..=56).contains(&percent_full), "{percent_full}");
+    assert!((20..=32).contains(&percent_full), "{percent_full}");
+}
+
+/// Post 1 has 400 unread readings from sensors that are gone. Drone 2 and sensor 3 are small, and sensor 4 has a post 5.
+fn with_a_backlog_alone() -> Harness {
+    let mut mesh = with_small_stores(&[Post, Drone, Sensor, Sensor, Post, Sensor, Sensor, Sensor, Sensor], &[2, 3]);
+    mesh.act(1, [StopApplication]);
+    for source in 6..10 {
+        mesh.readings(source, 1, 100);
+        mesh.meet(1, source, 20.0);
+    }
+    mesh.run_for(100.0);
+    mesh
+}
+
+#[test]
+fn a_drone_that_calls_at_an_unattended_post_goes_on_carrying_for_others() {
+    let mut mesh = with_a_backlog_alone();
+    mesh.connect(3, 4);
+    let ids = mesh.readings(4, 5, 10);
+    for stop in [1, 3, 5] {
+        mesh.meet(2, stop, 14.0);
+        mesh.run_for(30.0);
+    }
+    assert_eq!(mesh.received(5), ids);
+}
+
+#[test]
+fn a_destinations_mirrors_make_no_more() {
+    let mut mesh = with_a_backlog_alone();
+    mesh.meet(1, 3, 14.0);
+    assert_ne!(mesh.holdings(3), []);
+    mesh.meet(3, 4, 200.0);
+    assert_eq!(mesh.holdings(4), []);
+}
+
+#[test]
+fn a_destination_does_not_mirror_what_it_has_served_and_is_outlived() {
+    let mut mesh = unattended(Post, 2);
+    (0..300).for_each(|_| _ = mesh.reading(2, 1, 40.0));
+    let live = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(5.0);
+    mesh.call(1, Request::ReadInbox(Read { from: None, max_entries: 1000, wait: Duration::ZERO }));
+    mesh.act(2, [Kill]);
+    mesh.run_for(150.0);
+    assert!(mesh.holds(3, live));
+    let pieces_sent = mesh.status(1).counters.pieces_sent;
+    mesh.run_for(100.0);
+    assert_eq!(mesh.status(1).counters.pieces_sent, pieces_sent);
 }
 
 #[test]
