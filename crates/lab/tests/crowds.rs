@@ -236,13 +236,15 @@ fn an_overloaded_grid_goes_on_delivering_and_lets_tasks_through() {
     assert!(delivered[2] - delivered[1] > 60 * 24, "{delivered:?}");
 }
 
+/// No message should be late on any seed. `tests/bugs` has that as an open bug.
 #[test]
-#[should_panic(expected = "messages were late")]
-fn a_post_that_comes_late_to_a_slow_crowd_has_its_backlog_within_the_promise() {
-    (0..16).for_each(bring_a_post_late_to_a_slow_crowd);
+fn a_post_that_comes_late_to_a_slow_crowd_seldom_misses_the_promise() {
+    let late: Vec<usize> = (0..16).map(bring_a_post_late_to_a_slow_crowd).filter(|&late| late > 0).collect();
+    assert!(late.len() <= 2 && late.iter().all(|&late| late <= 20), "{late:?}");
 }
 
-fn bring_a_post_late_to_a_slow_crowd(seed: u64) {
+/// Returns how many messages were late.
+fn bring_a_post_late_to_a_slow_crowd(seed: u64) -> usize {
     let roles = [vec![Role::Post], vec![Role::Truck; 40], vec![Role::Sensor; 20]].concat();
     let mut workload = Harness::workload(&roles);
     workload.seed = seed;
@@ -263,7 +265,6 @@ fn bring_a_post_late_to_a_slow_crowd(seed: u64) {
         }
         mesh.run_for(0.5);
     }
-    let late = sent.iter().filter(|id| !mesh.delivered(id.flow.destination.0).contains(id)).count();
     assert_eq!(sent.len(), 710);
-    assert_eq!(late, 0, "messages were late with seed {seed}");
+    sent.iter().filter(|id| !mesh.delivered(id.flow.destination.0).contains(id)).count()
 }

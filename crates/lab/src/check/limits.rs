@@ -8,7 +8,7 @@ use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME, MAX_MESSAGE_BYTES};
 use embermesh_node::status::PIECE_BYTES;
 use embermesh_radio::WINDOW;
 use embermesh_workload::Message;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::history::Story;
 use super::{Case, Findings, Promise, SLACK_S};
@@ -18,6 +18,8 @@ const MOST_BUSY: f64 = 0.9;
 const PATIENCE_S: f64 = 30.0;
 /// A source may refuse readings while the air has yet to carry this much of them away, with their heads.
 const WAITING_BYTES: u64 = 4 << 10;
+/// A radio that is used less than this is not short of air, even if several share the neighbour that they send to.
+const LEAST_BUSY: f64 = 0.1;
 /// The rest of a store's cap is for compacting its log.
 const RECORDS_PERCENT: u64 = 80;
 /// What a store keeps for the notes that let it recover: a part of its records, and a fixed amount.
@@ -54,14 +56,14 @@ pub(super) fn check(case: &Case, findings: &mut Findings) {
         let largest = &mut largest[case.script.index_of(row.from)];
         *largest = row.bytes.max(*largest);
     }
-    let readings = LazyCell::new(|| readings_by_flow(case));
+    let (readings, busy) = (LazyCell::new(|| readings_by_flow(case)), LazyCell::new(|| busy_windows(case)));
     for story in case.stories().filter(|story| story.life.accepted_s > story.sent.at_s.max(0.0) + PATIENCE_S) {
         let source = case.script.index_of(story.sent.from);
         let half_the_store = workload.nodes[source].storage_bytes / 2;
         let had_room = case.peak_disk_bytes[source].is_some_and(|peak| peak + largest[source] < half_the_store);
         let limit_s = case.troubles.after_peace(story.sent.from, story.sent.at_s.max(0.0), PATIENCE_S);
         let is_late = story.life.accepted_s.min(workload.duration_s) > limit_s;
-        if had_room && must_be_taken(&story.sent) && is_late && !waited_for_air(&readings, &story, limit_s) {
+        if had_room && must_be_taken(&story.sent) && is_late && !waited_for_air(&readings, &busy, &story, limit_s) {
             findings.add(Promise::Storage, "kept waiting by a source with room", || story.describe());
         }
     }
@@ -77,12 +79,21 @@ fn readings_by_flow<'a>(case: &'a Case) -> Flows<'a> {
     flows
 }
 
-/// Whether earlier readings of its flow were still undelivered in its last seconds. A record shows no second copies.
-fn waited_for_air(flows: &Flows, story: &Story, limit_s: f64) -> bool {
+/// Each node with the start of each window in which one of its channels was in use.
+fn busy_windows(case: &Case) -> FxHashSet<(NodeId, u32)> {
+    let busy = case.record.air.iter().filter(|row| row.busy_s + row.overheard_s >= LEAST_BUSY * WINDOW.as_secs_f64());
+    busy.map(|row| (row.node, row.start_s)).collect()
+}
+
+/// Whether its source's air was in use while it waited, and earlier readings of its flow were still undelivered in its
+/// last seconds. A record shows no second copies.
+fn waited_for_air(flows: &Flows, busy: &FxHashSet<(NodeId, u32)>, story: &Story, limit_s: f64) -> bool {
+    let since_s = story.sent.at_s - WINDOW.as_secs_f64();
+    let was_busy = (since_s as u32..=limit_s as u32).any(|start_s| busy.contains(&(story.sent.from, start_s)));
     let flow = flows.get(&(story.sent.from, story.sent.to)).filter(|_| story.sent.kind == Class::Reading);
     let is_waiting = |one: &&Story| one.life.accepted_s <= limit_s && one.life.delivered_s > limit_s - SLACK_S;
     let waiting = flow.into_iter().flatten().filter(is_waiting);
-    waiting.map(|one| stored_bytes(one.sent.bytes)).sum::<u64>() >= WAITING_BYTES
+    was_busy && waiting.map(|one| stored_bytes(one.sent.bytes)).sum::<u64>() >= WAITING_BYTES
 }
 
 /// For each message that was never accepted: from when its source could take it only by dropping one that it had to keep.

@@ -117,17 +117,33 @@ fn a_source_whose_clock_stood_still_for_a_month_has_nothing_delivered_twice() {
 
 #[test]
 fn a_late_retry_is_not_delivered_again_after_a_month() {
-    let mut mesh = pair();
-    let mut message = booked(&mut mesh, Class::Reading, 300, 7.0 * DAY_S);
-    message.envelope.receipt = false;
-    let id = try_once(&mut mesh, &message);
-    mesh.meet(1, 2, 120.0);
-    sleep_for_days(&mut mesh, 29.0);
-    mesh.act(1, POWER_CUT);
-    try_once(&mut mesh, &message);
-    sleep_for_days(&mut mesh, 3.0);
-    mesh.meet(1, 2, 90.0);
-    assert_eq!(mesh.delivered(2), [id]);
+    for is_forgotten in [false, true] {
+        let mut mesh = with_small_stores(&[Post, Sensor, Truck], &[2]);
+        let mut message = booked(&mut mesh, Class::Reading, 300, 7.0 * DAY_S);
+        message.envelope.receipt = false;
+        let id = try_once(&mut mesh, &message);
+        mesh.meet(1, 2, 120.0);
+        if is_forgotten {
+            crowd_out_the_ledgers(&mut mesh);
+        }
+        sleep_for_days(&mut mesh, 29.0);
+        mesh.act(1, POWER_CUT);
+        try_once(&mut mesh, &message);
+        sleep_for_days(&mut mesh, 3.0);
+        mesh.meet(1, 2, 90.0);
+        assert_eq!(mesh.delivered(2).into_iter().filter(|one| one.flow.source.0 == 1).collect::<Vec<_>>(), [id]);
+    }
+}
+
+/// Node 3 starts so often that node 2, whose store is small, must forget its oldest ledgers after a month.
+fn crowd_out_the_ledgers(mesh: &mut Harness) {
+    mesh.connect(2, 3);
+    for _ in 0..600 {
+        mesh.act(3, POWER_CUT);
+        let reading = mesh.reading(3, 2, DAY_S);
+        assert!(mesh.run_until(60.0, |mesh| mesh.outcomes(reading) == [Delivered]));
+    }
+    mesh.act(3, [Kill]);
 }
 
 #[test]
@@ -173,23 +189,19 @@ fn a_result_is_taken_only_for_a_task_that_may_have_run() {
 
 #[test]
 fn what_was_delivered_is_not_reported_expired_after_its_ledger_is_forgotten() {
-    let mut mesh = with_small_stores(&[Post, Sensor, Truck], &[2]);
-    let id = mesh.task(1, 2, DAY_S);
-    mesh.connect(1, 2);
-    assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == [id]));
-    mesh.cut(1, 2);
-    mesh.connect(2, 3);
-    for _ in 0..600 {
-        mesh.act(3, POWER_CUT);
-        let reading = mesh.reading(3, 2, DAY_S);
-        assert!(mesh.run_until(60.0, |mesh| mesh.outcomes(reading) == [Delivered]));
+    for class in [Class::Task, Class::Reading] {
+        let mut mesh = with_small_stores(&[Post, Sensor, Truck], &[2]);
+        let id = mesh.send(1, 2, class, &READING, DAY_S).unwrap();
+        mesh.connect(1, 2);
+        assert!(mesh.run_until(30.0, |mesh| mesh.delivered(2) == [id]));
+        mesh.cut(1, 2);
+        crowd_out_the_ledgers(&mut mesh);
+        sleep_for_days(&mut mesh, 32.0);
+        mesh.act(2, POWER_CUT);
+        let new = mesh.send(1, 2, class, &READING, DAY_S).unwrap();
+        mesh.meet(1, 2, 90.0);
+        assert_eq!((mesh.outcomes(id), mesh.outcomes(new)), (vec![Overdue, InDoubt], vec![Delivered]), "{class}");
     }
-    mesh.act(3, [Kill]);
-    sleep_for_days(&mut mesh, 32.0);
-    mesh.act(2, POWER_CUT);
-    let new = mesh.task(1, 2, DAY_S);
-    mesh.meet(1, 2, 90.0);
-    assert_eq!((mesh.outcomes(id), mesh.outcomes(new)), (vec![Overdue, InDoubt], vec![Delivered]));
 }
 
 #[test]

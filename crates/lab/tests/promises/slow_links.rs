@@ -92,5 +92,5 @@ fn readings_seldom_miss_their_second_disk_over_a_far_link_with_late_frames() {
         case.workload.seed = seed;
         !case.symptoms().is_empty()
     });
-    assert!(misses.count() < 15);
+    assert!(misses.count() < 8);
 }

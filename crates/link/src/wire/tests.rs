@@ -7,7 +7,7 @@ use super::*;
 use crate::Lane;
 
 prop_compose! {
-    fn acks()(largest: u64, bytes in 1..=3usize, runs: u128, levels: [u32; 3], credit: u32, bits: [bool; 3], pair: Option<(u16, u32)>) -> Ack {
+    fn acks()(largest: u64, bytes in 1..=3usize, runs: u128, levels: [u32; 3], credit in prop_oneof![Just(0u32), any::<u32>()], bits: [bool; 3], pair: Option<(u16, u32)>) -> Ack {
         let ([delay_ms, wait_ms, crowd], [open, reordering, detailed]) = (levels.map(Level::at_least), bits);
         let detail = Detail { runs: Runs(runs >> 1), delay_ms, credit, wait_ms, crowd, open: open && credit == 0, polls: open && credit > 0, reordering, full: open != detailed, pair: pair.map(|(bytes, gap_us)| Pair { bytes, gap_us }) };
         Ack { largest: Truncated::new(largest, bytes), detail: detailed.then_some(detail) }
