@@ -25,3 +25,6 @@ Models found all of these, most by reading. "Fixed" names its entry, as bug-NAME
 | Tasks from dtn7 came out of order once | Not traced. The gateway keeps the order of arrival, and dtn7 retries in any. |
 | A few reports never reached MQTT after the post lost its disk | Not traced. Reports that have no second copy yet are a known loss. |
 | A spool or a post's folder that is restored over the present one | Open, not tried. |
+| A task that is cancelled just as the broker takes it is `delivered`, and left out of a replay | Open, seen under load, with no test. A cancellation ends its lifetime. |
+| A replay sends one task of an issuer in each round trip, and new ones wait | Open. With 300 ms to a broker that was often killed, 80 of 700 messages had come after 95 s. |
+| An MQTT order that was refused as `unavailable` goes after later tasks if the broker repeats it | Open, by reading. |

@@ -481,6 +481,16 @@ def test_tasks_pass_any_number_that_nobody_subscribes_to_in_order_and_not_once_c
     assert [one["text"] for one in broker.on("task/1")] == ["climb", "land", "return"]
 
 
+def test_a_task_passes_any_number_of_another_issuers_that_nobody_subscribes_to(rig, broker):
+    subscribe_only_to(broker, "embermesh/1/task/4")
+    rig.enrol_more("4,post,,\n")
+    post, drone = start_device(rig, broker)
+    post.send_batch([Outgoing(3, f"step {number}", "task") for number in range(600)])
+    eventually(lambda: drone.status()["inbox_unread"] == 600)
+    rig.start(4).send(Outgoing(3, "land", "task"))
+    assert [one["text"] for one in await_published(broker, "task/4")] == ["land"]
+
+
 def test_what_a_consumer_had_as_the_node_lost_its_disk_is_not_called_expired(rig, broker):
     def pass_it_and_lose_the_answer(sent, _):
         if b"fire" in sent:

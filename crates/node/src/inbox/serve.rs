@@ -93,21 +93,22 @@ impl Destination<'_> {
         Ok(())
     }
 
+    /// The limits are for each issuer, so that one's backlog hides no other's tasks.
     pub fn tasks_in_turn(&mut self, most: usize) -> Vec<Delivery> {
-        let (end, mut held_up, mut tasks, mut bytes) = (self.inbox.served.end(), BTreeSet::new(), Vec::new(), 0);
+        let (end, mut held_up, mut tasks) = (self.inbox.served.end(), BTreeSet::new(), Vec::new());
+        let mut listed: BTreeMap<_, (usize, u64)> = BTreeMap::new();
         let runs = self.inbox.log.unacknowledged().filter(|(stored, _)| stored.batch.flow.class == Class::Task);
         let entries = runs.flat_map(|(stored, items)| {
             items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
         });
         for (index, id, pieces) in entries.take_while(|&(index, ..)| index < end).collect::<Vec<_>>() {
-            if tasks.len() >= most || bytes >= MOST_PAGE_BYTES {
-                break;
-            } else if held_up.contains(&id.source) {
+            let (count, bytes) = listed.entry(id.source).or_default();
+            if *count >= most || *bytes >= MOST_PAGE_BYTES || held_up.contains(&id.source) {
                 continue;
             }
             match self.standing(index, id, pieces) {
                 EntryState::Ready(task) => {
-                    bytes += task.len;
+                    (*count, *bytes) = (*count + 1, *bytes + task.len);
                     tasks.push(task);
                 }
                 EntryState::Stale | EntryState::Damaged => _ = held_up.insert(id.source),
