@@ -148,16 +148,29 @@ class Node:
         The position is saved after each page and when the loop ends. A crash repeats up to `most` entries.
         A `FileBookmark` gets a record beside it, unless a `recorder` is given.
 
-        By default `most` is 1,000 at a post and 1 elsewhere. The node cannot know that a task in a page never started.
+        By default `most` is 1,000, but except at a post each task is read alone. The node cannot know that a task in a
+        page never started.
         """
         if recorder is None and isinstance(bookmark, FileBookmark):
             recorder = Recorder(f"{bookmark.path}.record")
 
-        def read(position: str | None) -> Page[Message | Skipped]:
+        in_hand: int | None = None
+
+        def page_size() -> int:
             nonlocal most
-            if most is None:
-                most = 1000 if self.status()["role"] == "post" else 1
-            return self.read_inbox(position, most=most, wait_s=LONG_POLL_S, recorder=recorder)
+            status = self.status()
+            if status["role"] == "post":
+                most = 1000
+                return most
+            # The node counts the last page until this read acknowledges it. An earlier run's page is of unknown size.
+            return 1 if in_hand is None else max(1, min(1000, int(status.get("inbox_before_a_task", 0)) - in_hand))
+
+        def read(position: str | None) -> Page[Message | Skipped]:
+            nonlocal in_hand
+            size = page_size() if most is None else most
+            page = self.read_inbox(position, most=size, wait_s=LONG_POLL_S, recorder=recorder)
+            in_hand = len(page.items)
+            return page
 
         return _follow(bookmark, read, recorder)
 

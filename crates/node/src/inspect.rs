@@ -94,6 +94,10 @@ impl Core {
             tasks_behind_a_gap,
             blocking_tasks: self.outbox.blocking_tasks(self.me),
             inbox_unread: self.inbox.log().unread(),
+            inbox_before_a_task: (self.inbox.log().unacknowledged())
+                .take_while(|(stored, _)| stored.batch.flow.class != Class::Task)
+                .map(|(_, items)| items.end - items.start)
+                .sum(),
             reports_unread: self.outbox.reports().unread(),
             inbox_owner: self.inbox.log().ownership.name().map(Into::into),
             reports_owner: self.outbox.reports().ownership.name().map(Into::into),

@@ -30,6 +30,9 @@ pub struct Status {
     #[serde(default)]
     pub blocking_tasks: Vec<MessageId>,
     pub inbox_unread: u64,
+    /// How many of those come before the first task.
+    #[serde(default)]
+    pub inbox_before_a_task: u64,
     pub reports_unread: u64,
     /// The reader whose acknowledgement counts. The name is empty for a program that gives none.
     pub inbox_owner: Option<String>,
@@ -70,6 +73,7 @@ impl Status {
             tasks_behind_a_gap: 0,
             blocking_tasks: Vec::new(),
             inbox_unread: 0,
+            inbox_before_a_task: 0,
             reports_unread: 0,
             inbox_owner: None,
             reports_owner: None,
