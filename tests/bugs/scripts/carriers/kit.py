@@ -1,14 +1,31 @@
 """Real nodes in a private network, joined by UDP wires that can be cut, slowed or made lossy. Needs `unshare` and `ip`."""
 
-import atexit, base64, heapq, http.client, itertools, json, os, random, selectors, shutil, signal, socket
-import subprocess, sys, tempfile, threading, time, traceback, uuid
+import atexit
+import base64
+import heapq
+import http.client
+import itertools
+import json
+import os
+import random
+import selectors
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import traceback
+import uuid
 
 BINARY = os.path.abspath(sys.argv[1])
 CONTROL = os.environ.get("CONTROL") == "1"
 if "EM_KIT_INSIDE" not in os.environ:
     os.environ["EM_KIT_INSIDE"] = "1"
     os.execvp("unshare", ["unshare", "-nm" if os.geteuid() == 0 else "-rnm", sys.executable, "-B", *sys.argv])
-subprocess.run("ip link set lo up".split(), check=True)
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 FOLDER = os.environ["HOME"] = tempfile.mkdtemp(prefix="em-")
 PORT, BEGAN, nodes = 23000, time.monotonic(), []
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -111,8 +128,18 @@ class Node:
 
     def start(self):
         under_boot = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
-        words = ["unshare", "-m", "sh", "-c", under_boot, f"{self.folder}/boot", getattr(self, "binary", BINARY), "node", "--settings"]
-        self.process = subprocess.Popen([*words, f"{self.folder}/node.toml"], stderr=open(f"{self.folder}/log", "a"))
+        words = [
+            "unshare",
+            "-m",
+            "sh",
+            "-c",
+            under_boot,
+            f"{self.folder}/boot",
+            getattr(self, "binary", BINARY),
+            "node",
+            "--settings",
+        ]
+        self.process = subprocess.Popen([*words, f"{self.folder}/node.toml"], stderr=subprocess.DEVNULL)
         assert until(lambda: self.call("/v1/status"), 20), f"node {self.number} did not start"
 
     def kill(self):
@@ -169,13 +196,17 @@ class Node:
         return [report["outcome"] for report in self.reports if report["id"] == message]
 
 
-def fleet(roles, links, rate_bps=2e6, settings={}):
+def fleet(roles, links, rate_bps=2e6, settings=None):
     """Starts nodes 1, 2, ... with every link cut. Returns the wires, and then the nodes."""
+    if settings is None:
+        settings = {}
     numbers = range(1, len(roles) + 1)
     subprocess.run([BINARY, "init", f"{FOLDER}/fleet"], check=True, capture_output=True)
     with open(f"{FOLDER}/list.csv", "w") as file:
         file.write("node,role\n" + "".join(f"{number},{role}\n" for number, role in zip(numbers, roles)))
-    subprocess.run([BINARY, "enrol", f"{FOLDER}/fleet", "--list", f"{FOLDER}/list.csv"], check=True, capture_output=True)
+    subprocess.run(
+        [BINARY, "enrol", f"{FOLDER}/fleet", "--list", f"{FOLDER}/list.csv"], check=True, capture_output=True
+    )
     wires = Wires(numbers)
     for n in numbers:
         Node(n, [a + b - n for a, b in links if n in (a, b)], rate_bps, settings.get(n, "")).start()
@@ -185,7 +216,7 @@ def fleet(roles, links, rate_bps=2e6, settings={}):
 def em(node, *words, timeout_s=60, **options):
     """One of the commands, at this node."""
     command = [BINARY, *map(str, words), "-s", node.socket]
-    return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, **options)
+    return subprocess.run(command, capture_output=True, check=False, text=True, timeout=timeout_s, **options)
 
 
 def follow_reports(node):
@@ -221,13 +252,24 @@ def say(*words):
 def brief(node):
     s = node.call("/v1/status")
     owed = {one["class"]: one["messages"] for one in s["owed"] if one["messages"]}
-    rest = {key: s[key] for key in "on_one_disk in_doubt inbox_unread reports_unread blocking_tasks".split() if s.get(key)}
+    rest = {
+        key: s[key]
+        for key in ["on_one_disk", "in_doubt", "inbox_unread", "reports_unread", "blocking_tasks"]
+        if s.get(key)
+    }
     full = 100 - 100 * s["store_free_bytes"] // s["store_capacity_bytes"]
-    return f"node {node.number}: {full}% full, owes {owed}, meets {[one['node'] for one in s['neighbours']]} {rest or ''}"
+    return (
+        f"node {node.number}: {full}% full, owes {owed}, meets {[one['node'] for one in s['neighbours']]} {rest or ''}"
+    )
 
 
 def message(to, kind, size=20, lifetime_s=86400, **more):
-    return {"to": to, "class": kind, "lifetime_s": lifetime_s, "base64": base64.b64encode(os.urandom(size)).decode()} | more
+    return {
+        "to": to,
+        "class": kind,
+        "lifetime_s": lifetime_s,
+        "base64": base64.b64encode(os.urandom(size)).decode(),
+    } | more
 
 
 def batch(node, messages):
