@@ -7,14 +7,16 @@ mod arrivals;
 mod custodian;
 mod dating;
 mod exports;
+mod handover;
 mod labels;
+mod offers;
 mod pace;
 mod parts;
 mod reassembly;
 mod to_mesh;
 mod to_peers;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Display;
 use std::mem;
 use std::sync::Arc;
@@ -27,7 +29,8 @@ use hardy_bpv7::dtn_time::DtnTime;
 
 pub use self::arrivals::Sender;
 use self::custodian::Custodian;
-use self::labels::{describe, identity, is_export, slot};
+use self::labels::{describe, identity, is_adopted, is_export, kind_of, slot};
+use self::offers::Offers;
 use self::pace::Pace;
 pub use self::pace::SHORT_TRANSFER_BYTES;
 pub use self::to_mesh::Batch;
@@ -81,8 +84,9 @@ pub struct Agent {
     unsent_signals: BTreeMap<Eid, Signal>,
     /// How long each bundle that was set aside last waited.
     set_aside_ms: HashMap<Ticket, u64>,
-    /// The bundles that the next node has refused since their last renewal.
-    refused: HashSet<Ticket>,
+    offers: HashMap<Ticket, Offers>,
+    /// Tasks that ended between their booking and the node's answer.
+    unconfirmed: BTreeSet<Ticket>,
     /// Bundles before this one have been through a time when the gateway was off.
     first_ticket: Ticket,
     last_mesh_lane: Option<Lane>,
@@ -95,6 +99,7 @@ pub struct Agent {
     uncommitted: Vec<Ticket>,
     committing: Vec<Ticket>,
     commits_begun: u64,
+    commits_ended: u64,
     opened: (Instant, u64),
     clock_ms: u64,
     wall_ms: i64,
@@ -105,6 +110,7 @@ impl Agent {
     /// `seed` must be fresh for each start. It keeps this start's numbers apart from those of a lost spool.
     pub fn open(settings: Arc<Settings>, node: NodeId, store: Box<dyn Store>, now: Now, seed: u64) -> Self {
         let spool = Spool::open(store, settings.spool_shares());
+        let offered = spool.tickets().into_iter().filter(|&ticket| spool.was_offered(ticket));
         let mut agent = Self {
             routes: settings.routes(Some(node)),
             custodians: (0..settings.peers.len() as u64).map(|peer| Custodian::new((seed >> 33) + peer + 1)).collect(),
@@ -116,7 +122,8 @@ impl Agent {
             unsent_signals: BTreeMap::new(),
             overrunning: HashMap::new(),
             set_aside_ms: HashMap::new(),
-            refused: HashSet::new(),
+            offers: offered.map(|ticket| (ticket, Offers::UNANSWERED)).collect(),
+            unconfirmed: BTreeSet::new(),
             first_ticket: spool.next_ticket(),
             last_mesh_lane: None,
             batch_made: Moment::default(),
@@ -125,6 +132,7 @@ impl Agent {
             uncommitted: Vec::new(),
             committing: Vec::new(),
             commits_begun: 0,
+            commits_ended: 0,
             opened: (now.mono, spool.state.clock_ms),
             clock_ms: spool.state.clock_ms,
             wall_ms: now.wall_ms,
@@ -142,6 +150,7 @@ impl Agent {
                 continue;
             }
             parcel.joins = parcel.joins.map(|_| agent.set_of(parcel.origin, &bundle));
+            agent.spool.count_as(ticket, kind_of(&agent.routes, parcel.origin, &bundle));
             agent.queues.insert(ticket, agent.slot(&parcel, &bundle));
             agent.queues.release(ticket);
             if let (Some(set), Ok((span, _))) = (parcel.joins, bundle.span()) {
@@ -181,7 +190,7 @@ impl Agent {
         }
     }
 
-    /// Only tasks expire, and what the next node refuses.
+    /// Only tasks expire.
     pub fn expired_exports(&self) -> u64 {
         self.spool.expired_exports()
     }
@@ -232,6 +241,7 @@ impl Agent {
 
     pub fn end_commit(&mut self, done: Committed) -> Result<(), Failed> {
         self.spool.end_commit(done)?;
+        self.commits_ended += 1;
         self.committing.drain(..).for_each(|ticket| self.queues.release(ticket));
         Ok(())
     }
@@ -250,6 +260,7 @@ impl Agent {
         if slot.is_task && earliest_ms.abs_diff(parcel.arrived_wall_ms) > dating::AGREE_WITHIN_MS {
             self.spool.put_earlier_date(parcel.ticket, earliest_ms).map_err(|_| Rejection::Full)?;
         }
+        self.spool.count_as(parcel.ticket, kind_of(&self.routes, origin, bundle));
         self.queues.insert(parcel.ticket, slot);
         // Fragments are only ever joined, so they need not wait for the disk.
         if joins.is_some() {
@@ -271,9 +282,13 @@ impl Agent {
     }
 
     fn load(&mut self, ticket: Ticket) -> Option<(Parcel, Bundle)> {
+        self.load_as_of(ticket, self.now())
+    }
+
+    fn load_as_of(&mut self, ticket: Ticket, at: Moment) -> Option<(Parcel, Bundle)> {
         let (parcel, bytes) = self.spool.get(ticket)?;
         let mut bundle = Bundle::decode(&bytes).ok()?;
-        self.renew(&parcel, &mut bundle);
+        self.renew(&parcel, &mut bundle, at);
         Some((parcel, bundle))
     }
 
@@ -285,8 +300,8 @@ impl Agent {
                 self.queues.release(whole);
             } else if self.spool.holds(ticket) {
                 tracing::error!("a bundle is damaged in the spool, and is lost");
-                if self.spool.booked(ticket).is_none() {
-                    self.spool.abandon(ticket);
+                if let Some(task) = self.spool.task(ticket).filter(|_| !self.may_have_left(ticket)) {
+                    self.tell_of_failure(task, None);
                 }
                 self.discard(ticket);
             }
@@ -355,7 +370,7 @@ impl Agent {
             let subject = Subject::of(&bundle);
             self.report(&subject, Event::Forwarded);
             // The mesh delivers a message once, but a bundle can reach another gateway twice.
-            if parcel.origin != Origin::Gateway && !is_export(&parcel, &bundle) {
+            if parcel.origin != Origin::Gateway && !is_export(parcel.origin, &bundle) {
                 let awaits = message.filter(|_| self.settings.status_reports && subject.wants_outcome());
                 let seen = Seen { digest: parcel.digest, until_ms: slot.expires_ms, awaits: awaits.zip(Some(subject)) };
                 self.spool.remember(seen, matches!(slot.lane, Lane::Mesh(_, Class::Task)));
@@ -367,30 +382,36 @@ impl Agent {
     /// Gives the bundle up, unless it can be renewed or may have reached another gateway.
     fn delete(&mut self, ticket: Ticket, cause: &Unacceptable) {
         let ticket = self.whole_of(ticket);
-        if self.awaits_receipt(ticket) && self.spool.booked(ticket).is_some() {
+        if self.is_task(ticket) && self.awaits_receipt(ticket) && self.spool.booked(ticket).is_some() {
             return self.await_last_report(ticket);
         }
         match self.load(ticket) {
-            Some((parcel, bundle)) if self.is_renewable(&parcel, &bundle) && !self.must_make_room(&parcel) => {
-                self.discard_parts(ticket);
+            Some((parcel, bundle)) if self.is_renewable(&parcel, &bundle) => {
+                if !self.may_keep_parts(ticket, &bundle) {
+                    self.discard_parts(ticket);
+                }
                 self.unqueue(ticket);
                 self.queues.insert(ticket, self.slot(&parcel, &bundle));
                 // Not at once, since the caller may be emptying its lane.
-                self.queues.release_at(ticket, self.clock_ms);
+                let has_parts = self.spool.parts_of(ticket).next().is_some();
+                self.queues.release_at(ticket, if has_parts { u64::MAX } else { self.clock_ms });
             }
             _ => self.give_up(ticket, cause),
         }
     }
 
     fn give_up(&mut self, ticket: Ticket, cause: &Unacceptable) {
-        let loaded = self.load(ticket);
-        self.spool.abandon(ticket);
+        let (loaded, task, is_in_doubt) = (self.load(ticket), self.spool.task(ticket), self.may_have_left(ticket));
         self.discard(ticket);
+        if let Some(task) = task.filter(|_| !is_in_doubt) {
+            self.tell_of_failure(task, loaded.as_ref().map(|(_, bundle)| bundle));
+        }
         if let Some((parcel, bundle)) = loaded {
-            if is_export(&parcel, &bundle) {
+            if is_export(parcel.origin, &bundle) || is_adopted(parcel.origin, &bundle) {
                 self.spool.count_expired_export();
             }
-            tracing::warn!("deleted {}: {cause}", describe(&bundle));
+            let doubt = if is_in_doubt { ", and the next node may have it" } else { "" };
+            tracing::warn!("deleted {}: {cause}{doubt}", describe(&bundle));
             self.report(&Subject::of(&bundle), Event::Deleted(cause.reason));
         }
     }
@@ -399,15 +420,19 @@ impl Agent {
         self.discard_parts(ticket);
         self.unqueue(ticket);
         self.spool.remove(ticket);
+        self.offers.remove(&ticket);
+        self.unconfirmed.remove(&ticket);
     }
 
     fn unqueue(&mut self, ticket: Ticket) {
         let lane = self.queues.slot(ticket).map(|slot| slot.lane);
         self.queues.remove(ticket);
         self.set_aside_ms.remove(&ticket);
-        self.refused.remove(&ticket);
         match lane {
-            Some(Lane::Peer(peer)) => self.custodians[peer].forget(ticket),
+            // Parts that stay carry the claim of their whole.
+            Some(Lane::Peer(peer)) if self.spool.parts_of(ticket).next().is_none() => {
+                self.custodians[peer].forget(ticket)
+            }
             Some(lane @ Lane::Joining(set)) if self.queues.ready_in(lane).next().is_none() => {
                 drop(self.joining.remove(&set))
             }
@@ -425,14 +450,23 @@ impl Agent {
 
     /// Sends an administrative record if there is room and a route. A custodian that hears nothing asks again.
     fn originate(&mut self, to: Eid, record: Vec<u8>) {
+        self.record_for(to, record, REPORT_LIFETIME).into_iter().for_each(|bundle| self.send_record(bundle));
+    }
+
+    fn record_for(&mut self, to: Eid, record: Vec<u8>, lifetime: Duration) -> Option<Bundle> {
         if !matches!(self.routes.hop(&to), Some(Hop::Peer(_) | Hop::Gateway(_))) {
-            return tracing::warn!("no peer or other gateway reaches {to}, so it gets no reports or custody signals");
+            tracing::warn!("no peer or other gateway reaches {to}, so it gets no reports or custody signals");
+            return None;
         }
         self.next_sequence_number += 1;
         let timestamp = CreationTimestamp::from_parts(None, self.next_sequence_number);
         let id = Id { source: self.own.clone(), timestamp, fragment_info: None };
-        let mut bundle = Bundle::new(id, to, Eid::Null, REPORT_LIFETIME, record);
+        let mut bundle = Bundle::new(id, to, Eid::Null, lifetime, record);
         bundle.primary.flags.is_admin_record = true;
+        Some(bundle)
+    }
+
+    fn send_record(&mut self, mut bundle: Bundle) {
         let age =
             if self.trusts_its_date() { Duration::ZERO } else { dating::leave_undated(&mut bundle, Duration::ZERO) };
         if !self.spool.has_room_for(Origin::Gateway) || self.hold(Origin::Gateway, &bundle, age, None).is_err() {

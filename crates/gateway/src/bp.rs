@@ -164,7 +164,11 @@ impl Bundle {
 
     /// Adds the block, or replaces its content. A block under someone else's security is left as it is.
     pub fn set(&mut self, kind: Type, value: &impl ToCbor) {
-        let data = hardy_cbor::encode::emit(value).0;
+        self.set_data(kind, hardy_cbor::encode::emit(value).0);
+    }
+
+    /// The same, for content that need not be CBOR.
+    pub fn set_data(&mut self, kind: Type, data: Vec<u8>) {
         match self.extensions.iter_mut().find(|block| block.kind == kind) {
             Some(block) if block.is_protected() => {}
             Some(block) => block.data = data,

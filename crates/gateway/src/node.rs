@@ -8,15 +8,27 @@ use embermesh_bundle::Class;
 use embermesh_client::{Client, Error, Lookout, Recorder, json};
 use embermesh_daemon::Fault;
 use embermesh_node::api::{Claim, Delivery, Entry, Position, Read, Reader, Reply, Request, TaskResult};
+use embermesh_node::status::State;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::Gateway;
-use crate::agent::{Agent, Batch, Log, Rejection, Sender};
+use crate::agent::{Agent, Batch, Log};
 
 const RETRY: Duration = Duration::from_secs(1);
 const LONG_POLL: Duration = Duration::from_secs(30);
 const PAGE_ENTRIES: usize = 256;
+
+/// What may pass a head of the inbox that waits for room.
+#[derive(Clone, Copy, PartialEq)]
+enum Passing {
+    Exports(Class),
+    /// From other gateways.
+    Bundles,
+}
+
+const PASSING: [Passing; 4] =
+    [Passing::Exports(Class::Alert), Passing::Bundles, Passing::Exports(Class::Reading), Passing::Exports(Class::Bulk)];
 
 struct Application<'a> {
     gateway: &'a Gateway,
@@ -25,8 +37,7 @@ struct Application<'a> {
     submitting: Mutex<()>,
     /// What has been spooled, from which a node that loses its disk settles its doubts.
     recorder: Mutex<Recorder>,
-    /// One for alerts alone, and one for all that may pass.
-    lookouts: Mutex<[Lookout; 2]>,
+    lookouts: Mutex<[Lookout; PASSING.len()]>,
     spooling: RefCell<Fault>,
     clocks_heard: Cell<Option<Instant>>,
 }
@@ -114,10 +125,15 @@ impl Application<'_> {
     async fn read_inbox(&self) -> Result<(), Error> {
         let read = self.next_read(Log::Inbox).await;
         let page = self.recorder.lock().await.read(self.client, read).await?;
+        let served = Instant::now();
+        if page.continuity.wants_record {
+            self.gateway.with(Agent::handle_nodes_lost_disk);
+        }
         self.exchange_news().await?;
+        self.trace_unconfirmed(page.continuity.uptime).await?;
         for (index, (entry, next)) in page.items.into_iter().enumerate() {
             if let Entry::Message(message) = entry
-                && !self.take(message, (index == 0).then_some(read.from)).await?
+                && !self.take(&message, (index == 0).then_some(read.from)).await?
             {
                 // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
                 if index == 0 {
@@ -127,6 +143,10 @@ impl Application<'_> {
                 return Ok(());
             }
             self.gateway.with(|agent| agent.set_position(Log::Inbox, next));
+            // The rest of the page has aged meanwhile, and some of it may have gone ahead.
+            if served.elapsed() >= RETRY {
+                return Ok(());
+            }
         }
         self.gateway.with(|agent| agent.set_position(Log::Inbox, page.next));
         // What was acknowledged before its turn is not served again, so only this shows that its turn is over.
@@ -143,35 +163,71 @@ impl Application<'_> {
     ///
     /// It must acknowledge all that has been spooled in its turn, or the lookout would show that again.
     async fn export_ahead(&self, from: Option<Position>) -> Result<(), Error> {
-        // With room in the share, the head is too large for the spool, and may stay for days.
-        let has_room = self.gateway.with(|agent| agent.has_room_for_the_mesh());
-        let lookout = &mut self.lookouts.lock().await[usize::from(has_room)];
-        let call = |request| async { self.client.call(request).await.ok() };
-        let may_pass = |message: &Delivery| match message.id.flow {
-            flow if self.gateway.with(|agent| agent.is_gateway(flow.source)) => false,
-            flow if flow.class == Class::Alert => true,
-            flow => has_room && flow.class != Class::Task && message.body.is_some(),
-        };
         let position = self.client.inbox(Read { from, max_entries: 0, wait: Duration::ZERO }).await?.next;
-        while let Some(mut messages) = lookout.next(call, (owner(), position), Duration::ZERO, may_pass).await {
-            let found = messages.len();
-            let commits = self.gateway.with(|agent| {
-                messages.retain(|message| agent.export_ahead(message));
-                agent.commits_needed()
-            });
-            if messages.len() < found {
+        for (passing, lookout) in PASSING.into_iter().zip(&mut *self.lookouts.lock().await) {
+            self.let_pass(passing, lookout, position).await?;
+        }
+        Ok(())
+    }
+
+    async fn let_pass(&self, passing: Passing, lookout: &mut Lookout, position: Position) -> Result<(), Error> {
+        let call = |request| async { self.client.call(request).await.ok() };
+        let is_bundle = |message: &Delivery| self.gateway.with(|agent| agent.is_gateway(message.id.flow.source));
+        let may_pass = |message: &Delivery| match passing {
+            Passing::Bundles => is_bundle(message),
+            Passing::Exports(class) => message.id.flow.class == class && message.body.is_some() && !is_bundle(message),
+        };
+        let may_have_room = || match passing {
+            Passing::Bundles => !self.gateway.settings().gateways.is_empty(),
+            Passing::Exports(class) => self.gateway.with(|agent| agent.has_room_for_exports(class)),
+        };
+        while may_have_room()
+            && let Some(messages) = lookout.next(call, (owner(), position), Duration::ZERO, may_pass).await
+        {
+            if !self.take_ahead(messages).await.inspect_err(|_| lookout.look_again())? {
                 lookout.look_again();
-            }
-            if !messages.is_empty() {
-                self.gateway.committed(commits).await;
-                let ids = messages.iter().map(|message| message.id).collect();
-                self.recorder.lock().await.save_ahead(messages).map_err(Error::Local)?;
-                if !matches!(call(Request::AcknowledgeAhead(owner(), ids)).await, Some(Reply::Done)) {
-                    lookout.look_again();
-                }
             }
             if lookout.is_at_end() {
                 break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Spools and acknowledges messages before their turn. Returns whether there was room for all.
+    async fn take_ahead(&self, messages: Vec<Delivery>) -> Result<bool, Error> {
+        let (found, mut taken) = (messages.len(), Vec::new());
+        for message in messages {
+            let is_taken = if self.recorder.lock().await.has_had(message.id) {
+                true
+            } else if self.gateway.with(|agent| agent.is_gateway(message.id.flow.source)) {
+                let may_fit = message.body.is_some() || self.gateway.with(|it| it.has_room_for_other_gateways_files());
+                may_fit && self.take(&message, None).await?
+            } else {
+                self.gateway.with(|agent| agent.export_ahead(&message))
+            };
+            taken.extend(is_taken.then_some(message));
+        }
+        let ids: Vec<_> = taken.iter().map(|message| message.id).collect();
+        if !ids.is_empty() {
+            self.gateway.committed(self.gateway.with(|agent| agent.commits_needed())).await;
+            self.recorder.lock().await.save_ahead(taken).map_err(Error::Local)?;
+            if let Reply::Refused(refusal) = self.client.call(Request::AcknowledgeAhead(owner(), ids.clone())).await? {
+                return Err(Error::Refused(refusal));
+            }
+            self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged_ahead(id)));
+        }
+        Ok(ids.len() == found)
+    }
+
+    /// Asks whether the node ever accepted the tasks that it is not known to have. It had run for `uptime` when it last
+    /// said whether it has lost a disk.
+    async fn trace_unconfirmed(&self, uptime: Duration) -> Result<(), Error> {
+        for message in self.gateway.with(|agent| agent.unconfirmed_tasks()) {
+            let is_known = self.client.trace(message).await?.state != State::Unknown;
+            let status = self.client.status().await?;
+            if is_known || (status.reports_unread == 0 && status.uptime_s >= uptime.as_secs_f64()) {
+                self.gateway.with(|agent| agent.handle_trace(message, is_known));
             }
         }
         Ok(())
@@ -201,7 +257,7 @@ impl Application<'_> {
         // A crash must not bring back a task that has been called lost.
         self.gateway.committed(self.gateway.with(|agent| agent.commits_needed())).await;
         for task in tasks {
-            let text = "the gateway gave it up, with no acknowledgement from the next node".into();
+            let text = "a gateway gave it up, and had not passed it on".into();
             match self.client.finish(task, TaskResult { succeeded: false, text }).await {
                 Err(Error::Refused(refusal)) if !refusal.is_temporary() => {
                     tracing::warn!("the issuer of {task} cannot be told that it was given up: {refusal}");
@@ -238,7 +294,7 @@ impl Application<'_> {
     /// Returns false if the spool has no room yet. The message then stays in the mesh's custody.
     ///
     /// One that goes in fragments is taken only if it heads its page, which was then read from `heads_page_from`.
-    async fn take(&self, message: Delivery, heads_page_from: Option<Option<Position>>) -> Result<bool, Error> {
+    async fn take(&self, message: &Delivery, heads_page_from: Option<Option<Position>>) -> Result<bool, Error> {
         let flow = message.id.flow;
         let is_bundle = self.gateway.with(|agent| agent.is_gateway(flow.source));
         let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
@@ -251,21 +307,20 @@ impl Application<'_> {
         }
         self.spooling.borrow_mut().clear();
         if is_bundle {
-            let bundle = self.body(&message, 0, message.len).await?;
-            let outcome = self.gateway.with(|agent| agent.receive(Sender::Gateway { transit: message.age }, &bundle));
-            return Ok(outcome != Err(Rejection::Full));
+            let bundle = self.body(message, 0, message.len).await?;
+            return Ok(self.gateway.with(|agent| agent.receive_from_gateway(message, &bundle)));
         }
         if message.len > step && heads_page_from.is_none() {
             return Ok(false);
         }
         for offset in (0..message.len.max(1)).step_by(step as usize) {
             // Starting again would resend the fragments that have left, so a begun message waits here for room.
-            let room = || self.gateway.when(|agent| agent.has_room_for_the_mesh().then_some(()));
+            let room = || self.gateway.when(|agent| agent.has_room_for_exports(flow.class).then_some(()));
             while offset > 0 && timeout(RETRY, room()).await.is_err() {
-                self.export_ahead(heads_page_from.flatten()).await?;
+                Box::pin(self.export_ahead(heads_page_from.flatten())).await?;
             }
-            let part = self.body(&message, offset, step.min(message.len - offset)).await?;
-            if self.gateway.with(|agent| agent.export(&message, offset, part)).is_err() {
+            let part = self.body(message, offset, step.min(message.len - offset)).await?;
+            if self.gateway.with(|agent| agent.export(message, offset, part)).is_err() {
                 return Ok(false);
             }
         }

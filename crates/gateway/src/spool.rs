@@ -6,7 +6,7 @@ mod seen;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use embermesh_bundle::{MessageId, Wire};
+use embermesh_bundle::{Class, MessageId, Wire};
 use embermesh_node::api::Booking;
 use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
@@ -17,7 +17,6 @@ use self::seen::SeenIndex;
 
 /// Added to what each record counts against a share, so that tiny bundles cannot fill memory with their index.
 const INDEX_BYTES: u64 = 1 << 10;
-const ALERT_CHARGE_BYTES: u64 = 4 * INDEX_BYTES;
 const LEAST_MEMORY_BYTES: u64 = 48;
 /// How many exports may be ahead of their turn: one for each so many bytes of the spool, up to a limit.
 const BYTES_PER_EXPORT_AHEAD: u64 = 2 << 10;
@@ -25,6 +24,15 @@ const MOST_AHEAD: u64 = 100_000;
 const BYTES_PER_RECORD: usize = MAX_RECORD_BYTES / 2;
 /// Kept free of bundles, for the bookings, memories and positions without which none could leave.
 const MOST_RESERVE_BYTES: u64 = 256 << 10;
+
+/// The bundles of one origin that are most likely to be stuck together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Kind {
+    pub origin: Origin,
+    pub class: Option<Class>,
+    /// Two gateways whose shares are full of exports for each other must still take each other's.
+    pub is_export: bool,
+}
 
 struct Held {
     parcel: Parcel,
@@ -34,7 +42,8 @@ struct Held {
     part: Option<Part>,
     earlier_date_ms: Option<i64>,
     task: Option<MessageId>,
-    is_latecomer: bool,
+    offered: Option<RecordId>,
+    kind: Option<Kind>,
 }
 
 pub struct Spool {
@@ -45,8 +54,7 @@ pub struct Spool {
     /// Each bundle that has been cut, with each of its parts.
     parts: BTreeSet<(Ticket, Ticket)>,
     used_bytes: HashMap<Origin, u64>,
-    /// How many of each origin's bundles came when its share was full.
-    latecomers: HashMap<Origin, u64>,
+    bytes_by_kind: HashMap<Kind, u64>,
     share_bytes: u64,
     next_ticket: Ticket,
     seen: SeenIndex,
@@ -78,7 +86,7 @@ impl Spool {
             booked_ids: HashMap::new(),
             parts: BTreeSet::new(),
             used_bytes: HashMap::new(),
-            latecomers: HashMap::new(),
+            bytes_by_kind: HashMap::new(),
             next_ticket: Ticket(0),
             seen: SeenIndex::new(memory_bytes),
             ahead: HashMap::new(),
@@ -113,6 +121,10 @@ impl Spool {
                 Record::Ahead(digest) => _ = spool.ahead.insert(digest, Some(id)),
                 Record::Task { ticket, id: task } => spool.index_task(id, ticket, task),
                 Record::Abandoned(task) => _ = spool.abandoned.insert(task, Some(id)),
+                Record::Offered(ticket) => match spool.held.get_mut(&ticket) {
+                    Some(held) => held.offered = Some(id),
+                    None => spool.store.remove(id),
+                },
                 Record::ExpiredExports(count) => {
                     (spool.expired_exports, spool.expired_exports_record) = (count, Some(id))
                 }
@@ -147,13 +159,17 @@ impl Spool {
         self.used_bytes.get(&origin).is_none_or(|&used| used < self.share_bytes)
     }
 
-    pub fn is_half_full(&self, origin: Origin) -> bool {
-        self.used_bytes.get(&origin).is_some_and(|&used| used >= self.share_bytes / 2)
+    /// Each kind has a little room beyond a share, however far others have overrun it.
+    pub fn has_room_of_its_own(&self, kind: Kind) -> bool {
+        self.bytes_by_kind.get(&kind).is_none_or(|&used| used < self.share_bytes / 16)
     }
 
-    /// Alerts have a little room beyond a share, however far a large bundle has overrun it.
-    pub fn has_room_for_an_alert(&self, origin: Origin) -> bool {
-        self.latecomers.get(&origin).is_none_or(|&count| count * ALERT_CHARGE_BYTES < self.share_bytes / 8)
+    /// Call it once for each bundle that may use such room.
+    pub fn count_as(&mut self, ticket: Ticket, kind: Kind) {
+        if let Some(held) = self.held.get_mut(&ticket) {
+            held.kind = Some(kind);
+            *self.bytes_by_kind.entry(kind).or_default() += held.charge_bytes;
+        }
     }
 
     /// Whether the bundle is here now, or was passed on.
@@ -207,13 +223,35 @@ impl Spool {
         Ok(())
     }
 
-    /// If the bundle is an exported task, notes that it will never be passed on.
-    pub fn abandon(&mut self, ticket: Ticket) {
-        if let Some(task) = self.held.get(&ticket).and_then(|held| held.task) {
-            let put = || put_freeing(&mut *self.store, &Record::Abandoned(task).to_bytes(), 0).ok();
-            self.abandoned.entry(task).or_insert_with(put);
+    /// The mesh task that the bundle was made of.
+    pub fn task(&self, ticket: Ticket) -> Option<MessageId> {
+        self.held.get(&ticket)?.task
+    }
+
+    pub fn was_offered(&self, ticket: Ticket) -> bool {
+        self.held.get(&ticket).is_some_and(|held| held.offered.is_some())
+    }
+
+    /// Returns whether it wrote that down now. It does not if even the reserve is used up.
+    pub fn note_offered(&mut self, ticket: Ticket) -> bool {
+        let Some(held) = self.held.get_mut(&ticket).filter(|held| held.offered.is_none()) else { return false };
+        held.offered = put_freeing(&mut *self.store, &Record::Offered(ticket).to_bytes(), 0).ok();
+        self.dirty |= held.offered.is_some();
+        held.offered.is_some()
+    }
+
+    pub fn forget_offered(&mut self, ticket: Ticket) {
+        if let Some(record) = self.held.get_mut(&ticket).and_then(|held| held.offered.take()) {
+            self.store.remove(record);
             self.dirty = true;
         }
+    }
+
+    /// Notes that an exported task will never be passed on.
+    pub fn abandon(&mut self, task: MessageId) {
+        let put = || put_freeing(&mut *self.store, &Record::Abandoned(task).to_bytes(), 0).ok();
+        self.abandoned.entry(task).or_insert_with(put);
+        self.dirty = true;
     }
 
     pub fn abandoned(&self) -> impl Iterator<Item = MessageId> {
@@ -252,6 +290,14 @@ impl Spool {
         self.held.get(&ticket)?.booked.as_ref().map(|(_, booked)| booked)
     }
 
+    pub fn booked_id(&self, ticket: Ticket) -> Option<MessageId> {
+        booked_id(self.booked(ticket)?)
+    }
+
+    pub fn booked_tickets(&self) -> Vec<Ticket> {
+        self.booked_ids.values().copied().collect()
+    }
+
     pub fn booked_as(&self, message: MessageId) -> Option<Ticket> {
         self.booked_ids.get(&message).copied()
     }
@@ -275,10 +321,9 @@ impl Spool {
 
     pub fn remove(&mut self, ticket: Ticket) {
         self.unbook(ticket);
-        let Some(Held { parcel, records, charge_bytes, part, is_latecomer, .. }) = self.held.remove(&ticket) else {
-            return;
-        };
-        self.latecomers.entry(parcel.origin).and_modify(|count| *count -= u64::from(is_latecomer));
+        self.forget_offered(ticket);
+        let Some(Held { parcel, records, charge_bytes, part, kind, .. }) = self.held.remove(&ticket) else { return };
+        kind.map(|kind| self.bytes_by_kind.entry(kind).and_modify(|used| *used -= charge_bytes));
         part.map(|part| self.parts.remove(&(part.whole, ticket)));
         records.into_iter().for_each(|record| self.store.remove(record));
         self.held_digests.remove(&parcel.digest);
@@ -367,8 +412,6 @@ impl Spool {
     }
 
     fn index(&mut self, parcel: Parcel, record: RecordId, len: usize) {
-        let is_latecomer = !self.has_room_for(parcel.origin) && parcel.joins.is_none();
-        *self.latecomers.entry(parcel.origin).or_default() += u64::from(is_latecomer);
         let records = Vec::with_capacity(1);
         self.held.insert(
             parcel.ticket,
@@ -380,7 +423,8 @@ impl Spool {
                 part: None,
                 earlier_date_ms: None,
                 task: None,
-                is_latecomer,
+                offered: None,
+                kind: None,
             },
         );
         self.held_digests.insert(parcel.digest);
@@ -423,6 +467,7 @@ impl Spool {
         let charge_bytes = len as u64 + INDEX_BYTES;
         held.records.push(record);
         held.charge_bytes += charge_bytes;
+        held.kind.map(|kind| self.bytes_by_kind.entry(kind).and_modify(|used| *used += charge_bytes));
         *self.used_bytes.entry(held.parcel.origin).or_default() += charge_bytes;
     }
 }

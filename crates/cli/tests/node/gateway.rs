@@ -22,6 +22,16 @@ fn dial(address: SocketAddr) -> Option<TcpStream> {
     Some(stream)
 }
 
+/// Reads and acknowledges a transfer of one segment.
+fn take_transfer(stream: &mut TcpStream) -> Vec<u8> {
+    let mut head = [0; 22];
+    stream.read_exact(&mut head).unwrap();
+    let mut bundle = vec![0; u64::from_be_bytes(head[14..].try_into().unwrap()) as usize];
+    stream.read_exact(&mut bundle).unwrap();
+    stream.write_all(&[&[2], &head[1..10], &head[14..]].concat()).unwrap();
+    bundle
+}
+
 #[tokio::test]
 async fn an_alert_passes_a_file_and_a_backlog_for_which_the_spool_has_no_room() {
     passes_a_file("", Class::Alert, Class::Reading, 1000).await;
@@ -30,6 +40,11 @@ async fn an_alert_passes_a_file_and_a_backlog_for_which_the_spool_has_no_room() 
 #[tokio::test]
 async fn a_reading_passes_a_file_that_is_larger_than_the_spool() {
     passes_a_file(", custody = true", Class::Reading, Class::Bulk, 10).await;
+}
+
+#[tokio::test]
+async fn any_number_of_readings_pass_a_file_that_has_filled_the_spool() {
+    passes_a_file("", Class::Reading, Class::Reading, 1500).await;
 }
 
 #[tokio::test]
@@ -97,10 +112,9 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
     })
     .await;
     let (mut stream, mut received) = (stream.unwrap(), Vec::new());
-    while !received.ends_with(b"fire") {
-        let mut byte = [0];
-        stream.read_exact(&mut byte).unwrap();
-        received.extend(byte);
+    stream.read_exact(&mut [0; 6 + 21 + "ipn:1.0".len() + 4]).unwrap();
+    while !received.windows(4).any(|bytes| bytes == b"fire") {
+        received = take_transfer(&mut stream);
     }
     // What was exported in its turn is no longer there to be found and exported ahead of the file.
     let head = post.client.watch_inbox(FIRST).await.unwrap().items.remove(0).0.entry;

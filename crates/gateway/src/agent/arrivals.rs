@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use embermesh_bundle::{Class, NodeId};
 
-use super::labels::class_of;
+use super::handover::Mark;
+use super::labels::{class_of, is_adopted, kind_of};
 use super::{Agent, Rejection, describe, expired, identity};
 use crate::bp::custody::{CUSTODY_BLOCK, Claim, Signal};
 use crate::bp::status::{Event, Subject};
 use crate::bp::{Block, Bundle, DTN_EPOCH_UNIX_MS, ReasonCode, Type, Unacceptable};
 use crate::routes::{Hop, PeerIndex, node_and_class};
 use crate::settings::Peer;
-use crate::spool::{Digest, Origin};
+use crate::spool::{Digest, Kind, Origin};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Sender {
@@ -19,6 +20,8 @@ pub enum Sender {
     /// Another gateway. The bundle spent `transit` in the mesh, which its age block does not show.
     Gateway {
         transit: Duration,
+        /// How long its message had still to live. The age block does not show a wait for the other gateway's node.
+        left: Duration,
     },
 }
 
@@ -34,8 +37,11 @@ pub(super) enum Arrival {
 impl Agent {
     /// Takes a bundle, or a copy of one already taken. Tell its sender so only once it is on disk.
     pub fn receive(&mut self, sender: Sender, bytes: &[u8]) -> Result<(), Rejection> {
-        let bundle =
+        let mut bundle =
             Bundle::decode(bytes).inspect_err(|cause| tracing::warn!("refused a malformed bundle: {cause}"))?;
+        if let Sender::Peer(_) = sender {
+            Mark::take_from(&mut bundle);
+        }
         let (subject, name) = (Subject::of(&bundle), describe(&bundle));
         let asks_about_a_block =
             bundle.extensions.iter().any(|block| is_unknown(block) && block.flags.report_on_failure);
@@ -82,7 +88,8 @@ impl Agent {
             (hop, _) => Some(hop?),
         };
         let age = self.age_on_arrival(sender, hop, &bundle);
-        if age >= bundle.primary.lifetime {
+        // An adopted export is renewed, or if it is a task, given up with word to its issuer.
+        if age >= bundle.primary.lifetime && !is_adopted(self.origin(sender), &bundle) {
             return Err(expired().into());
         }
         if bundle.hops().is_some_and(|hops| hops.count > hops.limit) {
@@ -115,6 +122,7 @@ impl Agent {
             bundle = peer.keys.open(bundle)?;
         }
         if hop == Some(Hop::Own) {
+            self.handle_notice(sender, &bundle);
             self.consume(sender, &bundle.payload.data)?;
             return Ok(Arrival::New);
         }
@@ -130,7 +138,9 @@ impl Agent {
         }
         let is_dispensable =
             |block: &Block| is_unknown(block) && block.flags.delete_block_on_failure && !block.is_protected();
+        let mark = Mark::of(&bundle).filter(|_| is_adopted(self.origin(sender), &bundle));
         bundle.extensions.retain(|block| block.kind != CUSTODY_BLOCK && !is_dispensable(block));
+        mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
         // A peer can keep what is refused now. Another gateway cannot, so its bundle waits here.
         let next = hop.and_then(|hop| self.next_peer(hop));
         if let (Sender::Peer(_), Some(next), true) = (sender, next, bundle.has_security_blocks()) {
@@ -142,9 +152,9 @@ impl Agent {
             return Err(Rejection::Full);
         }
         if !replaces_fragments {
-            self.require_room(origin, class)?;
+            self.require_room(kind_of(&self.routes, origin, &bundle))?;
         }
-        self.hold(origin, &bundle, age, None).map(|_| Arrival::New)
+        self.hold_export(origin, &bundle, age, mark.and_then(|mark| mark.task)).map(|()| Arrival::New)
     }
 
     /// An administrative record for the gateway. It asks for no status reports, so only custody signals matter.
@@ -184,21 +194,26 @@ impl Agent {
     /// The age block is believed before the date, which is wrong when GPS is jammed. But a node may leave its time off out
     /// of the block, so a task must be alive by both.
     fn age_on_arrival(&self, sender: Sender, hop: Option<Hop>, bundle: &Bundle) -> Duration {
-        let transit = if let Sender::Gateway { transit } = sender { transit } else { Duration::ZERO };
-        let is_task =
-            hop == Some(Hop::Application) && class_of(&self.routes, self.origin(sender), bundle) == Some(Class::Task);
+        let is_any_task = class_of(&self.routes, self.origin(sender), bundle) == Some(Class::Task);
+        let (transit, least) = match sender {
+            Sender::Gateway { transit, left } if is_any_task => (transit, bundle.primary.lifetime.saturating_sub(left)),
+            Sender::Gateway { transit, .. } => (transit, Duration::ZERO),
+            Sender::Peer(_) => Default::default(),
+        };
+        let is_task = is_any_task && hop == Some(Hop::Application);
         let (earliest_ms, latest_ms) = self.witnesses.date_ms(self.now()).into_inner();
         let now_ms = u64::try_from(if is_task { latest_ms } else { earliest_ms } - DTN_EPOCH_UNIX_MS).ok();
         let by_date = (bundle.primary.id.timestamp.creation_time().zip(now_ms))
             .map(|(created, now_ms)| Duration::from_millis(now_ms.saturating_sub(created.millisecs())));
         let by_block = bundle.age().map(|age| age + transit);
         let needs_both = is_task && self.witnesses.settle_the_date(self.now());
-        if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit)
+        if needs_both { by_block.max(by_date) } else { by_block.or(by_date) }.unwrap_or(transit).max(least)
     }
 
-    pub(super) fn require_room(&self, origin: Origin, class: Option<Class>) -> Result<(), Rejection> {
-        let has_room = self.spool.has_room_for(origin)
-            || (class == Some(Class::Alert) && self.spool.has_room_for_an_alert(origin));
+    /// Exports wait for ever, so none may keep out another kind.
+    pub(super) fn require_room(&self, kind: Kind) -> Result<(), Rejection> {
+        let may_pass = kind.origin == Origin::Mesh || kind.class == Some(Class::Alert);
+        let has_room = self.spool.has_room_for(kind.origin) || (may_pass && self.spool.has_room_of_its_own(kind));
         has_room.then_some(()).ok_or(Rejection::Full)
     }
 

@@ -6,19 +6,30 @@ use embermesh_bundle::{Class, MessageId, Wire};
 use embermesh_node::api::Delivery;
 use hardy_bpv7::dtn_time::DtnTime;
 
-use super::labels::{class_of, is_export};
-use super::{Agent, Rejection, dating, identity};
-use crate::bp::{Bundle, CreationTimestamp, Eid, FragmentInfo, HopInfo, Id, Type, millis};
+use super::labels::{class_of, is_adopted, is_export};
+use super::parts::JOINING_TIME;
+use super::{Agent, Rejection, Sender, dating, identity};
+use crate::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, FragmentInfo, HopInfo, Id, Type, millis};
 use crate::routes::{class_endpoint, node_and_class};
 use crate::settings::Peer;
-use crate::spool::{Digest, Origin, Parcel};
+use crate::spool::{Digest, Kind, Moment, Origin, Parcel};
 
 const EXPORT_HOP_LIMIT: u64 = 64;
 const EXPORT_FRAGMENT_BYTES: u64 = 1 << 20;
 
 impl Agent {
-    pub fn has_room_for_the_mesh(&self) -> bool {
-        self.spool.has_room_for(Origin::Mesh)
+    pub fn has_room_for_exports(&self, class: Class) -> bool {
+        self.require_room(Kind { origin: Origin::Mesh, class: Some(class), is_export: true }).is_ok()
+    }
+
+    pub fn has_room_for_other_gateways_files(&self) -> bool {
+        self.require_room(Kind { origin: Origin::Mesh, class: Some(Class::Bulk), is_export: false }).is_ok()
+    }
+
+    /// Takes the `bundle` that another gateway has sent as this message. Returns false if there is no room yet.
+    pub fn receive_from_gateway(&mut self, message: &Delivery, bundle: &[u8]) -> bool {
+        let sender = Sender::Gateway { transit: message.age, left: message.lifetime.saturating_sub(message.age) };
+        self.receive(sender, bundle) != Err(Rejection::Full)
     }
 
     /// How much of a message to export at a time. Security and custody both need a whole bundle.
@@ -47,6 +58,12 @@ impl Agent {
         self.spool_export(message, offset, part).map(|(digest, _)| self.spool.handle_turn(digest))
     }
 
+    /// The node has taken the acknowledgement of a message that went ahead, and so will not serve it.
+    pub fn handle_acknowledged_ahead(&mut self, message: MessageId) {
+        let named = Bundle::new(export_id(message, None, None), Eid::Null, Eid::Null, Duration::ZERO, Vec::new());
+        self.spool.handle_turn(identity(&named));
+    }
+
     /// No turn is still to come. A node that has lost its disk does not serve again what went ahead.
     pub fn handle_empty_inbox(&mut self) {
         self.spool.exports_ahead().into_iter().for_each(|digest| self.spool.handle_turn(digest));
@@ -57,12 +74,8 @@ impl Agent {
         let flow = message.id.flow;
         let is_fragment = part.len() as u64 != message.len;
         let created = if is_fragment { self.date_fragments_of(message) } else { None };
-        let first_number = (Digest::of(&flow.to_bytes()).bits() as u64) >> 2;
-        let id = Id {
-            source: class_endpoint(flow.source, flow.class),
-            timestamp: CreationTimestamp::from_parts(created, first_number.wrapping_add(message.id.seq)),
-            fragment_info: is_fragment.then_some(FragmentInfo { offset, total_adu_length: message.len }),
-        };
+        let fragment = is_fragment.then_some(FragmentInfo { offset, total_adu_length: message.len });
+        let id = export_id(message.id, created, fragment);
         let export = &self.settings.export;
         // However long the message took to get here, it has the whole export lifetime still to go. But no task may run late.
         let lifetime = export.lifetime() + Duration::from_secs(message.age.as_secs());
@@ -74,14 +87,24 @@ impl Agent {
         if self.spool.knows(&digest) {
             return Ok((digest, false));
         }
-        self.require_room(Origin::Mesh, Some(flow.class))?;
+        self.has_room_for_exports(flow.class).then_some(()).ok_or(Rejection::Full)?;
         let stays_undated = if is_fragment { created.is_none() } else { !self.trusts_its_date() };
         let age = if stays_undated { dating::leave_undated(&mut bundle, message.age) } else { message.age };
-        let ticket = self.hold(Origin::Mesh, &bundle, age, None)?;
-        if flow.class == Class::Task {
-            self.spool.put_task(ticket, message.id).inspect_err(|_| self.discard(ticket)).or(Err(Rejection::Full))?;
-        }
+        self.hold_export(Origin::Mesh, &bundle, age, (flow.class == Class::Task).then_some(message.id))?;
         Ok((digest, true))
+    }
+
+    /// Spools a bundle together with the mesh task that it was made of, if any.
+    pub(super) fn hold_export(
+        &mut self,
+        origin: Origin,
+        bundle: &Bundle,
+        age: Duration,
+        task: Option<MessageId>,
+    ) -> Result<(), Rejection> {
+        let ticket = self.hold(origin, bundle, age, None)?;
+        let stored = task.map_or(Ok(()), |task| self.spool.put_task(ticket, task));
+        stored.inspect_err(|_| self.discard(ticket)).or(Err(Rejection::Full))
     }
 
     /// The exported tasks that were given up. Their issuers have heard `delivered`, and are owed a result.
@@ -95,31 +118,39 @@ impl Agent {
 
     /// An export's source has heard `delivered`, so the export waits however long its peer is away. Only a task must end.
     pub(super) fn is_renewable(&self, parcel: &Parcel, bundle: &Bundle) -> bool {
-        is_export(parcel, bundle) && class_of(&self.routes, parcel.origin, bundle) != Some(Class::Task)
-    }
-
-    /// What the next node has refused for a whole lifetime must not keep out what it would take.
-    pub(super) fn must_make_room(&self, parcel: &Parcel) -> bool {
-        self.refused.contains(&parcel.ticket)
-            && self.clock_ms.saturating_sub(parcel.arrived_ms) >= 2 * self.renewal_step_ms()
-            && self.spool.is_half_full(Origin::Mesh)
+        let origin = parcel.origin;
+        (is_export(origin, bundle) || is_adopted(origin, bundle))
+            && parcel.joins.is_none()
+            && class_of(&self.routes, origin, bundle) != Some(Class::Task)
     }
 
     /// Each time half of its lifetime has passed in the spool, an export gets the lifetime and the destination of a new one.
-    pub(super) fn renew(&self, parcel: &Parcel, bundle: &mut Bundle) {
-        let Some(next_ms) = self.next_renewal_ms(parcel, bundle) else { return };
-        let (export, primary) = (&self.settings.export, &mut bundle.primary);
-        let held_ms = next_ms - self.renewal_step_ms() - parcel.arrived_ms;
-        let lifetime = Duration::from_millis(parcel.age_on_arrival_ms + held_ms) + export.lifetime();
-        let class = node_and_class(&primary.id.source).filter(|_| held_ms > 0);
+    /// One that is adopted keeps its destination.
+    pub(super) fn renew(&self, parcel: &Parcel, bundle: &mut Bundle, at: Moment) {
+        if !self.is_renewable(parcel, bundle) {
+            return;
+        }
+        let (is_own, export, primary) = (is_export(parcel.origin, bundle), &self.settings.export, &mut bundle.primary);
+        let held_ms = self.renewed_after_ms(parcel, at);
+        // Only its own gateway can give it a new date, and some peers go by that.
+        let created = primary.id.timestamp.creation_time().filter(|_| !is_own);
+        let today_ms = u64::try_from(self.witnesses.date_ms(at).end() - DTN_EPOCH_UNIX_MS).unwrap_or(0);
+        let by_date_ms = created.map_or(0, |created| today_ms.saturating_sub(created.millisecs()));
+        let age = Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms).max(by_date_ms));
+        let lifetime = age + export.lifetime() + JOINING_TIME * primary.flags.is_fragment.into();
+        let class = node_and_class(&primary.id.source).filter(|_| is_own && held_ms > 0);
         let destination = class.map_or(&primary.destination, |(_, class)| export.destination(class)).clone();
         primary.readdress(destination, primary.lifetime.max(lifetime));
     }
 
     pub(super) fn next_renewal_ms(&self, parcel: &Parcel, bundle: &Bundle) -> Option<u64> {
-        let held_ms = self.clock_ms.saturating_sub(parcel.arrived_ms);
-        let next_ms = parcel.arrived_ms + (held_ms + 1).next_multiple_of(self.renewal_step_ms());
+        let next_ms = parcel.arrived_ms + self.renewed_after_ms(parcel, self.now()) + self.renewal_step_ms();
         self.is_renewable(parcel, bundle).then_some(next_ms)
+    }
+
+    /// How long the export had been held when it was last renewed.
+    fn renewed_after_ms(&self, parcel: &Parcel, at: Moment) -> u64 {
+        at.clock_ms.saturating_sub(parcel.arrived_ms) / self.renewal_step_ms() * self.renewal_step_ms()
     }
 
     fn renewal_step_ms(&self) -> u64 {
@@ -134,5 +165,14 @@ impl Agent {
 
     fn export_peer(&self, class: Class) -> Option<&Peer> {
         self.next_peer(self.routes.hop(self.settings.export.destination(class))?)
+    }
+}
+
+fn export_id(message: MessageId, created: Option<DtnTime>, fragment_info: Option<FragmentInfo>) -> Id {
+    let first_number = (Digest::of(&message.flow.to_bytes()).bits() as u64) >> 2;
+    Id {
+        source: class_endpoint(message.flow.source, message.flow.class),
+        timestamp: CreationTimestamp::from_parts(created, first_number.wrapping_add(message.seq)),
+        fragment_info,
     }
 }

@@ -3,9 +3,10 @@
 use embermesh_bundle::{Class, Wire};
 use embermesh_node::api::{MAX_INLINE_BYTES, MAX_LIFETIME};
 
+use super::handover::Mark;
 use crate::bp::{Bundle, Id, Type, millis};
 use crate::routes::{Hop, Routes, node_and_class};
-use crate::spool::{Digest, Lane, Origin, Parcel, Slot};
+use crate::spool::{Digest, Kind, Lane, Origin, Parcel, Slot};
 
 /// The ranks in a peer's lane. They are odd, and a bundle's parts have the even rank before it.
 const ALERT_RANK: u64 = 1;
@@ -31,7 +32,7 @@ pub fn slot(routes: &Routes, parcel: &Parcel, bundle: &Bundle) -> Slot {
             (Lane::Peer(peer), rank)
         }
         // What another gateway sent must not go back into the mesh.
-        _ if parcel.origin == Origin::Mesh && !is_export(parcel, bundle) => (Lane::Stranded, 0),
+        _ if parcel.origin == Origin::Mesh && !is_export(parcel.origin, bundle) => (Lane::Stranded, 0),
         (_, Some(Hop::Gateway(node))) => (Lane::Mesh(node, if small { Class::Reading } else { Class::Bulk }), 0),
         (_, Some(Hop::Application))
             if matches!(parcel.origin, Origin::Peer(_))
@@ -54,15 +55,25 @@ pub fn class_of(routes: &Routes, origin: Origin, bundle: &Bundle) -> Option<Clas
     let primary = &bundle.primary;
     let is_from_beyond =
         bundle.block(Type::PreviousNode).is_some() && matches!(routes.hop(&primary.id.source), Some(Hop::Gateway(_)));
-    let was_message = origin == Origin::Mesh && primary.report_to.is_null() && !is_from_beyond;
+    let was_message =
+        is_adopted(origin, bundle) || (origin == Origin::Mesh && primary.report_to.is_null() && !is_from_beyond);
     let (_, class) = node_and_class(if was_message { &primary.id.source } else { &primary.destination })?;
     let (_, len) = bundle.span().ok()?;
     (!primary.flags.is_admin_record && len <= largest_of(class)).then_some(class)
 }
 
 /// Whether this gateway made it of a message. Another gateway names itself in all that it sends but its own records.
-pub fn is_export(parcel: &Parcel, bundle: &Bundle) -> bool {
-    parcel.origin == Origin::Mesh && !bundle.primary.flags.is_admin_record && bundle.block(Type::PreviousNode).is_none()
+pub fn is_export(origin: Origin, bundle: &Bundle) -> bool {
+    origin == Origin::Mesh && !bundle.primary.flags.is_admin_record && bundle.block(Type::PreviousNode).is_none()
+}
+
+/// Whether another gateway made it of a message.
+pub fn is_adopted(origin: Origin, bundle: &Bundle) -> bool {
+    origin == Origin::Mesh && !bundle.primary.flags.is_admin_record && Mark::of(bundle).is_some()
+}
+
+pub fn kind_of(routes: &Routes, origin: Origin, bundle: &Bundle) -> Kind {
+    Kind { origin, class: class_of(routes, origin, bundle), is_export: is_export(origin, bundle) }
 }
 
 fn largest_of(class: Class) -> u64 {

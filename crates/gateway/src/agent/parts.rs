@@ -6,12 +6,17 @@
 
 use std::time::Duration;
 
+use embermesh_node::api::MAX_LIFETIME;
 use embermesh_store::Full;
 
 use super::Agent;
-use crate::bp::millis;
+use crate::bp::{Bundle, millis};
 use crate::routes::PeerIndex;
 use crate::spool::{Digest, Lane, Origin, Parcel, Part, Slot, Ticket};
+
+/// What an export's fragments get beyond its lifetime. Those that the peer has must outlive the wait for the rest, and
+/// a fresh copy cannot save them, since the peer may drop it as a repeat.
+pub const JOINING_TIME: Duration = MAX_LIFETIME;
 
 impl Agent {
     pub(super) fn has_room_to_cut(&self, ticket: Ticket) -> bool {
@@ -71,14 +76,23 @@ impl Agent {
         }
     }
 
+    /// Whether the parts of an export that has just been renewed can still complete it.
+    pub(super) fn may_keep_parts(&mut self, whole: Ticket, renewed: &Bundle) -> bool {
+        let part = self.spool.parts_of(whole).next();
+        part.and_then(|part| self.load(part)).is_some_and(|(parcel, part)| {
+            part.primary.destination == renewed.primary.destination
+                && self.clock_ms < parcel.arrived_ms + millis(JOINING_TIME)
+                && self.age(&parcel, self.now()) < part.primary.lifetime
+        })
+    }
+
     fn queue_part(&mut self, parcel: &Parcel, whole: Ticket) {
-        if self.queues.slot(whole).is_some_and(|slot| slot.is_renewable) {
-            // A renewal begins it again, so that waits until the parts have had their time.
-            self.queues.hold_until(whole, parcel.arrived_ms + millis(self.settings.export.lifetime()));
-        }
         if let Some(slot) = self.queues.slot(whole) {
+            // An export's renewals decide when its parts end.
+            let expires_ms = if slot.is_renewable { u64::MAX } else { slot.expires_ms };
             // It goes before others of its kind, so that they are not all cut at once.
-            self.queues.insert(parcel.ticket, Slot { rank: slot.rank & !1, line: None, is_renewable: false, ..slot });
+            let slot = Slot { rank: slot.rank & !1, line: None, is_renewable: false, expires_ms, ..slot };
+            self.queues.insert(parcel.ticket, slot);
         }
     }
 

@@ -4,12 +4,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use embermesh_bundle::{Ranges, Wire};
+use embermesh_node::api::MAX_LIFETIME;
 
 use super::arrivals::{Arrival, origin_of};
+use super::labels::kind_of;
 use super::{Agent, Rejection, Sender, identity};
-use crate::bp::{Bundle, Eid, Id, ReasonCode, Type, Unacceptable, fragments};
+use crate::bp::{Bundle, Eid, Id, ReasonCode, Type, Unacceptable, fragments, millis};
 use crate::routes::Hop;
-use crate::spool::{Digest, Lane, Origin, Ticket};
+use crate::spool::{Digest, Lane, Origin, Slot, Ticket};
+
+/// A repeat that ends less than this much later is not worth writing.
+const OUTLIVED_BY_MS: u64 = 1_000;
 
 impl Agent {
     /// Keeps a fragment, or with the last one accepts the whole bundle.
@@ -34,11 +39,13 @@ impl Agent {
         if self.spool.knows(&identity_of_whole(&fragment)) {
             return Ok(Arrival::Copy);
         } else if total > 0 && arrived.covers(span.clone()) {
+            self.refresh_fragment(origin, set, &fragment, age);
             return Ok(Arrival::Part { is_new: false });
         }
         arrived.insert(span.clone());
         if !arrived.covers(0..total) {
-            self.require_room(origin, None).or_else(|full| self.may_overrun(origin, set).then_some(()).ok_or(full))?;
+            let room = self.require_room(kind_of(&self.routes, origin, &fragment));
+            room.or_else(|full| self.may_overrun(origin, set).then_some(()).ok_or(full))?;
             self.hold(origin, &fragment, age, Some(set))?;
             self.joining.insert(set, arrived);
             return Ok(Arrival::Part { is_new: true });
@@ -63,6 +70,21 @@ impl Agent {
         let arrival = self.accept(sender, hop, whole, age, !others.is_empty())?;
         others.into_iter().for_each(|(_, ticket)| self.discard(ticket));
         Ok(arrival)
+    }
+
+    /// A sender that begins again counts on its repeat to last, so that replaces a fragment which would end sooner.
+    fn refresh_fragment(&mut self, origin: Origin, set: Digest, repeat: &Bundle, age: Duration) {
+        let (Ok((span, _)), digest) = (repeat.span(), identity(repeat)) else { return };
+        let same_start = self.queues.ready_in(Lane::Joining(set)).filter(|&(offset, _)| offset == span.start);
+        let mut earlier = same_start.map(|(_, ticket)| ticket).collect::<Vec<_>>();
+        let left = repeat.primary.lifetime.saturating_sub(age).min(MAX_LIFETIME);
+        let ends_ms = self.clock_ms + millis(left);
+        let is_outlived = |slot: Slot| slot.expires_ms + OUTLIVED_BY_MS < ends_ms;
+        earlier.retain(|&it| self.queues.slot(it).is_some_and(is_outlived));
+        earlier.retain(|&it| self.load(it).is_some_and(|(parcel, _)| parcel.digest == digest));
+        if !earlier.is_empty() && self.hold(origin, repeat, age, Some(set)).is_ok() {
+            earlier.into_iter().for_each(|ticket| self.discard(ticket));
+        }
     }
 
     /// Before `span` is taken for a repeat, the fragments that brought it must still be there, and sound.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use embermesh_bundle::{Class, MessageId, NodeId};
 use embermesh_node::api::{Booking, Envelope, MAX_LIFETIME, Outcome, Refusal, Report, Submission};
 
+use super::handover::Mark;
+use super::labels::is_export;
 use super::{Agent, expired};
 use crate::bp::status::{Event, Subject};
 use crate::bp::{Bundle, ReasonCode, Unacceptable};
@@ -15,8 +17,7 @@ const MOST_IN_A_BATCH: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
 const NODE_REST_MS: u64 = 1_000;
 const RESUBMIT_AFTER_MS: u64 = 60_000;
-/// How long after a task's end the mesh may still say what became of it.
-const LAST_REPORT_AWAITED_MS: u64 = 86_400_000;
+const SLOWEST_RESUBMIT_MS: u64 = 3_600_000;
 const SHORTEST_LIFETIME: Duration = Duration::from_secs(1);
 
 pub type Batch = Vec<(Ticket, Submission)>;
@@ -77,29 +78,21 @@ impl Agent {
     fn accepted(&mut self, ticket: Ticket, message: MessageId) {
         if self.awaits_receipt(ticket) {
             // Its booking makes that the same message, and a node that has lost its disk then reports it again.
-            self.queues.release_at(ticket, self.clock_ms + RESUBMIT_AFTER_MS);
+            let booked_ms = self.spool.booked(ticket).filter(|_| !self.is_task(ticket)).map(|it| it.at.clock_ms);
+            let waited_ms = booked_ms.map_or(0, |booked_ms| self.clock_ms.saturating_sub(booked_ms));
+            self.queues.release_at(ticket, self.clock_ms + waited_ms.clamp(RESUBMIT_AFTER_MS, SLOWEST_RESUBMIT_MS));
+            self.note_submitted(ticket);
         } else {
             self.complete(ticket, Some(message));
         }
     }
 
-    /// Bundles reach another gateway in no order, so a task keeps its place in line until that gateway has it.
+    /// Bundles reach another gateway in no order, so a task keeps its place in line until that gateway has it. An export
+    /// stays to be sent afresh, in case its message expires.
     pub(super) fn awaits_receipt(&self, ticket: Ticket) -> bool {
-        self.queues
-            .slot(ticket)
-            .is_some_and(|it| it.is_task && matches!(it.lane, Lane::Mesh(to, _) if self.is_gateway(to)))
-    }
-
-    /// The task's time is over, but the other gateway may have had it. With no report, nothing can be said of it.
-    pub(super) fn await_last_report(&mut self, ticket: Ticket) {
-        let end_ms = self.load(ticket).map(|(parcel, bundle)| self.slot(&parcel, &bundle).expires_ms);
-        match end_ms.map(|end_ms| end_ms + LAST_REPORT_AWAITED_MS).filter(|&until_ms| until_ms > self.clock_ms) {
-            Some(until_ms) => {
-                self.queues.hold_until(ticket, until_ms);
-                self.queues.leave_line(ticket);
-            }
-            None => self.discard(ticket),
-        }
+        self.queues.slot(ticket).is_some_and(|it| {
+            (it.is_task || it.is_renewable) && matches!(it.lane, Lane::Mesh(to, _) if self.is_gateway(to))
+        })
     }
 
     /// The node gave no answer. The bookings make it safe to ask again.
@@ -125,19 +118,22 @@ impl Agent {
                 self.queues.release(ticket);
                 self.queues.pause(lane, self.clock_ms + NODE_REST_MS);
             }
-            _ => {
-                self.refused.insert(ticket);
-                self.set_aside(ticket, refusal);
-            }
+            _ => self.set_aside(ticket, refusal),
         }
     }
 
     pub fn handle_report(&mut self, report: &Report) {
         match (self.spool.booked_as(report.id), &report.outcome) {
-            (Some(ticket), Outcome::Expired) if self.awaits_receipt(ticket) => self.give_up(ticket, &expired()),
-            // Any other may be one whose acceptance was lost in a crash.
+            // It may be one whose acceptance was lost in a crash.
             (Some(ticket), outcome) if *outcome == Outcome::Delivered || !self.awaits_receipt(ticket) => {
                 self.complete(ticket, Some(report.id));
+            }
+            (Some(ticket), Outcome::Expired) if self.is_task(ticket) => self.fail(ticket),
+            (Some(ticket), _) if self.is_task(ticket) => self.note_submitted(ticket),
+            // The other gateway drops a repeat.
+            (Some(ticket), Outcome::Expired | Outcome::InDoubt) => {
+                self.spool.unbook(ticket);
+                self.queues.release(ticket);
             }
             _ => {}
         }
@@ -182,7 +178,7 @@ impl Agent {
     }
 
     fn submission(
-        &self,
+        &mut self,
         parcel: &Parcel,
         mut bundle: Bundle,
         to: NodeId,
@@ -191,20 +187,28 @@ impl Agent {
         let age = self.age(parcel, self.now());
         let left =
             bundle.primary.lifetime.checked_sub(age).filter(|&left| left >= SHORTEST_LIFETIME).ok_or_else(expired)?;
-        let booked = self.spool.booked(parcel.ticket);
+        let is_renewable = self.is_renewable(parcel, &bundle);
+        let booked = self.spool.booked(parcel.ticket).cloned();
         let envelope = Envelope {
             to,
             class,
-            lifetime: left.min(MAX_LIFETIME),
+            lifetime: if is_renewable { MAX_LIFETIME } else { left.min(MAX_LIFETIME) },
             key: Some(format!("bundle-{:032x}", parcel.digest.bits())),
-            booking: booked.and_then(|booked| booked.booking.parse().ok()),
+            booking: booked.as_ref().and_then(|booked| booked.booking.parse().ok()),
             receipt: self.awaits_receipt(parcel.ticket)
                 || (self.settings.status_reports && Subject::of(&bundle).wants_outcome()),
         };
         if !self.is_gateway(to) {
             return Ok(Submission { envelope, body: bundle.payload.data });
         }
-        self.stamp(parcel, &mut bundle, booked.map_or(self.batch_made, |booked| booked.at))?;
+        let at = booked.as_ref().map_or(self.batch_made, |booked| booked.at);
+        if is_renewable && booked.is_some() {
+            bundle = self.load_as_of(parcel.ticket, at).map_or(bundle, |(_, as_booked)| as_booked);
+        }
+        let task = self.spool.task(parcel.ticket);
+        let mark = (is_renewable || (task.is_some() && is_export(parcel.origin, &bundle))).then_some(Mark { task });
+        self.stamp(parcel, &mut bundle, at)?;
+        mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
         Ok(Submission { envelope, body: bundle.encode() })
     }
 }

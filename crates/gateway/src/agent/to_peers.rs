@@ -1,6 +1,8 @@
 //! What goes out to peers.
 
+use super::handover::Mark;
 use super::labels::{SMALL_RANK, URGENT_RANK, is_export};
+use super::parts::JOINING_TIME;
 use super::{Agent, SHORT_TRANSFER_BYTES, dating, expired};
 use crate::bp::custody::CUSTODY_BLOCK;
 use crate::bp::{Bundle, HopInfo, ReasonCode, Type, Unacceptable};
@@ -71,7 +73,8 @@ impl Agent {
         loop {
             let (parcel, mut bundle) = self.take(Lane::Peer(peer))?;
             // An export's flag is meant for later nodes, which could not keep custody of fragments.
-            let may_be_cut = !bundle.primary.flags.do_not_fragment || is_export(&parcel, &bundle);
+            let may_be_cut = !bundle.primary.flags.do_not_fragment || is_export(parcel.origin, &bundle);
+            Mark::take_from(&mut bundle);
             if self.spool.part(parcel.ticket).is_some() {
                 bundle.set_age(self.age(&parcel, self.now()));
             } else if let Err(cause) = self.stamp(&parcel, &mut bundle, self.now()) {
@@ -79,6 +82,10 @@ impl Agent {
                 continue;
             }
             match self.prepare(peer, &parcel, bundle, may_be_cut, limit_bytes) {
+                Ok(Some(_)) if !self.begin_offer(self.whole_of(parcel.ticket)) => {
+                    self.queues.release(parcel.ticket);
+                    return None;
+                }
                 Ok(outgoing) => return outgoing,
                 Err(why) => self.set_aside(parcel.ticket, why),
             }
@@ -86,8 +93,8 @@ impl Agent {
     }
 
     pub fn transferred(&mut self, peer: PeerIndex, ticket: Ticket, how: Transferred) {
-        if how == Transferred::Acknowledged {
-            self.refused.remove(&self.whole_of(ticket));
+        if matches!(how, Transferred::RefusedForNow | Transferred::NotAcceptable) {
+            self.handle_refused_offer(self.whole_of(ticket));
         }
         match how {
             Transferred::Acknowledged => match self.finish_part(ticket) {
@@ -112,10 +119,7 @@ impl Agent {
                 self.queues.release_at(ticket, self.clock_ms + REFUSED_RETRY_MS);
                 self.queues.pause(Lane::Peer(peer), self.clock_ms + PEER_REST_MS);
             }
-            Transferred::NotAcceptable => {
-                self.refused.insert(self.whole_of(ticket));
-                self.set_aside(ticket, "the peer refuses it");
-            }
+            Transferred::NotAcceptable => self.set_aside(ticket, "the peer refuses it"),
         }
     }
 
@@ -170,10 +174,9 @@ impl Agent {
         let wanted_bytes = limit_bytes.min(paced_bytes);
         if may_be_cut && bundle.payload.data.len() + EXPORT_HEADER_BYTES > wanted_bytes {
             bundle.primary.flags.do_not_fragment = false;
-            if self.queues.slot(ticket).is_some_and(|slot| slot.is_renewable) {
-                // Parts cannot be renewed, so they get beforehand the time that they may wait here.
+            if self.queues.slot(ticket).is_some_and(|slot| slot.is_renewable) && !bundle.primary.flags.is_fragment {
                 let primary = &mut bundle.primary;
-                primary.readdress(primary.destination.clone(), primary.lifetime + settings.export.lifetime());
+                primary.readdress(primary.destination.clone(), primary.lifetime + JOINING_TIME);
             }
         }
         if whole == ticket {

@@ -137,11 +137,13 @@ pub enum Record {
     },
     /// An exported task that was given up, and whose issuer is still to be told.
     Abandoned(MessageId),
+    /// A task that the next node may have.
+    Offered(Ticket),
 }
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
     5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
-    9 => Ahead(digest), 10 => Task { ticket, id }, 11 => Abandoned(id)
+    9 => Ahead(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket)
 });
 
 impl Record {

@@ -151,7 +151,7 @@ fn a_bundle_that_cannot_be_protected_is_refused_or_kept_and_never_acknowledged_a
         let Err(Rejection::Unacceptable(cause)) = rig.receive(0, &awkward) else { panic!("it was taken") };
         assert_eq!(cause.reason, ReasonCode::ConflictingSecurityOperation);
 
-        rig.agent.receive(Sender::Gateway { transit: HOUR / 60 }, &awkward.encode()).unwrap();
+        rig.agent.receive(Sender::Gateway { transit: HOUR / 60, left: HOUR }, &awkward.encode()).unwrap();
         assert_eq!(rig.sent_to(1), []);
         rig.wait(HOUR / 60);
         rig.restart_with(load(&settings_text("", "", ""), &[]).unwrap());

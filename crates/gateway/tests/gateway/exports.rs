@@ -1,5 +1,7 @@
 //! An export's source has heard `delivered`. So the export waits for its peer, or if it is a task, its issuer is told.
 
+use std::time::Duration;
+
 use embermesh_bundle::Class;
 use embermesh_gateway::agent::Transferred;
 use embermesh_gateway::bp::{Bundle, DTN_EPOCH_UNIX_MS};
@@ -11,9 +13,9 @@ fn export(rig: &mut Rig, class: Class, body: &[u8]) {
     rig.wait(SECOND);
 }
 
-/// A fragment has a day more, in which the others must leave.
+/// A fragment has 30 days more, in which the others must leave.
 fn assert_has_half_a_day(rig: &Rig, bundle: &Bundle) {
-    let (lifetime, more) = (bundle.primary.lifetime, 24 * HOUR * bundle.primary.flags.is_fragment.into());
+    let (lifetime, more) = (bundle.primary.lifetime, 720 * HOUR * bundle.primary.flags.is_fragment.into());
     assert!((12 * HOUR + more..=24 * HOUR + more).contains(&(lifetime - bundle.age().unwrap())));
     let created_ms = bundle.primary.id.timestamp.creation_time().map_or(0, |it| it.millisecs());
     let now_ms = (rig.now.wall_ms - DTN_EPOCH_UNIX_MS) as u64;
@@ -62,7 +64,7 @@ fn a_file_whose_first_fragments_have_expired_at_the_peer_goes_again_whole() {
     let mut rig = Rig::new("", "", "");
     export(&mut rig, Class::Bulk, &payload(300_000));
     rig.offer(0, 100_000, Transferred::Acknowledged).unwrap();
-    rig.wait(25 * HOUR);
+    rig.wait(721 * HOUR);
     let fragments = rig.sent_within(0, 100_000);
     fragments.iter().for_each(|fragment| assert_has_half_a_day(&rig, fragment));
     assert!(joined(fragments) == payload(300_000));
@@ -89,25 +91,74 @@ fn a_file_that_takes_most_of_a_lifetime_goes_once_and_each_fragment_has_time_to_
     }
 }
 
-/// Exports bulk until the share is full, or `most` have gone in.
-fn export_many(rig: &mut Rig, most: u64) {
-    let is_taken = |seq: &u64| rig.agent.export(&delivery(Class::Bulk, *seq, 30_000), 0, payload(30_000)).is_ok();
-    assert!((0..most).take_while(is_taken).count() > 0);
+/// Passes what is due, up to `most` transfers, to a gateway that joins fragments for node 41.
+fn pass_on(rig: &mut Rig, joiner: &mut Rig, most: usize) -> usize {
+    let sent = std::iter::from_fn(|| rig.offer(0, 100_000, Transferred::Acknowledged)).take(most);
+    sent.map(|fragment| joiner.receive(0, &fragment).unwrap()).count()
+}
+
+fn sender_and_joiner() -> (Rig, Rig) {
+    let text = settings_text("", r#"reaches = ["ipn:41"]"#, "").replace("ipn:100.7", "ipn:41.4");
+    (Rig::with(load(&text, &[]).unwrap()), Rig::new("", "", ""))
 }
 
 #[test]
-fn only_refused_exports_expire_and_only_when_their_room_is_wanted() {
-    for (is_refused, most, expire) in [(true, 99, true), (true, 1, false), (false, 99, false)] {
-        let mut rig = Rig::new("spool_bytes = 1048576\nmax_bundle_bytes = 65536", "", "");
-        export_many(&mut rig, most);
-        for hour in 0..50 {
-            assert!(hour >= 24 || rig.agent.expired_exports() == 0);
-            while is_refused && rig.offer(0, usize::MAX, Transferred::NotAcceptable).is_some() {}
-            rig.wait(HOUR);
-        }
-        assert_eq!(rig.agent.expired_exports() > 0, expire);
-        assert_eq!(rig.agent.has_room_for_the_mesh(), expire || most == 1);
+fn a_file_that_needs_many_lifetimes_on_the_link_goes_once() {
+    let (mut rig, mut joiner) = sender_and_joiner();
+    export(&mut rig, Class::Bulk, &payload(950_000));
+    for _ in 0..10 {
+        [&mut rig, &mut joiner].into_iter().for_each(|it| it.wait(30 * HOUR));
+        rig.wait(SECOND);
+        assert_eq!(pass_on(&mut rig, &mut joiner, 1), 1);
     }
+    assert!(joiner.bodies_sent_to_mesh() == [payload(950_000)]);
+    assert!(rig.sent_to(0).is_empty());
+}
+
+/// The peer takes the first of two fragments, and is then away.
+fn begin_large_export(rig: &mut Rig, joiner: &mut Rig, away: Duration) {
+    let file = delivery(Class::Bulk, 0, 8);
+    rig.agent.export(&file, 0, b"fire".to_vec()).unwrap();
+    rig.agent.export(&file, 4, b"line".to_vec()).unwrap();
+    assert_eq!(pass_on(rig, joiner, 1), 1);
+    [rig, joiner].into_iter().for_each(|it| it.wait(away));
+}
+
+#[test]
+fn the_first_fragments_of_a_large_export_outlive_the_peers_absence() {
+    let (mut rig, mut joiner) = sender_and_joiner();
+    begin_large_export(&mut rig, &mut joiner, 700 * HOUR);
+    assert_eq!(pass_on(&mut rig, &mut joiner, 9), 1);
+    assert_eq!(joiner.bodies_sent_to_mesh(), [b"fireline"]);
+}
+
+#[test]
+fn a_fragment_that_comes_again_with_longer_to_live_is_kept_for_that_long() {
+    let mut joiner = Rig::new("", "", "");
+    let cut = |lifetime| {
+        let mut whole = bundle("ipn:100.1", "ipn:41.4", 1, &payload(50_000));
+        whole.primary.readdress(eid("ipn:41.4"), lifetime);
+        whole.encode_fragments(31_000).unwrap().iter().map(|it| Bundle::decode(it).unwrap()).collect::<Vec<_>>()
+    };
+    let (first, second) = (cut(HOUR), cut(3 * HOUR));
+    [&first[0], &second[0]].into_iter().for_each(|fragment| joiner.receive(0, fragment).unwrap());
+    joiner.wait(2 * HOUR);
+    joiner.receive(0, &second[1]).unwrap();
+    assert!(joiner.bodies_sent_to_mesh() == [payload(50_000)]);
+}
+
+#[test]
+fn refused_exports_stay_and_keep_out_only_their_own_class() {
+    let mut rig = Rig::new("spool_bytes = 1048576\nmax_bundle_bytes = 65536", "", "");
+    let is_taken = |seq: &u64| rig.agent.export(&delivery(Class::Bulk, *seq, 30_000), 0, payload(30_000)).is_ok();
+    let count = (0..99).take_while(is_taken).count();
+    for _ in 0..100 {
+        while rig.offer(0, usize::MAX, Transferred::NotAcceptable).is_some() {}
+        rig.wait(HOUR);
+    }
+    assert!(!rig.agent.has_room_for_exports(Class::Bulk));
+    [Class::Task, Class::Alert, Class::Reading].into_iter().for_each(|class| export(&mut rig, class, b"fire"));
+    assert_eq!((rig.sent_to(0).len(), rig.agent.expired_exports()), (count + 3, 0));
 }
 
 #[test]
@@ -143,4 +194,40 @@ fn an_exported_task_that_its_peer_has_is_not_called_lost() {
     assert_eq!(rig.sent_to(0).len(), 1);
     rig.wait(25 * HOUR);
     assert_eq!(rig.agent.abandoned_tasks(), []);
+}
+
+#[test]
+fn a_task_fails_only_if_its_peer_has_refused_every_transfer() {
+    use Transferred::{Interrupted, NotAcceptable, RefusedForNow};
+    for loses_power in [false, true] {
+        for (answers, fails) in [
+            (&[Interrupted][..], false),
+            (&[Interrupted, RefusedForNow], false),
+            (&[RefusedForNow, Interrupted], false),
+            (&[RefusedForNow, NotAcceptable], true),
+        ] {
+            let mut rig = Rig::new("", "", "");
+            export(&mut rig, Class::Task, b"land");
+            for &how in answers {
+                rig.offer(0, usize::MAX, how).unwrap();
+                (how != Interrupted).then(|| rig.wait(10 * SECOND));
+                loses_power.then(|| rig.lose_power());
+            }
+            rig.wait(HOUR);
+            assert_eq!(
+                (rig.agent.abandoned_tasks().len(), rig.agent.expired_exports()),
+                (fails.into(), 1),
+                "{answers:?}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "its start has expired")]
+fn a_large_export_is_completed_after_its_peer_has_been_away_for_over_30_days() {
+    let (mut rig, mut joiner) = sender_and_joiner();
+    begin_large_export(&mut rig, &mut joiner, 800 * HOUR);
+    pass_on(&mut rig, &mut joiner, 9);
+    assert_eq!(joiner.bodies_sent_to_mesh(), [b"fireline"], "its start has expired");
 }

@@ -71,7 +71,7 @@ fn a_bundle_crosses_the_mesh_whole_and_older_by_its_time_there() {
     let mut far = Rig::with(
         load(&settings_text("", "", "").replace("ipn:300", "ipn:400").replace("ipn:200", "ipn:300"), &[]).unwrap(),
     );
-    far.agent.receive(Sender::Gateway { transit: 90 * SECOND }, &sent.body).unwrap();
+    far.agent.receive(Sender::Gateway { transit: 90 * SECOND, left: HOUR }, &sent.body).unwrap();
     let [arrived] = &far.sent_to(1)[..] else { panic!("one bundle") };
     assert_eq!((&arrived.primary, &arrived.payload), (&original.primary, &original.payload));
     assert_eq!(arrived.block(Type::Unrecognised(200)), original.block(Type::Unrecognised(200)));
@@ -89,7 +89,9 @@ fn a_peer_reaches_only_what_the_settings_allow() {
         assert_eq!(reason(send(0, to)), ReasonCode::NoKnownRouteToDestinationFromHere, "{to}");
     }
     send(1, "ipn:41.1").unwrap();
-    rig.agent.receive(Sender::Gateway { transit: SECOND }, &bundle("ipn:300.1", "ipn:41.1", 2, b"x").encode()).unwrap();
+    rig.agent
+        .receive(Sender::Gateway { transit: SECOND, left: HOUR }, &bundle("ipn:300.1", "ipn:41.1", 2, b"x").encode())
+        .unwrap();
     assert_eq!(rig.sent_to_mesh().len(), 1);
 }
 
@@ -374,7 +376,7 @@ fn the_fragments_of_an_export_share_a_date_even_across_a_crash() {
 fn a_report_is_dated_and_names_no_previous_node_and_a_foreign_bundle_keeps_its_time() {
     let mut rig = Rig::new("status_reports = true", "", "");
     let foreign = asking_for_reports(bundle("ipn:300.1", "ipn:100.1", 1, b"x"));
-    rig.agent.receive(Sender::Gateway { transit: SECOND }, &foreign.encode()).unwrap();
+    rig.agent.receive(Sender::Gateway { transit: SECOND, left: HOUR }, &foreign.encode()).unwrap();
     assert_eq!(rig.sent_to(0)[0].primary, foreign.primary);
     let report = Bundle::decode(&rig.sent_to_mesh()[0].1.body).unwrap();
     assert_eq!((created_unix_ms(&report), report.block(Type::PreviousNode)), (Some(rig.now.wall_ms), None));

@@ -68,7 +68,7 @@ fn what_another_gateway_sends_waits_for_a_route_and_goes_on_once() {
     let mut lost = bundle("ipn:300.1", "ipn:777.3", 1, b"x");
     lost.set(Type::PreviousNode, &eid("ipn:20.0"));
     for expected in [1, 0] {
-        rig.agent.receive(Sender::Gateway { transit: SECOND }, &lost.encode()).unwrap();
+        rig.agent.receive(Sender::Gateway { transit: SECOND, left: HOUR }, &lost.encode()).unwrap();
         rig.wait(SECOND);
         rig.restart_with(load(&settings_text("", "", "reaches = ['ipn:777']"), &[]).unwrap());
         assert_eq!(rig.sent_to(1).len(), expected);
@@ -168,7 +168,7 @@ fn nothing_that_went_before_its_turn_is_forgotten_until_then() {
 #[test]
 fn an_alert_gets_into_a_share_that_is_full() {
     let mut rig = Rig::new(SMALL_SPOOL, "", "");
-    rig.agent.export(&delivery(Class::Bulk, 0, 300_000), 0, payload(300_000)).unwrap();
+    rig.agent.export(&delivery(Class::Reading, 1, 300_000), 0, payload(300_000)).unwrap();
     assert_eq!(rig.agent.export(&delivery(Class::Reading, 0, 1), 0, vec![0]), Err(Rejection::Full));
     let taken = (0..1000).take_while(|&seq| rig.agent.export(&delivery(Class::Alert, seq, 1), 0, vec![0]).is_ok());
     assert!((1..20).contains(&taken.count()));

@@ -5,6 +5,7 @@ mod forwarding;
 mod keeping;
 mod parsers;
 mod rig;
+mod second_gateway;
 mod sessions;
 mod settings;
 mod tasks;

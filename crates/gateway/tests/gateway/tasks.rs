@@ -209,7 +209,7 @@ fn tasks_from_another_gateway_leave_in_order_whatever_their_sources_service() {
         let mut task = Bundle::new(id, eid("ipn:200.1"), Eid::Null, HOUR, b"land".to_vec());
         task.set_age(SECOND);
         task.set(Type::PreviousNode, &eid("ipn:20.0"));
-        rig.agent.receive(Sender::Gateway { transit: SECOND }, &task.encode()).unwrap();
+        rig.agent.receive(Sender::Gateway { transit: SECOND, left: HOUR }, &task.encode()).unwrap();
     }
     rig.offer(1, usize::MAX, Transferred::RefusedForNow).unwrap();
     rig.wait(SECOND);
