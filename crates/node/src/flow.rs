@@ -275,7 +275,12 @@ impl Flow {
     }
 
     pub fn sendable(&self) -> Ranges {
-        self.sound().without(self.embargoed()).without(&self.in_doubt)
+        self.mirrorable().without(&self.in_doubt)
+    }
+
+    /// What is in doubt goes no further, but needs its two disks for as long as the doubt lasts.
+    pub fn mirrorable(&self) -> Ranges {
+        self.sound().without(self.embargoed())
     }
 
     /// The pieces that are neither damaged nor resting.

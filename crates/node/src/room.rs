@@ -260,7 +260,9 @@ impl Room<'_> {
     /// How full the store may be for a neighbour's pieces.
     fn level_for(&self, id: FlowId, purpose: Purpose, first: u64) -> u64 {
         // Spares make way, so they do not count against a flow that is at its share.
-        let is_at_its_share = |flow: &Flow| flow.bytes() >= self.share(ONE_FLOW_SHARE) && purpose == Purpose::Forward;
+        let is_at_its_share = |flow: &Flow| {
+            flow.bytes() >= self.share(ONE_FLOW_SHARE) && matches!(purpose, Purpose::Forward | Purpose::Mirror)
+        };
         let counted = |flow: &Flow| if is_at_its_share(flow) { flow.bytes_of(&flow.owed()) } else { flow.bytes() };
         let flow_bytes = self.flows.get(&id).map_or(0, |flow| counted(flow));
         let ends_here = id.destination == self.me;

@@ -2,7 +2,7 @@
 
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::faults::Action::{StartApplication, StopApplication};
-use embermesh_node::api::Outcome::{Delivered, InDoubt, Overdue};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt, Overdue};
 use embermesh_node::api::Read;
 use embermesh_node::status::Trace;
 
@@ -133,7 +133,7 @@ fn every_blocker_is_named_and_no_task_that_only_waits() {
 
 #[test]
 fn a_doubt_that_its_issuer_has_forgotten_holds_up_new_tasks_and_is_named() {
-    for is_lacked in [false, true] {
+    for (is_lacked, wait_s) in [(false, 15.0), (true, 15.0), (false, HOUR_S), (true, HOUR_S)] {
         let mut mesh = pair();
         mesh.act(1, [StopApplication]);
         let old = mesh.send(1, 2, Class::Task, &[0; 5000], DAY_S).unwrap();
@@ -143,10 +143,17 @@ fn a_doubt_that_its_issuer_has_forgotten_holds_up_new_tasks_and_is_named() {
         mesh.act(1, WIPE.into_iter().chain([StartApplication]));
         is_lacked.then(|| lacks(&mut mesh, old));
         let new = mesh.task(1, 2, DAY_S);
-        mesh.meet(1, 2, HOUR_S);
+        mesh.meet(1, 2, wait_s);
         assert_eq!((mesh.inbox(2).len(), trace(&mut mesh, new).blocked_by.to_vec()), (0, vec![old]));
+        // In time the device makes the issuer its mirror, which can then report how the task ends.
+        let is_back = mesh.holds(1, old);
+        assert_eq!(is_back, wait_s == HOUR_S);
         release(&mut mesh, &[old]);
-        assert!(mesh.delivered(2) == [new] && mesh.outcomes(old).iter().all(|outcome| *outcome == InDoubt));
+        assert_eq!(mesh.delivered(2), [new]);
+        match is_back && is_lacked {
+            true => assert_eq!(mesh.outcomes(old), [InDoubt, Expired]),
+            false => assert!(mesh.outcomes(old).iter().all(|outcome| *outcome == InDoubt)),
+        }
     }
 }
 

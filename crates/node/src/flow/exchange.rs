@@ -143,20 +143,36 @@ impl Exchange {
 
     /// Ends whatever transfers `pieces` are in.
     pub(super) fn withdraw(&mut self, pieces: &Ranges) {
+        self.withdraw_by(|_| pieces);
+    }
+
+    fn withdraw_by<'a>(&mut self, pieces: impl Fn(Purpose) -> &'a Ranges) {
         self.transfers.retain(|transfer| {
-            transfer.open.subtract(pieces);
-            transfer.wanted.subtract(pieces);
+            transfer.open.subtract(pieces(transfer.purpose));
+            transfer.wanted.subtract(pieces(transfer.purpose));
             !transfer.open.is_empty()
         });
     }
 
+    /// The pieces that it mirrors, or has been asked to.
+    pub fn mirroring(&self) -> Ranges {
+        self.open(|purpose| purpose == Purpose::Mirror).union(&self.mirrors)
+    }
+
     pub fn forget(&mut self, pieces: &Ranges) {
-        self.withdraw(pieces);
+        self.forget_but_mirroring(pieces, &Ranges::default());
+    }
+
+    /// Forgets `pieces`, except that it mirrors those that are `doubted`, or has been asked to.
+    pub fn forget_but_mirroring(&mut self, pieces: &Ranges, doubted: &Ranges) {
+        let over = pieces.without(doubted);
+        self.withdraw_by(|purpose| if purpose == Purpose::Mirror { &over } else { pieces });
+        self.mirrors.subtract(&over);
         self.refusals.aside.remove(pieces);
         if pieces.contains(self.stale_below.wrapping_sub(1)) {
             self.stale_below = 0;
         }
-        let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.mirrors, &mut self.precedes];
+        let sets = [&mut self.has, &mut self.succeeds, &mut self.answers_for, &mut self.precedes];
         sets.into_iter().for_each(|set| set.subtract(pieces));
         [&mut self.expected, &mut self.awaits_notice, &mut self.awaits_go_ahead]
             .into_iter()
@@ -165,6 +181,7 @@ impl Exchange {
 
     pub fn is_idle(&self, now: Instant) -> bool {
         self.has.is_empty()
+            && self.mirrors.is_empty()
             && self.stale_below == 0
             && self.transfers.iter().all(|transfer| transfer.open.is_empty())
             && self.refusals.are_over(now)

@@ -32,7 +32,7 @@ const RETIRE_AFTER: Duration = MAX_LIFETIME.saturating_add(Duration::from_secs(8
 const ROOM_FOR_RETIRED: u64 = 16;
 
 pub enum Announcement {
-    Now { settled: Ranges, next_page_at: Option<Instant> },
+    Now { settled: Ranges, doubted: Ranges, next_page_at: Option<Instant> },
     Later(Instant),
 }
 
@@ -257,7 +257,10 @@ impl Destination<'_> {
             ledger.turn_page(flow)?;
         }
         let settled = ledger.published.arrived();
-        let waiting: u64 = flow.exchanges.iter().map(|exchange| exchange.has.intersection(&settled).count()).sum();
+        // A mirror is told that a doubt is over only once the notice can say how.
+        let doubted = ledger.published.in_doubt.without(&ledger.tally.in_doubt).union(&flow.in_doubt);
+        let untold = flow.exchanges.iter().map(|one| one.mirrors.without(&doubted).union(&one.has));
+        let waiting: u64 = untold.map(|pieces| pieces.intersection(&settled).count()).sum();
         if waiting == 0 {
             return None;
         }
@@ -268,7 +271,7 @@ impl Destination<'_> {
         if !id.class.is_urgent() {
             ledger.quiet_until = now + NOTICES_APART.max(pause);
         }
-        Some(Announcement::Now { settled, next_page_at: is_cut.then(|| now + PAGES_APART) })
+        Some(Announcement::Now { settled, doubted, next_page_at: is_cut.then(|| now + PAGES_APART) })
     }
 
     pub(super) fn retire_ledgers(&mut self) {

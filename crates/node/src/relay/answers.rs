@@ -34,6 +34,10 @@ impl Core {
                 neighbour.full_until = now + FULL_FOR;
             }
         }
+        if let Some((Reason::Needless, pieces)) = refused.as_ref().filter(|_| purpose == Purpose::Mirror) {
+            // It may have a lost disk's receipt for them, and would say so for as long as the doubt lasts.
+            flow.spend_mirror(&pieces.intersection(&flow.in_doubt));
+        }
         if !taken.is_empty() {
             neighbour.last_progress = Some(now);
             // The neighbour had them from elsewhere or has them from here; either way a copy is abroad.

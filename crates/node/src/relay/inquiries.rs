@@ -32,7 +32,8 @@ impl Core {
             // The asker brought these, so the last notice has crossed its query, or the next will answer it.
             query.pieces.subtract(&self.known_outcomes(id));
         }
-        query.pieces.subtract(&self.answer_with_notice(from, id, &query.pieces.clone()));
+        let settled = self.known_outcomes(id).intersection(&query.pieces);
+        query.pieces.subtract(&self.answer_with_notice(from, id, settled));
         if query.pieces.is_empty() {
             return;
         }

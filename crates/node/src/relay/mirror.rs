@@ -8,7 +8,7 @@ use embermesh_bundle::{Class, FlowId, NodeId, Ranges, Role, Seq};
 
 use super::outlook::Outlook;
 use crate::core::Core;
-use crate::flow::Absence;
+use crate::flow::{Absence, Flow};
 use crate::neighbour::Neighbour;
 use crate::notes::Note;
 use crate::wire::Purpose;
@@ -36,6 +36,13 @@ pub fn mirrors_for(class: Class) -> u8 {
     match class {
         Class::Task | Class::Alert | Class::Reading | Class::Control => 3,
         Class::Bulk => 2,
+    }
+}
+
+impl Flow {
+    pub(super) fn spend_mirror(&mut self, pieces: &Ranges) {
+        let may_make_more = self.holdings.set_mirrors(pieces, |mirrors| mirrors.saturating_sub(1));
+        self.repairable.subtract(&pieces.without(&may_make_more));
     }
 }
 
@@ -154,7 +161,11 @@ impl Outlook<'_> {
     }
 
     fn unpaired(&self, pieces: &Ranges) -> Ranges {
-        let mut unpaired = pieces.intersection(&self.flow.sendable());
+        let mut unpaired = pieces.intersection(&self.flow.mirrorable());
+        if self.next_hop().is_some() {
+            // Their destination has them, and will want them again if it loses them.
+            unpaired.subtract(&self.flow.in_doubt);
+        }
         for exchange in &self.flow.exchanges {
             unpaired.subtract(&exchange.mirrors);
             let asked = exchange.open(|purpose| purpose == Purpose::Mirror);
@@ -243,8 +254,7 @@ impl Core {
             let price = Duration::from_micros(airtime_us * u64::from(partner.contenders) * CHANNEL_PARTS);
             partner.mirrors_paid_at = partner.mirrors_paid_at.max(self.clock.now()) + price;
         }
-        let may_make_more = flow.holdings.set_mirrors(&new, |mirrors| mirrors.saturating_sub(1));
-        flow.repairable.subtract(&new.without(&may_make_more));
+        flow.spend_mirror(&new);
         if peer == id.source {
             self.return_outdated(id, pieces);
         }

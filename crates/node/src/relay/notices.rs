@@ -10,7 +10,7 @@ use crate::core::{Core, LinkCall, STALL};
 use crate::flow::Proof;
 use crate::keyring::Verified;
 use crate::neighbour::lane_of;
-use crate::wire::{Purpose, SharedNotice};
+use crate::wire::{Purpose, SharedNotice, Terms};
 
 /// A task that is younger has not been copied to other hubs.
 const SPREAD_AFTER_MS: u64 = 3000;
@@ -24,9 +24,16 @@ impl Core {
         }
     }
 
-    /// Sends `peer` a notice if one settles any of `pieces`, and returns those that it settles.
-    pub(super) fn answer_with_notice(&mut self, peer: NodeId, id: FlowId, pieces: &Ranges) -> Ranges {
-        let settled = self.known_outcomes(id).intersection(pieces);
+    /// The pieces that this node need not take on these terms. What is in doubt still needs a mirror.
+    pub(super) fn needless_on(&self, Terms { flow: id, purpose, .. }: Terms) -> Ranges {
+        match purpose == Purpose::Mirror && id.destination != self.me {
+            true => self.relay.board.get(id).map(Verified::needless).unwrap_or_default(),
+            false => self.known_outcomes(id),
+        }
+    }
+
+    /// Sends `peer` the notice that settles `settled`, if there are any, and returns them.
+    pub(super) fn answer_with_notice(&mut self, peer: NodeId, id: FlowId, settled: Ranges) -> Ranges {
         if !settled.is_empty()
             && let Some(notice) = self.notice_at_hand(id)
         {
@@ -93,13 +100,13 @@ impl Core {
             let mirrored = self.flows.get(&id).map(|flow| flow.kept().intersection(&settled));
             settled = handed_on.union(&mirrored.unwrap_or_default());
         }
-        self.pass_notice(id, &settled, Some(from), |_| Some(notice.clone()));
         let Some(flow) = self.flows.get_mut(&id) else { return };
         // What is in doubt is on one disk at its destination, so its keepers go on keeping it.
         // A source keeps what is given up too, until it has noted that a warning is still to come.
         let released = if id.source == self.me { Ranges::default() } else { given_up.clone() };
         let parked = flow.holdings.hand_over_in_doubt(&settled.without(&released), &verified);
         flow.in_doubt.add(&parked);
+        self.pass_notice(id, &settled, &parked, Some(from), |_| Some(notice.clone()));
         settled.subtract(&parked);
         self.shared().release(id, &settled, Proof::Notice(&verified));
         if id.source == self.me {
@@ -131,11 +138,13 @@ impl Core {
         leaving.fold(flow.active(), |all, exchange| all.union(&exchange.open(is_forward))).intersection(doubted)
     }
 
-    /// Gives a notice to each neighbour that has to do with the `settled` pieces, except the one it came from.
+    /// Gives a notice to each neighbour that has to do with the `settled` pieces, except the one it came from. Those that are
+    /// `doubted` stay here, and so do their mirrors.
     pub fn pass_notice(
         &mut self,
         id: FlowId,
         settled: &Ranges,
+        doubted: &Ranges,
         except: Option<NodeId>,
         notice: impl FnOnce(&mut Self) -> Option<SharedNotice>,
     ) {
@@ -149,17 +158,19 @@ impl Core {
         let mut upstream = Vec::new();
         for exchange in &mut flow.exchanges {
             let theirs = match self.tuning.notices {
-                true => exchange.has.union(&exchange.open(|_| true)).union(&exchange.awaited_outcomes(now)),
-                false => exchange.precedes.union(&exchange.mirrors).union(&exchange.awaited_outcomes(now)),
+                true => exchange.has.union(&exchange.open(|purpose| purpose != Purpose::Mirror)),
+                false => exchange.precedes.union(&exchange.mirrors.intersection(&exchange.has)),
             };
-            let theirs = theirs.intersection(settled);
+            // A mirror hears of a doubt once, or the notice would go round for ever.
+            let theirs = theirs.union(&exchange.mirroring().without(doubted));
+            let theirs = theirs.union(&exchange.awaited_outcomes(now)).intersection(settled);
             let is_concerned = !theirs.is_empty() && (exchange.peer != id.destination || splits_a_message);
             if Some(exchange.peer) != except && is_concerned {
                 concerned.push(exchange.peer);
                 let leads_back = exchange.peer == id.source || !exchange.precedes.intersection(settled).is_empty();
                 upstream.extend(leads_back.then_some(exchange.peer));
             }
-            exchange.forget(settled);
+            exchange.forget_but_mirroring(settled, doubted);
         }
         if let Some(notice) = (!concerned.is_empty()).then(|| notice(self)).flatten() {
             concerned.into_iter().for_each(|peer| self.send_notice(peer, notice.clone()));

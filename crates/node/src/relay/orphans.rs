@@ -3,7 +3,7 @@
 //! So a piece that has no mirror yet travels with the right to make one, and that right moves with its custody. A
 //! custodian that is left alone with such a piece, and cannot move it on, becomes its keeper.
 //!
-//! A destination can be left alone too, with a message that it has not answered. It cannot tell whether any keeper is
+//! A destination can be left alone too, with a message that it has not answered, or has in doubt. It cannot tell whether any keeper is
 //! left, so it makes mirrors of its own. Those may be needless, so they get little room, and make no more.
 
 use std::time::Duration;
@@ -21,6 +21,8 @@ const ADOPTED_AFTER: Duration = Duration::from_secs(60);
 /// The percent of a store that one neighbour's unanswered messages may take, and again its urgent ones. It is well under
 /// the levels at which a node stops carrying.
 const UNANSWERED_SHARE: u64 = 25;
+/// A carrier may take them far from the notice that frees their room. So there all neighbours have this between them.
+const CARRIERS_SHARE: u64 = 15;
 
 impl Flow {
     /// How many mirrors the taker of a piece may make.
@@ -36,7 +38,8 @@ impl Flow {
 
     /// Finds the whole messages that their destination has had alone at two chores running.
     fn review_alone(&mut self, clock: &Clock) {
-        let unshared = self.exchanges.iter().fold(self.sendable(), |left, exchange| left.without(&exchange.has));
+        let unshared =
+            self.exchanges.iter().fold(self.mirrorable(), |left, one| left.without(&one.has).without(&one.mirrors));
         let alone = match unshared.is_empty() {
             true => unshared,
             false => self.whole_messages(self.held()).map(Held::onward).collect::<Ranges>().intersection(&unshared),
@@ -55,14 +58,17 @@ impl Core {
         if purpose != Purpose::Mirror || from != id.destination || id.source == self.me {
             return None;
         }
-        if self.role.is_carrier() && self.scheme.is_roaming(self.now()) {
-            // It would take them away from where they are wanted, and from the notice that frees their room.
-            return Some(0);
-        }
         let is_alike = |other: &FlowId| other.source != self.me && other.class.is_urgent() == id.class.is_urgent();
-        let alike = self.flows.range(flows_to(from)).filter(|(other, _)| is_alike(other));
-        let kept_bytes = alike.map(|(_, flow)| flow.bytes_of(flow.kept())).sum();
-        Some((self.vault.store().capacity_bytes() / 100 * UNANSWERED_SHARE).saturating_sub(kept_bytes))
+        let (share, kept_bytes): (u64, u64) = if self.role.is_carrier() {
+            let alike = self.flows.iter().filter(|(other, _)| is_alike(other));
+            // Those that a source has asked for may make more, and have their own room.
+            let last = alike.flat_map(|(_, flow)| flow.among(flow.kept())).filter(|held| held.mirrors == 0);
+            (CARRIERS_SHARE, last.map(|held| u64::from(held.bytes)).sum())
+        } else {
+            let alike = self.flows.range(flows_to(from)).filter(|(other, _)| is_alike(other));
+            (UNANSWERED_SHARE, alike.map(|(_, flow)| flow.bytes_of(flow.kept())).sum())
+        };
+        Some((self.vault.store().capacity_bytes() / 100 * share).saturating_sub(kept_bytes))
     }
 
     pub(super) fn adopt_orphans(&mut self) {

@@ -84,8 +84,8 @@ impl Core {
         let retry_at = [self.destination().admit_messages(id), self.obey_controls(id)];
         let pause = self.notice_pause(id);
         let notice_at = match self.destination().poll_notice(id, pause) {
-            Some(Announcement::Now { settled, next_page_at }) => {
-                self.pass_notice(id, &settled, None, |core| core.destination().own_notice(id));
+            Some(Announcement::Now { settled, doubted, next_page_at }) => {
+                self.pass_notice(id, &settled, &doubted, None, |core| core.destination().own_notice(id));
                 next_page_at
             }
             Some(Announcement::Later(at)) => Some(at),

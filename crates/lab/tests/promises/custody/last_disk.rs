@@ -1,7 +1,7 @@
 //! What waits unread at its destination gets a new second disk when its last other holder is lost.
 
-use embermesh_bundle::Role::{Drone, Post, Sensor};
-use embermesh_lab::faults::Action::{Kill, StartApplication, StopApplication};
+use embermesh_bundle::Role::{Drone, Post, Sensor, Truck};
+use embermesh_lab::faults::Action::{Erase, Kill, Start, StartApplication, StopApplication};
 use embermesh_node::api::{Outcome, Read};
 
 use crate::*;
@@ -149,4 +149,68 @@ fn unread_reports_outlive_their_keeper_and_later_their_own_disk() {
         assert_eq!(mesh.outcomes(task), [Outcome::Delivered], "{loss:?}");
         assert_eq!(mesh.holdings(3), []);
     }
+}
+
+#[test]
+fn an_unread_message_is_mirrored_on_a_carrier_that_has_lately_met_somebody() {
+    for (class, bytes) in [(Class::Alert, 80), (Class::Reading, 300)] {
+        let mut mesh = Harness::new(&[Post, Sensor, Truck]);
+        mesh.run_for(30.0);
+        mesh.act(1, [StopApplication]);
+        (2..=3).for_each(|node| mesh.connect(1, node));
+        let id = mesh.send(2, 1, class, &vec![1; bytes], DAY_S).unwrap();
+        mesh.run_for(5.0);
+        mesh.act(2, [Kill]);
+        mesh.run_for(100.0);
+        assert!(outlives_the_disk_of_its_destination(&mut mesh, id), "{class:?}");
+    }
+}
+
+/// Post 1 has a reading of sensor 2 in doubt, and nobody else has a copy.
+fn with_a_doubt() -> (Harness, MessageId) {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor, Sensor, Sensor]);
+    let id = mesh.reading(2, 1, DAY_S);
+    mesh.run_for(30.0);
+    mesh.act(1, WIPE);
+    mesh.connect(1, 2);
+    mesh.await_doubt(id, 60.0);
+    mesh.run_for(5.0);
+    (mesh, id)
+}
+
+#[test]
+fn a_doubt_outlives_its_source_and_later_its_destinations_disk() {
+    for (loss, neighbour) in [(&WIPE[..], 2), (&[Kill], 3)] {
+        let (mut mesh, id) = with_a_doubt();
+        mesh.act(2, loss.to_vec());
+        mesh.connect(1, neighbour);
+        mesh.run_for(120.0);
+        mesh.act(1, WIPE);
+        mesh.await_doubt(id, 120.0);
+    }
+}
+
+#[test]
+fn a_doubt_outlives_its_destinations_disk_and_later_its_source() {
+    let (mut mesh, id) = with_a_doubt();
+    mesh.act(1, [Kill, Erase]);
+    mesh.connect(2, 3);
+    mesh.run_for(120.0);
+    mesh.act(2, [Kill]);
+    mesh.act(1, [Start]);
+    mesh.connect(1, 3);
+    mesh.await_doubt(id, 120.0);
+}
+
+#[test]
+fn a_doubt_gets_one_mirror_which_is_released_when_it_is_settled() {
+    let (mut mesh, id) = with_a_doubt();
+    mesh.act(2, [Kill]);
+    (3..=5).for_each(|node| mesh.connect(1, node));
+    mesh.run_for(HOUR_S);
+    let mirrors = |mesh: &Harness| (3..=5).filter(|&node| mesh.holds(node, id)).count();
+    assert_eq!(mirrors(&mesh), 1);
+    mesh.call(1, Request::SettleDoubt { had: vec![id], lacks: vec![] });
+    mesh.run_for(10.0);
+    assert_eq!(mirrors(&mesh), 0);
 }
