@@ -125,7 +125,8 @@ pub trait Store: Send {
     /// How many damaged records were met since opening.
     fn damaged_records(&self) -> u64;
 
-    /// Whether older files had been put over it when it was opened. Then whole commits are missing from its middle.
+    /// Whether, when it was opened, older files had been put over it or one had gone. Then whole commits may be missing
+    /// from its middle.
     fn was_overlaid(&self) -> bool;
 
     /// Whether the store needs a commit for its own sake: to reclaim space, or to empty a large buffer.

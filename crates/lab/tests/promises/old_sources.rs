@@ -86,10 +86,15 @@ fn a_copy_that_returns_to_its_source_casts_no_doubt_on_a_final_report() {
 #[test]
 fn a_backup_that_is_unpacked_over_the_store_takes_back_no_final_report() {
     // The backlog decides how much of the backup's last file was still to be written.
-    (0..200).step_by(20).for_each(unpack_a_backup_with);
+    (0..200).step_by(20).for_each(|backlog| unpack_a_backup_with(backlog, true));
 }
 
-fn unpack_a_backup_with(backlog: usize) {
+#[test]
+fn nor_does_a_backup_of_the_segments_alone() {
+    (0..200).step_by(20).for_each(|backlog| unpack_a_backup_with(backlog, false));
+}
+
+fn unpack_a_backup_with(backlog: usize, has_the_note: bool) {
     let mut mesh = Harness::new(&[Post, Sensor, Post]);
     mesh.readings(2, 3, backlog);
     let send = |mesh: &mut Harness, lifetime_s| {
@@ -110,7 +115,9 @@ fn unpack_a_backup_with(backlog: usize) {
         backup.read(file, 0, &mut bytes).unwrap();
         disk.create(file).and(disk.resize(file, 0)).and(disk.write(file, 0, &bytes)).and(disk.sync(file)).unwrap();
     }
-    mesh.disk(2).note_synced_end(backup.synced_end());
+    if has_the_note {
+        mesh.disk(2).note_synced(backup.synced());
+    }
     mesh.act(2, [Start]);
     mesh.run_for(60.0);
     // What it accepts from now on is warned of as ever.

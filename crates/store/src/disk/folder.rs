@@ -13,13 +13,13 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::journal::UndoJournal;
 use super::unsynced::{self, Change};
-use super::{Disk, Loss, lock, spares};
+use super::{Disk, Loss, Synced, lock, spares};
 use crate::{FORMAT_VERSION, OpenError};
 
 const RESERVE_NAME: &str = "reserve";
 const SYNCED_NAME: &str = "synced";
-/// An address and its checksum.
-pub(super) const SYNCED_BYTES: usize = 16;
+/// A [`Synced`] and its checksum.
+pub(super) const SYNCED_BYTES: usize = 24;
 const MAX_OPEN_FILES: usize = 8;
 /// The node asks for its free space far more often than the file system should be asked.
 const AVAILABLE_FRESH_FOR: Duration = Duration::from_millis(20);
@@ -178,13 +178,14 @@ impl Disk for FolderDisk {
         self.note(|| Ok(Change::SyncedFolder))
     }
 
-    fn note_synced_end(&self, end: u64) {
+    fn note_synced(&self, synced: Synced) {
         // The commit is safe without it, so a full disk must not fail that.
-        let _ = create_private(&self.path.join(SYNCED_NAME)).and_then(|file| file.write_all_at(&synced_note(end), 0));
+        let _ =
+            create_private(&self.path.join(SYNCED_NAME)).and_then(|file| file.write_all_at(&synced_note(synced), 0));
     }
 
-    fn synced_end(&self) -> u64 {
-        synced_end_in(&self.path)
+    fn synced(&self) -> Synced {
+        synced_in(&self.path)
     }
 
     fn available_bytes(&self) -> u64 {
@@ -257,15 +258,19 @@ impl unsynced::Files for &FolderDisk {
     }
 }
 
-fn synced_note(end: u64) -> Vec<u8> {
+fn synced_note(synced: Synced) -> Vec<u8> {
+    let mut note = [synced.end, synced.bytes].map(u64::to_le_bytes).concat();
     let mut checksum = crc64fast::Digest::new();
-    checksum.write(&end.to_le_bytes());
-    [end, checksum.sum64()].map(u64::to_le_bytes).concat()
+    checksum.write(&note);
+    note.extend(checksum.sum64().to_le_bytes());
+    note
 }
 
-pub(super) fn synced_end_in(path: &Path) -> u64 {
+pub(super) fn synced_in(path: &Path) -> Synced {
     let note = fs::read(path.join(SYNCED_NAME)).unwrap_or_default();
-    note.first_chunk().map(|end| u64::from_le_bytes(*end)).filter(|&end| note == synced_note(end)).unwrap_or(0)
+    let &[end, bytes, _] = note.as_chunks().0 else { return Synced::default() };
+    let synced = Synced { end: u64::from_le_bytes(end), bytes: u64::from_le_bytes(bytes) };
+    if note == synced_note(synced) { synced } else { Synced::default() }
 }
 
 fn identity(facts: fs::Metadata) -> (u64, u64) {

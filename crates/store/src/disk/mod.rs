@@ -24,6 +24,14 @@ pub(crate) const SMALL_FILES_BYTES: u64 = (site::TAG_CONTENT.len() + folder::SYN
 const PAGE_BYTES: u64 = 4096;
 pub(crate) const SECTOR_BYTES: u64 = 512;
 
+/// What the log was like when it was last synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Synced {
+    pub end: u64,
+    /// The length of all its segments, by which one that has gone, shrunk or come back shows.
+    pub bytes: u64,
+}
+
 /// A folder of numbered files. Reads come from the node's thread while a commit writes from another.
 ///
 /// A file's bytes and length are durable after `sync`; its creation and removal, after `sync_folder`.
@@ -51,10 +59,10 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_folder(&self) -> io::Result<()>;
 
     /// Notes, apart from the files, how far they are synced. It is not synced itself, so an earlier note may come back.
-    fn note_synced_end(&self, end: u64);
+    fn note_synced(&self, synced: Synced);
 
-    /// What was noted, or zero.
-    fn synced_end(&self) -> u64;
+    /// What was noted, or zeros.
+    fn synced(&self) -> Synced;
 
     /// How much more the disk would take. It must be cheap, and may be a moment old.
     fn available_bytes(&self) -> u64;

@@ -6,21 +6,21 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::Disk;
-use super::folder::{segment_name, segments_in, synced_end_in};
+use super::folder::{segment_name, segments_in, synced_in};
+use super::{Disk, Synced};
 use crate::{FORMAT_VERSION, OpenError};
 
 /// The files that a folder had when it was opened. Whatever recovery would write is left unwritten.
 pub struct PeekDisk {
     files: BTreeMap<u64, File>,
-    synced_end: u64,
+    synced: Synced,
 }
 
 impl PeekDisk {
     pub fn open(path: &Path) -> Result<Self, OpenError> {
         let unusable = |cause| OpenError::Folder { path: path.into(), cause };
         // Read first, or a running node would seem to have lost what it wrote meanwhile.
-        let synced_end = synced_end_in(path);
+        let synced = synced_in(path);
         let mut files = BTreeMap::new();
         for (found, file) in segments_in(path).map_err(unusable)? {
             if found != FORMAT_VERSION {
@@ -31,7 +31,7 @@ impl PeekDisk {
                 opened => _ = files.insert(file, opened.map_err(unusable)?),
             }
         }
-        Ok(Self { files, synced_end })
+        Ok(Self { files, synced })
     }
 }
 
@@ -74,10 +74,10 @@ impl Disk for PeekDisk {
         Ok(())
     }
 
-    fn note_synced_end(&self, _: u64) {}
+    fn note_synced(&self, _: Synced) {}
 
-    fn synced_end(&self) -> u64 {
-        self.synced_end
+    fn synced(&self) -> Synced {
+        self.synced
     }
 
     fn available_bytes(&self) -> u64 {

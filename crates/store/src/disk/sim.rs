@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::memory::Memory;
 use super::unsynced::{Change, Files, Loss, Unsynced};
-use super::{Disk, lock};
+use super::{Disk, Synced, lock};
 use crate::Commit;
 
 /// Smaller than a real folder's, since files cost nothing here and dead bytes cost memory.
@@ -46,7 +46,7 @@ struct Shared {
 struct State {
     files: Memory,
     reserve_bytes: u64,
-    synced_end: u64,
+    synced: Synced,
     unsynced: Unsynced,
     faults: Faults,
     stats: DiskStats,
@@ -276,15 +276,15 @@ impl Disk for SimDisk {
         Ok(())
     }
 
-    fn note_synced_end(&self, end: u64) {
+    fn note_synced(&self, synced: Synced) {
         let state = &mut *self.state();
         if state.faults.steps_until_cut != Some(0) {
-            state.synced_end = end;
+            state.synced = synced;
         }
     }
 
-    fn synced_end(&self) -> u64 {
-        self.state().synced_end
+    fn synced(&self) -> Synced {
+        self.state().synced
     }
 
     fn available_bytes(&self) -> u64 {

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use super::entry::{self, Address, HEADER_BYTES, Kind, MARK_BYTES, Mark};
-use crate::Disk;
+use crate::{Disk, Synced};
 
 /// A sync that does not lengthen its file spares the file system a journal commit, so small commits write over zeros.
 const ZEROS_AHEAD_BYTES: u64 = 32 << 10;
@@ -44,12 +44,23 @@ pub struct Batch {
     /// The segments to delete once the batch is durable.
     pub retired: Vec<u64>,
     pub retired_bytes: u64,
+    /// The length of the segments that are left then.
+    pub log_bytes: u64,
 }
 
 impl Batch {
     pub fn new(head: Head, split_bytes: u64, expected_bytes: usize) -> Self {
         let (bytes, chunks) = (Vec::with_capacity(expected_bytes), Vec::new());
-        Self { start: head.address, head, split_bytes, bytes, chunks, retired: Vec::new(), retired_bytes: 0 }
+        Self {
+            start: head.address,
+            head,
+            split_bytes,
+            bytes,
+            chunks,
+            retired: Vec::new(),
+            retired_bytes: 0,
+            log_bytes: 0,
+        }
     }
 
     pub fn head(&self) -> Head {
@@ -113,7 +124,7 @@ impl Batch {
             }
         }
         if !self.chunks.is_empty() {
-            disk.note_synced_end(self.head.address.0);
+            disk.note_synced(Synced { end: self.head.address.0, bytes: self.log_bytes });
         }
         for &file in &self.retired {
             disk.remove(file)?;

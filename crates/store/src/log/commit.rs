@@ -60,7 +60,8 @@ impl LogStore {
         batch.growth().for_each(|(segment, bytes)| self.segments.grow(segment, bytes));
         let grown_bytes = self.segments.total_bytes();
         self.segments.retire(&retired);
-        batch.retired_bytes = grown_bytes - self.segments.total_bytes();
+        batch.log_bytes = self.segments.total_bytes();
+        batch.retired_bytes = grown_bytes - batch.log_bytes;
         for (id, address) in placed {
             self.index.set_place(id, Place::Logged(address));
             self.segments.add_live(address, self.index.get(id).entry_bytes());

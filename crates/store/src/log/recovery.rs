@@ -7,8 +7,8 @@ use super::batch::{Head, drawing_on_reserve};
 use super::entry::{self, Address, HEADER_BYTES, Kind, Mark, Tombstone};
 use super::index::{Place, Slot};
 use super::segments::{Segments, merge_tombstones};
-use crate::Disk;
 use crate::disk::trim_zeros;
+use crate::{Disk, Synced};
 
 #[derive(Debug)]
 pub struct Recovered {
@@ -59,17 +59,25 @@ pub fn recover(disk: &dyn Disk) -> io::Result<Recovered> {
 
     // Addresses salt the checksums. A secret start keeps a record's contents from passing for entries after a tear.
     let start = || Address::start_of(disk.salt() % (Address::MAX_SEGMENT / 8));
-    let was_overlaid = survey.is_overlaid(Address(disk.synced_end()));
-    let damaged_end = survey.damaged_end(Address(disk.synced_end()));
+    let synced = disk.synced();
+    let was_overlaid = survey.is_overlaid(Address(synced.end));
+    let damaged_end = survey.damaged_end(Address(synced.end));
+    let is_as_noted = survey.committed_end() == Some(Address(synced.end));
     let end = damaged_end.or(survey.committed_end()).unwrap_or_else(start);
     let end = survey.erase_after(disk, end, damaged_end.is_some())?;
     survey.rewrite_last_commit(disk, end)?;
     disk.sync_folder()?;
+    survey.finish_retiring(disk)?;
+    let bytes = survey.files.iter().map(|file| file.1).sum();
+    let has_other_segments = is_as_noted && bytes != synced.bytes;
+    if has_other_segments && survey.gaps.is_empty() {
+        survey.gaps.push(end);
+    }
+    let was_overlaid = was_overlaid || has_other_segments;
     // The sign stays until the first commit, which has whatever is done about it.
     if !was_overlaid {
-        disk.note_synced_end(end.0);
+        disk.note_synced(Synced { end: end.0, bytes });
     }
-    survey.finish_retiring(disk)?;
     Ok(survey.replay(end, was_overlaid))
 }
 

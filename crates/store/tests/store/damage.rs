@@ -1,6 +1,6 @@
 //! A damaged store opens, confines the damage and counts it.
 
-use embermesh_store::{Damaged, Disk, LogStore, SimDisk, Store};
+use embermesh_store::{Damaged, Disk, LogStore, SimDisk, Store, Synced};
 use proptest::prelude::*;
 
 use crate::{LARGE_CAP, SMALL_CAP, commit, contents, fill, open, record, settle};
@@ -150,7 +150,7 @@ fn a_zeroed_or_cut_tail_rolls_back_to_a_commit() {
         for kept in 0..=length {
             let damaged = disk.snapshot();
             // A tear comes before the sync, and so before the note of it.
-            damaged.note_synced_end(0);
+            damaged.note_synced(Synced::default());
             damaged.resize(last, kept).unwrap();
             damaged.resize(last, if zeroed { length } else { kept }).unwrap();
             let mut store = open(&damaged, SMALL_CAP);
@@ -161,6 +161,44 @@ fn a_zeroed_or_cut_tail_rolls_back_to_a_commit() {
             reached = position;
         }
         assert_eq!(reached, states.len() - 1);
+    }
+}
+
+#[test]
+fn an_older_segment_that_goes_shrinks_or_comes_back_is_noticed() {
+    let (disk, _) = history();
+    let mut store = open(&disk, SMALL_CAP);
+    let (backup, first) = (disk.snapshot(), disk.list().unwrap()[0]);
+    let mut bytes = vec![0; backup.length(first).unwrap() as usize];
+    backup.read(first, 0, &mut bytes).unwrap();
+    // Twice, so that the tombstone which retired that segment goes too.
+    for _ in 0..2 {
+        let mut ids = Vec::new();
+        store.scan(&mut |id, _| ids.push(id));
+        ids.into_iter().for_each(|id| store.remove(id));
+        settle(&mut store);
+        fill(&mut store, 350, 10);
+    }
+    assert!(!disk.list().unwrap().contains(&first));
+    assert!(!open(&disk.snapshot(), SMALL_CAP).was_overlaid());
+
+    let oldest = disk.list().unwrap()[0];
+    let harms: [&dyn Fn(&SimDisk) -> std::io::Result<()>; 3] =
+        [&|disk| disk.remove(oldest), &|disk| disk.resize(oldest, 100), &|disk| {
+            disk.create(first).and(disk.write(first, 0, &bytes))
+        }];
+    for (case, harm) in harms.into_iter().enumerate() {
+        let harmed = disk.snapshot();
+        harm(&harmed).unwrap();
+        // A start that commits nothing must not use the sign up.
+        drop(open(&harmed, SMALL_CAP));
+        let mut store = open(&harmed, SMALL_CAP);
+        assert_eq!((store.was_overlaid(), store.damaged_records()), (true, 1), "{case}");
+        let mut live = None;
+        store.scan(&mut |id, _| live = Some(id));
+        store.remove(live.unwrap());
+        commit(&mut store);
+        assert!(!open(&harmed, SMALL_CAP).was_overlaid(), "{case}");
     }
 }
 
