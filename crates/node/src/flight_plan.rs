@@ -59,6 +59,14 @@ impl Core {
         self.scheme.follow_plan(&plan.visits, age, self.clock.now());
     }
 
+    /// A plan does not say which key signed it, so it goes when any of a post's is revoked.
+    pub fn drop_plan_if_post(&mut self, revoked: NodeId) {
+        if let Some((_, slot)) = self.flight_plan.take_if(|_| self.keyring.is_post(revoked)) {
+            self.vault.erase(slot);
+            self.scheme.follow_plan(&[], Duration::ZERO, self.clock.now());
+        }
+    }
+
     fn check_plan(&self, carrier: NodeId, visits: &[Visit]) -> Result<(), Refusal> {
         let fault_of = |&Visit { post, from_s, until_s }: &Visit| {
             if !self.keyring.is_post(post) {

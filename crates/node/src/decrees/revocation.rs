@@ -15,6 +15,7 @@ impl Core {
     pub(super) fn handle_revocation(&mut self, node: NodeId) {
         self.relay.forget_word_of(node, &self.keyring);
         self.source().review_lodgings(node);
+        self.drop_plan_if_post(node);
         for id in self.flows_of(node) {
             self.drop_revoked_pieces(id);
             if id.source == self.me {

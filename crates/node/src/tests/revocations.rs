@@ -8,7 +8,7 @@ use embermesh_trust::Ruling;
 use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 use crate::api::Outcome::Delivered;
-use crate::api::Request;
+use crate::api::{Request, Visit};
 
 /// Gives `node` new keys, and publishes both decrees `at` some nodes.
 fn rekey(mesh: &mut Mesh, node: u32, at: &[u32]) {
@@ -243,6 +243,26 @@ fn a_mirror_of_a_revoked_sensor_blames_nobody_and_falls_quiet() {
     mesh.run_for(600);
     assert_eq!((mesh.suspects(3), mesh.status(3).over_capacity), (vec![], false));
     assert_eq!(mesh.status(1).counters.rejected, rejected);
+}
+
+#[test]
+fn a_revoked_posts_flight_plan_is_no_longer_followed() {
+    let mut mesh = Mesh::new(&[Post, Truck, Post, Sensor], &[(1, 2)]);
+    let visits = vec![Visit { post: NodeId(3), from_s: 3600, until_s: 3700 }];
+    mesh.call(1, Request::Plan { carrier: NodeId(2), visits });
+    mesh.run_for(30);
+    let follows_a_plan = |mesh: &mut Mesh| {
+        let core = mesh.core(2);
+        let prospects = core.scheme.profile(Truck, core.clock.now()).prospects;
+        prospects.iter().any(|&(post, _)| post == NodeId(3))
+    };
+    mesh.publish(2, revocation(4));
+    assert!(follows_a_plan(&mut mesh));
+    mesh.publish(2, revocation(1));
+    assert!(!follows_a_plan(&mut mesh));
+    mesh.run_for(1);
+    mesh.start(2);
+    assert!(!follows_a_plan(&mut mesh));
 }
 
 #[test]
