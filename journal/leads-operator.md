@@ -21,7 +21,8 @@ Testers left these untried. "By reading" means that the code was read again, and
 | A store with no checksum note and no counted damage passes for whole. | Open, by reading. A backup of a running node must miss the segment that holds the note, which is nearly always the newest. A full store may have no such note, so its absence cannot count as a loss. |
 | Going back to 0.2.0 on a new folder and upgrading again says "put it back". | Not a loss, by reading: the node refuses to run, and `lost` takes the folder that is there. |
 | A post's folder or a spool that is restored over the present one may bring removed rows back. | Open, not tried. |
-| `check` as root passes files that the service's user cannot read. | Open, by reading. The node then does not start, and says why. |
+| `check` as root passes files that the service's user cannot read. | [Fixed](bug-check-passes-what-the-service-cannot-open.md). |
+| A revoked post's flight plan stays in force. | [Fixed](bug-revoked-posts-plan-stays.md). |
 | A successor in a new place is shown where the old node last was. | Open, not tried. It lasts until the successor reports a position. |
 | A power cut between the package's two scripts; the units under systemd. | Not tried. |
 | A revoked node's own `status` gives no reason for having no neighbours. | Open. Nobody talks to it, so it seldom has the decree. |

@@ -1,11 +1,15 @@
 //! `embermesh check`
 
-use std::path::PathBuf;
+use std::ffi::CString;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::Context;
 use embermesh_daemon::Daemon;
+use nix::unistd::{self, AccessFlags, Uid, User};
 
-use crate::node::AllSettings;
+use crate::node::{AllSettings, PACKAGE_SETTINGS};
+use crate::target::DEFAULT_SOCKET;
 use crate::words::list;
 
 #[derive(clap::Args)]
@@ -18,11 +22,31 @@ pub struct Args {
     credentials: Option<PathBuf>,
 }
 
-pub fn run(Args { node: args, credentials }: Args) -> anyhow::Result<ExitCode> {
+const PACKAGE_USER: &str = "embermesh";
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    // Root can open what the service cannot, such as a file that root has just copied into place.
+    let is_for_the_service = Uid::effective().is_root() && args.node.settings == Path::new(PACKAGE_SETTINGS);
+    let user = if is_for_the_service { User::from_name(PACKAGE_USER)? } else { None };
+    let Some(user) = user.filter(|user| !user.uid.is_root()) else { return check(args) };
+    unistd::initgroups(&CString::new(user.name)?, user.gid)?;
+    unistd::setgid(user.gid)?;
+    unistd::setuid(user.uid)?;
+    check(args).with_context(|| format!("as the user {PACKAGE_USER}, who runs the node"))
+}
+
+fn check(Args { node: args, credentials }: Args) -> anyhow::Result<ExitCode> {
     let AllSettings { mut settings, post } = AllSettings::read(&args.settings)?;
     settings.credentials = credentials.unwrap_or(settings.credentials);
     let credentials = Daemon::check(&settings)?;
     Daemon::check_store(&settings, &credentials)?;
+    // The package's unit makes the folder of the usual socket when it starts.
+    let socket_folder =
+        settings.api.socket.parent().filter(|&folder| Some(folder) != Path::new(DEFAULT_SOCKET).parent());
+    for folder in socket_folder.into_iter().chain([&*settings.data]) {
+        unistd::access(&Path::new(".").join(folder), AccessFlags::W_OK)
+            .with_context(|| format!("cannot write in {}", folder.display()))?;
+    }
     post.iter().try_for_each(|post| post.check(&settings))?;
     let me = credentials.certificate();
     let tasks = if me.issuer { "may" } else { "may not" };

@@ -11,10 +11,12 @@ use embermesh_daemon::settings::{Settings, SettingsFile};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+pub const PACKAGE_SETTINGS: &str = "/etc/embermesh/node.toml";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's settings file
-    #[arg(long, value_name = "PATH", default_value = "/etc/embermesh/node.toml")]
+    #[arg(long, value_name = "PATH", default_value = PACKAGE_SETTINGS)]
     pub settings: PathBuf,
 }
 

@@ -12,6 +12,8 @@ use embermesh_client::tls::{self, Authorities};
 use embermesh_client::{Address, Client, Error};
 use serde::Serialize;
 
+pub const DEFAULT_SOCKET: &str = "/run/embermesh/api.sock";
+
 /// `EX_TEMPFAIL`, which tells a script that the same command can succeed later.
 const TRY_AGAIN: u8 = 75;
 
@@ -19,7 +21,7 @@ const TRY_AGAIN: u8 = 75;
 #[command(next_help_heading = "Node")]
 pub struct Target {
     /// The node's Unix socket
-    #[arg(long, short, value_name = "PATH", env = "EMBERMESH_SOCKET", default_value = "/run/embermesh/api.sock")]
+    #[arg(long, short, value_name = "PATH", env = "EMBERMESH_SOCKET", default_value = DEFAULT_SOCKET)]
     socket: PathBuf,
     /// Connect over TCP instead; write https://HOST:PORT for TLS
     #[arg(long, value_name = "HOST:PORT", requires = "token_file")]

@@ -187,15 +187,19 @@ async fn the_status_goes_on_counting_while_the_disk_is_away() {
     assert_eq!(after.radios[0].name, "field");
 }
 
-/// Runs `script` on a machine of its own that has the package's settings and user.
 fn on_a_machine(folder: &Path, script: &str) {
-    let setup = format!(
+    sh(folder, &machine_script(script));
+}
+
+/// Runs `script` on a machine of its own that has the package's settings and user.
+fn machine_script(script: &str) -> String {
+    format!(
         "ln -s {BINARY} embermesh; export PATH=$PWD:{PACKAGING}:$PATH
         mount -t tmpfs etc /etc; mount -t tmpfs lib /var/lib
         echo embermesh:x:0:0::/: >/etc/passwd; echo embermesh:x:0: >/etc/group
-        mkdir /etc/embermesh; cp {PACKAGING}/node.toml /etc/embermesh"
-    );
-    sh(folder, &format!("{setup}\n{script}"));
+        mkdir /etc/embermesh; cp {PACKAGING}/node.toml /etc/embermesh
+        {script}"
+    )
 }
 
 #[tokio::test]
@@ -215,6 +219,44 @@ async fn adopting_the_wrong_folder_leaves_the_credentials_alone() {
         done
         [ -e nodes/2/credentials ]";
     on_a_machine(rig.root(), script);
+}
+
+#[tokio::test]
+async fn a_folder_that_is_adopted_before_its_card_is_mounted_stays_whole() {
+    if !is_inside("procedures::a_folder_that_is_adopted_before_its_card_is_mounted_stays_whole") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    rig.start(2, "").await.client.submit(reading(1, b"kept")).await.unwrap();
+    let script = "sed -i 's,/var/lib/embermesh/data,/var/lib/card,' /etc/embermesh/node.toml
+        echo 'LABEL=card /var/lib/card ext4 nofail 0 2' >/etc/fstab
+        embermesh-adopt nodes/2 && exit 1
+        [ -z \"$(ls -A /var/lib/card)\" ]
+        mount -t tmpfs card /var/lib/card
+        embermesh-adopt nodes/2
+        grep -l kept /var/lib/card/*.log; [ ! -e nodes/2/data ]
+        sed -i s,/run/embermesh/,/run/embermsh/, /etc/embermesh/node.toml
+        embermesh check 2>&1 | grep 'cannot write in /run/embermsh'";
+    on_a_machine(rig.root(), script);
+}
+
+/// Only a real root has a second user to become.
+#[test]
+fn check_fails_files_that_root_has_left_closed_to_the_service() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    let script = "echo embermesh:x:4556:4556::/: >/etc/passwd; echo embermesh:x:4556: >/etc/group
+        embermesh-adopt nodes/1; embermesh check
+        for file in /etc/embermesh/credentials /var/lib/embermesh/data/*.log /var/lib/embermesh/data; do
+            chmod 755 /var/lib/embermesh/data; chown 0 $file
+            embermesh check 2>said && exit 1
+            grep 'as the user embermesh' said
+            chown 4556 $file; embermesh check
+        done";
+    fs::write(rig.root().join("script"), machine_script(script)).unwrap();
+    sh(rig.root(), "unshare --mount sh -e script");
 }
 
 #[test]
