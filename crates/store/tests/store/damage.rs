@@ -183,10 +183,9 @@ fn an_older_segment_that_goes_shrinks_or_comes_back_is_noticed() {
     assert!(!open(&disk.snapshot(), SMALL_CAP).was_overlaid());
 
     let oldest = disk.list().unwrap()[0];
-    let harms: [&dyn Fn(&SimDisk) -> std::io::Result<()>; 3] =
-        [&|disk| disk.remove(oldest), &|disk| disk.resize(oldest, 100), &|disk| {
-            disk.create(first).and(disk.write(first, 0, &bytes))
-        }];
+    let harms: [&dyn Fn(&SimDisk) -> _; 3] = [&|disk| disk.remove(oldest), &|disk| disk.resize(oldest, 100), &|disk| {
+        disk.create(first).and(disk.write(first, 0, &bytes))
+    }];
     for (case, harm) in harms.into_iter().enumerate() {
         let harmed = disk.snapshot();
         harm(&harmed).unwrap();
