@@ -25,6 +25,6 @@ These are copies, and not custody. We first meant to hand custody to the informa
 
 **Cost.** Spare copies along the way of the news after a jam lifts, of what is five minutes old and unconfirmed. A lone carrier copies what is late to every island on its round.
 
-**Still open.** Islands of more than 32 sensors (`a_task_crosses_a_large_island_between_links_that_are_never_both_up`, expected to fail), and two carriers that share only an island while each meets others.
+**Left open then,** and [since narrowed](bug-stranded-across-a-large-island.md) to devices that send nothing. Islands of more than 32 sensors (`a_task_crosses_a_large_island_between_links_that_are_never_both_up`, expected to fail), and two carriers that share only an island while each meets others.
 Lifting either condition is a one-word change, but the rule then floods the fleet. A holder cannot tell a device beyond a link that is down from one that has burnt, so every task or file for a burnt device would go to all 4,000 sensors.
 A bounded cure needs sensors to advertise where a link comes and goes, which is a new kind of route.

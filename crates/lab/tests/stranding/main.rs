@@ -1,6 +1,7 @@
 //! Nothing waits for ever while contacts that could carry it keep coming, and nor does its receipt.
 
 mod chains;
+mod crossings;
 mod ferries;
 mod flapping;
 mod random;

@@ -1,6 +1,7 @@
 //! Paths that are whole, and must be found.
 
 use embermesh_bundle::Role;
+use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 
 use crate::*;
 
@@ -48,5 +49,30 @@ fn a_route_is_mended_more_than_two_hundred_hops_from_the_post() {
         let id = send(&mut mesh, end, POST, Class::Reading);
         assert!(arrives_within(&mut mesh, 90.0, id));
         mesh.connect(end - 1, end);
+    }
+}
+
+#[test]
+fn the_receipt_of_a_file_comes_though_the_file_was_also_lifted_away_from_the_post() {
+    let (relay, source, truck) = (2, 3, 5);
+    for is_ring in [false, true] {
+        let mut mesh = Harness::new(&[vec![Role::Post], vec![Role::Sensor; 3], vec![Role::Truck]].concat());
+        connect(&mut mesh, &line((POST..=truck).chain(is_ring.then_some(source))));
+        mesh.act(POST, [StopApplication]);
+        mesh.run_for(20.0);
+        let file = send(&mut mesh, source, POST, Class::Bulk);
+        mesh.run_for(2.0);
+        mesh.cut(relay, source);
+        assert!(mesh.run_until(60.0, |mesh| !mesh.holdings(truck).is_empty()));
+        mesh.run_for(15.0);
+        mesh.connect(relay, source);
+        mesh.run_for(20.0);
+        for action in [Kill, Start] {
+            mesh.act(relay, [action]);
+            mesh.run_for(10.0);
+        }
+        mesh.act(POST, [StartApplication]);
+        mesh.run_for(90.0);
+        assert_eq!(outstanding(&mesh, &[file]), NOTHING);
     }
 }

@@ -87,7 +87,11 @@ impl Core {
         let is_busy =
             self.role.is_carrier() && self.scheme.is_roaming(now) && self.lone_from().is_none_or(|at| at > now);
         let concerns_all = may_want_copies || !is_busy;
-        let concerned = self.flows.iter().filter(|(_, flow)| concerns_all || !flow.kept().is_empty());
+        let crossings = self.posts_known_only_to(from);
+        let concerned = self
+            .flows
+            .iter()
+            .filter(|(id, flow)| concerns_all || !flow.kept().is_empty() || crossings.contains(&id.destination));
         self.dirty.extend(concerned.map(|(&id, _)| id));
     }
 

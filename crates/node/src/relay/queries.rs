@@ -52,10 +52,15 @@ impl Query {
         Self { flow, pieces, is_entrusted: false, hops: 0 }
     }
 
-    /// Asks each neighbour about the pieces that were left to it, and keeps the rest.
-    fn follow_holders<'a>(&mut self, exchanges: impl Iterator<Item = &'a Exchange>, out: &mut Outgoing) {
-        for exchange in exchanges {
-            let mut pieces = self.pieces.extract(&exchange.left_to_it());
+    /// Asks each neighbour but the `asker` about the pieces that were left to it, and keeps the rest.
+    fn follow_holders(&mut self, flow: &Flow, asker: Option<NodeId>, via: Option<NodeId>, out: &mut Outgoing) {
+        for exchange in flow.exchanges.iter().filter(|exchange| Some(exchange.peer) != asker) {
+            let mut theirs = exchange.left_to_it();
+            if via.is_some_and(|via| via != exchange.peer) {
+                // No holder moves these, so a chain that once led away from the route still does.
+                theirs.subtract(&flow.at_destination);
+            }
+            let mut pieces = self.pieces.extract(&theirs);
             if exchange.peer == self.flow.destination && self.flow.class == Class::Reading {
                 // The chain ends there, and its answer to these is only waiting for the air that a query would take.
                 pieces.subtract(&exchange.open(Purpose::moves_custody));
@@ -134,9 +139,9 @@ impl Flow {
             let doubted = Backoff::poll(&mut timers.doubted, now, LONGEST_WAIT_IN_DOUBT, || self.in_doubt.clone());
             timers.resend_at.take_if(|_| !doubted.is_empty());
             let silent =
-                Backoff::poll(&mut timers.unconfirmed, now, LONGEST_WAIT, || self.unconfirmed(id.source == me));
+                Backoff::poll(&mut timers.unconfirmed, now, LONGEST_WAIT, || self.unconfirmed(id.source == me, via));
             let mut query = Query::new(id, silent.union(&doubted));
-            query.follow_holders(self.exchanges.iter(), out);
+            query.follow_holders(self, None, Some(via), out);
             query.send(via, out);
         } else {
             (timers.unconfirmed, timers.doubted) = (None, None);
@@ -148,13 +153,17 @@ impl Flow {
     }
 
     /// The pieces that are with others or have been refused, and that no holder before this one will ask about.
-    fn unconfirmed(&self, is_source: bool) -> Ranges {
+    fn unconfirmed(&self, is_source: bool, via: NodeId) -> Ranges {
         // Their destination would only ask for those that are too old again and again.
         let mut pieces = self.sendable().without(&self.too_old).without(&self.active().without(&self.refused()));
         // These have been asked for, and only wait for their turn.
         self.exchanges.iter().flat_map(|exchange| &exchange.transfers).for_each(|one| pieces.subtract(&one.wanted));
         // One that has been handed them back is no longer before it, and may since have dropped them as cancelled.
-        let asked_about = self.exchanges.iter().map(|exchange| exchange.precedes.without(&exchange.succeeds));
+        let asked_about = self.exchanges.iter().map(|exchange| {
+            let theirs = exchange.precedes.without(&exchange.succeeds);
+            // The next hop asks along the route for what has arrived, and not back here.
+            if exchange.peer == via { theirs.without(&self.at_destination) } else { theirs }
+        });
         if is_source { pieces } else { asked_about.fold(pieces, |left, theirs| left.without(&theirs)) }
     }
 
@@ -188,7 +197,7 @@ impl Flow {
         query.hops = hops;
         // Whoever is about to send pieces need not hear from those who are sending them already.
         if query.is_entrusted || id.class == Class::Bulk {
-            query.follow_holders(self.exchanges.iter().filter(|exchange| exchange.peer != from), &mut relayed.out);
+            query.follow_holders(self, Some(from), onward, &mut relayed.out);
         }
         let here = self.sound();
         let (unclaimed, reply) = self.answer_query(from, &mut query, &here, onward.is_none(), now);

@@ -1,7 +1,7 @@
 //! Where no carrier comes, the only ways out are fixed links that come and go. Nobody knows where those are, or when.
 //!
 //! What is for a post retraces that post's news. A device sends no news, so what is for one goes to every sensor of a
-//! small island, and waits there for any link.
+//! small island, and waits there for any link. Elsewhere it follows the device's [tracks](super::tracks).
 //!
 //! Carriers that come may be no use either. So what has long waited for them takes the same ways, as spare copies.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{FlowId, Instant, NodeId, Role};
 use embermesh_routing::company::link_cost;
-use embermesh_routing::{Hop, LATE};
+use embermesh_routing::{Encounter, Hop, LATE};
 
 use crate::core::Core;
 use crate::neighbour::Neighbour;
@@ -33,6 +33,9 @@ const FAR_HOPS: u32 = 16;
 #[derive(Default)]
 pub(super) struct Surroundings {
     carriers: Carriers,
+    /// Those that are in reach, and when the last of them came.
+    nearby: Vec<NodeId>,
+    carrier_came_at: Instant,
     sensors: usize,
     is_large: bool,
     /// For a post, the next hop toward a carrier that may be too far off to swap copies with.
@@ -69,7 +72,12 @@ impl Carriers {
 impl Core {
     pub(super) fn review_surroundings(&mut self) {
         let (now, around) = (self.now(), &mut self.relay.surroundings);
-        if self.router.hubs().any(|(hub, _)| !self.keyring.is_post(hub)) {
+        let nearby: Vec<_> = self.router.hubs().map(|(hub, _)| hub).filter(|&hub| !self.keyring.is_post(hub)).collect();
+        if nearby.iter().any(|carrier| !around.nearby.contains(carrier)) {
+            around.carrier_came_at = now;
+        }
+        around.nearby = nearby;
+        if !around.nearby.is_empty() {
             around.carriers = Carriers::InReach;
         } else if matches!(around.carriers, Carriers::InReach) {
             around.carriers = Carriers::LeftAt(now);
@@ -114,7 +122,10 @@ impl Core {
         }
         let by_island = || match self.role {
             Role::Sensor if self.outlives_shares(id) && self.relay.uplink == Some(taker.node) => Some(Instant::ZERO),
-            _ => self.lone_from().filter(|_| taker.role == Role::Sensor),
+            _ if taker.role != Role::Sensor => None,
+            _ if self.relay.tracks.leads_to(id.destination) == Some(taker.node) => Some(Instant::ZERO),
+            _ if self.posts_known_only_to(taker.node).contains(&id.destination) => Some(Instant::ZERO),
+            _ => self.lone_from(),
         };
         match self.keyring.is_post(id.destination) {
             true => self.retracing(id.destination, taker),
@@ -128,17 +139,31 @@ impl Core {
         self.secluded_from().filter(|_| self.role.is_carrier() && self.scheme.is_roaming(self.now()))
     }
 
+    /// The posts that a sensor has news of, and this roaming carrier has not. Other carriers must call there, which no
+    /// chain of meetings joins to this one.
+    pub(super) fn posts_known_only_to(&self, sensor: NodeId) -> Vec<NodeId> {
+        let now = self.now();
+        let is_passing =
+            |one: &Encounter| one.role == Role::Sensor && self.role.is_carrier() && self.scheme.is_roaming(now);
+        let passed = self.neighbours.get(&sensor).and_then(|one| one.encounter()).filter(is_passing);
+        let posts = passed.into_iter().flat_map(|one| &one.profile.prospects).map(|&(post, _)| post);
+        posts.filter(|&post| self.scheme.expected_wait(post, now).is_none()).collect()
+    }
+
     fn secluded_from(&self) -> Option<Instant> {
         self.relay.surroundings.carriers.absent_by(SECLUDED_AFTER)
     }
 
-    /// News that came as a fixed link did has probably crossed it, whatever carriers are about.
+    /// News that came as a fixed link did has probably crossed it, whatever carriers are about. A large island does
+    /// not notice such a link, so there it is enough that no carrier came with the news.
     fn retracing(&self, post: NodeId, taker: &Neighbour) -> Option<LastResort> {
         let around = &self.relay.surroundings;
-        let (informant, heard_at) = self.informant(post).filter(|_| !around.is_large)?;
-        let came_with_link = heard_at < around.joined_at? + NEWS_SPREADS_WITHIN;
-        (informant == taker.node && came_with_link)
-            .then_some(LastResort { from: heard_at + ADVERT_WITHIN, min_age: RETRACED_AFTER })
+        let (informant, heard_at) = self.informant(post)?;
+        let (came_with_link, min_age) = match around.is_large {
+            true => (heard_at >= around.carrier_came_at + NEWS_SPREADS_WITHIN, LATE),
+            false => (heard_at < around.joined_at? + NEWS_SPREADS_WITHIN, RETRACED_AFTER),
+        };
+        (informant == taker.node && came_with_link).then_some(LastResort { from: heard_at + ADVERT_WITHIN, min_age })
     }
 
     fn flooding(&self, id: FlowId, taker: &Neighbour) -> Option<LastResort> {
