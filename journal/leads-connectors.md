@@ -19,7 +19,7 @@ Models found all of these, most by reading. "Fixed" names its entry, as bug-NAME
 | The repeat of a damaged fragment is dropped | Fixed: lost-fragments-repeat-is-dropped. |
 | A lone post drops what comes before its claim | Fixed: mqtt-drops-tasks-before-its-own-claim. |
 | Records of exports that went ahead stay in a busy gateway | Mended with gateway-gives-no-receipt-for-what-passes, with no test of its own. |
-| A payload just under 64,000 bytes gives way to alerts and is never split | Open, not reproduced. It needs a steady run of alerts on a slow link, and then is late. |
+| A payload just under 64,000 bytes gives way to alerts and is never split | Fixed: nearly-short-transfer-restarts-for-ever. |
 | A reading of nearly 64,000 bytes reaches dtn7 in pieces | Not a bug. Its limit includes the headers, and it joins nothing. The manual now says so. |
 | A booked task that was refused is passed by another source's | Not a bug, by reading. Its booking lapses, which is on disk, and it is booked again. |
 | Tasks from dtn7 came out of order once | Not traced. The gateway keeps the order of arrival, and dtn7 retries in any. |

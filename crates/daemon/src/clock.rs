@@ -27,6 +27,11 @@ impl Clock {
         }
     }
 
+    /// Names the boot from which the monotonic clock counts.
+    pub fn boot_name() -> Option<Vec<u8>> {
+        fs::read("/proc/sys/kernel/random/boot_id").ok()
+    }
+
     /// Makes the wall clock wrong by the number of seconds in a file, or right if there is no such file.
     pub fn read_offset(&self, path: &Path) -> Result<()> {
         let read = || anyhow::Ok(if path.exists() { fs::read_to_string(path)?.trim().parse()? } else { 0.0 });

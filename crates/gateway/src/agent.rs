@@ -3,6 +3,7 @@
 //! The caller sets the time, hands in what arrived, and asks for what is to go out. Nothing goes out before it is on
 //! disk, and the caller acknowledges nothing before [`Agent::commits_needed`] commits have ended.
 
+mod ages;
 mod arrivals;
 mod custodian;
 mod dating;
@@ -90,8 +91,8 @@ pub struct Agent {
     /// Bundles before this one have been through a time when the gateway was off.
     first_ticket: Ticket,
     last_mesh_lane: Option<Lane>,
-    /// When the batch that is with the node was made up.
-    batch_made: Moment,
+    /// As of when each bundle was stamped, in the batch that is with the node.
+    stamped: HashMap<Ticket, Moment>,
     next_sequence_number: u64,
     /// The message that is being exported in fragments, and the creation time that they must all have.
     exporting: Option<(MessageId, Option<DtnTime>)>,
@@ -100,6 +101,7 @@ pub struct Agent {
     committing: Vec<Ticket>,
     commits_begun: u64,
     commits_ended: u64,
+    boot: Option<Digest>,
     opened: (Instant, u64),
     clock_ms: u64,
     wall_ms: i64,
@@ -126,13 +128,14 @@ impl Agent {
             unconfirmed: BTreeSet::new(),
             first_ticket: spool.next_ticket(),
             last_mesh_lane: None,
-            batch_made: Moment::default(),
+            stamped: HashMap::new(),
             next_sequence_number: seed >> 2,
             exporting: None,
             uncommitted: Vec::new(),
             committing: Vec::new(),
             commits_begun: 0,
             commits_ended: 0,
+            boot: None,
             opened: (now.mono, spool.state.clock_ms),
             clock_ms: spool.state.clock_ms,
             wall_ms: now.wall_ms,
@@ -256,9 +259,9 @@ impl Agent {
     ) -> Result<Ticket, Rejection> {
         let parcel = self.parcel(identity(bundle), origin, millis(age), joins);
         self.spool.put(parcel, &bundle.encode()).map_err(|_| Rejection::Full)?;
-        let (slot, earliest_ms) = (self.slot(&parcel, bundle), *self.witnesses.date_ms(self.now()).start());
-        if slot.is_task && earliest_ms.abs_diff(parcel.arrived_wall_ms) > dating::AGREE_WITHIN_MS {
-            self.spool.put_earlier_date(parcel.ticket, earliest_ms).map_err(|_| Rejection::Full)?;
+        let slot = self.slot(&parcel, bundle);
+        if slot.is_task {
+            self.note_arrival(&parcel).map_err(|_| Rejection::Full)?;
         }
         self.spool.count_as(parcel.ticket, kind_of(&self.routes, origin, bundle));
         self.queues.insert(parcel.ticket, slot);
@@ -319,27 +322,15 @@ impl Agent {
             }
             // A date that nobody confirms only holds a task back, until a later task must pass it.
             let is_overtaken = self.queues.behind(self.whole_of(ticket)).next_back() >= Some(self.first_ticket);
-            if is_overtaken || self.witnesses.settle_the_date(self.now()) {
+            if is_overtaken
+                || self.timed_ms(&parcel, self.now()).is_some()
+                || self.witnesses.settle_the_date(self.now())
+            {
                 self.delete(ticket, &expired());
             } else {
                 self.queues.release_at(ticket, self.clock_ms + DATE_AWAITED_MS);
             }
         }
-    }
-
-    /// The time that the gateway was off counts only for a task, which must not run late.
-    fn age(&self, parcel: &Parcel, at: Moment) -> Duration {
-        let mut held_ms = at.clock_ms.saturating_sub(parcel.arrived_ms);
-        if parcel.ticket < self.first_ticket && self.is_task(parcel.ticket) {
-            // A date of arrival that is later than today's allows was wrong. With no other, the time off is unknown.
-            let today_ms = *self.witnesses.date_ms(at).end();
-            let by_date_ms = [Some(parcel.arrived_wall_ms), self.spool.earlier_date_ms(self.whole_of(parcel.ticket))]
-                .into_iter()
-                .filter_map(|arrived_ms| Some(today_ms.saturating_sub(arrived_ms?)))
-                .find(|since_ms| since_ms.saturating_add_unsigned(dating::AGREE_WITHIN_MS) >= held_ms as i64);
-            held_ms = by_date_ms.map_or(u64::MAX, |since_ms| held_ms.max(since_ms.max(0) as u64));
-        }
-        Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
     }
 
     fn is_task(&self, ticket: Ticket) -> bool {

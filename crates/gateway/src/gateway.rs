@@ -127,8 +127,10 @@ impl Gateway {
         if let Some(path) = &settings.clock_offset_file {
             clock.read_offset(path).map_err(|why| Error::Settings { node, why: format!("{why:#}") })?;
         }
+        let mut agent = Agent::open(settings.clone(), node, store, clock.now(), rand::random());
+        Clock::boot_name().into_iter().for_each(|name| agent.name_boot(&name));
         Ok(Self {
-            agent: Arc::new(Mutex::new(Agent::open(settings.clone(), node, store, clock.now(), rand::random()))),
+            agent: Arc::new(Mutex::new(agent)),
             settings,
             node,
             clock,

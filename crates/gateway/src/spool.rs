@@ -11,7 +11,7 @@ use embermesh_node::api::Booking;
 use embermesh_store::{Commit, Committed, Failed, Full, MAX_RECORD_BYTES, RECORD_OVERHEAD, RecordId, Reserve, Store};
 
 pub use self::queues::{Lane, Queues, Slot};
-pub use self::records::{Booked, Digest, Moment, Origin, Parcel, Part, Seen, State, Ticket};
+pub use self::records::{Booked, Digest, Moment, Origin, Parcel, Part, Seen, SinceBoot, State, Ticket};
 use self::records::{Memory, Record};
 use self::seen::SeenIndex;
 
@@ -41,6 +41,7 @@ struct Held {
     booked: Option<(RecordId, Booked)>,
     part: Option<Part>,
     earlier_date_ms: Option<i64>,
+    since_boot: Option<SinceBoot>,
     task: Option<MessageId>,
     offered: Option<RecordId>,
     kind: Option<Kind>,
@@ -116,10 +117,11 @@ impl Spool {
                 }
                 Record::Memory(memory) => spool.seen.insert(Some(id), record_bytes, memory),
                 Record::Booked(booked) => spool.index_booking(id, booked),
-                Record::Part(part) => spool.index_part(id, part),
-                Record::EarlierDate { ticket, wall_ms } => spool.index_earlier_date(id, ticket, wall_ms),
+                Record::Part(Part { ticket, .. })
+                | Record::EarlierDate { ticket, .. }
+                | Record::SinceBoot { ticket, .. }
+                | Record::Task { ticket, .. } => spool.index_attached(id, ticket, record),
                 Record::Ahead(digest) => _ = spool.ahead.insert(digest, Some(id)),
-                Record::Task { ticket, id: task } => spool.index_task(id, ticket, task),
                 Record::Abandoned(task) => _ = spool.abandoned.insert(task, Some(id)),
                 Record::Offered(ticket) => match spool.held.get_mut(&ticket) {
                     Some(held) => held.offered = Some(id),
@@ -205,22 +207,30 @@ impl Spool {
 
     pub fn put_part(&mut self, parcel: Parcel, part: Part, fragment: &[u8]) -> Result<(), Full> {
         self.put(parcel, fragment)?;
-        let record = self.store.put(&Record::Part(part).to_bytes()).inspect_err(|_| self.remove(part.ticket))?;
-        self.index_part(record, part);
-        Ok(())
+        self.attach(part.ticket, Record::Part(part))
     }
 
     pub fn put_earlier_date(&mut self, ticket: Ticket, wall_ms: i64) -> Result<(), Full> {
-        let record = Record::EarlierDate { ticket, wall_ms }.to_bytes();
-        let record = self.store.put(&record).inspect_err(|_| self.remove(ticket))?;
-        self.index_earlier_date(record, ticket, wall_ms);
-        Ok(())
+        self.attach(ticket, Record::EarlierDate { ticket, wall_ms })
+    }
+
+    pub fn put_since_boot(&mut self, ticket: Ticket, reading: SinceBoot) -> Result<(), Full> {
+        self.attach(ticket, Record::SinceBoot { ticket, reading })
     }
 
     pub fn put_task(&mut self, ticket: Ticket, id: MessageId) -> Result<(), Full> {
-        let record = self.store.put(&Record::Task { ticket, id }.to_bytes()).inspect_err(|_| self.remove(ticket))?;
-        self.index_task(record, ticket, id);
+        self.attach(ticket, Record::Task { ticket, id })
+    }
+
+    /// Adds a record to a bundle that has just been put. With no room, the bundle goes too.
+    fn attach(&mut self, ticket: Ticket, record: Record) -> Result<(), Full> {
+        let id = self.store.put(&record.to_bytes()).inspect_err(|_| self.remove(ticket))?;
+        self.index_attached(id, ticket, record);
         Ok(())
+    }
+
+    pub fn since_boot(&self, ticket: Ticket) -> Option<SinceBoot> {
+        self.held.get(&ticket)?.since_boot
     }
 
     /// The mesh task that the bundle was made of.
@@ -422,6 +432,7 @@ impl Spool {
                 booked: None,
                 part: None,
                 earlier_date_ms: None,
+                since_boot: None,
                 task: None,
                 offered: None,
                 kind: None,
@@ -443,22 +454,19 @@ impl Spool {
         }
     }
 
-    fn index_part(&mut self, record: RecordId, part: Part) {
-        self.extend(part.ticket, record, 0);
-        if let Some(held) = self.held.get_mut(&part.ticket) {
-            held.part = Some(part);
-            self.parts.insert((part.whole, part.ticket));
+    fn index_attached(&mut self, id: RecordId, ticket: Ticket, record: Record) {
+        self.extend(ticket, id, 0);
+        let Some(held) = self.held.get_mut(&ticket) else { return };
+        match record {
+            Record::Part(part) => {
+                held.part = Some(part);
+                self.parts.insert((part.whole, ticket));
+            }
+            Record::EarlierDate { wall_ms, .. } => held.earlier_date_ms = Some(wall_ms),
+            Record::SinceBoot { reading, .. } => held.since_boot = Some(reading),
+            Record::Task { id, .. } => held.task = Some(id),
+            _ => {}
         }
-    }
-
-    fn index_earlier_date(&mut self, record: RecordId, ticket: Ticket, wall_ms: i64) {
-        self.extend(ticket, record, 0);
-        self.held.entry(ticket).and_modify(|held| held.earlier_date_ms = Some(wall_ms));
-    }
-
-    fn index_task(&mut self, record: RecordId, ticket: Ticket, id: MessageId) {
-        self.extend(ticket, record, 0);
-        self.held.entry(ticket).and_modify(|held| held.task = Some(id));
     }
 
     fn extend(&mut self, ticket: Ticket, record: RecordId, len: usize) {

@@ -37,7 +37,8 @@ impl Agent {
             let digest = Digest::of(&ticket.0.to_le_bytes());
             let parcel = self.parcel(digest, Origin::Parts, millis(age), None);
             let stored = self.spool.put_part(parcel, Part { ticket, whole, terms }, &fragment);
-            stored.inspect_err(|_| self.discard_parts(whole))?;
+            let noted = stored.and_then(|()| if self.is_task(whole) { self.note_arrival(&parcel) } else { Ok(()) });
+            noted.inspect_err(|_| self.discard_parts(whole))?;
             self.queue_part(&parcel, whole);
             self.uncommitted.push(ticket);
         }

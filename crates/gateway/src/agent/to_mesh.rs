@@ -10,8 +10,8 @@ use super::handover::Mark;
 use super::labels::is_export;
 use super::{Agent, expired};
 use crate::bp::status::{Event, Subject};
-use crate::bp::{Bundle, ReasonCode, Unacceptable};
-use crate::spool::{Booked, Lane, Parcel, Ticket};
+use crate::bp::{Bundle, ReasonCode, Unacceptable, millis};
+use crate::spool::{Booked, Lane, Moment, Parcel, Ticket};
 
 const MOST_IN_A_BATCH: usize = 256;
 const BATCH_BYTES: usize = 256 << 10;
@@ -27,7 +27,7 @@ impl Agent {
     ///
     /// Book those that have no booking and tell [`Self::booked`]; then submit, and tell [`Self::submitted`].
     pub fn next_for_mesh(&mut self) -> Batch {
-        self.batch_made = self.now();
+        self.stamped.clear();
         let batch = self.fill_batch();
         if batch.is_empty() { self.fill_batch() } else { batch }
     }
@@ -37,7 +37,7 @@ impl Agent {
     pub fn booked(&mut self, mut batch: Batch, answers: impl IntoIterator<Item = Result<Booking, Refusal>>) -> Batch {
         let (mut answers, mut stopped) = (answers.into_iter(), HashSet::new());
         batch.retain_mut(|(ticket, Submission { envelope, .. })| {
-            let (ticket, at) = (*ticket, self.batch_made);
+            let (ticket, at) = (*ticket, self.stamped.get(ticket).copied().unwrap_or(self.now()));
             // The key is only to find what 0.2.0 submitted. With a booking, it would just take the node's room.
             envelope.key = None;
             if envelope.booking.is_none() {
@@ -201,13 +201,17 @@ impl Agent {
         if !self.is_gateway(to) {
             return Ok(Submission { envelope, body: bundle.payload.data });
         }
-        let at = booked.as_ref().map_or(self.batch_made, |booked| booked.at);
+        // A task's time off is added to the clock, so that no later start need work it out the same.
+        let clock_ms = parcel.arrived_ms + (millis(age) - parcel.age_on_arrival_ms);
+        let at = booked.as_ref().map_or(Moment { clock_ms, ..self.now() }, |booked| booked.at);
+        self.stamped.insert(parcel.ticket, at);
         if is_renewable && booked.is_some() {
             bundle = self.load_as_of(parcel.ticket, at).map_or(bundle, |(_, as_booked)| as_booked);
         }
         let task = self.spool.task(parcel.ticket);
         let mark = (is_renewable || (task.is_some() && is_export(parcel.origin, &bundle))).then_some(Mark { task });
-        self.stamp(parcel, &mut bundle, at)?;
+        let held_ms = at.clock_ms.saturating_sub(parcel.arrived_ms);
+        self.stamp(parcel, &mut bundle, at, Duration::from_millis(parcel.age_on_arrival_ms + held_ms))?;
         mark.into_iter().for_each(|mark| mark.put_on(&mut bundle));
         Ok(Submission { envelope, body: bundle.encode() })
     }

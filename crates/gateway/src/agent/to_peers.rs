@@ -1,5 +1,7 @@
 //! What goes out to peers.
 
+use std::time::Duration;
+
 use super::handover::Mark;
 use super::labels::{SMALL_RANK, URGENT_RANK, is_export};
 use super::parts::JOINING_TIME;
@@ -75,9 +77,10 @@ impl Agent {
             // An export's flag is meant for later nodes, which could not keep custody of fragments.
             let may_be_cut = !bundle.primary.flags.do_not_fragment || is_export(parcel.origin, &bundle);
             Mark::take_from(&mut bundle);
+            let age = self.age(&parcel, self.now());
             if self.spool.part(parcel.ticket).is_some() {
-                bundle.set_age(self.age(&parcel, self.now()));
-            } else if let Err(cause) = self.stamp(&parcel, &mut bundle, self.now()) {
+                bundle.set_age(age);
+            } else if let Err(cause) = self.stamp(&parcel, &mut bundle, self.now(), age) {
                 self.delete(parcel.ticket, &cause);
                 continue;
             }
@@ -124,8 +127,13 @@ impl Agent {
     }
 
     /// Brings up to date the blocks that change with every hop.
-    pub(super) fn stamp(&self, parcel: &Parcel, bundle: &mut Bundle, at: Moment) -> Result<(), Unacceptable> {
-        let mut age = self.age(parcel, at);
+    pub(super) fn stamp(
+        &self,
+        parcel: &Parcel,
+        bundle: &mut Bundle,
+        at: Moment,
+        mut age: Duration,
+    ) -> Result<(), Unacceptable> {
         if age >= bundle.primary.lifetime {
             return Err(expired());
         }
@@ -196,8 +204,8 @@ impl Agent {
         if bytes.len() > limit_bytes {
             return Err(format!("it is over its peer's {limit_bytes} bytes, and {why}"));
         }
-        // It could not be cut just now, so ending its transfer would only begin it again.
-        let may_be_cut = may_be_cut && bytes.len() <= wanted_bytes;
+        // If it is never cut, or could not be just now, ending its transfer would only begin it again.
+        let may_be_cut = may_be_cut && !is_short && bytes.len() <= wanted_bytes;
         let heads_a_line = self.queues.behind(whole).next().is_some();
         Ok(Some(Outgoing { ticket, bytes, may_be_cut, heads_a_line }))
     }

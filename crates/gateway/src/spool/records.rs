@@ -108,6 +108,14 @@ pub struct Moment {
 }
 wire_struct!(Moment { clock_ms, wall_ms });
 
+/// A reading of the clock that runs from the machine's boot.
+#[derive(Clone, Copy, Debug)]
+pub struct SinceBoot {
+    pub boot: Digest,
+    pub ms: u64,
+}
+wire_struct!(SinceBoot { boot, ms });
+
 pub enum Record {
     State(State),
     Parcel(Parcel),
@@ -139,11 +147,17 @@ pub enum Record {
     Abandoned(MessageId),
     /// A task that the next node may have.
     Offered(Ticket),
+    /// When a task came.
+    SinceBoot {
+        ticket: Ticket,
+        reading: SinceBoot,
+    },
 }
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
     5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
-    9 => Ahead(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket)
+    9 => Ahead(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket),
+    13 => SinceBoot { ticket, reading }
 });
 
 impl Record {

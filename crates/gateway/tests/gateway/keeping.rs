@@ -225,7 +225,7 @@ fn the_repeat_of_a_fragment_that_has_expired_or_is_damaged_is_kept() {
 
 #[test]
 #[should_panic(expected = "it ended early")]
-fn a_task_that_came_while_every_clock_was_ahead_lives_its_lifetime_once_they_are_mended() {
+fn a_task_that_came_while_every_clock_was_ahead_lives_its_lifetime_once_they_are_mended_in_a_reboot() {
     let mut rig = Rig::new("", "", "");
     let right_ms = rig.now.wall_ms;
     rig.now.wall_ms += 2 * HOUR.as_millis() as i64;

@@ -71,6 +71,25 @@ fn a_task_that_came_while_two_clocks_disagreed_lives_its_lifetime_once_one_is_me
 }
 
 #[test]
+fn a_restart_within_one_boot_is_timed_whatever_becomes_of_the_date() {
+    for step_ms in [2 * HOUR_MS, -2 * HOUR_MS] {
+        for (off, limit_bytes) in [(HOUR / 2, usize::MAX), (HOUR / 2, 3000), (HOUR, usize::MAX), (HOUR, 3000)] {
+            let mut rig = Rig::new("", "", "");
+            rig.agent.name_boot(b"first");
+            rig.receive(0, &bundle("ipn:100.1", "ipn:200.1", 1, &payload(4000))).unwrap();
+            rig.wait(SECOND);
+            rig.offer(1, limit_bytes, Transferred::Interrupted).unwrap();
+            (rig.now.mono, rig.now.wall_ms) = (rig.now.mono + off, rig.now.wall_ms + step_ms);
+            rig.stay_off(off);
+            rig.agent.name_boot(b"first");
+            rig.agent.hear_clocks([rig.now.wall_ms].into_iter());
+            let age = rig.sent_within(1, limit_bytes).first().and_then(Bundle::age);
+            assert_eq!(age, (off < HOUR).then_some(off + SECOND), "{step_ms} {limit_bytes}");
+        }
+    }
+}
+
+#[test]
 fn an_exported_task_keeps_its_own_lifetime() {
     let mut rig = Rig::new("", "", "");
     let task = delivery(Class::Task, 0, 4);
@@ -158,6 +177,8 @@ fn a_task_for_another_gateway_is_retried_with_the_same_booking_and_the_same_byte
     for (was_accepted, loses_power) in [(false, true), (true, true), (true, false)] {
         let mut rig = Rig::new("", "", "");
         rig.receive(0, &bundle("ipn:100.1", "ipn:300.1", 1, b"land")).unwrap();
+        // The two clocks never keep exact step.
+        rig.now.wall_ms += 1;
         rig.wait(SECOND);
         let batch = rig.agent.next_for_mesh();
         rig.wait(SECOND);

@@ -110,6 +110,15 @@ fn cuts_never_split_a_bundle_that_a_peer_which_joins_no_fragments_could_take() {
 }
 
 #[test]
+fn a_transfer_that_is_never_cut_does_not_give_way() {
+    let mut rig = Rig::new("", "", "");
+    export_file(&mut rig, 63_990);
+    rig.wait(SECOND);
+    let whole = rig.agent.next_for_peer(0, usize::MAX).unwrap();
+    assert!(whole.bytes.len() > 64_000 && !whole.may_be_cut);
+}
+
+#[test]
 fn a_transfer_does_not_give_way_again_if_the_spool_has_no_room_to_cut_it() {
     let mut rig = Rig::new("max_bundle_bytes = 20000\nspool_bytes = 1000000", "custody = true", "");
     export_file(&mut rig, 600_000);

@@ -1,0 +1,53 @@
+//! How old a bundle in the spool is.
+
+use std::time::Duration;
+
+use embermesh_store::Full;
+
+use super::{Agent, dating};
+use crate::spool::{Digest, Moment, Parcel, SinceBoot};
+
+impl Agent {
+    /// Says that the monotonic clock has run since the machine's boot of this name. A restart within one boot is then
+    /// timed without a date.
+    pub fn name_boot(&mut self, name: &[u8]) {
+        self.boot = Some(Digest::of(name));
+    }
+
+    /// Saves what the clocks read as a task or a part of one came, beyond what its parcel says.
+    pub(super) fn note_arrival(&mut self, parcel: &Parcel) -> Result<(), Full> {
+        let earliest_ms = *self.witnesses.date_ms(self.now()).start();
+        if earliest_ms.abs_diff(parcel.arrived_wall_ms) > dating::AGREE_WITHIN_MS {
+            self.spool.put_earlier_date(parcel.ticket, earliest_ms)?;
+        }
+        self.since_boot(self.now()).map_or(Ok(()), |reading| self.spool.put_since_boot(parcel.ticket, reading))
+    }
+
+    /// The time that the gateway was off counts only for a task, which must not run late.
+    pub(super) fn age(&self, parcel: &Parcel, at: Moment) -> Duration {
+        let mut held_ms = at.clock_ms.saturating_sub(parcel.arrived_ms);
+        if let Some(timed_ms) = self.timed_ms(parcel, at) {
+            held_ms = timed_ms;
+        } else if parcel.ticket < self.first_ticket && self.is_task(parcel.ticket) {
+            // A date of arrival that is later than today's allows was wrong. With no other, the time off is unknown.
+            let today_ms = *self.witnesses.date_ms(at).end();
+            let by_date_ms = [Some(parcel.arrived_wall_ms), self.spool.earlier_date_ms(self.whole_of(parcel.ticket))]
+                .into_iter()
+                .filter_map(|arrived_ms| Some(today_ms.saturating_sub(arrived_ms?)))
+                .find(|since_ms| since_ms.saturating_add_unsigned(dating::AGREE_WITHIN_MS) >= held_ms as i64);
+            held_ms = by_date_ms.map_or(u64::MAX, |since_ms| held_ms.max(since_ms.max(0) as u64));
+        }
+        Duration::from_millis(parcel.age_on_arrival_ms.saturating_add(held_ms))
+    }
+
+    /// How long a task has been held, if it came since the machine's boot.
+    pub(super) fn timed_ms(&self, parcel: &Parcel, at: Moment) -> Option<u64> {
+        let (then, now) = (self.spool.since_boot(parcel.ticket)?, self.since_boot(at)?);
+        now.ms.checked_sub(then.ms).filter(|_| now.boot == then.boot)
+    }
+
+    fn since_boot(&self, at: Moment) -> Option<SinceBoot> {
+        let (mono, clock_ms) = self.opened;
+        Some(SinceBoot { boot: self.boot?, ms: mono.as_millis() + at.clock_ms.checked_sub(clock_ms)? })
+    }
+}
