@@ -1,7 +1,12 @@
 """The MQTT bridge when the broker, or the whole post, goes back to an older state."""
 
+import base64
+import os
 import shutil
 import signal
+import socket
+import threading
+import time
 
 import pytest
 import test_mqtt
@@ -19,6 +24,10 @@ PING = b"\xc0\0"
 def leave_and_have_the_broker_save(rig, broker):
     broker.client.disconnect()
     broker.client.loop_stop()
+    have_the_broker_save(rig, broker)
+
+
+def have_the_broker_save(rig, broker):
     (rig.folder / "mosquitto.db").unlink(missing_ok=True)
     broker.process.send_signal(signal.SIGUSR1)
     eventually((rig.folder / "mosquitto.db").exists)
@@ -200,3 +209,121 @@ def test_a_task_that_a_killed_broker_gives_again_hours_later_is_sent_once(rig, b
     lose_the_nodes_disk(rig)
     restart_later(rig, 1, 7200)
     assert eventually(lambda: broker.replies("drop"))[0]["id"] == first["id"]
+
+
+def test_a_killed_broker_is_sent_more_than_the_node_keeps_though_that_has_lost_its_disk(rig, broker):
+    leave_and_have_the_broker_save(rig, broker)
+    broker.start_post(may_send=False)
+    sensor, picture = rig.start(2), os.urandom(600_000)
+    readings = sensor.send_batch([Outgoing(1, f"smoke={number}", receipt=True) for number in range(1000)])
+    sensor.send(Outgoing(1, picture, "bulk", receipt=True))
+    eventually(lambda: sensor.status()["reports_unread"] == 1001)
+    cut_the_power(rig, broker, 1)
+    lose_the_nodes_disk(rig)
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    rig.restart(1)
+    eventually(lambda: {one["id"] for one in broker.on("reading/2")} == set(readings))
+    eventually(lambda: joined(broker.on("bulk/2"), len(picture)) == picture)
+
+
+def joined(parts, size):
+    whole = bytearray(size)
+    for part in parts:
+        body = base64.b64decode(part["base64"])
+        whole[part["offset"] : part["offset"] + len(body)] = body
+    return whole
+
+
+def test_a_file_is_whole_though_the_broker_is_killed_in_the_middle_of_it(rig, broker):
+    link = Link(broker, lambda _, count: count < 300_000 or link.cut_for_good())
+    leave_and_have_the_broker_save(rig, broker)
+    broker.start_post(may_send=False, port=link.port)
+    picture = os.urandom(600_000)
+    rig.start(3).send(Outgoing(1, picture, "bulk"))
+    eventually(lambda: not link.is_up)
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    link.passes, link.is_up = lambda *_: True, True
+    eventually(lambda: joined(broker.on("bulk/3"), len(picture)) == picture)
+
+
+def test_a_task_that_was_cancelled_as_the_broker_took_it_is_published_again(rig, broker):
+    offered, cancelled = threading.Event(), threading.Event()
+    link = Link(broker, lambda sent, _: b"climb" not in sent or offered.set() or cancelled.wait())
+    post, drone = start_device(rig, broker, link.port)
+    leave_and_have_the_broker_save(rig, broker)
+    first = post.send(Outgoing(3, "climb", "task"))
+    eventually(offered.is_set)
+    post.cancel(first)
+    # It follows the cancellation down the same link.
+    last = post.send(Outgoing(3, "land", "task"))
+    eventually(lambda: drone.status()["inbox_unread"] == 2)
+    time.sleep(2)
+    cancelled.set()
+    eventually(lambda: "delivered" in outcomes(post, first) and outcomes(post, last))
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    assert texts_once(broker, "task/1", "land") == ["climb", "land"]
+
+
+def test_a_kill_is_noticed_though_the_brokers_answers_about_it_are_lost(rig, broker):
+    def lose_the_answers(sent, _):
+        if b"/mark/" in sent and len(losses) < 4:
+            near, far = link.ends[-2:]
+            near.shutdown(socket.SHUT_WR)
+            far.sendall(sent)
+            losses.append(sent)
+            return False
+        return True
+
+    link, losses = Link(broker), []
+    post, _ = start_device(rig, broker, link.port)
+    leave_and_have_the_broker_save(rig, broker)
+    send_and_await_receipts(post, Outgoing(3, "climb", "task"))
+    link.is_up = False
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    link.passes, link.is_up = lose_the_answers, True
+    post.send(Outgoing(3, "land", "task"))
+    assert texts_once(broker, "task/1", "land") == ["climb", "land"]
+
+
+def test_what_came_between_a_save_and_a_kill_is_published_again_however_close_they_were(rig, broker):
+    def save_just_before_it(sent, _):
+        if saved.is_set() or (at := sent.find(b"climb")) < 0:
+            return not saved.is_set()
+        link.ends[-1].sendall(sent[:at])
+        time.sleep(0.5)
+        have_the_broker_save(rig, broker)
+        link.ends[-1].sendall(sent[at:])
+        saved.set()
+        return False
+
+    link, saved = Link(broker, save_just_before_it), threading.Event()
+    leave_and_have_the_broker_save(rig, broker)
+    post, _ = start_device(rig, broker, link.port)
+    post.send(Outgoing(3, "climb", "task"))
+    eventually(saved.is_set)
+    time.sleep(1)
+    link.is_up = False
+    restart_the_broker_and_return(broker, signal.SIGKILL)
+    link.passes, link.is_up = lambda *_: True, True
+    post.send(Outgoing(3, "land", "task"))
+    assert texts_once(broker, "task/1", "land") == ["climb", "land"]
+
+
+@pytest.mark.parametrize("to", [{"to": 3, "class": "task"}, {"members": [3]}])
+def test_a_copy_of_a_running_post_does_not_send_again_what_came_right_after_it(rig, broker, to):
+    link = Link(broker, lambda sent, _: b'"key":"land"' not in sent or link.cut_for_good())
+    broker.start_post(port=link.port)
+    drone = rig.start(3)
+    broker.await_subscription()
+    rig.nodes[1].send_signal(signal.SIGSTOP)
+    shutil.copytree(rig.home(1), rig.folder / "backup", ignore=shutil.ignore_patterns("*.sock"))
+    rig.nodes[1].send_signal(signal.SIGCONT)
+    broker.publish({"lifetime_s": 600, "key": "land", "text": "land", **to})
+    eventually(lambda: drone.read_inbox(None).items and not link.is_up)
+    rig.kill(1)
+    shutil.rmtree(rig.home(1))
+    shutil.copytree(rig.folder / "backup", rig.home(1))
+    link.passes, link.is_up = lambda *_: True, True
+    post = rig.restart(1)
+    reply = eventually(lambda: broker.replies("land"))[0]
+    assert (reply.get("refused", {}).get("cause"), texts_of_tasks(post)) == ("in_doubt", [])

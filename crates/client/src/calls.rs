@@ -175,6 +175,10 @@ impl Client {
                 let acknowledgement = json::Acknowledgement { reader: reader.name, ids };
                 self.post_for_done("/v1/inbox/acknowledge", &acknowledgement).await.map(|()| Reply::Done)
             }
+            Request::Disclaim(reader, ids) => {
+                let disclaimer = json::Acknowledgement { reader: reader.name, ids };
+                self.post_for_done("/v1/inbox/disclaim", &disclaimer).await.map(|()| Reply::Done)
+            }
             Request::WatchInbox(watch) => self.watch_inbox(watch).await.map(Reply::InboxView),
             Request::WatchReports(watch) => self.watch_reports(watch).await.map(Reply::ReportsView),
             Request::Resign(reader) => self.resign(reader).await.map(|()| Reply::Done),

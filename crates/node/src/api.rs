@@ -8,6 +8,7 @@ pub use embermesh_routing::Visit;
 use embermesh_trust::Decree;
 use serde::{Deserialize, Serialize};
 
+pub use crate::inbox::{Elapsed, Timer};
 pub use crate::outbox::{Booking, Fingerprint, Gauges, Health, Intent};
 pub use crate::position::{Position, Vantage};
 use crate::status::{Status, Trace};
@@ -47,10 +48,15 @@ pub enum Request {
     /// Acknowledges these messages, which the reader of this name has been served or has in hand, before those ahead of
     /// them. The inbox does not serve them again. Replies `Done` once that is synced.
     AcknowledgeAhead(Reader, Vec<MessageId>),
+    /// The reader of this name has never acted on these messages, which a page now shows as skipped. Those that only it was
+    /// served, and only in this start, expire instead of ending in doubt. Replies `Done` once that is synced.
+    Disclaim(Reader, Vec<MessageId>),
     /// Replies `Tasks` with the first so many that the owner has in hand, and that wait only for others' entries.
     ListTasksInTurn { max_entries: usize },
-    /// Replies `TimeLeft` with how long a message that a watch has shown will surely stay within its lifetime.
-    ReadTimeLeft(MessageId),
+    /// Replies `Timer` with one that starts now, ahead by as much as this entry may be older than its `age`.
+    SetTimer(MessageId),
+    /// Replies `Elapsed`.
+    ReadTimer(Timer),
     /// Replies `InboxView` with what follows `from`, and acknowledges nothing.
     WatchInbox(Watch),
     /// Part of the body of an entry that is unacknowledged or kept for watchers, or of one in doubt. Replies `Body`.
@@ -120,8 +126,8 @@ pub enum Reply {
     InDoubt(Vec<MessageId>),
     /// Each issuer's are in their order.
     Tasks(Vec<Delivery>),
-    /// `None` until a neighbour has confirmed how long the node was off.
-    TimeLeft(Option<Duration>),
+    Timer(Timer),
+    Elapsed(Elapsed),
     Trace(Trace),
     Posts(Posts),
     Health(Vec<HealthReport>),

@@ -136,10 +136,15 @@ impl Core {
                 let acknowledged = self.destination().acknowledge_ahead(&reader, &messages);
                 acknowledged.map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }
+            Request::Disclaim(reader, messages) => self
+                .destination()
+                .disclaim(&reader, &messages)
+                .map(|()| self.shared().reply_when_synced(id, Reply::Done)),
             Request::ListTasksInTurn { max_entries } => {
                 at_once(Reply::Tasks(self.destination().tasks_in_turn(max_entries)))
             }
-            Request::ReadTimeLeft(message) => at_once(Reply::TimeLeft(self.destination().time_left(message))),
+            Request::SetTimer(message) => at_once(Reply::Timer(self.destination().set_timer(message))),
+            Request::ReadTimer(timer) => at_once(Reply::Elapsed(self.destination().read_timer(timer))),
             Request::SettleDoubt { had, lacks } => {
                 self.destination().settle_doubt(&had, &lacks).map(|()| self.shared().reply_when_synced(id, Reply::Done))
             }

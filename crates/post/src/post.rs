@@ -43,6 +43,8 @@ pub struct Post {
     pub(crate) silent_after: Duration,
     pub(crate) layers: Arc<tokio::sync::Mutex<Cupboard>>,
     pub(crate) progress: Sender<Progress>,
+    /// Only on the clone that sends what came from MQTT.
+    pub(crate) fence: Option<mqtt::Fence>,
     clock: Clock,
     picture: Arc<Mutex<Picture>>,
     save_requests: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -79,6 +81,7 @@ impl Post {
             layers: Arc::new(Cupboard::new(folder.join("layers"), |name| name.parse::<blake3::Hash>().is_ok()).into()),
             clock: Clock::start(daemon.clock(), picture.nodes.all().filter_map(|known| known.alive).max()),
             progress: Sender::default(),
+            fence: None,
             picture: Arc::new(Mutex::new(picture)),
             save_requests,
         };
@@ -91,7 +94,7 @@ impl Post {
         daemon.mount_without_token(http::console());
         match &settings.mqtt {
             Some(mqtt) => daemon.spawn(mqtt::Bridge::new(post.clone(), mqtt, daemon.credentials(), &folder)?.run()),
-            None => daemon.spawn(mqtt::resign(post.clone())),
+            None => daemon.spawn(mqtt::resign(post.clone(), folder)),
         }
         if let Some(cot) = &settings.cot {
             daemon.spawn(cot::feed(post.clone(), cot.clone()));

@@ -305,7 +305,7 @@ pub struct Doubts {
     pub ids: Vec<MessageId>,
 }
 
-/// Messages in the inbox that its owner has dealt with before their turn.
+/// Messages in the inbox that its owner acknowledges before their turn, or disclaims.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Acknowledgement {

@@ -33,6 +33,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/files", post(files::upload))
         .route("/v1/inbox", get(receiving::inbox))
         .route("/v1/inbox/acknowledge", post(receiving::acknowledge))
+        .route("/v1/inbox/disclaim", post(receiving::disclaim))
         .route("/v1/reports", get(receiving::reports))
         .route("/v1/inbox/watch", get(receiving::watch_inbox))
         .route("/v1/reports/watch", get(receiving::watch_reports))
@@ -64,6 +65,7 @@ fn routes(node: Handle) -> Router {
         files::upload,
         receiving::inbox,
         receiving::acknowledge,
+        receiving::disclaim,
         receiving::reports,
         receiving::watch_inbox,
         receiving::watch_reports,

@@ -41,6 +41,20 @@ pub async fn acknowledge(
     done(node.call(Request::AcknowledgeAhead(Reader { name: reader, claim: Claim::Own }, ids)).await?)
 }
 
+/// Say that skipped messages were never acted on
+///
+/// Post it before you acknowledge their page. Those that only this reader was served, and only since the node started,
+/// are reported `expired` instead of `in_doubt`.
+#[utoipa::path(
+    post, path = "/v1/inbox/disclaim", request_body = Acknowledgement, responses((status = 200, body = Done), Failure),
+)]
+pub async fn disclaim(
+    State(node): State<Handle>,
+    Json(Acknowledgement { reader, ids }): Json<Acknowledgement>,
+) -> Result<Json<Done>, Failure> {
+    done(node.call(Request::Disclaim(Reader { name: reader, claim: Claim::Own }, ids)).await?)
+}
+
 /// Read or follow the reports on messages that this node accepted
 ///
 /// Positions and waiting work as they do for the inbox.

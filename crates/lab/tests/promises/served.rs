@@ -1,6 +1,6 @@
 //! What has once been served is never reported expired, and never starts late.
 
-use embermesh_node::api::{Outcome, Page, Position, Read};
+use embermesh_node::api::{Claim, Outcome, Page, Position, Read, Reader};
 
 use super::*;
 
@@ -221,5 +221,31 @@ fn a_receipt_for_what_was_in_hand_through_a_restart_settles_overdue_at_once() {
         read(&mut mesh, Some(page.next), 0);
         mesh.run_for(30.0);
         assert_eq!(mesh.outcomes(id), [Outcome::Overdue, Outcome::Delivered], "{class}");
+    }
+}
+
+#[test]
+fn a_late_task_expires_if_the_only_reader_that_was_served_it_in_this_start_disclaims_it() {
+    let another_reads = |mesh: &mut Harness| {
+        for name in ["another", ""] {
+            let read = Read { from: None, max_entries: 10, wait: Duration::ZERO };
+            mesh.call(2, Request::ReadInboxAs(Reader { name: name.into(), claim: Claim::TakeOver }, read));
+        }
+    };
+    let cases: [(fn(&mut Harness), _); 3] =
+        [(MEANWHILE[1], Outcome::Expired), (MEANWHILE[3], Outcome::InDoubt), (another_reads, Outcome::InDoubt)];
+    for (meanwhile, end) in cases {
+        let (mut mesh, tasks) = two_tasks();
+        read(&mut mesh, None, 10);
+        // It is alive, so this says nothing of what may yet become of it.
+        mesh.call(2, Request::Disclaim(Reader::default(), vec![tasks[1]]));
+        meanwhile(&mut mesh);
+        mesh.run_for(60.0);
+        let page = read(&mut mesh, None, 10);
+        mesh.call(2, Request::Disclaim(Reader::default(), vec![tasks[0]]));
+        read(&mut mesh, Some(page.next), 0);
+        mesh.run_for(120.0);
+        let expected = [end, Outcome::InDoubt].map(|end| vec![Outcome::Overdue, end]);
+        assert_eq!(tasks.map(|task| mesh.outcomes(task)), expected);
     }
 }

@@ -221,7 +221,7 @@ impl Destination<'_> {
         self.flow_mut(id).holdings.replace(held);
     }
 
-    fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> bool {
+    pub(super) fn expire(&mut self, id: FlowId, pieces: &Ranges, messages: usize) -> bool {
         if pieces.is_empty() {
             return true;
         }

@@ -8,6 +8,7 @@ mod admit;
 mod answers;
 mod blockers;
 mod close;
+mod disclaim;
 mod doubt;
 mod issuers;
 mod lacks;
@@ -24,6 +25,7 @@ mod serve;
 mod served;
 mod stalled;
 mod stranded;
+mod timer;
 mod vouching;
 mod watch;
 mod withdraw;
@@ -40,6 +42,7 @@ use crate::log::{Batch, Kind, Log, Marks};
 use crate::notes::{FORMAT_VERSION, Note};
 use crate::vault::{NoteSlot, Vault};
 use blockers::Waits;
+use disclaim::Inherited;
 pub use issuers::Issuer;
 use issuers::Issuers;
 use lacks::Lacks;
@@ -55,6 +58,7 @@ use reserve::{Arriving, TurnedAway};
 use served::Served;
 pub use served::ServedSoFar;
 use stranded::Stranded;
+pub use timer::{Elapsed, Timer};
 pub use vouching::{Hindsight, Query, Voucher};
 use watch::{Doubts, Requeued, Retained};
 
@@ -109,6 +113,7 @@ pub struct Inbox {
     /// The note that marks the folder as enrolled, and holds `lost_at`.
     enrolment_slot: NoteSlot,
     served: Served,
+    inherited: Option<Inherited>,
     retained: Retained,
     requeued: Requeued,
     doubts: Doubts,
@@ -132,6 +137,7 @@ impl Inbox {
             lost_at,
             enrolment_slot,
             served: Served::default(),
+            inherited: None,
             retained: Retained::default(),
             requeued: Requeued::default(),
             doubts: Doubts::default(),

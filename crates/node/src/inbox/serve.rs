@@ -60,6 +60,7 @@ impl Destination<'_> {
         if let Some(position) = read.from.filter(is_own).filter(|position| position.page_end > index) {
             self.inbox.served.handle_page_in_hand(position.page_end, self.vault);
         }
+        self.note_inheritance(reader);
         self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
         if !was_open {
             for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
@@ -232,13 +233,7 @@ impl Destination<'_> {
         Ok(body)
     }
 
-    pub fn time_left(&self, id: MessageId) -> Option<Duration> {
-        let Some(first) = self.piece_here(id.flow, id.seq) else { return Some(Duration::ZERO) };
-        let left_ms = u64::from(first.lifetime_ms).saturating_sub(self.clock.age(first.stamp).most);
-        (!self.clock.is_unsure_of(first.stamp)).then(|| Duration::from_millis(left_ms))
-    }
-
-    fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
+    pub(super) fn piece_here(&self, id: FlowId, seq: Seq) -> Option<Held> {
         self.flows.get(&id).and_then(|flow| flow.get(seq)).or(self.inbox.retained.get(id, seq)).copied()
     }
 
@@ -286,16 +281,21 @@ impl Destination<'_> {
         let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces));
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return EntryState::Damaged };
         let was_served = index < self.inbox.served.end();
-        let is_over = self.clock.age(first.stamp).least >= first.lifetime_ms.into();
-        // Its age may then be its source's word, by a cancellation.
-        let is_called_off = self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.has_had_its_turn(seq));
         if first.is_in_time(id.class, self.clock) {
             self.delivery_of(MessageId { flow: id, seq }).map_or(EntryState::Damaged, EntryState::Ready)
-        } else if was_served && is_over && (is_called_off || self.is_surely_ending(id.class, &first)) {
+        } else if was_served && self.is_too_late(id, &first) {
             EntryState::Late
         } else {
             EntryState::Stale
         }
+    }
+
+    /// Whether the lifetime of a message that has been served is over for good.
+    pub(super) fn is_too_late(&mut self, id: FlowId, first: &Held) -> bool {
+        let is_over = self.clock.age(first.stamp).least >= first.lifetime_ms.into();
+        // Its age may then be its source's word, by a cancellation.
+        let is_called_off = self.inbox.ledgers.get(&id).is_some_and(|ledger| ledger.has_had_its_turn(first.seq));
+        is_over && (is_called_off || self.is_surely_ending(id.class, first))
     }
 
     /// Entries that were made for watchers before the loss showed are no reason to doubt what is newer than it.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use embermesh_client::json::{Message, Problem};
+use embermesh_daemon::Unavailable;
 use embermesh_daemon::http::Failure;
 use embermesh_node::api::Submission;
 use futures_util::FutureExt;
@@ -35,8 +36,6 @@ use crate::{Post, once};
 const MAX_PAYLOAD_BYTES: usize = MAX_PACKET_BYTES / 2;
 /// As long as the node itself keeps a key.
 const KEY_MEMORY: Duration = Duration::from_secs(3600);
-/// A copy of the folder that is made within this of its last contact with the broker may pass for the folder itself.
-const MARK_EVERY: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A broker does not say when a queue is empty. It is taken to be once nothing follows its answers for this long.
 const QUIET: Duration = Duration::from_millis(300);
@@ -57,6 +56,17 @@ pub struct Lasting {
 impl Lasting {
     pub fn new(marks: Marks) -> Self {
         Self { unconfirmed: Mutex::default(), marks, is_checked: false.into() }
+    }
+}
+
+/// Comes between booking a message and sending it. A copy of the post's folder that lacks the booking would send the
+/// broker's repeat as a new message, so this first has the broker forget the marks of every such copy.
+#[derive(Clone)]
+pub struct Fence(Arc<Lasting>, Broker);
+
+impl Fence {
+    pub async fn pass(&self) -> Result<(), Unavailable> {
+        self.0.marks.renew(&self.1).await.map_err(|_| Unavailable)
     }
 }
 
@@ -255,15 +265,10 @@ impl Inward {
                 (!self.lasting.is_checked.load(Relaxed)).then(|| picture.intake.fall_behind());
             });
         }
-        marks.step(broker).await?;
         self.lasting.is_checked.store(true, Relaxed);
-        let mark = async {
-            while self.objection.is_none() {
-                marks.step(broker).await?;
-                sleep(MARK_EVERY).await;
-            }
-            pending().await
-        };
+        marks.renew(broker).await?;
+        let mut post = self.post.clone();
+        post.fence = Some(Fence(self.lasting.clone(), broker.clone()));
         let is_subscribed = AtomicBool::new(false);
         let subscribe = async {
             self.subscribe(broker).await?;
@@ -312,7 +317,7 @@ impl Inward {
                 } else {
                     // No post sends a retained one, and it may be older than any, so each refuses it.
                     // A broker that refuses a reply may hang up before the next publication is dealt with.
-                    let mut taking = pin!(self.take(broker, publication));
+                    let mut taking = pin!(self.take(&post, broker, publication));
                     let reply = loop {
                         tokio::select! {
                             biased;
@@ -324,7 +329,7 @@ impl Inward {
                 }
             }
         };
-        tokio::select! { failure = subscribe => failure, failure = answer => failure, failure = mark => failure }
+        tokio::select! { failure = subscribe => failure, failure = answer => failure }
     }
 
     /// Empties a session that other fleets' posts may share, so it leaves what was published on their topics.
@@ -338,7 +343,7 @@ impl Inward {
                 ended = &mut unsubscribed, if !has_ended => has_ended = ended.map(|_| true)?,
                 Some(sent) = replies.next() => sent?,
                 next = timeout(QUIET, publications.recv()) => match next {
-                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(&broker, own).await),
+                    Ok(Some(own)) if own.topic == self.send_topic => replies.push(self.take(&self.post, &broker, own).await),
                     // The last acknowledgement arrives before this does.
                     Err(_) if is_answered => return broker.unsubscribe(&self.send_topic).await.map(drop),
                     _ => {}
@@ -348,12 +353,17 @@ impl Inward {
     }
 
     /// Returns once the node has accepted or refused the publication. The future then waits for the broker.
-    async fn take<'a>(&'a self, broker: &'a Broker, publication: Publish) -> impl Future<Output = Result<()>> + 'a {
+    async fn take<'a>(
+        &'a self,
+        post: &Post,
+        broker: &'a Broker,
+        publication: Publish,
+    ) -> impl Future<Output = Result<()>> + use<'a> {
         if publication.topic != self.send_topic {
             // A lasting session remembers the topics of earlier settings.
             drop(broker.unsubscribe(&String::from_utf8_lossy(&publication.topic)));
         }
-        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(&publication).await);
+        let (topic, mut reply) = (format!("{}/reply", self.topic), self.answer(post, &publication).await);
         let full = to_json(&reply);
         let short = reply.as_object_mut().and_then(|order| order.remove("members")).map(|_| to_json(&reply));
         let (reply, fallback) = match short {
@@ -395,7 +405,7 @@ impl Inward {
         self.lasting.unconfirmed.lock().expect("nothing panics while it is held")
     }
 
-    async fn answer(&self, publication: &Publish) -> Value {
+    async fn answer(&self, post: &Post, publication: &Publish) -> Value {
         #[derive(Default, Deserialize)]
         struct Heading {
             key: Option<String>,
@@ -436,8 +446,8 @@ impl Inward {
         loop {
             let outcome = match &objection {
                 Some(objection) => Err(Failure::bad_request(objection)),
-                None if is_order => send_order(&self.post, payload).await,
-                None => send_message(&self.post, payload).await,
+                None if is_order => send_order(post, payload).await,
+                None => send_message(post, payload).await,
             };
             match outcome.map_err(Problem::from) {
                 Ok(reply) => return reply,

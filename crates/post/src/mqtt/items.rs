@@ -37,6 +37,8 @@ pub struct Item {
     pub next: Option<Position>,
     /// The broker has it, or it may be dropped.
     pub is_taken: bool,
+    /// The number of its [copy](super::copies), from when the broker first took it.
+    pub copy: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -63,7 +65,7 @@ impl Item {
             }
             Entry::Skipped(id) => (id, Content::Skipped),
         };
-        Self { id, content, next, is_taken: false }
+        Self { id, content, next, is_taken: false, copy: None }
     }
 
     pub fn of_report(Report { id, outcome }: Report, next: Option<Position>) -> Self {
@@ -73,7 +75,13 @@ impl Item {
             #[serde(flatten)]
             outcome: json::Outcome,
         }
-        Self { id, content: Content::Report(to_json(&Outcome { id, outcome: outcome.into() })), next, is_taken: false }
+        Self {
+            id,
+            content: Content::Report(to_json(&Outcome { id, outcome: outcome.into() })),
+            next,
+            is_taken: false,
+            copy: None,
+        }
     }
 
     pub fn is_alive(&self, now: Moment) -> bool {

@@ -1,23 +1,21 @@
 //! Shows when the broker or the post's folder has gone back to an older state.
 //!
 //! A *mark* is a subscription to a topic on which nobody publishes. The broker saves it along with its queues, no other
-//! client sees it, and the answer to an unsubscription says whether it was there.
+//! client sees it, and the answer to an unsubscription says whether it was there. So asking uses a mark up, and one whose
+//! answer was lost looks the next time like one that the broker has lost.
 
 use std::hash::{BuildHasher, RandomState};
-use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_node::api::Vantage;
 use futures_util::future::try_join_all;
 
 use super::packets::Verdict;
 use super::session::Broker;
 use crate::Post;
-use crate::picture::marks::{Marker, Milestone, Trail};
+use crate::picture::marks::{Marker, Trail};
 
-const MILESTONE_EVERY: Duration = Duration::from_secs(300);
-/// They reach back well beyond mosquitto's half hour between saves. Some brokers allow a client only 50 subscriptions.
-const MOST_MILESTONES: usize = 16;
+/// So many answers in a row must be lost before a sound folder is taken for an old one.
+const TWINS: usize = 3;
 
 #[derive(Clone)]
 pub struct Marks {
@@ -26,95 +24,67 @@ pub struct Marks {
 }
 
 impl Marks {
-    /// Marks with another `prefix` were left elsewhere, and show nothing.
-    pub fn new(post: Post, marker: Marker, prefix: &str) -> Self {
-        post.with(|picture, _| {
-            if picture.trails.get(&marker).is_none_or(|trail| trail.prefix != prefix) {
-                picture.trails.insert(marker, Trail { prefix: prefix.into(), ..Trail::default() });
-            }
+    /// Marks with another `prefix` were left elsewhere, and show nothing. Also returns whether that was so.
+    pub fn new(post: Post, marker: Marker, prefix: &str) -> (Self, bool) {
+        let is_new = post.with(|picture, _| {
+            let is_new = picture.trails.get(&marker).is_none_or(|trail| trail.prefix != prefix);
+            is_new.then(|| picture.trails.insert(marker, Trail { prefix: prefix.into(), marks: Vec::new() })).is_some()
         });
-        Self { post, marker }
+        (Self { post, marker }, is_new)
     }
 
-    /// Whether the broker lacks the latest mark. Asking uses the mark up, so an answer that is lost counts as no.
+    /// Whether the broker lacks every mark that [`Self::renew`] has left.
     pub async fn have_parted(&self, broker: &Broker) -> Result<bool> {
-        let Some(latest) = self.edit(|trail| trail.latest.take()) else { return Ok(false) };
-        self.edit(|trail| trail.spent.push(latest));
-        let _ = self.post.save().await;
-        Ok(!self.remove(broker, latest).await?)
-    }
-
-    /// Replaces the latest mark. The broker gets the new one before whatever is sent after this call.
-    pub fn step(&self, broker: &Broker) -> impl Future<Output = Result<()>> {
-        let added = self.add(broker);
-        async move {
-            let mark = added.await?;
-            let spent = self.edit(|trail| {
-                trail.spent.extend(std::mem::replace(&mut trail.latest, mark));
-                trail.spent.clone()
-            });
-            // A folder that cannot be saved is as good as an old one, and is to be taken for that.
-            let _ = self.post.save().await;
-            try_join_all(spent.into_iter().map(|mark| self.remove(broker, mark))).await.map(drop)
+        let marks = self.all();
+        for &mark in marks.iter().rev() {
+            if self.take(broker, mark).await? {
+                return Ok(false);
+            }
         }
+        Ok(!marks.is_empty())
     }
 
-    pub fn is_milestone_due(&self) -> bool {
-        let now = self.post.now();
-        self.read(|trail| {
-            trail.milestones.last().is_none_or(|last| now.0.abs_diff(last.at.0) >= MILESTONE_EVERY.as_millis() as u64)
-        })
-    }
-
-    /// The broker has taken all before `acknowledged`, but for what is to be replayed.
-    pub async fn add_milestone(&self, broker: &Broker, acknowledged: Vantage) -> Result<()> {
-        // One that is refused only spaces out the tries, since a broker that refuses marks shows nothing.
-        let (mark, at) = (self.add(broker).await?.unwrap_or_default(), self.post.now());
-        self.edit(|trail| {
-            trail.milestones.push(Milestone { mark, vantage: trail.replay_from.unwrap_or(acknowledged), at });
-            let excess = trail.milestones.len().saturating_sub(MOST_MILESTONES);
-            trail.spent.extend(trail.milestones.drain(..excess).map(|oldest| oldest.mark));
-        });
-        Ok(())
-    }
-
-    /// Has the replay begin at the last milestone that the broker still has, or else at the first.
-    pub async fn rewind(&self, broker: &Broker) -> Result<()> {
-        let milestones = self.read(|trail| trail.milestones.clone());
-        self.replay_from(milestones.first().map(|first| first.vantage));
+    /// Replaces all marks. From then on, a copy of the folder that lacks any change before this call shows as old.
+    pub async fn renew(&self, broker: &Broker) -> Result<()> {
+        let (old, new) = (self.all(), try_join_all((0..TWINS).map(|_| self.add(broker))));
+        // A folder that cannot be saved is as good as an old one, and is to be taken for that.
         let _ = self.post.save().await;
-        let found = try_join_all(milestones.iter().map(|it| self.remove(broker, it.mark))).await?;
-        let Some(&last) = milestones.get(found.iter().rposition(|&is_there| is_there).unwrap_or(0)) else {
-            return Ok(());
-        };
-        self.edit(|trail| (trail.replay_from, trail.milestones) = (Some(last.vantage), vec![last]));
-        Ok(())
+        tokio::try_join!(new, self.remove(broker, old)).map(drop)
     }
 
-    pub fn replay(&self) -> Option<Vantage> {
-        self.read(|trail| trail.replay_from)
+    pub fn all(&self) -> Vec<u64> {
+        self.read(|trail| trail.marks.clone())
     }
 
-    pub fn replay_from(&self, vantage: Option<Vantage>) {
-        self.edit(|trail| trail.replay_from = vantage);
-    }
-
-    fn add(&self, broker: &Broker) -> impl Future<Output = Result<Option<u64>>> {
-        let mark = RandomState::new().hash_one(());
-        let subscribed = broker.subscribe(&self.topic_of(mark));
-        self.edit(|trail| trail.spent.push(mark));
+    /// The broker gets it after all that was sent before this call. `None` if it refuses.
+    pub fn add(&self, broker: &Broker) -> impl Future<Output = Result<Option<u64>>> + use<> {
+        let (mark, marks) = (RandomState::new().hash_one(()), self.clone());
+        let subscribed = self.put(broker, mark);
+        self.edit(|trail| trail.marks.push(mark));
         async move {
             let is_taken = subscribed.await?.is_taken();
-            self.edit(|trail| trail.spent.retain(|&spent| spent != mark));
+            (!is_taken).then(|| marks.forget(mark));
             Ok(is_taken.then_some(mark))
         }
     }
 
+    pub fn remove(&self, broker: &Broker, spent: Vec<u64>) -> impl Future<Output = Result<()>> + use<> {
+        let (marks, taken) = (self.clone(), try_join_all(spent.iter().map(|&mark| self.take(broker, mark))));
+        async move { taken.await.map(|_| spent.into_iter().for_each(|mark| marks.forget(mark))) }
+    }
+
+    pub fn put(&self, broker: &Broker, mark: u64) -> impl Future<Output = Result<Verdict>> + use<> {
+        broker.subscribe(&self.topic_of(mark))
+    }
+
     /// Returns whether the broker had it.
-    async fn remove(&self, broker: &Broker, mark: u64) -> Result<bool> {
-        let verdict = broker.unsubscribe(&self.topic_of(mark)).await?;
-        self.edit(|trail| trail.spent.retain(|&spent| spent != mark));
-        Ok(verdict != Verdict::Unheard)
+    pub fn take(&self, broker: &Broker, mark: u64) -> impl Future<Output = Result<bool>> + use<> {
+        let answered = broker.unsubscribe(&self.topic_of(mark));
+        async { Ok(answered.await? != Verdict::Unheard) }
+    }
+
+    fn forget(&self, mark: u64) {
+        self.edit(|trail| trail.marks.retain(|&other| other != mark));
     }
 
     fn topic_of(&self, mark: u64) -> String {

@@ -1,6 +1,9 @@
 //! The MQTT bridge. It is the node's application, and hands custody on as a relay does: it acknowledges an inbox entry
-//! only after the broker has, and a publication only after the node has. So it needs no queue of its own.
+//! only after the broker has, and a publication only after the node has. So it needs no queue of its own,
+//! only copies of what the broker may not have saved.
 
+mod checkpoints;
+mod copies;
 mod inward;
 mod items;
 mod marks;
@@ -13,7 +16,7 @@ mod unclaimed;
 use std::convert::Infallible;
 use std::future::pending;
 use std::hash::{BuildHasher, RandomState};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +28,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 use tracing::info;
 
+pub use self::inward::Fence;
 use self::inward::Inward;
 pub use self::items::Kind;
 use self::marks::Marks;
@@ -52,6 +56,7 @@ pub struct Bridge {
     may_send: bool,
     may_drop: Vec<Kind>,
     recorder: Option<Recorder>,
+    folder: PathBuf,
 }
 
 impl Bridge {
@@ -69,7 +74,7 @@ impl Bridge {
         let door = Door::new(settings)?;
         let session = blake3::hash(format!("{} {client_id}", door.address()).as_bytes());
         let mark_prefix = format!("{topic}/mark/{:.8}-", session.to_hex().as_str());
-        let lasting = inward::Lasting::new(Marks::new(post.clone(), Marker::Intake, &mark_prefix));
+        let lasting = inward::Lasting::new(Marks::new(post.clone(), Marker::Intake, &mark_prefix).0);
         Ok(Self {
             post,
             door,
@@ -81,15 +86,22 @@ impl Bridge {
             may_send: settings.may_send,
             may_drop: settings.may_drop.clone(),
             recorder,
+            folder: folder.into(),
         })
     }
 
     pub async fn run(mut self) -> Result<()> {
         let mut readers = Log::ALL.map(|log| {
             let recorder = self.recorder.take_if(|_| log == Log::Inbox);
-            let publisher = Publisher::new(self.post.clone(), log, &self.topic, self.may_drop.clone());
-            let marks = Marks::new(self.post.clone(), Marker::Publisher(log), &self.mark_prefix);
-            Reader::new(self.post.clone(), log, publisher, marks, recorder)
+            let publisher = Publisher::new(
+                self.post.clone(),
+                log,
+                &self.topic,
+                self.may_drop.clone(),
+                &self.mark_prefix,
+                &self.folder,
+            );
+            Reader::new(self.post.clone(), log, publisher, recorder)
         });
         loop {
             for reader in &mut readers {
@@ -154,10 +166,11 @@ impl Bridge {
 }
 
 /// For a post that has no bridge now, so that another application can read.
-pub async fn resign(post: Post) -> Result<()> {
+pub async fn resign(post: Post, folder: PathBuf) -> Result<()> {
     // Presented much later, an old position would pass for a lost disk.
     post.with(|picture, _| Log::ALL.iter().for_each(|log| _ = picture.bookmarks.remove(log)));
-    // What another application reads must never be replayed.
+    // Nor could it know any more what the broker is owed.
+    Log::ALL.into_iter().for_each(|log| copies::discard(&folder, log));
     post.with(|picture, _| Log::ALL.iter().for_each(|&log| _ = picture.trails.remove(&Marker::Publisher(log))));
     while !matches!(post.node.call(Request::Resign(READER.into())).await, Ok(Reply::Done)) {
         sleep(RECONNECT_AFTER).await;

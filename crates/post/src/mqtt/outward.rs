@@ -15,15 +15,13 @@ use anyhow::Result;
 use embermesh_bundle::{Class, FlowId, MessageId, Ranges};
 use embermesh_client::{Lookout, Recorder};
 use embermesh_node::api::{self, Claim, Delivery, Entry, Position, Read, Reply, Request, Vantage, View, Watch};
-use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::replay::Replay;
 use super::READER;
-use super::items::{Content, Item, Line};
-use super::marks::Marks;
+use super::items::{Content, Item, Kind, Line};
 use super::publisher::Publisher;
 use super::session::Broker;
 use crate::Post;
@@ -50,7 +48,6 @@ pub struct Reader {
     lookouts: [Lookout; 2],
     /// How far the search for reports that can pass has come, and the messages of which one could not.
     passing_reports: (Option<Vantage>, HashSet<MessageId>),
-    marks: Marks,
     replay: Replay,
     /// What the broker has had of the inbox, from which the node settles its doubts after a lost disk.
     recorder: Option<Arc<Mutex<Recorder>>>,
@@ -89,10 +86,10 @@ impl Ahead {
 }
 
 impl Reader {
-    pub fn new(post: Post, log: Log, publisher: Publisher, marks: Marks, recorder: Option<Recorder>) -> Self {
+    pub fn new(post: Post, log: Log, publisher: Publisher, recorder: Option<Recorder>) -> Self {
         let recorder = recorder.map(|it| Arc::new(Mutex::new(it)));
         let (in_hand, ahead, alerts_due, lookouts, passing_reports, replay) = Default::default();
-        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, passing_reports, marks, replay, recorder }
+        Self { post, log, publisher, in_hand, ahead, alerts_due, lookouts, passing_reports, replay, recorder }
     }
 
     /// Tells the node how far the broker has got, without taking more. Until then it delivers and expires nothing.
@@ -108,7 +105,7 @@ impl Reader {
                 self.publish_ahead(broker, Passing::Alerts).await?;
                 self.alerts_due = Some(Instant::now() + ROUND);
             }
-            if self.marks.replay().is_some() {
+            if self.replay.is_on() {
                 self.alerts_due.get_or_insert_with(Instant::now);
                 if self.replay(broker).await? == Progress::Stuck {
                     self.pass_what_is_stuck(broker).await?;
@@ -132,11 +129,8 @@ impl Reader {
                     continue;
                 }
             };
+            self.disclaim(&items).await;
             if items.is_empty() && from == Some(next) {
-                if self.alerts_due.is_some() {
-                    // The broker may have saved the last mark, and not the page behind it.
-                    self.marks.step(broker).await?;
-                }
                 (self.ahead, self.alerts_due, self.lookouts, self.passing_reports) = Default::default();
                 (!has_notices).then(|| self.publisher.handle_drained());
             } else {
@@ -145,6 +139,17 @@ impl Reader {
             if self.offer(broker, items, Some(next)).await? == Progress::Stuck {
                 self.pass_what_is_stuck(broker).await?;
             }
+        }
+    }
+
+    /// Has what waited here until it was too late, and never went to a subscriber, end as expired and not in doubt.
+    async fn disclaim(&self, page: &[Item]) {
+        let is_unpublished = |item: &&Item| !self.ahead.has(item) && !self.publisher.may_have_published(item.id);
+        let skipped = page.iter().filter(|item| item.kind() == Kind::Skipped);
+        let ids: Vec<_> = skipped.filter(is_unpublished).map(|item| item.id).collect();
+        if !ids.is_empty() {
+            // Should this fail, `in_doubt` is true as well.
+            let _ = self.post.node.call(Request::Disclaim(self.owner(), ids)).await;
         }
     }
 
@@ -205,6 +210,7 @@ impl Reader {
             ids.map(|&id| Item::of_entry(Entry::Skipped(id), None, now)).collect()
         });
         let offered = self.publisher.offer(broker, &mut items, Instant::now() + ROUND).await;
+        self.publisher.keep_copies(&items).await;
         let taken = items.iter().filter(|item| item.is_taken);
         self.post.with(|picture, _| taken.for_each(|item| _ = picture.notices.remove(&item.id)));
         offered.map(|_| !items.is_empty())
@@ -212,17 +218,10 @@ impl Reader {
 
     async fn offer(&mut self, broker: &Broker, mut items: Vec<Item>, next: Option<Position>) -> Result<Progress> {
         items.iter_mut().for_each(|item| item.is_taken = self.ahead.has(item));
-        if self.marks.is_milestone_due()
-            && let Some(view) = self.watch(None, 0).await
-        {
-            self.marks.add_milestone(broker, view.next).await?;
-        }
         self.in_hand = (items, next);
         let has_due = self.publisher.has_due(&mut self.in_hand.0);
         let noted = if has_due { self.note_offer().await } else { None };
-        let marked = has_due.then(|| self.marks.step(broker));
-        let offered = self.publisher.offer(broker, &mut self.in_hand.0, Instant::now() + ROUND);
-        let (_, may_go_on) = tokio::try_join!(try_join_all(marked), offered)?;
+        let may_go_on = self.publisher.offer(broker, &mut self.in_hand.0, Instant::now() + ROUND).await?;
         let is_done = self.in_hand.0.iter().all(|item| item.is_taken);
         self.settle().await;
         noted.map(|number| self.post.with(|picture, _| picture.offers.remove(&number)));
@@ -256,6 +255,7 @@ impl Reader {
     /// Notes what the broker has taken of the items in hand, and lets go of the rest. If it is cut short, call it again.
     async fn settle(&mut self) {
         let (items, next) = &self.in_hand;
+        self.publisher.keep_copies(items).await;
         let in_turn = items.iter().take_while(|item| item.is_taken && item.next.is_some()).count();
         let position = if in_turn == items.len() { *next } else { items[..in_turn].last().and_then(|item| item.next) };
         let early: Vec<_> = items[in_turn..].iter().filter(|item| item.is_taken && !self.ahead.has(item)).collect();
@@ -267,13 +267,12 @@ impl Reader {
         if !messages.is_empty() {
             let ids = messages.iter().map(|message| message.id).collect();
             self.record(|recorder| recorder.save_ahead(messages)).await;
+            // With the checkpoints on disk, a crash does not have these published again.
+            let _ = self.post.save().await;
             // Should this fail, their receipts only wait for their turn.
             let _ = self.post.node.call(Request::AcknowledgeAhead(self.owner(), ids)).await;
         }
-        for item in early {
-            self.ahead.insert(item);
-            self.marks.replay().inspect(|_| self.replay.done.insert(item));
-        }
+        early.into_iter().for_each(|item| self.ahead.insert(item));
         if let Some(position) = position {
             self.record(move |recorder| recorder.save(position)).await;
             if self.bookmark() != Some(position) {

@@ -1,13 +1,16 @@
 //! Offers items to the broker in waves, each small enough for the link to carry in a few seconds.
 
 use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{MessageId, Ranges};
 use embermesh_node::api::{MAX_INLINE_BYTES, Reply, Request};
 use tokio::time::Instant;
 
+use super::checkpoints::Checkpoints;
+use super::copies::{Copies, discard, numbers_of};
 use super::items::{Content, Item, Kind, part};
 use super::packets::Verdict;
 use super::session::Broker;
@@ -16,10 +19,13 @@ use crate::picture::Log;
 use crate::troubles::Part;
 
 const FIRST_WAVE_BYTES: usize = 128 << 10;
-const LEAST_WAVE_BYTES: usize = 8 << 10;
+/// A wave counts only once all of it has been answered.
+const LEAST_WAVE_BYTES: usize = 1 << 10;
 const MOST_WAVE_BYTES: usize = 1 << 20;
 /// A wave that takes less than this may double, and one that takes twice as long shrinks.
 const WAVE_TIME: Duration = Duration::from_millis(2500);
+/// Parts shrink with the waves down to this, and further only for a broker's limit.
+const SMALL_PART_BYTES: usize = 4 << 10;
 const LEAST_PART_BYTES: usize = 256;
 const MOST_NOTICES: usize = 10_000;
 const UNHEARD_REST: Duration = Duration::from_secs(1);
@@ -36,8 +42,12 @@ pub struct Publisher {
     may_drop: Vec<Kind>,
     wave_bytes: usize,
     largest_taken: HashMap<Kind, usize>,
-    /// How much the broker has of each message that goes in parts.
-    offsets: HashMap<MessageId, u64>,
+    checkpoints: Checkpoints,
+    pub copies: Copies,
+    /// The numbers that copies have had.
+    numbered: Ranges,
+    /// The messages of which the broker may have passed on a part or all, though they do not count as taken.
+    unsure: HashSet<MessageId>,
     /// The topics that are not to be tried again yet.
     resting_until: HashMap<String, Instant>,
     /// When each kind, and each topic that has not been taken since, was last refused.
@@ -55,8 +65,11 @@ struct Publication {
 }
 
 impl Publisher {
-    pub fn new(post: Post, log: Log, root: &str, may_drop: Vec<Kind>) -> Self {
-        let (largest_taken, offsets, resting_until, heard, heard_before) = Default::default();
+    pub fn new(post: Post, log: Log, root: &str, may_drop: Vec<Kind>, mark_prefix: &str, folder: &Path) -> Self {
+        let (checkpoints, is_new) = Checkpoints::new(post.clone(), log, mark_prefix);
+        is_new.then(|| discard(folder, log));
+        let (copies, numbered) = (Copies::new(post.clone(), log, folder), checkpoints.named());
+        let (largest_taken, unsure, resting_until, heard, heard_before) = Default::default();
         let (root, wave_bytes) = (root.to_owned(), FIRST_WAVE_BYTES);
         let (kind_refused_at, refused_at) = Default::default();
         Self {
@@ -66,7 +79,10 @@ impl Publisher {
             may_drop,
             wave_bytes,
             largest_taken,
-            offsets,
+            checkpoints,
+            copies,
+            numbered,
+            unsure,
             resting_until,
             kind_refused_at,
             refused_at,
@@ -75,9 +91,37 @@ impl Publisher {
         }
     }
 
+    /// For the start of a connection. Returns the numbers of the copies that the broker is owed.
+    pub async fn rewind(&mut self, broker: &Broker) -> Result<Ranges> {
+        self.numbered.add(&self.copies.numbers().await.unwrap_or_default());
+        self.checkpoints.rewind(broker).await?;
+        Ok(self.numbered.without(&self.checkpoints.had))
+    }
+
+    /// Copies what the broker has taken of `items`. Only then may they be acknowledged.
+    pub async fn keep_copies(&self, items: &[Item]) {
+        self.copies.keep(items, &self.checkpoints.offsets, self.checkpoints.saved()).await;
+    }
+
+    /// The broker has the item, or is not to have it.
+    pub fn pass(&mut self, item: &mut Item) {
+        item.is_taken = true;
+        item.copy.into_iter().for_each(|number| self.checkpoints.had.insert_one(number));
+    }
+
+    /// These have no copies. Should a folder come back with them, they would be out of turn.
+    pub fn write_off(&mut self, numbers: &Ranges) {
+        self.checkpoints.had.add(numbers);
+    }
+
+    pub fn may_have_published(&self, id: MessageId) -> bool {
+        self.unsure.contains(&id)
+    }
+
     /// Nothing waits any more.
     pub fn handle_drained(&mut self) {
-        self.offsets.clear();
+        self.checkpoints.offsets.clear();
+        self.unsure.clear();
         self.heard_before.clear();
         self.post.troubles.end(Part::Publishing(self.log));
         self.post.troubles.end(Part::Unheard(self.log));
@@ -101,7 +145,9 @@ impl Publisher {
                     continue;
                 }
                 bytes += payload.len();
-                wave.push((index, more_from, payload.len(), broker.publish(&topic, payload), topic));
+                let is_first_try =
+                    matches!(items[index].content, Content::Message(..)) && self.unsure.insert(items[index].id);
+                wave.push((index, more_from, is_first_try, payload.len(), broker.publish(&topic, payload), topic));
                 if is_untried {
                     break;
                 }
@@ -109,17 +155,22 @@ impl Publisher {
             if wave.is_empty() {
                 return Ok(false);
             }
+            let marked = self.checkpoints.send_mark(broker);
             // This stands if the connection ends first.
             let allowed_bytes = self.wave_bytes;
             if bytes > LEAST_WAVE_BYTES {
                 self.wave_bytes = LEAST_WAVE_BYTES.max(bytes / 4);
             }
-            for (index, more_from, len, sent, topic) in wave {
+            for (index, more_from, is_first_try, len, sent, topic) in wave {
                 let verdict = sent.await?;
+                if if verdict == Verdict::Taken { more_from.is_none() } else { is_first_try } {
+                    self.unsure.remove(&items[index].id);
+                }
                 let largest = self.largest_taken.entry(items[index].kind()).or_default();
                 *largest = if verdict.is_taken() { len.max(*largest) } else { 0 };
                 self.note(&mut items[index], topic, more_from, verdict);
             }
+            self.checkpoints.add(marked.await?);
             self.wave_bytes = next_wave_bytes(allowed_bytes, bytes, began.elapsed());
             if Instant::now() >= until {
                 return Ok(true);
@@ -161,18 +212,26 @@ impl Publisher {
             .with(|picture, _| (picture.notices.len() < MOST_NOTICES).then(|| picture.notices.insert(notice.id, ())));
     }
 
-    /// The whole item, or else its next part. `None` if the node no longer has the body.
+    /// The whole item, or else its next part. `None` if the body is gone.
     async fn next_of(&self, broker: &Broker, item: &Item, topic: &str) -> Option<Publication> {
         // Base64 adds a third.
-        let mut most_bytes = (MAX_INLINE_BYTES as usize).min(1 << (self.wave_bytes * 3 / 4).ilog2());
-        let offset = self.offsets.get(&item.id).copied().unwrap_or(0);
+        let mut most_bytes =
+            (MAX_INLINE_BYTES as usize).min(1 << (self.wave_bytes * 3 / 4).ilog2()).max(SMALL_PART_BYTES);
+        let offset = self.checkpoints.offsets.get(&item.id).copied().unwrap_or(0);
         let whole = item.whole(most_bytes, self.post.now()).map(|payload| Publication { payload, more_from: None });
         let Content::Message(message, accepted) = &item.content else { return whole };
         if offset == 0 && whole.as_ref().is_some_and(|whole| broker.may_fit(topic, &whole.payload)) {
             return whole;
         }
-        let request = Request::ReadBody { id: item.id, offset, max_bytes: most_bytes };
-        let Ok(Reply::Body(mut body)) = self.post.node.call(request).await else { return None };
+        let mut body = match (&message.body, item.copy) {
+            (Some(body), _) => body.iter().skip(offset as usize).take(most_bytes).copied().collect(),
+            (None, Some(_)) => self.copies.read_body(item.id, offset, most_bytes).await?,
+            (None, None) => {
+                let request = Request::ReadBody { id: item.id, offset, max_bytes: most_bytes };
+                let Ok(Reply::Body(body)) = self.post.node.call(request).await else { return None };
+                body
+            }
+        };
         loop {
             let payload = part(message, *accepted, self.post.now(), Some(offset), &body);
             if broker.may_fit(topic, &payload) || most_bytes <= LEAST_PART_BYTES {
@@ -189,15 +248,25 @@ impl Publisher {
             Verdict::Taken => {
                 self.heard += 1;
                 self.refused_at.remove(&topic);
-                item.is_taken = more_from.is_none();
-                self.offsets.remove(&item.id);
-                self.offsets.extend(more_from.map(|offset| (item.id, offset)));
+                self.checkpoints.offsets.remove(&item.id);
+                self.checkpoints.offsets.extend(more_from.map(|offset| (item.id, offset)));
+                if more_from.is_none() {
+                    item.copy = item.copy.or_else(|| Some(self.next_number(item.kind())));
+                    self.pass(item);
+                }
             }
-            Verdict::Unheard if self.may_drop(item, &topic) => item.is_taken = true,
+            Verdict::Unheard if self.may_drop(item, &topic) => self.pass(item),
             // The session now knows the limit, so the next try is smaller.
             Verdict::TooLarge => {}
             _ => self.rest(item, topic, verdict),
         }
+    }
+
+    fn next_number(&mut self, kind: Kind) -> u64 {
+        let all = numbers_of(kind);
+        let number = self.numbered.intersection(&all.clone().into()).last().map_or(all.start, |last| last + 1);
+        self.numbered.insert_one(number);
+        number
     }
 
     fn may_drop(&mut self, item: &Item, topic: &str) -> bool {
@@ -211,7 +280,7 @@ impl Publisher {
         let (troubles, root, kind) = (&self.post.troubles, &self.root, item.kind());
         let rest = if verdict == Verdict::Unheard {
             // Whoever subscribes next has none of it.
-            self.offsets.remove(&item.id);
+            self.checkpoints.offsets.remove(&item.id);
             let advice = format!("do so, or add \"{kind}\" to `may_drop`");
             let trouble =
                 format!("messages wait here, since nobody has subscribed to all of {root}/{kind}/#; {advice}");

@@ -84,6 +84,7 @@ pub struct Session {
 }
 
 /// Sends on a session, in the order of the calls. Callers bound the queue, by waiting for their acknowledgements.
+#[derive(Clone)]
 pub struct Broker {
     packets: mpsc::UnboundedSender<(Packet, Option<oneshot::Sender<Verdict>>)>,
     max_packet_bytes: usize,

@@ -1,10 +1,12 @@
 //! The marks that the MQTT bridge has left with its broker.
 
-use embermesh_node::api::Vantage;
+use std::collections::HashMap;
+use std::ops::Range;
+
+use embermesh_bundle::MessageId;
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use crate::clock::Moment;
 
 /// What leaves marks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,20 +19,21 @@ pub enum Marker {
 pub struct Trail {
     /// How each mark begins. It stands for the broker, the session and the topic.
     pub prefix: String,
-    /// The broker has this one, unless one side has gone back to an older state.
-    pub latest: Option<u64>,
-    /// The broker may have these, and is to be rid of them.
-    pub spent: Vec<u64>,
-    /// The oldest first.
-    pub milestones: Vec<Milestone>,
-    /// The broker has lost what follows, and it has not been published again yet.
-    pub replay_from: Option<Vantage>,
+    /// Those that the broker may have, the oldest first.
+    #[serde(default)]
+    pub marks: Vec<u64>,
 }
 
-/// A broker that has this mark has all that was published of the log before `vantage`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Milestone {
-    pub mark: u64,
-    pub vantage: Vantage,
-    pub at: Moment,
+/// What a broker has had, if it has this mark.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// `None` if the broker refused it, and so must be believed.
+    pub mark: Option<u64>,
+    /// By the time for which the bridge has run, which no wrong date can shorten.
+    pub at_ms: u64,
+    /// The numbers of the copies.
+    pub had: Vec<Range<u64>>,
+    /// How much of each message that was going in parts. A later start begins those again.
+    #[serde(skip)]
+    pub offsets: HashMap<MessageId, u64>,
 }

@@ -1,0 +1,42 @@
+"""What a source hears of a message whose lifetime ends at the MQTT bridge."""
+
+import socket
+import time
+
+import test_mqtt
+from rig import eventually
+from test_mqtt import subscribe_only_to, troubles
+from test_mqtt_faults import Link, await_published, outcomes, start_device
+
+from embermesh import Outgoing
+
+broker = test_mqtt.broker
+
+
+def end_of(source, message):
+    return eventually(lambda: [it for it in outcomes(source, message) if it != "overdue"])
+
+
+def test_what_waited_for_a_subscriber_until_its_end_is_reported_expired(rig, broker):
+    subscribe_only_to(broker, "nothing")
+    post, drone = start_device(rig, broker)
+    sent = [post.send(Outgoing(3, "land", kind, lifetime_s=10)) for kind in ("task", "reading")]
+    eventually(lambda: "nobody has subscribed" in troubles(drone))
+    assert [end_of(post, it) for it in sent] == [["expired"], ["expired"]]
+
+
+def test_a_task_that_the_broker_took_without_an_answer_ends_in_doubt(rig, broker):
+    def pass_it_and_lose_the_answer(sent, _):
+        if b"land" in sent:
+            link.is_up = False
+            link.ends[-2].shutdown(socket.SHUT_WR)
+        return True
+
+    link = Link(broker, pass_it_and_lose_the_answer)
+    post, _ = start_device(rig, broker, link.port)
+    task = post.send(Outgoing(3, "land", "task", lifetime_s=10))
+    await_published(broker, "task/1")
+    eventually(lambda: "overdue" in outcomes(post, task))
+    time.sleep(3)
+    link.passes, link.is_up = lambda *_: True, True
+    assert end_of(post, task) == ["in_doubt"]

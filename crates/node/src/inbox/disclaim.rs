@@ -1,0 +1,57 @@
+//! An owner that only passes entries on, as a bridge does, can say that it never got to. They then expire, as if unserved.
+//!
+//! It speaks only for itself, so this leaves out whatever was served to another owner, or before this start.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, MessageId, Ranges};
+
+use crate::api::{Read, Reader, Refusal};
+use crate::context::Destination;
+
+/// The owner's name, and the pieces that may have been served before its first read in this start.
+pub type Inherited = (String, BTreeMap<FlowId, Ranges>);
+
+impl Destination<'_> {
+    pub(super) fn note_inheritance(&mut self, reader: &Reader) {
+        if self.inbox.inherited.as_ref().is_some_and(|(name, _)| *name == reader.name) {
+            return;
+        }
+        let mut served = BTreeMap::<FlowId, Ranges>::new();
+        self.entries_before(self.inbox.served.end())
+            .for_each(|(id, pieces)| served.entry(id).or_default().insert(pieces));
+        self.inbox.inherited = Some((reader.name.clone(), served));
+    }
+
+    pub fn disclaim(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
+        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
+        self.inbox.log.admit(reader, &read, now, self.vault)?;
+        self.note_inheritance(reader);
+        let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
+        for id in messages {
+            let first = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).copied();
+            let is_own = id.flow.destination == self.me && self.inbox.log.is_open();
+            if let Some(first) = first.filter(|first| is_own && first.is_first && self.is_too_late(id.flow, first)) {
+                by_flow.entry(id.flow).or_default().insert(first.onward());
+            }
+        }
+        for (id, mut pieces) in by_flow {
+            self.inbox.inherited.iter().filter_map(|(_, served)| served.get(&id)).for_each(|it| pieces.subtract(it));
+            let pieces = pieces.intersection(&self.ledger_mut(id).queued);
+            if pieces.is_empty() {
+                continue;
+            } else if !self
+                .vault
+                .has_room_for(3 * self.ledger_bytes(id, pieces.iter().len()) + self.inbox.log.marks_bytes())
+            {
+                return Err(self.vault.store().limit().into());
+            }
+            if !self.expire(id, &pieces, self.messages_among(id, &pieces).len()) {
+                return Err(self.vault.store().limit().into());
+            }
+            self.inbox.log.revise(self.vault);
+        }
+        Ok(())
+    }
+}

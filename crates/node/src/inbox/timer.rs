@@ -1,0 +1,52 @@
+//! Timers for an application that keeps a task after acknowledging it. They count time off as a lifetime does.
+
+use std::time::Duration;
+
+use embermesh_bundle::{Epoch, MessageId};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Destination;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Timer {
+    /// The start in which it was set, and its steady time. A later time might not be on disk.
+    epoch: Epoch,
+    start: u64,
+    uptime_ms: u64,
+    /// How much older its message may be than the inbox says.
+    lead_ms: u64,
+    /// An old copy of the disk may know the start, and has another steady time all the same.
+    lost_at: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Elapsed {
+    AtMost(Duration),
+    /// No neighbour has confirmed yet how long the node was off.
+    Unconfirmed,
+    /// The timer was set on a disk that is lost, or too many starts ago.
+    Unknown,
+}
+
+impl Destination<'_> {
+    pub fn set_timer(&self, id: MessageId) -> Timer {
+        let (start, age) =
+            (self.clock.start_stamp().at, self.piece_here(id.flow, id.seq).map(|it| self.clock.age(it.stamp)));
+        let (uptime_ms, lead_ms) = (self.clock.steady_ms() - start, age.map_or(0, |age| age.most - age.least));
+        Timer { epoch: self.epoch, start, uptime_ms, lead_ms, lost_at: self.inbox.lost_at.map(|stamp| stamp.at) }
+    }
+
+    pub fn read_timer(&self, timer: Timer) -> Elapsed {
+        let mut start = self.clock.start_stamp();
+        start.at = timer.start;
+        let is_known = self.inbox.log.served_in().any(|epoch| epoch == timer.epoch);
+        if !is_known || timer.lost_at != self.inbox.lost_at.map(|stamp| stamp.at) {
+            Elapsed::Unknown
+        } else if self.clock.is_unsure_of(start) {
+            Elapsed::Unconfirmed
+        } else {
+            let ms = self.clock.age(start).most.saturating_sub(timer.uptime_ms).saturating_add(timer.lead_ms);
+            Elapsed::AtMost(Duration::from_millis(ms))
+        }
+    }
+}
