@@ -26,7 +26,6 @@ use std::time::Duration;
 use embermesh_bundle::{Class, Instant, MessageId, NodeId, Now, Ranges};
 use embermesh_node::api::Position;
 use embermesh_store::{Commit, Committed, Failed, Store};
-use hardy_bpv7::dtn_time::DtnTime;
 
 pub use self::arrivals::Sender;
 use self::custodian::Custodian;
@@ -94,8 +93,6 @@ pub struct Agent {
     /// As of when each bundle was stamped, in the batch that is with the node.
     stamped: HashMap<Ticket, Moment>,
     next_sequence_number: u64,
-    /// The message that is being exported in fragments, and the creation time that they must all have.
-    exporting: Option<(MessageId, Option<DtnTime>)>,
     /// Stored since the last commit began, and stored before it.
     uncommitted: Vec<Ticket>,
     committing: Vec<Ticket>,
@@ -130,7 +127,6 @@ impl Agent {
             last_mesh_lane: None,
             stamped: HashMap::new(),
             next_sequence_number: seed >> 2,
-            exporting: None,
             uncommitted: Vec::new(),
             committing: Vec::new(),
             commits_begun: 0,

@@ -24,6 +24,8 @@ use hardy_cbor::encode::{Encoder, ToCbor};
 
 /// Unix time at the start of 2000, from which bundles count.
 pub const DTN_EPOCH_UNIX_MS: i64 = 946_684_800_000;
+/// Every bundle is an array of indefinite length.
+pub const FIRST_BYTE: u8 = 0x9f;
 const PAYLOAD_NUMBER: u64 = 1;
 
 /// Why a bundle can go no further, as it and the settings are.

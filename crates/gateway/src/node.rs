@@ -1,10 +1,11 @@
 //! The gateway as its node's application: it submits messages, and reads the inbox and the reports.
 
+mod ahead;
+
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use embermesh_bundle::Class;
 use embermesh_client::{Client, Error, Lookout, Recorder, json};
 use embermesh_daemon::Fault;
 use embermesh_node::api::{Claim, Delivery, Entry, Position, Read, Reader, Reply, Request, TaskResult};
@@ -14,21 +15,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::Gateway;
 use crate::agent::{Agent, Batch, Log};
+use crate::bp::FIRST_BYTE;
 
 const RETRY: Duration = Duration::from_secs(1);
 const LONG_POLL: Duration = Duration::from_secs(30);
 const PAGE_ENTRIES: usize = 256;
-
-/// What may pass a head of the inbox that waits for room.
-#[derive(Clone, Copy, PartialEq)]
-enum Passing {
-    Exports(Class),
-    /// From other gateways.
-    Bundles,
-}
-
-const PASSING: [Passing; 4] =
-    [Passing::Exports(Class::Alert), Passing::Bundles, Passing::Exports(Class::Reading), Passing::Exports(Class::Bulk)];
 
 struct Application<'a> {
     gateway: &'a Gateway,
@@ -37,7 +28,7 @@ struct Application<'a> {
     submitting: Mutex<()>,
     /// What has been spooled, from which a node that loses its disk settles its doubts.
     recorder: Mutex<Recorder>,
-    lookouts: Mutex<[Lookout; PASSING.len()]>,
+    lookouts: Mutex<ahead::Lookouts>,
     spooling: RefCell<Fault>,
     clocks_heard: Cell<Option<Instant>>,
 }
@@ -133,6 +124,7 @@ impl Application<'_> {
         self.trace_unconfirmed(page.continuity.uptime).await?;
         for (index, (entry, next)) in page.items.into_iter().enumerate() {
             if let Entry::Message(message) = entry
+                && !self.recorder.lock().await.has_had(message.id)
                 && !self.take(&message, (index == 0).then_some(read.from)).await?
             {
                 // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
@@ -157,67 +149,6 @@ impl Application<'_> {
             self.gateway.with(Agent::handle_empty_inbox);
         }
         Ok(())
-    }
-
-    /// For while the head of the inbox waits for room. `from` is the position that was last presented.
-    ///
-    /// It must acknowledge all that has been spooled in its turn, or the lookout would show that again.
-    async fn export_ahead(&self, from: Option<Position>) -> Result<(), Error> {
-        let position = self.client.inbox(Read { from, max_entries: 0, wait: Duration::ZERO }).await?.next;
-        for (passing, lookout) in PASSING.into_iter().zip(&mut *self.lookouts.lock().await) {
-            self.let_pass(passing, lookout, position).await?;
-        }
-        Ok(())
-    }
-
-    async fn let_pass(&self, passing: Passing, lookout: &mut Lookout, position: Position) -> Result<(), Error> {
-        let call = |request| async { self.client.call(request).await.ok() };
-        let is_bundle = |message: &Delivery| self.gateway.with(|agent| agent.is_gateway(message.id.flow.source));
-        let may_pass = |message: &Delivery| match passing {
-            Passing::Bundles => is_bundle(message),
-            Passing::Exports(class) => message.id.flow.class == class && message.body.is_some() && !is_bundle(message),
-        };
-        let may_have_room = || match passing {
-            Passing::Bundles => !self.gateway.settings().gateways.is_empty(),
-            Passing::Exports(class) => self.gateway.with(|agent| agent.has_room_for_exports(class)),
-        };
-        while may_have_room()
-            && let Some(messages) = lookout.next(call, (owner(), position), Duration::ZERO, may_pass).await
-        {
-            if !self.take_ahead(messages).await.inspect_err(|_| lookout.look_again())? {
-                lookout.look_again();
-            }
-            if lookout.is_at_end() {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Spools and acknowledges messages before their turn. Returns whether there was room for all.
-    async fn take_ahead(&self, messages: Vec<Delivery>) -> Result<bool, Error> {
-        let (found, mut taken) = (messages.len(), Vec::new());
-        for message in messages {
-            let is_taken = if self.recorder.lock().await.has_had(message.id) {
-                true
-            } else if self.gateway.with(|agent| agent.is_gateway(message.id.flow.source)) {
-                let may_fit = message.body.is_some() || self.gateway.with(|it| it.has_room_for_other_gateways_files());
-                may_fit && self.take(&message, None).await?
-            } else {
-                self.gateway.with(|agent| agent.export_ahead(&message))
-            };
-            taken.extend(is_taken.then_some(message));
-        }
-        let ids: Vec<_> = taken.iter().map(|message| message.id).collect();
-        if !ids.is_empty() {
-            self.gateway.committed(self.gateway.with(|agent| agent.commits_needed())).await;
-            self.recorder.lock().await.save_ahead(taken).map_err(Error::Local)?;
-            if let Reply::Refused(refusal) = self.client.call(Request::AcknowledgeAhead(owner(), ids.clone())).await? {
-                return Err(Error::Refused(refusal));
-            }
-            self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged_ahead(id)));
-        }
-        Ok(ids.len() == found)
     }
 
     /// Asks whether the node ever accepted the tasks that it is not known to have. It had run for `uptime` when it last
@@ -295,20 +226,13 @@ impl Application<'_> {
     ///
     /// One that goes in fragments is taken only if it heads its page, which was then read from `heads_page_from`.
     async fn take(&self, message: &Delivery, heads_page_from: Option<Option<Position>>) -> Result<bool, Error> {
-        let flow = message.id.flow;
-        let is_bundle = self.gateway.with(|agent| agent.is_gateway(flow.source));
-        let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
-        let bytes = if is_bundle { message.len } else { step };
-        // A small one may have been spooled already.
-        if message.body.is_none() && !self.gateway.with(|agent| agent.has_room_to_export(bytes)) {
-            let id = message.id;
-            self.spooling.borrow_mut().fail(format!("{id} needs {bytes} bytes; raise `spool_bytes`, or free the disk"));
-            return Ok(false);
+        if let Some(is_taken) = self.take_bundle(message).await? {
+            return Ok(is_taken);
         }
-        self.spooling.borrow_mut().clear();
-        if is_bundle {
-            let bundle = self.body(message, 0, message.len).await?;
-            return Ok(self.gateway.with(|agent| agent.receive_from_gateway(message, &bundle)));
+        let flow = message.id.flow;
+        let step = self.gateway.with(|agent| agent.export_step_bytes(flow.class, message.len)).max(1);
+        if !self.may_fit(message, step) {
+            return Ok(false);
         }
         if message.len > step && heads_page_from.is_none() {
             return Ok(false);
@@ -317,7 +241,7 @@ impl Application<'_> {
             // Starting again would resend the fragments that have left, so a begun message waits here for room.
             let room = || self.gateway.when(|agent| agent.has_room_for_exports(flow.class).then_some(()));
             while offset > 0 && timeout(RETRY, room()).await.is_err() {
-                Box::pin(self.export_ahead(heads_page_from.flatten())).await?;
+                self.export_ahead(heads_page_from.flatten()).await?;
             }
             let part = self.body(message, offset, step.min(message.len - offset)).await?;
             if self.gateway.with(|agent| agent.export(message, offset, part)).is_err() {
@@ -325,6 +249,32 @@ impl Application<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// `None` if it is not a bundle from another gateway. Any program on that gateway's node can send too.
+    async fn take_bundle(&self, message: &Delivery) -> Result<Option<bool>, Error> {
+        if !self.gateway.with(|agent| agent.may_be_a_bundle(message.id))
+            || self.body(message, 0, message.len.min(1)).await? != [FIRST_BYTE]
+        {
+            return Ok(None);
+        }
+        if !self.may_fit(message, message.len) {
+            return Ok(Some(false));
+        }
+        let bytes = self.body(message, 0, message.len).await?;
+        Ok(self.gateway.with(|agent| agent.receive_from_gateway(message, &bytes)))
+    }
+
+    fn may_fit(&self, message: &Delivery, bytes: u64) -> bool {
+        // A small one may have been spooled already.
+        let may_fit = message.body.is_some() || self.gateway.with(|agent| agent.has_room_to_export(bytes));
+        let (id, mut fault) = (message.id, self.spooling.borrow_mut());
+        if may_fit {
+            fault.clear()
+        } else {
+            fault.fail(format!("{id} needs {bytes} bytes; raise `spool_bytes`, or free the disk"))
+        }
+        may_fit
     }
 
     async fn body(&self, message: &Delivery, offset: u64, len: u64) -> Result<Vec<u8>, Error> {

@@ -65,6 +65,8 @@ pub struct Spool {
     /// Written with every commit.
     pub state: State,
     state_record: Option<RecordId>,
+    exporting: Option<(MessageId, Option<u64>)>,
+    exporting_record: Option<RecordId>,
     expired_exports: u64,
     expired_exports_record: Option<RecordId>,
     dirty: bool,
@@ -94,6 +96,8 @@ impl Spool {
             abandoned: BTreeMap::new(),
             state: State::default(),
             state_record: None,
+            exporting: None,
+            exporting_record: None,
             expired_exports: 0,
             expired_exports_record: None,
             dirty: false,
@@ -127,6 +131,9 @@ impl Spool {
                     Some(held) => held.offered = Some(id),
                     None => spool.store.remove(id),
                 },
+                Record::Exporting { id: message, created_ms } => {
+                    (spool.exporting, spool.exporting_record) = (Some((message, created_ms)), Some(id))
+                }
                 Record::ExpiredExports(count) => {
                     (spool.expired_exports, spool.expired_exports_record) = (count, Some(id))
                 }
@@ -370,6 +377,15 @@ impl Spool {
             record.into_iter().for_each(|record| self.store.remove(record));
             self.remember(Seen { digest, until_ms: self.state.clock_ms, awaits: None }, false);
         }
+    }
+
+    /// The creation time of this message's fragments, which is `created_ms` unless they have one already.
+    pub fn date_fragments(&mut self, id: MessageId, created_ms: Option<u64>) -> Option<u64> {
+        if self.exporting.is_none_or(|(last, _)| last != id) {
+            self.exporting = Some((id, created_ms));
+            replace(&mut *self.store, &mut self.exporting_record, &Record::Exporting { id, created_ms });
+        }
+        self.exporting?.1
     }
 
     pub fn expired_exports(&self) -> u64 {

@@ -22,6 +22,37 @@ fn dial(address: SocketAddr) -> Option<TcpStream> {
     Some(stream)
 }
 
+/// With the gateway of node 1.
+async fn session_with(rig: &Rig) -> TcpStream {
+    let mut stream = None;
+    eventually(async || {
+        stream = dial(rig.address(1));
+        stream.is_some()
+    })
+    .await;
+    let mut stream = stream.unwrap();
+    stream.read_exact(&mut [0; 6 + 21 + "ipn:1.0".len() + 4]).unwrap();
+    stream
+}
+
+fn contains(bundle: &[u8], text: &[u8]) -> bool {
+    bundle.windows(text.len()).any(|bytes| bytes == text)
+}
+
+/// Returns the bundles that came before the one with `text`.
+fn take_until(stream: &mut TcpStream, text: &[u8]) -> Vec<Vec<u8>> {
+    std::iter::repeat_with(|| take_transfer(stream)).take_while(|bundle| !contains(bundle, text)).collect()
+}
+
+/// For the gateway of node 1, which exports everything to `ipn:8.0`.
+fn settings_with_one_peer(rig: &Rig, more: &str) -> String {
+    format!(
+        "socket = 'api.sock'\nspool = 'spool'\nlisten = '{}'\nexport.to = 'ipn:8.3'\n{more}\n\
+         peers = [{{ id = 'ipn:8.0', accept_from = ['127.0.0.1'], plaintext = true }}]",
+        rig.address(1)
+    )
+}
+
 /// Reads and acknowledges a transfer of one segment.
 fn take_transfer(stream: &mut TcpStream) -> Vec<u8> {
     let mut head = [0; 22];
@@ -45,6 +76,19 @@ async fn a_reading_passes_a_file_that_is_larger_than_the_spool() {
 #[tokio::test]
 async fn any_number_of_readings_pass_a_file_that_has_filled_the_spool() {
     passes_a_file("", Class::Reading, Class::Reading, 1500).await;
+}
+
+#[tokio::test]
+async fn what_a_program_sends_from_another_gateways_node_is_exported() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let _post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let other = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let _gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, "gateways = [{ node = 2 }]"));
+    let mut session = session_with(&rig).await;
+    for (class, body) in [(Class::Alert, &b"fire"[..]), (Class::Reading, b"wind"), (Class::Bulk, b"\x9fphoto")] {
+        other.client.submit(Submission { envelope: envelope(1, class), body: body.to_vec() }).await.unwrap();
+        take_until(&mut session, body);
+    }
 }
 
 #[tokio::test]
@@ -105,17 +149,7 @@ async fn passes_a_file(peer_settings: &str, class: Class, backlog: Class, count:
     let fire = sensor.client.submit(fire).await.unwrap().id;
     let _gateway = start_gateway(&rig, 1, settings);
 
-    let mut stream = None;
-    eventually(async || {
-        stream = dial(rig.address(1));
-        stream.is_some()
-    })
-    .await;
-    let (mut stream, mut received) = (stream.unwrap(), Vec::new());
-    stream.read_exact(&mut [0; 6 + 21 + "ipn:1.0".len() + 4]).unwrap();
-    while !received.windows(4).any(|bytes| bytes == b"fire") {
-        received = take_transfer(&mut stream);
-    }
+    take_until(&mut session_with(&rig).await, b"fire");
     // What was exported in its turn is no longer there to be found and exported ahead of the file.
     let head = post.client.watch_inbox(FIRST).await.unwrap().items.remove(0).0.entry;
     assert!(matches!(head, Entry::Message(message) if message.id != early));

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::{Class, NodeId};
+use embermesh_bundle::{Class, MessageId, NodeId};
+use embermesh_node::api::Delivery;
 
 use super::handover::Mark;
 use super::labels::{class_of, is_adopted, kind_of};
@@ -37,8 +38,18 @@ pub(super) enum Arrival {
 impl Agent {
     /// Takes a bundle, or a copy of one already taken. Tell its sender so only once it is on disk.
     pub fn receive(&mut self, sender: Sender, bytes: &[u8]) -> Result<(), Rejection> {
-        let mut bundle =
+        let bundle =
             Bundle::decode(bytes).inspect_err(|cause| tracing::warn!("refused a malformed bundle: {cause}"))?;
+        self.receive_decoded(sender, bundle)
+    }
+
+    /// Returns whether there was room, or `None` if the message's `body` is not a bundle.
+    pub fn receive_from_gateway(&mut self, message: &Delivery, body: &[u8]) -> Option<bool> {
+        let sender = Sender::Gateway { transit: message.age, left: message.lifetime.saturating_sub(message.age) };
+        Some(self.receive_decoded(sender, Bundle::decode(body).ok()?) != Err(Rejection::Full))
+    }
+
+    fn receive_decoded(&mut self, sender: Sender, mut bundle: Bundle) -> Result<(), Rejection> {
         if let Sender::Peer(_) = sender {
             Mark::take_from(&mut bundle);
         }
@@ -73,8 +84,12 @@ impl Agent {
         outcome.map(drop)
     }
 
-    /// Whether what this mesh node sends are whole bundles.
-    pub fn is_gateway(&self, node: NodeId) -> bool {
+    /// Whether it comes from another gateway's node, in a class that gateways use.
+    pub fn may_be_a_bundle(&self, message: MessageId) -> bool {
+        self.is_gateway(message.flow.source) && matches!(message.flow.class, Class::Reading | Class::Bulk)
+    }
+
+    pub(super) fn is_gateway(&self, node: NodeId) -> bool {
         self.settings.gateways.iter().any(|gateway| gateway.node == node)
     }
 

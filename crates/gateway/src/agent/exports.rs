@@ -8,7 +8,7 @@ use hardy_bpv7::dtn_time::DtnTime;
 
 use super::labels::{class_of, is_adopted, is_export};
 use super::parts::JOINING_TIME;
-use super::{Agent, Rejection, Sender, dating, identity};
+use super::{Agent, Rejection, dating, identity};
 use crate::bp::{Bundle, CreationTimestamp, DTN_EPOCH_UNIX_MS, Eid, FragmentInfo, HopInfo, Id, Type, millis};
 use crate::routes::{class_endpoint, node_and_class};
 use crate::settings::Peer;
@@ -24,12 +24,6 @@ impl Agent {
 
     pub fn has_room_for_other_gateways_files(&self) -> bool {
         self.require_room(Kind { origin: Origin::Mesh, class: Some(Class::Bulk), is_export: false }).is_ok()
-    }
-
-    /// Takes the `bundle` that another gateway has sent as this message. Returns false if there is no room yet.
-    pub fn receive_from_gateway(&mut self, message: &Delivery, bundle: &[u8]) -> bool {
-        let sender = Sender::Gateway { transit: message.age, left: message.lifetime.saturating_sub(message.age) };
-        self.receive(sender, bundle) != Err(Rejection::Full)
     }
 
     /// How much of a message to export at a time. Security and custody both need a whole bundle.
@@ -158,9 +152,8 @@ impl Agent {
     }
 
     fn date_fragments_of(&mut self, message: &Delivery) -> Option<DtnTime> {
-        self.exporting.take_if(|(id, _)| *id != message.id);
         let created = dating::created(self.wall_ms, message.age).filter(|_| self.trusts_its_date());
-        self.exporting.get_or_insert((message.id, created)).1
+        self.spool.date_fragments(message.id, created.map(|it| it.millisecs())).map(DtnTime::new)
     }
 
     fn export_peer(&self, class: Class) -> Option<&Peer> {

@@ -152,12 +152,17 @@ pub enum Record {
         ticket: Ticket,
         reading: SinceBoot,
     },
+    /// The message that was last exported in fragments, and the creation time that they must all have.
+    Exporting {
+        id: MessageId,
+        created_ms: Option<u64>,
+    },
 }
 wire_enum!(Record {
     0 => State(state), 1 => Parcel(parcel), 2 => Continued { ticket, index }, 3 => Seen(seen), 4 => Booked(booked),
     5 => Memory(memory), 6 => Part(part), 7 => ExpiredExports(count), 8 => EarlierDate { ticket, wall_ms },
     9 => Ahead(digest), 10 => Task { ticket, id }, 11 => Abandoned(id), 12 => Offered(ticket),
-    13 => SinceBoot { ticket, reading }
+    13 => SinceBoot { ticket, reading }, 14 => Exporting { id, created_ms }
 });
 
 impl Record {

@@ -133,6 +133,21 @@ fn the_first_fragments_of_a_large_export_outlive_the_peers_absence() {
 }
 
 #[test]
+fn a_large_export_that_a_restart_begins_again_is_the_same_bundle() {
+    let (mut rig, mut joiner) = sender_and_joiner();
+    let file = delivery(Class::Bulk, 0, 8);
+    rig.agent.export(&file, 0, b"fire".to_vec()).unwrap();
+    let first = rig.sent_to(0).remove(0);
+    rig.stay_off(HOUR);
+    rig.agent.export(&file, 0, b"fire".to_vec()).unwrap();
+    rig.agent.export(&file, 4, b"line".to_vec()).unwrap();
+    let again = rig.sent_to(0);
+    assert!(again.iter().all(|it| it.primary.id.timestamp == first.primary.id.timestamp), "the first is left over");
+    again.iter().for_each(|fragment| joiner.receive(0, fragment).unwrap());
+    assert_eq!(joiner.bodies_sent_to_mesh(), [b"fireline"]);
+}
+
+#[test]
 fn a_fragment_that_comes_again_with_longer_to_live_is_kept_for_that_long() {
     let mut joiner = Rig::new("", "", "");
     let cut = |lifetime| {

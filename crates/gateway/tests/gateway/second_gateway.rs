@@ -42,7 +42,7 @@ fn exported(near: &mut Rig, class: Class) -> Submission {
 fn carry(sent: &Submission, age: Duration, to: &mut Rig) {
     assert!(age < sent.envelope.lifetime, "it has expired in the mesh");
     let message = Delivery { age, lifetime: sent.envelope.lifetime, ..delivery(sent.envelope.class, 0, 0) };
-    assert!(to.agent.receive_from_gateway(&message, &sent.body));
+    assert_eq!(to.agent.receive_from_gateway(&message, &sent.body), Some(true));
     to.wait(Duration::ZERO);
 }
 

@@ -1,0 +1,85 @@
+//! While the head of the inbox waits for room, what has room passes it.
+
+use std::time::Duration;
+
+use embermesh_bundle::Class;
+use embermesh_client::{Error, Lookout};
+use embermesh_node::api::{Delivery, Position, Read, Reply, Request};
+
+use super::{Application, owner};
+
+pub type Lookouts = [Lookout; PASSING.len()];
+
+#[derive(Clone, Copy, PartialEq)]
+enum Passing {
+    Exports(Class),
+    /// From other gateways.
+    Bundles,
+}
+
+const PASSING: [Passing; 4] =
+    [Passing::Exports(Class::Alert), Passing::Bundles, Passing::Exports(Class::Reading), Passing::Exports(Class::Bulk)];
+
+impl Application<'_> {
+    /// `from` is the position that was last presented.
+    ///
+    /// It must acknowledge all that has been spooled in its turn, or the lookout would show that again.
+    pub(super) async fn export_ahead(&self, from: Option<Position>) -> Result<(), Error> {
+        let position = self.client.inbox(Read { from, max_entries: 0, wait: Duration::ZERO }).await?.next;
+        for (passing, lookout) in PASSING.into_iter().zip(&mut *self.lookouts.lock().await) {
+            self.let_pass(passing, lookout, position).await?;
+        }
+        Ok(())
+    }
+
+    async fn let_pass(&self, passing: Passing, lookout: &mut Lookout, position: Position) -> Result<(), Error> {
+        let call = |request| async { self.client.call(request).await.ok() };
+        let is_bundle = |message: &Delivery| self.gateway.with(|agent| agent.may_be_a_bundle(message.id));
+        let may_pass = |message: &Delivery| match passing {
+            Passing::Bundles => is_bundle(message),
+            Passing::Exports(class) => message.id.flow.class == class && message.body.is_some() && !is_bundle(message),
+        };
+        let may_have_room = || match passing {
+            Passing::Bundles => !self.gateway.settings().gateways.is_empty(),
+            Passing::Exports(class) => self.gateway.with(|agent| agent.has_room_for_exports(class)),
+        };
+        while may_have_room()
+            && let Some(messages) = lookout.next(call, (owner(), position), Duration::ZERO, may_pass).await
+        {
+            if !self.take_ahead(messages).await.inspect_err(|_| lookout.look_again())? {
+                lookout.look_again();
+            }
+            if lookout.is_at_end() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Spools and acknowledges messages before their turn. Returns whether there was room for all.
+    async fn take_ahead(&self, messages: Vec<Delivery>) -> Result<bool, Error> {
+        let (found, mut taken) = (messages.len(), Vec::new());
+        for message in messages {
+            let is_taken = self.recorder.lock().await.has_had(message.id) || self.spool_ahead(&message).await?;
+            taken.extend(is_taken.then_some(message));
+        }
+        let ids: Vec<_> = taken.iter().map(|message| message.id).collect();
+        if !ids.is_empty() {
+            self.gateway.committed(self.gateway.with(|agent| agent.commits_needed())).await;
+            self.recorder.lock().await.save_ahead(taken).map_err(Error::Local)?;
+            if let Reply::Refused(refusal) = self.client.call(Request::AcknowledgeAhead(owner(), ids.clone())).await? {
+                return Err(Error::Refused(refusal));
+            }
+            self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged_ahead(id)));
+        }
+        Ok(ids.len() == found)
+    }
+
+    async fn spool_ahead(&self, message: &Delivery) -> Result<bool, Error> {
+        if message.body.is_none() && !self.gateway.with(|agent| agent.has_room_for_other_gateways_files()) {
+            return Ok(false);
+        }
+        let as_a_bundle = self.take_bundle(message).await?;
+        Ok(as_a_bundle.unwrap_or_else(|| self.gateway.with(|agent| agent.export_ahead(message))))
+    }
+}
