@@ -1,6 +1,7 @@
 //! The data folder: opening the node that is in it, and only that one.
 
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use embermesh_bundle::{Instant, Now};
@@ -28,8 +29,11 @@ impl DataFolder {
             ensure_exists(&settings.data)?;
         }
         let radios = settings.radios.values().map(|radio| radio.spec()).collect();
+        let written = std::fs::metadata(&settings.credentials).and_then(|file| file.modified());
+        let written = written.with_context(|| format!("cannot read {}", settings.credentials.display()))?;
         let config = Config {
             credentials: credentials.clone(),
+            enrolled_ms: written.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as i64),
             radios,
             tuning: settings.tuning,
             memory_bytes: crate::memory::budget_bytes(),

@@ -34,6 +34,8 @@ const UPTIME_PER_SAVE: u32 = 16;
 const SAVES_APART: Duration = Duration::from_secs(2);
 /// Where clocks differ, a longer time off is less likely than a clock that is wrong.
 const CREDIBLE_GAP_MS: u64 = 900_000;
+/// The start of 2025. No node ran before it.
+const EARLIEST_DATE_MS: i64 = 1_735_689_600_000;
 /// A wall clock that jumps after a start may have been spoilt or put right. If it stays for this long, it was put right.
 const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(900);
 /// After a start, a neighbour gets this long to correct the clock before a guess raises `overdue`.
@@ -171,6 +173,7 @@ pub struct Clock {
     started: Instant,
     steady_at_start: u64,
     run: RunName,
+    enrolled_ms: i64,
     calendar: Calendar,
     merged: MergedStarts,
     /// The stopwatches as they were at this start. New readings may crowd these out of the calendar before they are used.
@@ -193,6 +196,8 @@ pub struct Clock {
 pub struct Past {
     pub calendar: Option<Calendar>,
     pub dates: Dates,
+    /// A Unix time before which the node cannot have run.
+    pub enrolled_ms: i64,
     pub totals: Vec<Totals>,
     /// The latest steady time in anything that was recovered.
     pub latest_stamp: u64,
@@ -231,6 +236,7 @@ impl Clock {
             started: now.mono,
             steady_at_start,
             run,
+            enrolled_ms: past.enrolled_ms,
             read_before: calendar.stopwatches.clone(),
             calendar,
             merged,
@@ -464,6 +470,13 @@ impl Clock {
         self.report_time().unix_ms
     }
 
+    /// The same, or earlier if the wall clock has given a choice of dates since this start.
+    pub fn earliest_likely_date_ms(&self) -> i64 {
+        let total_ms = self.own_totals().min().filter(|_| self.is_guessing());
+        let date_ms = |ms: u64| self.calendar.offset_ms.saturating_add_unsigned(ms.saturating_add(self.steady_ms()));
+        total_ms.map_or_else(|| self.likely_date_ms(), date_ms)
+    }
+
     /// How long until every clock that this node has heard says that a lifetime is over.
     pub fn until_overdue_ms(&self, stamp: Stamp, lifetime_ms: u32) -> u64 {
         let off = self.time_off(stamp.at, self.steady_ms());
@@ -562,7 +575,8 @@ impl Clock {
             return;
         }
         // A calendar that nobody has confirmed may have been set from a clock that has since been put right.
-        let is_outdated = !said.is_confirmed && self.settled(theirs).is_none() && self.settled(their_wall).is_some();
+        let is_likely = |ms| self.settled(ms).is_some() && (self.calendar.is_attested || self.is_credible(ms));
+        let is_outdated = !said.is_confirmed && !is_likely(theirs) && is_likely(their_wall);
         let theirs = if is_outdated { their_wall } else { theirs };
         let own = self.own_guess();
         let has_jumped = !agree(self.first_wall_ms, self.last_wall_ms);
@@ -679,9 +693,14 @@ impl Clock {
         self.not_below(self.calendar.starts.confirmed_floor_ms(), total_ms)
     }
 
+    /// Whether the wall clock showed, before this start, a date before the node existed. A long gap is then that clock being set.
+    fn was_unset(&self) -> bool {
+        let wall_ms = self.calendar.offset_ms.saturating_add(self.calendar.wall_lead_ms.max(0));
+        wall_ms < self.enrolled_ms.max(EARLIEST_DATE_MS).saturating_sub_unsigned(CREDIBLE_GAP_MS)
+    }
+
     fn not_below(&self, floor_ms: u64, total_ms: i64) -> Option<u64> {
-        // If nobody ever agreed with the calendar, a long gap is as likely to be a clock that was set while off.
-        let is_believed = self.calendar.is_attested || self.is_credible(total_ms);
+        let is_believed = self.calendar.is_attested || !self.was_unset() || self.is_credible(total_ms);
         let total_ms = u64::try_from(total_ms.saturating_add_unsigned(TOLERANCE_MS)).ok().filter(|_| is_believed)?;
         (total_ms >= floor_ms).then(|| total_ms.saturating_sub(TOLERANCE_MS).max(floor_ms))
     }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone)]
 pub struct Config {
     pub credentials: Credentials,
+    /// The Unix time at which those were written. A clock that showed less was not yet set.
+    pub enrolled_ms: i64,
     pub radios: Vec<RadioSpec>,
     pub tuning: Tuning,
     /// What its backlog may take of memory.

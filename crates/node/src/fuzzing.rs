@@ -126,6 +126,7 @@ impl Mesh {
             radios: Vec::new(),
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
+            enrolled_ms: 0,
         };
         let store = LogStore::open(self.disks[node].0.clone(), MIN_CAP_BYTES).unwrap();
         Core::open(config, Box::new(store), self.clocks(), &[self.starts; 32]).unwrap()

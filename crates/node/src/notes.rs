@@ -14,7 +14,7 @@ use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Listing, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
-use crate::outbox::{Alike, Awaited, Ended, Fold, Holdup, Tasked, Unsent};
+use crate::outbox::{Alike, Awaited, Ended, Fold, Holdup, Tasked, Unsent, Unused};
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
@@ -116,6 +116,7 @@ pub enum Note {
     /// The starts since which this disk has lost nothing that it knows of.
     Unbroken(Vec<Epoch>),
     Unsent(Unsent),
+    Unused(Unused),
     Ended(Ended),
     /// It stands in for its piece if damage takes that.
     Outline(Outline),
@@ -176,6 +177,7 @@ wire_enum!(Note {
     81 => Tasked(tasked),
     82 => HeldUp { device, holdup },
     83 => Listed(listings),
+    84 => Unused(unused),
     90 => Ended(ended),
     100 => Fold(fold),
     101 => PackedReports(reports),
@@ -224,6 +226,7 @@ impl Note {
             Self::Awaited(awaited) => Some(awaited.stamp.at),
             Self::Fold(fold) => Some(fold.newest_at),
             Self::Unsent(unsent) => Some(unsent.noted.at),
+            Self::Unused(unused) => Some(unused.noted.at),
             Self::Ended(ended) => Some(ended.noted.at),
             Self::Listed(listings) => listings.iter().map(|one| one.stamp.at).max(),
             Self::Pack(pack) => Some(pack.packed.at),

@@ -161,7 +161,7 @@ impl Core {
             // Releases up to 0.3.0 wrote copies side by side, and each tombstone once.
             store.renew();
         }
-        let past = Past { dates, ..past_of(&pieces, &notes) };
+        let past = Past { dates, enrolled_ms: config.enrolled_ms, ..past_of(&pieces, &notes) };
         let is_spent = |note: &Note| matches!(note, Note::MergedStarts(totals) if !totals.holds_any(&past.stamps));
         let (spent, notes): (Vec<_>, Vec<_>) = notes.into_iter().partition(|(note, _)| is_spent(note));
         let notes_checksum = notes.iter().fold(0, |sum: u32, (_, slot)| sum.wrapping_add(slot.fingerprint));

@@ -78,6 +78,8 @@ cases! {
 
 cases! {
     Timings::Few,
+    a_retry_is_dated_by_its_last_refusal: [853_004_825, 860_010_198],
+    a_booking_is_dated_by_the_earlier_of_two_readings_of_the_clock: [860_002_531],
     an_old_disk_that_has_met_nobody_believes_a_long_gap: [72_066_961],
     a_question_crosses_a_healed_path_of_two_hops: [71_656_933],
     a_hello_from_before_this_end_was_up_does_not_shorten_the_time_off: [71_678_259],

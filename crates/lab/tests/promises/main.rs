@@ -6,6 +6,7 @@ mod clocks;
 mod custody;
 mod damage;
 mod final_reports;
+mod first_meetings;
 mod flight_plans;
 mod found;
 mod full_stores;
@@ -30,6 +31,7 @@ mod stale_entries;
 mod stranded;
 mod tasks;
 mod traces;
+mod unused_bookings;
 
 use std::time::Duration;
 

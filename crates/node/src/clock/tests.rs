@@ -54,6 +54,7 @@ impl Bench {
         let past = Past {
             calendar: Some(saved),
             dates: Dates::default(),
+            enrolled_ms: EPOCH_MS,
             totals,
             latest_stamp: self.latest_stamp,
             stamps,

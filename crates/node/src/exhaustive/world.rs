@@ -270,7 +270,13 @@ impl<'a> World<'a> {
     fn start(&mut self, node: usize, disk: SimDisk) -> Host {
         self.starts += 1;
         let credentials = self.cast.credentials[node].clone();
-        let config = Config { credentials, radios: Vec::new(), tuning: Tuning::default(), memory_bytes: u64::MAX };
+        let config = Config {
+            credentials,
+            radios: Vec::new(),
+            tuning: Tuning::default(),
+            memory_bytes: u64::MAX,
+            enrolled_ms: 0,
+        };
         let store = Box::new(LogStore::open(disk.clone(), CAP_BYTES).unwrap());
         Host { core: Core::open(config, store, self.clocks(), &[self.starts; 32]).unwrap(), disk, commit: None }
     }

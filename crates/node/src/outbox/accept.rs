@@ -124,7 +124,7 @@ impl Source<'_> {
         if id.class == Class::Task {
             self.outbox.lineage.learn(id.epoch);
         }
-        let is_spent = self.outbox.unsent.may_include(draft.id);
+        let is_spent = self.outbox.unsent.may_include(draft.id) && !self.outbox.unused.pieces(id).contains(seq);
         let flow = self.flow_mut(id);
         if is_spent {
             // `overdue` would take that report back.
@@ -158,6 +158,7 @@ impl Source<'_> {
             return Some(Reply::Submitted(results));
         }
         self.outbox.keys.save(self.clock, self.vault);
+        written.iter().for_each(|&(flow, _)| self.save_passed_bookings(flow));
         let reply = self.reply_when_synced(request, Reply::Submitted(results));
         written.into_iter().for_each(|(flow, pieces)| self.after_sync(Effect::LiftEmbargo(flow, pieces)));
         reply

@@ -77,6 +77,11 @@ impl Booking {
         Self { is_first_try, ..self }
     }
 
+    /// No try had been accepted by this Unix time.
+    pub(super) fn unused_at(self, unix_s: u32) -> Self {
+        Self { booked_s: self.booked_s.max(unix_s), ..self }
+    }
+
     pub fn is_first_try(&self) -> bool {
         self.is_first_try
     }

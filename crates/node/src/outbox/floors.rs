@@ -51,9 +51,8 @@ impl Source<'_> {
         if id.epoch == self.epoch {
             return (lowest.is_some() || awaited.is_some()).then(|| self.floor_of(id));
         }
-        lowest
-            .filter(|held| is_first_try(held))
-            .map(|lowest| awaited.map_or(lowest.seq, |awaited| awaited.min(lowest.seq)))
+        let others = awaited.into_iter().chain(self.outbox.unused.pieces(id).first());
+        lowest.filter(|held| is_first_try(held)).map(|lowest| others.fold(lowest.seq, Seq::min))
     }
 
     fn is_awaited_first_try(&self, flow: FlowId, seq: Seq) -> bool {
@@ -67,6 +66,9 @@ impl Source<'_> {
         let flow = self.flows.get(&id).filter(|_| !matches!(id.class, Class::Task | Class::Control));
         let Some(flow) = flow else { return Ranges::default() };
         let mut open = flow.held().union(&self.outbox.folds.pieces(id)).union(&self.outbox.yet_to_send(id));
+        if id.epoch != self.epoch {
+            open.add(&self.outbox.unused.pieces(id));
+        }
         self.outbox.awaited_in(id).for_each(|one| open.insert(one.pieces()));
         let is_sure = |end: Seq| {
             let next_held = || flow.among(&(end..Seq::MAX).into()).next().copied();

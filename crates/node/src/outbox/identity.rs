@@ -36,7 +36,7 @@ pub enum Identity {
 impl Source<'_> {
     /// Gives each message an id. None is written down: a start's ids are its own, whatever its disk has lost.
     pub fn book(&mut self, request: RequestId, intents: &[Intent]) -> Option<Reply> {
-        let (now, booked_s) = (self.now(), seconds(self.clock.likely_date_ms()));
+        let (now, booked_s) = (self.now(), self.booking_date_s());
         let (mut refused, mut batch_bytes) = (Refused::default(), 0);
         let mut book = |&Intent { to, class, len, body, ref key }: &Intent| {
             if let Some(id) = self.id_under(key.as_deref().map(digest), to, class, Some(body))? {
@@ -71,11 +71,16 @@ impl Source<'_> {
         Some(Reply::Booked(results))
     }
 
+    /// A date that is too late would make a retry look newer than a loss that its first try came before.
+    pub(super) fn booking_date_s(&self) -> u32 {
+        seconds(self.clock.earliest_likely_date_ms())
+    }
+
     /// The earliest Unix time at which a message can have been accepted. One that has ended may be of any age.
     fn accepted_s(&self, id: MessageId) -> u32 {
         let Some(first) = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)) else { return 0 };
         let age = self.clock.age(first.stamp).plus(u64::from(first.retried.earlier_s()) * 1000);
-        if age.guessed { 0 } else { seconds(self.clock.likely_date_ms().saturating_sub_unsigned(age.most)) }
+        if age.guessed { 0 } else { seconds(self.clock.earliest_likely_date_ms().saturating_sub_unsigned(age.most)) }
     }
 
     /// An upload has no fingerprint of its `body` until its end.
@@ -108,6 +113,7 @@ impl Source<'_> {
             BookingState::Forgotten if self.knows_of(id, booking.pieces()) => Ok(Identity::Repeat(id)),
             BookingState::Forgotten if booking.is_first_try() => Err(Refusal::BookingLapsed),
             BookingState::Forgotten => {
+                let booking = self.outbox.unused.redate(booking);
                 self.note_retry(booking);
                 // A clock that has gone back says nothing of how long ago that was.
                 let booked_s_ago = seconds(*self.clock.date_ms().end())
@@ -147,6 +153,7 @@ impl Source<'_> {
             && let Some(outflow) = self.outbox.outflows.get_mut(&booking.id.flow)
         {
             outflow.numbering.note_refused(booking.pieces());
+            self.save_refused_booking(booking);
         }
     }
 

@@ -26,6 +26,7 @@ mod reports;
 mod retries;
 mod safekeeping;
 mod unsent;
+mod unused;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -65,6 +66,8 @@ pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
 pub use unsent::Unsent;
 use unsent::UnsentFlows;
+pub use unused::Unused;
+use unused::UnusedBookings;
 use upload::{Gathering, Upload};
 
 /// Reports that have been read stay up to this and for a minute of running, so that a retry after a restart learns its outcome.
@@ -109,6 +112,7 @@ pub struct Outbox {
     /// How far the reports had been acknowledged at the last two rounds of chores.
     read_at_chores: [u64; 2],
     unsent: UnsentFlows,
+    unused: UnusedBookings,
     ended: EndedFlows,
     reports: Log<Vec<Report>>,
     /// The indexes of the warnings that were in that log before they were known to be outdated.
@@ -152,6 +156,7 @@ impl Outbox {
             remembered: BTreeMap::new(),
             read_at_chores: [0; 2],
             unsent: UnsentFlows::default(),
+            unused: UnusedBookings::default(),
             ended: EndedFlows::default(),
             reports: Log::new(me, epoch),
             withheld: Ranges::default(),
@@ -296,6 +301,7 @@ impl Source<'_> {
         self.outbox.keys.forget_old(self.clock, self.vault);
         self.outbox.unsent.forget_old(self.clock, self.vault);
         self.outbox.ended.forget_old(self.clock, self.vault);
+        self.forget_old_bookings();
     }
 
     pub fn forget_gone_watchers(&mut self) {

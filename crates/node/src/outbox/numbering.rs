@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use embermesh_bundle::{Instant, Ranges, Seq};
 
-const LAPSES_AFTER: Duration = Duration::from_secs(3600);
+pub(super) const LAPSES_AFTER: Duration = Duration::from_secs(3600);
 /// Bookings that are made within this of one another lapse together.
 const LAPSE_STEP: Duration = Duration::from_secs(60);
 /// Well within what the ledger of the smallest store takes.

@@ -63,7 +63,10 @@ impl Source<'_> {
                 self.outbox.uploads.insert(name, upload);
                 self.continue_upload(request, name, &[])
             }
-            Err(refusal) => self.refuse_upload(refusal),
+            Err(refusal) => {
+                envelope.booking.into_iter().for_each(|booking| self.save_refused_booking(booking));
+                self.refuse_upload(refusal)
+            }
         }
     }
 

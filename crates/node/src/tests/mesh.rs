@@ -125,6 +125,7 @@ impl Mesh {
             radios: vec![RADIO],
             tuning: Tuning::default(),
             memory_bytes: u64::MAX,
+            enrolled_ms: 0,
         };
         let mut opened = Node::open(config, Box::new(store), self.clocks(), [self.starts; 32]).unwrap();
         opened.handle_request(self.clocks(), INBOX, Request::ReadInbox(reads[0]));

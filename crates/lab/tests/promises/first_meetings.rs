@@ -1,0 +1,85 @@
+//! What a node makes of its time off before it has ever met another.
+
+use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start};
+use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
+
+use crate::*;
+
+#[test]
+fn a_source_that_was_off_for_long_before_its_first_meeting_delivers_only_what_is_alive() {
+    for (class, off_s) in [Class::Reading, Class::Task].into_iter().flat_map(|one| [(one, HOUR_S), (one, 20.0 * DAY_S)])
+    {
+        for (starts, other_was_off) in [(1, false), (3, false), (1, true)] {
+            let mut mesh = pair();
+            let [stale, alive] = [600.0, 30.0 * DAY_S].map(|life_s| mesh.send(1, 2, class, &READING, life_s).unwrap());
+            mesh.act(1, [Kill]);
+            mesh.act(2, other_was_off.then_some(Kill));
+            mesh.run_for(off_s);
+            mesh.act(2, other_was_off.then_some(Start));
+            for _ in 0..starts {
+                mesh.act(1, [Kill, Start]);
+                mesh.run_for(5.0);
+            }
+            mesh.meet(1, 2, 700.0);
+            let case = format!("{class} {off_s} {starts} {other_was_off}");
+            assert_eq!((mesh.delivered(2), mesh.outcomes(stale)), (vec![alive], vec![Overdue, Expired]), "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_was_set_while_running_counts_the_time_off_that_follows() {
+    let mut mesh = pair();
+    mesh.act(1, [SetClock { offset_s: -7000.0 * DAY_S }]);
+    mesh.act(1, WIPE);
+    let [_, alive] = [600.0, DAY_S].map(|lifetime_s| mesh.reading(1, 2, lifetime_s));
+    mesh.act(1, [SetClock { offset_s: 0.0 }]);
+    mesh.run_for(60.0);
+    mesh.act(1, [Kill]);
+    mesh.run_for(HOUR_S);
+    mesh.act(1, [Start]);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.delivered(2), [alive]);
+}
+
+/// Node 1 starts on a new disk with its clock an hour ahead, accepts a reading, and restarts. Its clock then shows a second
+/// more, and is put right. In one history that was a power cut. In the other its clock stood still while the reading was
+/// delivered, node 2 lost its disk, and node 1 went back to a copy.
+fn restart_on_a_clock_that_nobody_has_checked(was_delivered: bool) -> (Harness, MessageId) {
+    let mut mesh = pair();
+    if !was_delivered {
+        mesh.act(2, WIPE);
+    }
+    mesh.run_for(100.0);
+    mesh.act(1, [SetClock { offset_s: HOUR_S }]);
+    mesh.act(1, WIPE);
+    mesh.run_for(1.0);
+    let id = accepted(mesh.call(1, submit(Envelope { receipt: false, ..envelope(2, Class::Reading, None) })));
+    mesh.run_for(1.0);
+    mesh.act(1, [Snapshot(0)]);
+    if was_delivered {
+        mesh.meet(1, 2, 30.0);
+        mesh.act(2, WIPE);
+        mesh.run_for(100.0);
+        mesh.act(1, [Kill, SetClock { offset_s: HOUR_S - 130.0 }]);
+    }
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.run_for(10.0);
+    mesh.act(1, [SetClock { offset_s: 0.0 }]);
+    mesh.meet(1, 2, 300.0);
+    (mesh, id)
+}
+
+#[test]
+fn time_off_on_a_clock_that_nobody_has_checked_delivers_nothing_twice() {
+    let (mesh, id) = restart_on_a_clock_that_nobody_has_checked(true);
+    assert_eq!(mesh.delivered(2), [id]);
+}
+
+/// An open bug. Both nodes see just what they do in the test above.
+#[test]
+#[should_panic(expected = "it stays in doubt")]
+fn time_off_on_a_clock_that_nobody_has_checked_leaves_nothing_new_in_doubt() {
+    let (mesh, id) = restart_on_a_clock_that_nobody_has_checked(false);
+    assert!(mesh.outcomes(id).pop() == Some(Delivered), "it stays in doubt");
+}

@@ -1,0 +1,110 @@
+//! A booking that its start did not use is still good after a restart, and is in doubt only if it can have been sent.
+
+use embermesh_lab::faults::Action::{Kill, Restore, SetClock, Snapshot, Start};
+use embermesh_node::api::Outcome::Delivered;
+
+use crate::bookings::{booked, try_once};
+use crate::*;
+
+/// Every other one ends at once, and leaves a gap.
+fn leave_gaps(mesh: &mut Harness, count: usize) {
+    [DAY_S, 2.0].into_iter().cycle().take(2 * count).for_each(|lifetime_s| _ = mesh.reading(1, 2, lifetime_s));
+}
+
+#[test]
+fn the_floor_does_not_pass_a_booking_of_an_earlier_start() {
+    for (before, cut_off_s) in [(0, 10.0), (100, 10.0), (0, 2.0 * HOUR_S)] {
+        let mut mesh = pair();
+        leave_gaps(&mut mesh, before);
+        let message = booked(&mut mesh, Class::Reading, 300, DAY_S);
+        leave_gaps(&mut mesh, 150);
+        mesh.run_for(10.0);
+        mesh.act(1, POWER_CUT);
+        mesh.run_for(cut_off_s);
+        mesh.meet(1, 2, 60.0);
+        let id = try_once(&mut mesh, &message);
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(
+            (mesh.outcomes(id), mesh.delivered(2).len()),
+            (vec![Delivered], before + 151),
+            "{before} {cut_off_s}"
+        );
+    }
+}
+
+#[test]
+fn an_earlier_starts_unused_bookings_do_not_shut_its_backlog_out_of_a_small_destination() {
+    for (holes, gaps_each, wait_s) in [(1, 1500, 600.0), (4, 400, 600.0), (100, 15, 2.0 * HOUR_S)] {
+        let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[2]);
+        for _ in 0..holes {
+            booked(&mut mesh, Class::Reading, 300, DAY_S);
+            leave_gaps(&mut mesh, gaps_each);
+        }
+        mesh.run_for(10.0);
+        mesh.act(1, POWER_CUT);
+        mesh.meet(1, 2, wait_s);
+        assert_eq!(mesh.delivered(2).len(), holes * gaps_each, "{holes}");
+    }
+}
+
+/// Node 1 has booked a reading for node 2, and is then too full to accept it for some minutes.
+fn with_a_refused_booking() -> (Harness, Submission) {
+    let mut mesh = with_small_stores(&[Role::Post, Role::Sensor], &[1]);
+    let message = booked(&mut mesh, Class::Reading, 2000, DAY_S);
+    while mesh.send(1, 2, Class::Reading, &READING, 200.0).is_ok() {}
+    (mesh, message)
+}
+
+fn be_refused(mesh: &mut Harness, message: &Submission, for_s: usize) {
+    for _ in 0..for_s {
+        assert!(answer(mesh, message).is_err());
+        mesh.run_for(1.0);
+    }
+}
+
+#[test]
+fn a_retry_that_was_still_refused_after_its_destinations_loss_is_not_in_doubt() {
+    let (mut mesh, message) = with_a_refused_booking();
+    be_refused(&mut mesh, &message, 60);
+    mesh.act(2, WIPE);
+    be_refused(&mut mesh, &message, 15);
+    mesh.act(1, POWER_CUT);
+    mesh.meet(1, 2, 200.0);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.outcomes(id), [Delivered]);
+}
+
+#[test]
+fn a_retry_is_not_delivered_again_from_a_disk_that_had_only_refused_it() {
+    let (mut mesh, message) = with_a_refused_booking();
+    be_refused(&mut mesh, &message, 60);
+    mesh.act(1, [Snapshot(0)]);
+    mesh.meet(1, 2, 60.0);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, WIPE);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    mesh.meet(1, 2, 200.0);
+    try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.delivered(2).into_iter().filter(|&one| one == id).count(), 1);
+}
+
+#[test]
+fn a_booking_is_not_dated_by_a_clock_that_was_ahead_as_its_node_started() {
+    let mut mesh = pair();
+    mesh.meet(1, 2, 10.0);
+    mesh.act(1, [Kill, SetClock { offset_s: 600.0 }, Start]);
+    mesh.run_for(1.0);
+    mesh.act(1, [SetClock { offset_s: 0.0 }]);
+    let message = booked(&mut mesh, Class::Reading, 300, DAY_S);
+    let id = try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 30.0);
+    mesh.act(2, WIPE);
+    mesh.act(1, WIPE);
+    mesh.meet(1, 2, 600.0);
+    try_once(&mut mesh, &message);
+    mesh.meet(1, 2, 60.0);
+    assert_eq!(mesh.delivered(2), [id]);
+}

@@ -1,0 +1,112 @@
+//! The bookings that a start had yet to use, for the starts after it.
+//!
+//! One that later messages have passed must hold the flow's floor down, or its destination would drop its message as long
+//! over. And one that waited for room was sent no earlier than it was last seen unused, which narrows the doubt about its retry.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, Ranges, Wire, wire_struct};
+
+use super::Booking;
+use super::numbering::LAPSES_AFTER;
+use super::unsent::KEPT_FOR;
+use crate::clock::{Age, Stamp};
+use crate::context::Source;
+use crate::notes::Note;
+use crate::vault::{NoteSlot, Vault};
+
+/// A booking that goes on being refused is dated afresh this often.
+const REDATED_AFTER: Duration = Duration::from_secs(5);
+/// The stretches between so few cannot fill a ledger, so they may hold the floor down for good.
+const HARMLESS_RANGES: usize = 4;
+const STORE_BYTES_A_FLOW: u64 = 8192;
+
+/// What was booked and unused in one flow, at one moment. So it stays true on a disk of any age.
+#[derive(Clone, Debug)]
+pub struct Unused {
+    flow: FlowId,
+    pieces: Ranges,
+    unix_s: u32,
+    pub noted: Stamp,
+}
+wire_struct!(Unused { flow, pieces, unix_s, noted });
+
+#[derive(Default)]
+pub struct UnusedBookings(BTreeMap<FlowId, (Unused, NoteSlot)>);
+
+impl UnusedBookings {
+    /// Damage can bring an older version back.
+    pub fn recover(&mut self, unused: Unused, slot: NoteSlot, vault: &mut Vault) {
+        if self.get(unused.flow).is_some_and(|other| other.noted.at > unused.noted.at) {
+            return vault.erase(slot);
+        }
+        self.0.insert(unused.flow, (unused, slot)).into_iter().for_each(|(_, slot)| vault.erase(slot));
+    }
+
+    pub fn pieces(&self, flow: FlowId) -> Ranges {
+        self.get(flow).map(|unused| unused.pieces.clone()).unwrap_or_default()
+    }
+
+    /// The same booking, with the latest date at which it is known to have been unused.
+    pub fn redate(&self, booking: Booking) -> Booking {
+        let unused = self.get(booking.id.flow).filter(|unused| unused.pieces.covers(booking.pieces()));
+        booking.unused_at(unused.map_or(0, |unused| unused.unix_s))
+    }
+
+    fn get(&self, flow: FlowId) -> Option<&Unused> {
+        self.0.get(&flow).map(|(unused, _)| unused)
+    }
+
+    fn forget(&mut self, flow: FlowId, vault: &mut Vault) {
+        self.0.remove(&flow).into_iter().for_each(|(_, slot)| vault.erase(slot));
+    }
+}
+
+impl Source<'_> {
+    /// It goes into the commit of the messages that the flow has just accepted.
+    pub(super) fn save_passed_bookings(&mut self, flow: FlowId) {
+        let is_needed = || self.outbox.unused.get(flow).is_some() || self.outbox.yet_to_send(flow).iter().len() > 1;
+        if flow.epoch == self.epoch && is_needed() && !self.save_unused(flow) {
+            // A booking that has been used must not pass for one that cannot have expired here.
+            self.outbox.unused.forget(flow, self.vault);
+        }
+    }
+
+    pub(super) fn save_refused_booking(&mut self, booking: Booking) {
+        let waited_s = self.booking_date_s().saturating_sub(self.outbox.unused.redate(booking).booked_s);
+        let (flow, has_waited) = (booking.id.flow, u64::from(waited_s) >= REDATED_AFTER.as_secs());
+        if has_waited && self.outbox.yet_to_send(flow).covers(booking.pieces()) && self.save_unused(flow) {
+            self.vault.sync();
+        }
+    }
+
+    /// Returns whether it has written anything.
+    fn save_unused(&mut self, flow: FlowId) -> bool {
+        let pieces = self.outbox.yet_to_send(flow).intersection(&(0..self.outbox.next_seq(flow)).into());
+        let unused = Unused { flow, pieces, unix_s: self.booking_date_s(), noted: self.clock.stamp(Age::default()) };
+        let all = &mut self.outbox.unused;
+        if unused.pieces.is_empty() {
+            return false;
+        }
+        if all.get(flow).is_none() && all.0.len() as u64 >= self.vault.store().capacity_bytes() / STORE_BYTES_A_FLOW {
+            let oldest = all.0.values().map(|(one, _)| (one.noted.at, one.flow)).min();
+            oldest.into_iter().for_each(|(_, flow)| all.forget(flow, self.vault));
+        }
+        let fits = self.vault.can_note(unused.to_bytes().len());
+        if fits {
+            let slot = self.vault.write(&Note::Unused(unused.clone()));
+            all.recover(unused, slot, self.vault);
+        }
+        fits
+    }
+
+    /// An earlier start's bookings get as long as that start would have given them, and longer where they do no harm.
+    pub(super) fn forget_old_bookings(&mut self) {
+        let is_over = |&flow: &FlowId, (unused, _): &mut (Unused, NoteSlot)| {
+            let kept_for = if unused.pieces.iter().len() <= HARMLESS_RANGES { KEPT_FOR } else { LAPSES_AFTER };
+            flow.epoch != self.epoch && self.clock.least_age(unused.noted) > kept_for
+        };
+        self.outbox.unused.0.extract_if(.., is_over).for_each(|(_, (_, slot))| self.vault.erase(slot));
+    }
+}

@@ -1,0 +1,20 @@
+# A source that had met nobody ignored a long time off
+
+**Found by** the developers.
+
+**Showed as** readings and tasks delivered long after their lifetimes, with every clock right, if their source was off for over 15 minutes before its first meeting.
+
+**Cause.** Such a gap was taken for a clock being set, as on a board that first boots with no GPS. The two [had been called twins](bug-late-on-clocks-that-nobody-can-check.md), so right clocks paid for wrong ones.
+
+**Fix.** They differ in one thing that the node can see. A clock that was never set shows 1970, or the date of its system's image, and both are before the node's credentials were written.
+Only then is a long gap disbelieved. Otherwise it withholds, as on any other node, and deletes nothing.
+
+The date is that of the credentials file, and at least 2025. A date inside the file would have been surer, but older releases could not have read it.
+
+One test then failed: a neighbour's unconfirmed calendar that was years ahead had become believable, and hid its wall clock, which had been put right. The wall clock is preferred there, as before.
+
+**Tests.** `first_meetings::a_source_that_was_off_for_long_before_its_first_meeting_delivers_only_what_is_alive`. The twin,
+`clocks::a_clock_that_was_wrong_from_the_first_start_and_is_then_set_deletes_nothing`, is unchanged.
+
+**Cost.** A first start on a clock that is behind, yet later than the credentials, ages its messages by that error if the clock is set while the node is off. They may then be withheld, and truthfully reported `expired`.
+A node whose credentials file is written anew before its first meeting behaves as before.
