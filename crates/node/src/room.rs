@@ -199,7 +199,7 @@ impl Room<'_> {
         let level = self.level_for(id, purpose, first);
         self.fits(level, bytes).or_else(|full| {
             let is_on_its_way = purpose == Purpose::Forward && self.router.route(id.destination).is_some();
-            if self.may_unblock(id, first, is_on_its_way) {
+            if self.may_unblock(id, first, is_on_its_way) || self.is_soon_read(id, bytes) {
                 self.fits(FINISHING, bytes)
             } else if is_on_its_way && self.may_trickle(id, first) {
                 self.fits(level.max(PASSING), bytes)
@@ -302,6 +302,15 @@ impl Room<'_> {
         is_on_its_way && unsent(flow).first().map_or_else(completes, |lowest| first < lowest)
     }
 
+    /// Whether `bytes` are readings for this node that its waiting reader would take at once, with the few that are here.
+    fn is_soon_read(&self, id: FlowId, bytes: u64) -> bool {
+        let readings = self.flows.range(flows_to(self.me)).filter(|(one, _)| one.class == Class::Reading);
+        let unread = readings.map(|(_, flow)| flow.bytes_of(&flow.held().without(&flow.in_doubt)));
+        (id.destination, id.class) == (self.me, Class::Reading)
+            && self.is_taken_out_at_once(id)
+            && unread.sum::<u64>() + bytes <= self.graded_bytes() / 100 * PASSING_SHARE
+    }
+
     /// Whether `first` would overtake pieces that wait here, with few ahead of it. Otherwise a gap would be filled
     /// one piece to the round trip, since each piece that comes is the lowest until it has been offered on.
     fn is_near_the_front(&self, id: FlowId, first: u64) -> bool {
@@ -362,6 +371,10 @@ impl Room<'_> {
         self.vault.store().capacity_bytes() / 100 * percent
     }
 
+    fn graded_bytes(&self) -> u64 {
+        self.share(100).min(self.vault.store().used_bytes().clamp(LEAST_GRADED_BYTES, MOST_GRADED_BYTES))
+    }
+
     fn fits(&self, level: u64, bytes: u64) -> Result<(), Full> {
         self.fits_beside(self.inbox.bytes_still_to_come(self.flows), level, bytes)
     }
@@ -370,8 +383,7 @@ impl Room<'_> {
         let store = self.vault.store();
         // Files in mid-upload have their room already, and the disk may give out before the cap does.
         let bytes = bytes + promised_bytes + self.outbox.bytes_reserved();
-        let graded_bytes = self.share(100).min(store.used_bytes().clamp(LEAST_GRADED_BYTES, MOST_GRADED_BYTES));
-        let kept_back = graded_bytes / 100 * (100 - level.max(PASSING)) / 2;
+        let kept_back = self.graded_bytes() / 100 * (100 - level.max(PASSING)) / 2;
         if store.used_bytes() + bytes > self.share(level) + self.retained_bytes() || !self.fits_in_memory(level, bytes)
         {
             Err(Full::Cap)

@@ -112,8 +112,10 @@ impl Source<'_> {
         let flows: Vec<FlowId> = self.flows.range(every_epoch_of(id)).map(|(&other, _)| other).collect();
         let since_loss = flows.into_iter().map(|other| (other.epoch, self.since_loss(other, &query, asked)));
         let since_loss = since_loss.collect();
-        let over =
-            self.ended_in(id).intersection(&query.tasks).without(open.get(&id.epoch).unwrap_or(&Ranges::default()));
+        // A stale copy that passes through its issuer is held again, though the task has ended.
+        let known = self.outbox.remembered.get(&id).map(|known| known.delivered.clone()).unwrap_or_default();
+        let unknown = open.get(&id.epoch).map(|open| open.without(&known)).unwrap_or_default();
+        let over = self.ended_in(id).intersection(&query.tasks).without(&unknown);
         let later = self.outbox.lineage.later_than(id.epoch);
         let is_overtaken = query.last_run.is_some_and(|last| later.contains(&last));
         if !(can_wait || is_overtaken || query.tasks.without(&may_run).without(&over).is_empty()) {

@@ -185,11 +185,16 @@ impl<'a> Outlook<'a> {
             let others = in_tier(&pieces.without(&aside));
             // A relay judges an offer by its first piece, so each probe goes alone.
             let probe = probes.into_iter().flatten().find_map(|seq| retry(&(seq..seq + 1).into()));
-            probe.or_else(|| match blocked.is_empty() {
-                true => offer(&others),
-                false => offer(&self.flow.overtaking(self.id, exchange, &others, &blocked))
-                    .or_else(|| retry(&blocked.without(&aside))),
-            })
+            if probe.is_some() || blocked.is_empty() {
+                return probe.or_else(|| offer(&others));
+            }
+            let overtaking = self.flow.overtaking(self.id, exchange, &others, &blocked);
+            let retry_blocked = || retry(&blocked.without(&aside));
+            // Later tasks may be refused for want of the blocked ones, and each refusal would use up the turn.
+            match overtaking.intersection(refusals.no_room()).is_empty() {
+                true => offer(&overtaking).or_else(retry_blocked),
+                false => retry_blocked().or_else(|| offer(&overtaking)),
+            }
         };
         let mirror = || attempt(Purpose::Mirror, &self.mirror_for(neighbour.node)?, Duration::ZERO);
         if self.id.destination == self.core.me {

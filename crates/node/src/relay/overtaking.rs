@@ -8,7 +8,7 @@
 use embermesh_bundle::{FlowId, Instant, NodeId, Ranges, Seq};
 
 use crate::context::Context;
-use crate::flow::{Exchange, Flow};
+use crate::flow::{Exchange, Flow, Held};
 
 /// About what the smallest relay lets pass when it is full.
 const OVERTAKING_BYTES: u64 = 4 << 10;
@@ -32,13 +32,16 @@ impl Flow {
         if exchange.peer == id.destination {
             return others;
         }
-        let mut bytes = self.bytes_of(&exchange.open(|purpose| purpose.moves_custody()).without(aside));
+        let open = exchange.open(|purpose| purpose.moves_custody()).without(aside);
+        // A relay that passes part of a message through its memory signals nothing until the rest has come.
+        let begun = self.among(&open).map(Held::onward).collect::<Ranges>().intersection(&others);
+        let mut bytes = self.bytes_of(&open);
         let newest = self.among(&others).rev().take_while(|held| {
-            let has_room = bytes < OVERTAKING_BYTES;
+            let has_room = bytes < OVERTAKING_BYTES || held.to_end > 1;
             bytes += u64::from(held.bytes);
             has_room
         });
-        newest.fold(Ranges::default(), |mut all, held| {
+        newest.fold(begun, |mut all, held| {
             all.insert_one(held.seq);
             all
         })

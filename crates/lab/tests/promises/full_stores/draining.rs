@@ -145,6 +145,20 @@ fn a_post_on_a_full_disk_is_read_one_entry_at_a_time() {
 }
 
 #[test]
+fn a_backlog_is_on_time_however_little_another_program_leaves_on_the_posts_card() {
+    for free_kb in (0..=140).step_by(4) {
+        let mut workload = Harness::workload(&[Post, Sensor]);
+        workload.nodes[0].storage_bytes = 256_000_000;
+        workload.radios[0] = embermesh_workload::Radio::ideal("field", 8_000_000, 5.0, 1200);
+        let mut mesh = Harness::of(workload, Options::default());
+        let ids = batch(&mut mesh, 2, 1, Class::Reading, 300, DAY_S, 1500);
+        mesh.disk(1).set_size_limit(Some(mesh.disk(1).size_bytes() + free_kb * 1000));
+        mesh.meet(1, 2, 30.0);
+        assert_eq!((ids.len(), mesh.delivered(1).len()), (1500, 1500), "{free_kb} kB");
+    }
+}
+
+#[test]
 fn readings_for_a_post_that_is_lost_leave_room_and_are_still_reported_if_it_returns() {
     let mut mesh = with_small_stores(&[Post, Post, Truck, Sensor], &[4]);
     mesh.connect(3, 4);
