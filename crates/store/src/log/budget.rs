@@ -5,7 +5,7 @@
 //! | 80% | live records, with their headers and their future tombstones |
 //! | up to 1/16 | the copies that one commit makes before it deletes their originals |
 //! | up to 1/32 | the reserve against a full disk |
-//! | 1/64 | the marks of the commit in flight |
+//! | 1/64 | the marks and spare tombstones of the commit in flight |
 //! | 9% or more | garbage: removed records, tombstones and old marks. Steps that free room may borrow 1/32 of the cap from it |
 
 /// Below this, the fixed costs of a commit outweigh what compaction can gain.
@@ -90,7 +90,11 @@ impl Budget {
 
     /// What the log may hold between commits, counting the pending records and a tombstone for every record.
     pub fn log_bytes(self) -> u64 {
-        self.files_bytes() - self.max_segment_bytes() - self.cap_bytes / 64
+        self.files_bytes() - self.max_segment_bytes() - self.marks_bytes()
+    }
+
+    pub fn marks_bytes(self) -> u64 {
+        self.cap_bytes / 64
     }
 
     /// The garbage that may stay. It shrinks as the store empties.

@@ -32,7 +32,7 @@ impl LogStore {
             batch.end_segment();
         }
         let spare_bytes = self.spare_bytes(available_bytes);
-        self.append_spare_tombstones(&retired, spare_bytes, &mut batch);
+        let spare_holders = self.append_spare_tombstones(&retired, available_bytes, &mut batch);
         let mut twins = Twins::default();
         let mut placed = self.copy_survivors(&retired, &mut twins, &mut batch);
         if self.failure.is_some() {
@@ -50,6 +50,10 @@ impl LogStore {
         placed.extend(twins.finish(self.apart_bytes(spare_bytes.saturating_sub(batch.bytes())), &mut batch));
         let tombstones = self.tombstones_for(&retired, pending.tombstones);
         let holders = append_tombstones(&tombstones, &mut batch);
+        // A commit can span segments, and either copy must be written again when its segment goes.
+        let apart =
+            spare_holders.into_iter().zip(&holders).filter(|(spare, last)| spare.0.segment() != last.0.segment());
+        let spare_holders: Vec<Holder> = apart.map(|(spare, _)| spare).collect();
         if batch.bytes() == 0 {
             return batch;
         }
@@ -66,8 +70,8 @@ impl LogStore {
             self.index.set_place(id, Place::Logged(address));
             self.segments.add_live(address, self.index.get(id).entry_bytes());
         }
-        for (address, group) in holders.into_iter().zip(tombstones.chunks(TOMBSTONES_PER_ENTRY)) {
-            group.iter().for_each(|tombstone| self.segments.add_tombstone(address, tombstone.clone()));
+        for (address, group) in spare_holders.into_iter().chain(holders) {
+            group.into_iter().for_each(|tombstone| self.segments.add_tombstone(address, tombstone));
         }
         self.index.shrink();
         self.head = batch.head();
@@ -76,13 +80,12 @@ impl LogStore {
     }
 
     /// Damage to a tombstone would bring its records back, so each is also written at the other end of its commit. Removal
-    /// must work in a full store too, and there it goes without.
-    fn append_spare_tombstones(&self, retired: &[u64], spare_bytes: u64, batch: &mut Batch) {
+    /// must work in a full store too, and there very many at once go without.
+    fn append_spare_tombstones(&self, retired: &[u64], available_bytes: u64, batch: &mut Batch) -> Vec<Holder> {
         let tombstones = self.tombstones_for(retired, self.pending.tombstones.clone());
         let most_bytes = tombstones.len() as u64 * MAX_TOMBSTONE_BYTES + FRAMING_BYTES as u64;
-        if 2 * most_bytes <= spare_bytes {
-            append_tombstones(&tombstones, batch);
-        }
+        let fits = 2 * most_bytes <= self.room_for_tombstones(available_bytes);
+        if fits { append_tombstones(&tombstones, batch) } else { Vec::new() }
     }
 
     /// Appends the live records of the retiring segments, in their old order, and returns their new addresses.
@@ -111,13 +114,15 @@ impl LogStore {
     }
 }
 
-/// Returns the address of each entry.
-fn append_tombstones(tombstones: &[Tombstone], batch: &mut Batch) -> Vec<Address> {
+/// The address of an entry, and the tombstones in it.
+type Holder = (Address, Vec<Tombstone>);
+
+fn append_tombstones(tombstones: &[Tombstone], batch: &mut Batch) -> Vec<Holder> {
     let mut body = Vec::new();
-    let append = |group| {
+    let append = |group: &[Tombstone]| {
         body.clear();
         entry::encode_tombstones(group, &mut body);
-        batch.append(Kind::Tombstones, &body)
+        (batch.append(Kind::Tombstones, &body), group.to_vec())
     };
     tombstones.chunks(TOMBSTONES_PER_ENTRY).map(append).collect()
 }

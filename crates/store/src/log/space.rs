@@ -33,10 +33,19 @@ impl LogStore {
         if self.index.is_full() {
             return 0;
         }
-        let prepaid = (self.index.live() as u64 + self.pending.removed_records) * PREPAID_BYTES;
-        let in_log = self.segments.total_bytes() + self.pending.entry_bytes + prepaid;
         let for_records = capacity_bytes.saturating_sub(self.used_bytes);
-        for_records.min(self.budget.log_bytes().saturating_sub(in_log))
+        for_records.min(self.budget.log_bytes().saturating_sub(self.in_log_bytes()))
+    }
+
+    fn in_log_bytes(&self) -> u64 {
+        let prepaid = (self.index.live() as u64 + self.pending.removed_records) * PREPAID_BYTES;
+        self.segments.total_bytes() + self.pending.entry_bytes + prepaid
+    }
+
+    /// What a commit may spend on writing its tombstones twice. Like its marks, they may go beyond the log's share.
+    pub(super) fn room_for_tombstones(&self, available_bytes: u64) -> u64 {
+        let under_cap = (self.budget.log_bytes() + self.budget.marks_bytes() / 2).saturating_sub(self.in_log_bytes());
+        under_cap.min(self.free_on_disk(available_bytes).max(self.free_in_reserve(Reserve::Freeing)))
     }
 
     /// What the log may still grow by.

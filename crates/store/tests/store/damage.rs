@@ -2,6 +2,8 @@
 
 use embermesh_store::{Damaged, Disk, LogStore, SimDisk, Store, Synced};
 use proptest::prelude::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::{LARGE_CAP, SMALL_CAP, commit, contents, fill, open, record, settle};
 
@@ -48,6 +50,31 @@ fn a_spoiled_byte_costs_at_most_one_record_and_brings_none_back() {
         assert_eq!(store.damaged_records(), 1, "byte {position}");
         drop(store);
         assert_eq!(contents(&mut open(&damaged, SMALL_CAP)), found, "byte {position}");
+    }
+}
+
+#[test]
+fn a_spoiled_byte_brings_no_record_back_after_churn_however_full_the_store_or_its_disk() {
+    for (least_free_bytes, disk_bytes) in [(40_000, None), (0, None), (0, Some(80_000))] {
+        let disk = SimDisk::new();
+        disk.set_size_limit(disk_bytes);
+        let mut store = open(&disk, SMALL_CAP);
+        let (mut random, mut ids) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
+        for round in 1..=300 {
+            while store.free_bytes() > least_free_bytes + 2100 {
+                ids.push(store.put(&record(random.random(), random.random_range(20..2000))).unwrap());
+            }
+            (0..3).for_each(|_| store.remove(ids.swap_remove(random.random_range(0..ids.len()))));
+            commit(&mut store);
+            let latest = contents(&mut store);
+            for position in (0..disk.data_bytes()).step_by(13).filter(|_| round % 100 == 0) {
+                let damaged = disk.snapshot();
+                damaged.scramble_at(position, 1);
+                let found = contents(&mut open(&damaged, SMALL_CAP));
+                let is_live = |record| latest.binary_search(record).is_ok();
+                assert!(found.iter().all(is_live), "{least_free_bytes} {disk_bytes:?}: round {round}, byte {position}");
+            }
+        }
     }
 }
 
