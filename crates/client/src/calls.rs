@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_node::api::{
-    Entry, Gauges, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View, Visit, Watch,
+    Delivery, Entry, Gauges, Page, Posts, Read, Reader, Record, Reply, Report, Request, Sighting, TaskResult, View,
+    Visit, Watch,
 };
 use embermesh_node::status::{Status, Trace};
 use embermesh_trust::Decree;
@@ -76,6 +77,12 @@ impl Client {
     pub async fn plan(&self, carrier: NodeId, visits: Vec<Visit>) -> Result<(), Error> {
         let visits = visits.into_iter().map(Into::into).collect();
         self.post_for_done("/v1/plans", &json::Plan { carrier, visits }).await
+    }
+
+    /// The tasks that the owner has been served, and that may run before the entries ahead of them.
+    pub async fn tasks_in_turn(&self, max_entries: usize) -> Result<Vec<Delivery>, Error> {
+        let query = json::TaskQuery { max: Some(max_entries) };
+        Ok(self.0.get::<json::Tasks>("/v1/inbox/tasks", &query).await?.into())
     }
 
     pub async fn in_doubt(&self, max_entries: usize) -> Result<Vec<MessageId>, Error> {
@@ -179,6 +186,7 @@ impl Client {
                 let disclaimer = json::Acknowledgement { reader: reader.name, ids };
                 self.post_for_done("/v1/inbox/disclaim", &disclaimer).await.map(|()| Reply::Done)
             }
+            Request::ListTasksInTurn { max_entries } => self.tasks_in_turn(max_entries).await.map(Reply::Tasks),
             Request::WatchInbox(watch) => self.watch_inbox(watch).await.map(Reply::InboxView),
             Request::WatchReports(watch) => self.watch_reports(watch).await.map(Reply::ReportsView),
             Request::Resign(reader) => self.resign(reader).await.map(|()| Reply::Done),

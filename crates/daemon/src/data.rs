@@ -10,9 +10,8 @@ use embermesh_store::{Away, FolderDisk, LogStore, PeekDisk, Site};
 use embermesh_trust::Credentials;
 use tracing::warn;
 
+use crate::Clock;
 use crate::settings::Settings;
-
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub struct DataFolder {
     settings: Settings,
@@ -61,7 +60,7 @@ impl DataFolder {
         let mut node = Node::open(self.config.clone(), Box::new(store), now, rand::random())?;
         self.away_since.take().into_iter().for_each(|since| node.backdate_loss(now.mono - since));
         // A kill that stands for a loss of power must not leave the machine's clock running.
-        if let (Ok(boot), None) = (std::fs::read(BOOT_ID), &self.settings.faults.undo_journal) {
+        if let (Some(boot), None) = (Clock::boot_name(), &self.settings.faults.undo_journal) {
             node.name_boot(&boot);
         }
         Ok(node)

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use embermesh_client::{Client, Error, Lookout, Recorder, json};
 use embermesh_daemon::Fault;
-use embermesh_node::api::{Claim, Delivery, Entry, Position, Read, Reader, Reply, Request, TaskResult};
+use embermesh_node::api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Reply, Request, TaskResult};
 use embermesh_node::status::State;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
@@ -31,6 +31,8 @@ struct Application<'a> {
     lookouts: Mutex<ahead::Lookouts>,
     spooling: RefCell<Fault>,
     clocks_heard: Cell<Option<Instant>>,
+    /// No lost or newer spool can have taken what the node serves. `None` until the first page.
+    knows_its_past: Cell<Option<bool>>,
 }
 
 pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> Infallible {
@@ -43,6 +45,7 @@ pub async fn serve(gateway: &Gateway, client: &Client, recorder: Recorder) -> In
         lookouts: Mutex::default(),
         spooling: Fault::new("spooling the node's messages").into(),
         clocks_heard: Cell::default(),
+        knows_its_past: Cell::default(),
     };
     tokio::select! {
         never = repeat("submitting to the node", || application.submit()) => never,
@@ -122,6 +125,7 @@ impl Application<'_> {
         }
         self.exchange_news().await?;
         self.trace_unconfirmed(page.continuity.uptime).await?;
+        self.disclaim_skipped(&page).await?;
         for (index, (entry, next)) in page.items.into_iter().enumerate() {
             if let Entry::Message(message) = entry
                 && !self.recorder.lock().await.has_had(message.id)
@@ -147,6 +151,23 @@ impl Application<'_> {
         if used.peek().is_some() && used.all(|lookout| lookout.is_passed_by(page.next)) {
             *lookouts = Default::default();
             self.gateway.with(Agent::handle_empty_inbox);
+        }
+        Ok(())
+    }
+
+    /// What has ended while it waited for room was served, so the node would leave it in doubt.
+    async fn disclaim_skipped(&self, page: &Page<Entry>) -> Result<(), Error> {
+        let knows_its_past = self.knows_its_past.get().unwrap_or(page.continuity.follows_on) || page.items.is_empty();
+        self.knows_its_past.set(Some(knows_its_past));
+        let recorder = self.recorder.lock().await;
+        let untaken = page.items.iter().filter_map(|(entry, _)| match *entry {
+            Entry::Skipped(id) if !recorder.has_had(id) && !self.gateway.with(|agent| agent.has_taken(id)) => Some(id),
+            _ => None,
+        });
+        let untaken: Vec<_> = untaken.collect();
+        if knows_its_past && !untaken.is_empty() {
+            // A refusal leaves them in doubt, and reading on is what frees a full node.
+            self.client.call(Request::Disclaim(owner(), untaken)).await?;
         }
         Ok(())
     }

@@ -4,15 +4,18 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
+use std::time::Duration;
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId};
 use embermesh_client::Client;
 use embermesh_node::api::{Entry, Envelope, Outcome, Submission, Watch};
+use embermesh_node::status::State;
 
 use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually};
 
 const FIRST: Watch = Watch { from: None, max_entries: 1, wait: PATIENCE };
+const SMALL_SPOOL: &str = "spool_bytes = 1000000\nmax_bundle_bytes = 65536";
 
 /// Begins a TCPCL session as `ipn:8.0`, with no keepalives and segments and transfers of 64 KiB.
 fn dial(address: SocketAddr) -> Option<TcpStream> {
@@ -88,6 +91,50 @@ async fn what_a_program_sends_from_another_gateways_node_is_exported() {
     for (class, body) in [(Class::Alert, &b"fire"[..]), (Class::Reading, b"wind"), (Class::Bulk, b"\x9fphoto")] {
         other.client.submit(Submission { envelope: envelope(1, class), body: body.to_vec() }).await.unwrap();
         take_until(&mut session, body);
+    }
+}
+
+#[tokio::test]
+async fn a_task_that_ends_while_it_waits_for_room_is_reported_expired() {
+    let rig = Rig::new(&[Post, Post]);
+    let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let issuer = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let _gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, SMALL_SPOOL));
+    let large = Submission { envelope: envelope(1, Class::Task), body: vec![7; 60_000] };
+    issuer.client.submit_batch(vec![large; 3]).await.unwrap();
+    eventually(async || post.client.status().await.unwrap().counters.delivered == 3).await;
+    let task = issuer.client.submit(brief_task(b"land")).await.unwrap().id;
+    let is_final = |outcome: &Outcome| *outcome != Outcome::Overdue;
+    eventually(async || has_report(&issuer.client, task, is_final).await).await;
+    assert!(has_report(&issuer.client, task, |outcome| *outcome == Outcome::Expired).await);
+}
+
+#[tokio::test]
+async fn tasks_pass_a_file_that_waits_for_room_in_order_and_never_late() {
+    let rig = Rig::new(&[Post, Post]);
+    let post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let issuer = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    // Or the tasks would be entered before the file.
+    post.client.watch_inbox(Watch { wait: Duration::ZERO, ..FIRST }).await.unwrap();
+    issuer.client.submit(Submission { envelope: envelope(1, Class::Bulk), body: vec![7; 600_000] }).await.unwrap();
+    eventually(async || post.client.status().await.unwrap().inbox_unread == 1).await;
+    let lasting = |body: &[u8]| Submission { envelope: envelope(1, Class::Task), body: body.to_vec() };
+    let tasks = vec![lasting(b"climb"), brief_task(b"drop"), lasting(b"turn"), lasting(b"land")];
+    let ids: Vec<_> = issuer.client.submit_batch(tasks).await.unwrap().into_iter().map(|it| it.unwrap().id).collect();
+    eventually(async || post.client.trace(ids[3]).await.unwrap().state != State::Unknown).await;
+    let _gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, SMALL_SPOOL));
+    eventually(async || has_report(&issuer.client, ids[3], |outcome| *outcome == Outcome::Delivered).await).await;
+    let has_ended = |outcome: &Outcome| *outcome != Outcome::Delivered;
+    eventually(async || has_report(&issuer.client, ids[1], has_ended).await).await;
+    let before = take_until(&mut session_with(&rig).await, b"land");
+    assert!(matches!(&before[..], [first, second, ..] if contains(first, b"climb") && !contains(second, b"climb")));
+    assert!(before.iter().any(|it| contains(it, b"turn")) && !before.iter().any(|it| contains(it, b"drop")));
+}
+
+fn brief_task(body: &[u8]) -> Submission {
+    Submission {
+        envelope: Envelope { lifetime: Duration::from_secs(5), ..envelope(1, Class::Task) },
+        body: body.to_vec(),
     }
 }
 

@@ -299,6 +299,39 @@ impl DoubtQuery {
     }
 }
 
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TaskQuery {
+    /// At most this many of each issuer: 1,000 by default, and never more than 10,000.
+    pub max: Option<usize>,
+}
+
+impl TaskQuery {
+    pub fn max_entries(&self) -> usize {
+        page_entries(self.max)
+    }
+}
+
+/// Each issuer's are in their order.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tasks {
+    pub tasks: Vec<Item>,
+}
+
+impl From<Vec<Delivery>> for Tasks {
+    fn from(tasks: Vec<Delivery>) -> Self {
+        Self { tasks: tasks.into_iter().map(|task| api::Entry::Message(task).into()).collect() }
+    }
+}
+
+impl From<Tasks> for Vec<Delivery> {
+    fn from(json: Tasks) -> Self {
+        let message = |item: Item| if let api::Entry::Message(task) = item.into() { Some(task) } else { None };
+        json.tasks.into_iter().filter_map(message).collect()
+    }
+}
+
 /// Messages that this node may have delivered before it lost its disk.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Doubts {

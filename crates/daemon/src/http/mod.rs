@@ -34,6 +34,7 @@ fn routes(node: Handle) -> Router {
         .route("/v1/inbox", get(receiving::inbox))
         .route("/v1/inbox/acknowledge", post(receiving::acknowledge))
         .route("/v1/inbox/disclaim", post(receiving::disclaim))
+        .route("/v1/inbox/tasks", get(receiving::tasks_in_turn))
         .route("/v1/reports", get(receiving::reports))
         .route("/v1/inbox/watch", get(receiving::watch_inbox))
         .route("/v1/reports/watch", get(receiving::watch_reports))
@@ -66,6 +67,7 @@ fn routes(node: Handle) -> Router {
         receiving::inbox,
         receiving::acknowledge,
         receiving::disclaim,
+        receiving::tasks_in_turn,
         receiving::reports,
         receiving::watch_inbox,
         receiving::watch_reports,

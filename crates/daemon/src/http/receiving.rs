@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::response::Response;
 use embermesh_client::json::{
     Acknowledgement, Done, DoubtQuery, Doubts, Inbox, ReadQuery, Record, Reports, ResignQuery, SeenEntry, SeenReport,
-    Settlement, View, WatchQuery,
+    Settlement, TaskQuery, Tasks, View, WatchQuery,
 };
 use embermesh_node::api::{Claim, Reader, Reply, Request};
 
@@ -53,6 +53,18 @@ pub async fn disclaim(
     Json(Acknowledgement { reader, ids }): Json<Acknowledgement>,
 ) -> Result<Json<Done>, Failure> {
     done(node.call(Request::Disclaim(Reader { name: reader, claim: Claim::Own }, ids)).await?)
+}
+
+/// List the tasks that need not wait
+///
+/// For an owner that cannot take the head of its inbox yet. It has been served these, and they are still in time.
+#[utoipa::path(get, path = "/v1/inbox/tasks", params(TaskQuery), responses((status = 200, body = Tasks), Failure))]
+pub async fn tasks_in_turn(State(node): State<Handle>, Query(query): Query<TaskQuery>) -> Result<Response, Failure> {
+    let turn = PageTurn::take()?;
+    match node.call(Request::ListTasksInTurn { max_entries: query.max_entries() }).await? {
+        Reply::Tasks(tasks) => Ok(turn.reply(&Tasks::from(tasks))),
+        other => Err(other.into()),
+    }
 }
 
 /// Read or follow the reports on messages that this node accepted

@@ -54,8 +54,19 @@ impl Agent {
 
     /// The node has taken the acknowledgement of a message that went ahead, and so will not serve it.
     pub fn handle_acknowledged_ahead(&mut self, message: MessageId) {
-        let named = Bundle::new(export_id(message, None, None), Eid::Null, Eid::Null, Duration::ZERO, Vec::new());
-        self.spool.handle_turn(identity(&named));
+        self.spool.handle_turn(name_of(message));
+    }
+
+    /// The bundle in this message has been received before its turn.
+    pub fn handle_taken_ahead(&mut self, message: MessageId) {
+        if !self.has_taken(message) {
+            self.spool.remember_ahead(name_of(message));
+        }
+    }
+
+    /// It answers only for messages that the stored position has not passed.
+    pub fn has_taken(&self, message: MessageId) -> bool {
+        self.spool.knows(&name_of(message))
     }
 
     /// No turn is still to come. A node that has lost its disk does not serve again what went ahead.
@@ -159,6 +170,11 @@ impl Agent {
     fn export_peer(&self, class: Class) -> Option<&Peer> {
         self.next_peer(self.routes.hop(self.settings.export.destination(class))?)
     }
+}
+
+/// The name of the message's export, unless that goes in fragments.
+fn name_of(message: MessageId) -> Digest {
+    identity(&Bundle::new(export_id(message, None, None), Eid::Null, Eid::Null, Duration::ZERO, Vec::new()))
 }
 
 fn export_id(message: MessageId, created: Option<DtnTime>, fragment_info: Option<FragmentInfo>) -> Id {

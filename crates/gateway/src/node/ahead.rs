@@ -6,7 +6,7 @@ use embermesh_bundle::Class;
 use embermesh_client::{Error, Lookout};
 use embermesh_node::api::{Delivery, Position, Read, Reply, Request};
 
-use super::{Application, owner};
+use super::{Application, PAGE_ENTRIES, owner};
 
 pub type Lookouts = [Lookout; PASSING.len()];
 
@@ -17,8 +17,13 @@ enum Passing {
     Bundles,
 }
 
-const PASSING: [Passing; 4] =
-    [Passing::Exports(Class::Alert), Passing::Bundles, Passing::Exports(Class::Reading), Passing::Exports(Class::Bulk)];
+const PASSING: [Passing; 5] = [
+    Passing::Exports(Class::Alert),
+    Passing::Exports(Class::Task),
+    Passing::Bundles,
+    Passing::Exports(Class::Reading),
+    Passing::Exports(Class::Bulk),
+];
 
 impl Application<'_> {
     /// `from` is the position that was last presented.
@@ -46,10 +51,19 @@ impl Application<'_> {
         while may_have_room()
             && let Some(messages) = lookout.next(call, (owner(), position), Duration::ZERO, may_pass).await
         {
-            if !self.take_ahead(messages).await.inspect_err(|_| lookout.look_again())? {
+            // A watch may leave out a task that must go first, so it only has them served.
+            if passing != Passing::Exports(Class::Task)
+                && !self.take_ahead(messages).await.inspect_err(|_| lookout.look_again())?
+            {
                 lookout.look_again();
             }
             if lookout.is_at_end() {
+                break;
+            }
+        }
+        while passing == Passing::Exports(Class::Task) && may_have_room() {
+            let tasks = self.client.tasks_in_turn(PAGE_ENTRIES).await?;
+            if tasks.is_empty() || !self.take_ahead(tasks).await? {
                 break;
             }
         }
@@ -61,6 +75,9 @@ impl Application<'_> {
         let (found, mut taken) = (messages.len(), Vec::new());
         for message in messages {
             let is_taken = self.recorder.lock().await.has_had(message.id) || self.spool_ahead(&message).await?;
+            if !is_taken && message.id.flow.class == Class::Task {
+                break;
+            }
             taken.extend(is_taken.then_some(message));
         }
         let ids: Vec<_> = taken.iter().map(|message| message.id).collect();
@@ -80,6 +97,9 @@ impl Application<'_> {
             return Ok(false);
         }
         let as_a_bundle = self.take_bundle(message).await?;
+        if as_a_bundle == Some(true) {
+            self.gateway.with(|agent| agent.handle_taken_ahead(message.id));
+        }
         Ok(as_a_bundle.unwrap_or_else(|| self.gateway.with(|agent| agent.export_ahead(message))))
     }
 }

@@ -1,0 +1,10 @@
+# A task that ended while it waited for a gateway's spool was `in_doubt`
+
+- **Found by** the tester of the connectors, a model, as the twin of [the bridge's](bug-task-that-waited-at-a-bridge-ends-in-doubt.md).
+- **How it showed.** The spool was full. The gateway read the task each second and never took it, and its issuer heard `in_doubt`.
+- **Cause.** The node never calls expired what it has served.
+- **Fix.** The gateway disclaims what comes back as skipped, unless its spool or record has it. A spool that is new or old beside its node
+  does so only once it has emptied the inbox.
+- **Test.** In `crates/cli/tests/node/gateway.rs`: `a_task_that_ends_while_it_waits…`.
+- **Cost.** One call for each page with skipped entries.
+- **Left.** As at the bridge, what waits through a restart of the node still ends `in_doubt`.
