@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::SeekFrom;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use embermesh_bundle::NodeId;
 use embermesh_node::api::{Accepted, Alert, Booking, Envelope, Intent, Refusal, Submission};
@@ -63,8 +63,19 @@ impl Client {
 
     /// One try, with one result for each message, in order. The batch must keep within [`json::limits`].
     pub async fn submit_batch(&self, batch: Vec<Submission>) -> Result<Vec<Result<Accepted, Refusal>>, Error> {
+        self.submit_batch_before(None, batch).await
+    }
+
+    /// A lifetime counts from the acceptance. So a caller on the node's machine can keep a pause from adding to it.
+    pub async fn submit_batch_before(
+        &self,
+        deadline: Option<SystemTime>,
+        batch: Vec<Submission>,
+    ) -> Result<Vec<Result<Accepted, Refusal>>, Error> {
+        let before_s = deadline.map(|it| json::Seconds(it.duration_since(UNIX_EPOCH).unwrap_or_default()));
         let batch = json::Batch { messages: batch.into_iter().map(Into::into).collect() };
-        let reply: json::BatchResults = self.0.post("/v1/batches", &batch).await?;
+        let reply: json::BatchResults =
+            self.0.send_with(hyper::Method::POST, "/v1/batches", &json::BatchQuery { before_s }, &batch).await?;
         reply.results.into_iter().map(verdict_in).collect()
     }
 

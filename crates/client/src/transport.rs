@@ -112,8 +112,18 @@ impl Transport {
         path: &str,
         json: &impl Serialize,
     ) -> Result<T, Error> {
+        self.send_with(method, path, &(), json).await
+    }
+
+    pub async fn send_with<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        query: &impl Serialize,
+        json: &impl Serialize,
+    ) -> Result<T, Error> {
         let body = Full::from(serde_json::to_vec(json).map_err(Error::bad_request)?);
-        let request = self.request(method, path, &())?.header(header::CONTENT_TYPE, "application/json");
+        let request = self.request(method, path, query)?.header(header::CONTENT_TYPE, "application/json");
         let request = request.body(body.map_err(|never| match never {}).boxed_unsync());
         self.exchange(request.map_err(Error::bad_request)?, read_json).await
     }

@@ -20,6 +20,7 @@ mod to_peers;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Display;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,6 +91,7 @@ pub struct Agent {
     /// Bundles before this one have been through a time when the gateway was off.
     first_ticket: Ticket,
     last_mesh_lane: Option<Lane>,
+    batch_made_ms: u64,
     /// As of when each bundle was stamped, in the batch that is with the node.
     stamped: HashMap<Ticket, Moment>,
     next_sequence_number: u64,
@@ -99,6 +101,8 @@ pub struct Agent {
     commits_begun: u64,
     commits_ended: u64,
     boot: Option<Digest>,
+    /// From when to when the gateway last stood still.
+    pause_ms: Range<u64>,
     opened: (Instant, u64),
     clock_ms: u64,
     wall_ms: i64,
@@ -125,6 +129,7 @@ impl Agent {
             unconfirmed: BTreeSet::new(),
             first_ticket: spool.next_ticket(),
             last_mesh_lane: None,
+            batch_made_ms: 0,
             stamped: HashMap::new(),
             next_sequence_number: seed >> 2,
             uncommitted: Vec::new(),
@@ -132,6 +137,7 @@ impl Agent {
             commits_begun: 0,
             commits_ended: 0,
             boot: None,
+            pause_ms: 0..0,
             opened: (now.mono, spool.state.clock_ms),
             clock_ms: spool.state.clock_ms,
             wall_ms: now.wall_ms,

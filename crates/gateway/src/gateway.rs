@@ -1,11 +1,12 @@
 //! Runs the agent: gives it the time, commits its spool, and lets the sessions and the node's client share it.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use embermesh_bundle::NodeId;
+use embermesh_bundle::{Instant, NodeId};
 use embermesh_client::{Client, Recorder};
 use embermesh_daemon::{Clock, Fault};
 use embermesh_node::status::Status;
@@ -162,12 +163,18 @@ impl Gateway {
         tokio::select! {
             () = serving => Ok(()),
             failed = self.keep_committing() => Err(failed.into()),
+            never = self.keep_time() => match never {},
         }
     }
 
     pub(crate) fn hear_clocks(&self, status: &Status) {
         let clocks = status.neighbours.iter().filter_map(|neighbour| Some((neighbour.clock_s? * 1000.0) as i64));
         self.with(|agent| agent.hear_clocks(clocks));
+    }
+
+    /// It goes on while the machine is suspended.
+    pub(crate) fn now(&self) -> Instant {
+        self.clock.now().mono
     }
 
     pub(crate) fn settings(&self) -> &Settings {
@@ -180,7 +187,7 @@ impl Gateway {
 
     pub(crate) fn with<T>(&self, action: impl FnOnce(&mut Agent) -> T) -> T {
         let mut agent = self.agent.lock().expect("no holder of the lock panics");
-        agent.set_time(self.clock.now());
+        agent.keep_time(self.clock.now());
         let result = action(&mut agent);
         if agent.wants_commit() {
             self.wants_commit.notify_one();
@@ -209,6 +216,14 @@ impl Gateway {
 
     pub(crate) async fn committed(&self, commits: u64) {
         self.changes().wait_for(|&ended| ended >= commits).await.ok();
+    }
+
+    /// It goes on while a commit waits for the disk, so that only a pause leaves a gap.
+    async fn keep_time(&self) -> Infallible {
+        loop {
+            sleep(TICK).await;
+            self.with(|_| ());
+        }
     }
 
     /// Whatever arrives during one commit goes into the next, so a burst shares its syncs.

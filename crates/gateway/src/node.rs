@@ -4,8 +4,9 @@ mod ahead;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
+use embermesh_bundle::{Class, Instant};
 use embermesh_client::{Client, Error, Lookout, Recorder, json};
 use embermesh_daemon::Fault;
 use embermesh_node::api::{Claim, Delivery, Entry, Page, Position, Read, Reader, Reply, Request, TaskResult};
@@ -19,6 +20,8 @@ use crate::bp::FIRST_BYTE;
 
 const RETRY: Duration = Duration::from_secs(1);
 const LONG_POLL: Duration = Duration::from_secs(30);
+/// A task can live this much longer for a node that is slow to read it.
+const ACCEPTED_WITHIN: Duration = Duration::from_secs(2);
 const PAGE_ENTRIES: usize = 256;
 
 struct Application<'a> {
@@ -79,17 +82,24 @@ async fn repeat<F: Future<Output = Result<(), Error>>>(what: &str, step: impl Fn
 impl Application<'_> {
     async fn submit(&self) -> Result<(), Error> {
         let next = |agent: &mut Agent| Some(agent.next_for_mesh()).filter(|batch| !batch.is_empty());
-        let batch = self.book(self.gateway.when(next).await).await?;
+        let mut batch = self.book(self.gateway.when(next).await).await?;
+        let _submitting = self.submitting.lock().await;
+        let deadline = SystemTime::now() + ACCEPTED_WITHIN;
+        let has_tasks = self.gateway.with(|agent| agent.age_tasks(&mut batch));
         let (tickets, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         if tickets.is_empty() {
             return Ok(());
         }
-        let _submitting = self.submitting.lock().await;
-        let results = match self.client.call(Request::Submit(batch)).await {
+        let reply = if has_tasks {
+            self.client.submit_batch_before(Some(deadline), batch).await.map(Reply::Submitted)
+        } else {
+            self.client.call(Request::Submit(batch)).await
+        };
+        let results = match reply {
             Ok(Reply::Submitted(results)) if results.len() == tickets.len() => {
                 results.into_iter().map(|result| result.map(|accepted| accepted.id)).collect()
             }
-            Ok(Reply::Refused(refusal)) => vec![Err(refusal); tickets.len()],
+            Ok(Reply::Refused(refusal)) | Err(Error::Refused(refusal)) => vec![Err(refusal); tickets.len()],
             other => {
                 self.gateway.with(|agent| agent.unanswered(tickets));
                 return Err(other.err().unwrap_or(Error::BadReply("it does not answer the batch".into())));
@@ -118,18 +128,20 @@ impl Application<'_> {
 
     async fn read_inbox(&self) -> Result<(), Error> {
         let read = self.next_read(Log::Inbox).await;
+        let asked = self.gateway.now();
         let page = self.recorder.lock().await.read(self.client, read).await?;
-        let served = Instant::now();
         if page.continuity.wants_record {
             self.gateway.with(Agent::handle_nodes_lost_disk);
         }
+        let served = self.served_after(asked, &page).await?;
+        let begun = self.gateway.now();
         self.exchange_news().await?;
         self.trace_unconfirmed(page.continuity.uptime).await?;
         self.disclaim_skipped(&page).await?;
         for (index, (entry, next)) in page.items.into_iter().enumerate() {
             if let Entry::Message(message) = entry
                 && !self.recorder.lock().await.has_had(message.id)
-                && !self.take(&message, (index == 0).then_some(read.from)).await?
+                && !self.take(&self.aged(message, served), (index == 0).then_some(read.from)).await?
             {
                 // Reading again acknowledges what is spooled, and learns of anything that expires meanwhile.
                 if index == 0 {
@@ -139,8 +151,8 @@ impl Application<'_> {
                 return Ok(());
             }
             self.gateway.with(|agent| agent.set_position(Log::Inbox, next));
-            // The rest of the page has aged meanwhile, and some of it may have gone ahead.
-            if served.elapsed() >= RETRY {
+            // Some of the rest may have ended meanwhile.
+            if self.gateway.now() - begun >= RETRY {
                 return Ok(());
             }
         }
@@ -153,6 +165,22 @@ impl Application<'_> {
             self.gateway.with(Agent::handle_empty_inbox);
         }
         Ok(())
+    }
+
+    /// The earliest that the node can have made the page, which may have lain unread through a pause.
+    async fn served_after(&self, asked: Instant, page: &Page<Entry>) -> Result<Instant, Error> {
+        let answered = self.gateway.now();
+        if page.items.is_empty() || answered - asked < RETRY {
+            return Ok(asked);
+        }
+        // A node that has restarted since can say nothing.
+        let uptime = Duration::from_secs_f64(self.client.status().await?.uptime_s);
+        let unread = uptime.checked_sub(page.continuity.uptime).filter(|&unread| unread < answered - asked);
+        Ok(unread.map_or(asked, |unread| asked + (answered - asked - unread)))
+    }
+
+    fn aged(&self, message: Delivery, served: Instant) -> Delivery {
+        Delivery { age: message.age + (self.gateway.now() - served), ..message }
     }
 
     /// What has ended while it waited for room was served, so the node would leave it in doubt.
@@ -188,7 +216,7 @@ impl Application<'_> {
     /// Learns the neighbours' clocks, and tells the posts of lost exports. The neighbour that has just brought a
     /// message is most likely still there.
     async fn exchange_news(&self) -> Result<(), Error> {
-        if self.clocks_heard.get().is_none_or(|at| at.elapsed() > RETRY) {
+        if self.clocks_heard.get().is_none_or(|at| self.gateway.now() - at > RETRY) {
             let status = self.client.status().await?;
             self.gateway.hear_clocks(&status);
             if status.inbox_unread == 0 {
@@ -197,7 +225,7 @@ impl Application<'_> {
             if let expired @ 1.. = self.gateway.with(|agent| agent.expired_exports()) {
                 self.client.set_health(&[("exports_expired".into(), expired as f32)].into()).await?;
             }
-            self.clocks_heard.set(status.neighbours.first().map(|_| Instant::now()));
+            self.clocks_heard.set(status.neighbours.first().map(|_| self.gateway.now()));
         }
         Ok(())
     }
@@ -247,6 +275,10 @@ impl Application<'_> {
     ///
     /// One that goes in fragments is taken only if it heads its page, which was then read from `heads_page_from`.
     async fn take(&self, message: &Delivery, heads_page_from: Option<Option<Position>>) -> Result<bool, Error> {
+        // The node will show it as skipped.
+        if message.id.flow.class == Class::Task && message.age >= message.lifetime {
+            return Ok(false);
+        }
         if let Some(is_taken) = self.take_bundle(message).await? {
             return Ok(is_taken);
         }

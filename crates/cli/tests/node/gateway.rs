@@ -4,13 +4,14 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_bundle::{Class, MessageId};
 use embermesh_client::Client;
 use embermesh_node::api::{Entry, Envelope, Outcome, Submission, Watch};
 use embermesh_node::status::State;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::rig::{BINARY, PATIENCE, Process, Rig, envelope, eventually};
 
@@ -129,6 +130,36 @@ async fn tasks_pass_a_file_that_waits_for_room_in_order_and_never_late() {
     let before = take_until(&mut session_with(&rig).await, b"land");
     assert!(matches!(&before[..], [first, second, ..] if contains(first, b"climb") && !contains(second, b"climb")));
     assert!(before.iter().any(|it| contains(it, b"turn")) && !before.iter().any(|it| contains(it, b"drop")));
+}
+
+#[tokio::test]
+async fn a_task_that_ends_during_a_pause_of_the_gateway_is_not_exported() {
+    let rig = Rig::new(&[Post, Post]);
+    let _post = rig.start(1, &rig.radio(1, 20_000_000, &[2])).await;
+    let issuer = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let gateway = start_gateway(&rig, 1, settings_with_one_peer(&rig, ""));
+    let mut session = session_with(&rig).await;
+    let lasting = |body: &[u8]| Submission { envelope: envelope(1, Class::Task), body: body.to_vec() };
+    let first = issuer.client.submit(lasting(b"climb")).await.unwrap().id;
+    eventually(async || has_report(&issuer.client, first, |outcome| *outcome == Outcome::Delivered).await).await;
+    kill_process(Pid::from_child(&gateway.0), Signal::STOP).unwrap();
+    let brief = issuer.client.submit(brief_task(b"drop")).await.unwrap().id;
+    eventually(async || has_report(&issuer.client, brief, |_| true).await).await;
+    // The node has left the time on the air out of its age.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    kill_process(Pid::from_child(&gateway.0), Signal::CONT).unwrap();
+    issuer.client.submit(lasting(b"land")).await.unwrap();
+    assert!(!take_until(&mut session, b"land").iter().any(|bundle| contains(bundle, b"drop")));
+}
+
+#[tokio::test]
+async fn a_node_takes_no_batch_after_its_deadline() {
+    let rig = Rig::new(&[Post, Post]);
+    let post = rig.start(2, &rig.radio(2, 20_000_000, &[1])).await;
+    let submit = |deadline| post.client.submit_batch_before(Some(deadline), vec![brief_task(b"drop")]);
+    submit(SystemTime::now() - Duration::from_secs(1)).await.unwrap_err();
+    assert_eq!(post.client.status().await.unwrap().counters.accepted, 0);
+    assert!(submit(SystemTime::now() + PATIENCE).await.unwrap()[0].is_ok());
 }
 
 fn brief_task(body: &[u8]) -> Submission {

@@ -165,6 +165,14 @@ pub struct Batch {
     pub messages: Vec<Message>,
 }
 
+#[derive(Debug, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct BatchQuery {
+    /// A Unix time on the node's machine. After it, the node answers `too_slow` and submits nothing.
+    pub before_s: Option<Seconds>,
+}
+
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct BatchResults {
     /// One for each message, in order.

@@ -1,17 +1,19 @@
 //! Submitting messages, and following them up.
 
+use std::time::UNIX_EPOCH;
+
 use axum::extract::State;
 use embermesh_bundle::{MessageId, NodeId, Wire};
 use embermesh_client::json::limits::MAX_BATCH_MESSAGES;
 use embermesh_client::json::{
-    Accepted, Alert, AlertResults, Batch, BatchResults, BookingResults, Done, Intents, Message, Plan, Publication,
-    Published, TaskResult,
+    Accepted, Alert, AlertResults, Batch, BatchQuery, BatchResults, BookingResults, Done, Intents, Message, Plan,
+    Publication, Published, TaskResult,
 };
 use embermesh_node::api::{self, Refusal, Reply, Request};
 use embermesh_node::status::PIECE_BYTES;
 use embermesh_trust::Decree;
 
-use super::{Failure, Json, Path, state};
+use super::{Failure, Json, Path, Query, state};
 use crate::Handle;
 
 /// Obtain ids for messages that are still to be submitted
@@ -39,9 +41,20 @@ pub async fn submit(State(node): State<Handle>, Json(message): Json<Message>) ->
 ///
 /// After a temporary refusal, the later messages for the same destination and class are refused too, so a retry
 /// keeps their order. If any message is malformed, none is submitted.
-#[utoipa::path(post, path = "/v1/batches", request_body = Batch, responses((status = 200, body = BatchResults), Failure))]
-pub async fn submit_batch(State(node): State<Handle>, Json(batch): Json<Batch>) -> Result<Json<BatchResults>, Failure> {
-    match node.call(Request::Submit(each_of(batch.messages)?)).await? {
+#[utoipa::path(
+    post, path = "/v1/batches", params(BatchQuery), request_body = Batch,
+    responses((status = 200, body = BatchResults), Failure),
+)]
+pub async fn submit_batch(
+    State(node): State<Handle>,
+    Query(BatchQuery { before_s }): Query<BatchQuery>,
+    Json(batch): Json<Batch>,
+) -> Result<Json<BatchResults>, Failure> {
+    let batch = each_of(batch.messages)?;
+    if before_s.is_some_and(|deadline| UNIX_EPOCH.elapsed().is_ok_and(|now| now > deadline.0)) {
+        return Err(Failure::too_slow());
+    }
+    match node.call(Request::Submit(batch)).await? {
         Reply::Submitted(results) => Ok(Json(BatchResults { results: results.into_iter().map(Into::into).collect() })),
         other => Err(other.into()),
     }

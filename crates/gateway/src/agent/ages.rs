@@ -2,12 +2,32 @@
 
 use std::time::Duration;
 
+use embermesh_bundle::Now;
 use embermesh_store::Full;
 
 use super::{Agent, dating};
 use crate::spool::{Digest, Moment, Parcel, SinceBoot};
 
+const SHORTEST_PAUSE_MS: u64 = 2_000;
+/// Enough to read what gathered in a socket.
+const CATCHING_UP_MS: u64 = 2_000;
+
 impl Agent {
+    /// In place of [`Self::set_time`], for a caller that does so several times a second unless it is paused.
+    pub fn keep_time(&mut self, now: Now) {
+        let before_ms = self.clock_ms;
+        self.set_time(now);
+        if self.clock_ms >= before_ms + SHORTEST_PAUSE_MS {
+            self.pause_ms = before_ms..self.clock_ms;
+        }
+    }
+
+    /// How long what a peer has sent may have lain unread.
+    pub(super) fn unread_for(&self) -> Duration {
+        let is_recent = !self.pause_ms.is_empty() && self.clock_ms < self.pause_ms.end + CATCHING_UP_MS;
+        Duration::from_millis(if is_recent { self.clock_ms - self.pause_ms.start } else { 0 })
+    }
+
     /// Says that the monotonic clock has run since the machine's boot of this name. A restart within one boot is then
     /// timed without a date.
     pub fn name_boot(&mut self, name: &[u8]) {

@@ -213,6 +213,7 @@ impl Agent {
         let (transit, least) = match sender {
             Sender::Gateway { transit, left } if is_any_task => (transit, bundle.primary.lifetime.saturating_sub(left)),
             Sender::Gateway { transit, .. } => (transit, Duration::ZERO),
+            Sender::Peer(_) if is_any_task => (self.unread_for(), Duration::ZERO),
             Sender::Peer(_) => Default::default(),
         };
         let is_task = is_any_task && hop == Some(Hop::Application);

@@ -28,6 +28,7 @@ impl Agent {
     /// Book those that have no booking and tell [`Self::booked`]; then submit, and tell [`Self::submitted`].
     pub fn next_for_mesh(&mut self) -> Batch {
         self.stamped.clear();
+        self.batch_made_ms = self.clock_ms;
         let batch = self.fill_batch();
         if batch.is_empty() { self.fill_batch() } else { batch }
     }
@@ -62,6 +63,20 @@ impl Agent {
             !is_held_up
         });
         batch
+    }
+
+    /// Takes the time since the batch was made up off the lifetimes of its tasks. Returns whether any is left.
+    pub fn age_tasks(&mut self, batch: &mut Batch) -> bool {
+        let waited = Duration::from_millis(self.clock_ms - self.batch_made_ms);
+        batch.retain_mut(|(ticket, Submission { envelope, .. })| {
+            if self.is_task(*ticket) {
+                envelope.lifetime = envelope.lifetime.saturating_sub(waited);
+            }
+            let is_over = envelope.lifetime < SHORTEST_LIFETIME;
+            is_over.then(|| self.queues.release(*ticket));
+            !is_over
+        });
+        batch.iter().any(|&(ticket, _)| self.is_task(ticket))
     }
 
     /// The node's answer to each message of a batch, in order.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use embermesh_bundle::Class;
+use embermesh_bundle::{Class, Instant};
 use embermesh_client::{Error, Lookout};
 use embermesh_node::api::{Delivery, Position, Read, Reply, Request};
 
@@ -49,11 +49,12 @@ impl Application<'_> {
             Passing::Exports(class) => self.gateway.with(|agent| agent.has_room_for_exports(class)),
         };
         while may_have_room()
+            && let asked = self.gateway.now()
             && let Some(messages) = lookout.next(call, (owner(), position), Duration::ZERO, may_pass).await
         {
             // A watch may leave out a task that must go first, so it only has them served.
             if passing != Passing::Exports(Class::Task)
-                && !self.take_ahead(messages).await.inspect_err(|_| lookout.look_again())?
+                && !self.take_ahead(messages, asked).await.inspect_err(|_| lookout.look_again())?
             {
                 lookout.look_again();
             }
@@ -62,8 +63,9 @@ impl Application<'_> {
             }
         }
         while passing == Passing::Exports(Class::Task) && may_have_room() {
+            let asked = self.gateway.now();
             let tasks = self.client.tasks_in_turn(PAGE_ENTRIES).await?;
-            if tasks.is_empty() || !self.take_ahead(tasks).await? {
+            if tasks.is_empty() || !self.take_ahead(tasks, asked).await? {
                 break;
             }
         }
@@ -71,9 +73,10 @@ impl Application<'_> {
     }
 
     /// Spools and acknowledges messages before their turn. Returns whether there was room for all.
-    async fn take_ahead(&self, messages: Vec<Delivery>) -> Result<bool, Error> {
+    async fn take_ahead(&self, messages: Vec<Delivery>, served: Instant) -> Result<bool, Error> {
         let (found, mut taken) = (messages.len(), Vec::new());
         for message in messages {
+            let message = self.aged(message, served);
             let is_taken = self.recorder.lock().await.has_had(message.id) || self.spool_ahead(&message).await?;
             if !is_taken && message.id.flow.class == Class::Task {
                 break;

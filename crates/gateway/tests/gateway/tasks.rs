@@ -90,6 +90,31 @@ fn a_restart_within_one_boot_is_timed_whatever_becomes_of_the_date() {
 }
 
 #[test]
+fn a_task_that_is_read_just_after_a_pause_may_have_waited_through_it() {
+    let mut rig = Rig::new("", TASKS, "");
+    rig.now.mono += 2 * HOUR;
+    rig.agent.keep_time(rig.now);
+    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 1, b"drop")).unwrap_err();
+    rig.receive(0, &bundle("ipn:100.1", "ipn:41.3", 2, b"wind")).unwrap();
+    rig.wait(2 * SECOND);
+    rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 3, b"land")).unwrap();
+}
+
+#[test]
+fn a_task_ages_while_the_node_is_slow_to_book_it() {
+    for (waited, left) in [(HOUR / 4, Some(3 * HOUR / 4)), (HOUR, None)] {
+        let mut rig = Rig::new("", TASKS, "");
+        rig.receive(0, &bundle("ipn:100.1", "ipn:41.1", 1, b"land")).unwrap();
+        rig.wait(std::time::Duration::ZERO);
+        let batch = rig.agent.next_for_mesh();
+        rig.wait(waited);
+        let mut batch = rig.agent.booked(batch, [Ok(BOOKING.parse().unwrap())]);
+        rig.agent.age_tasks(&mut batch);
+        assert_eq!(batch.first().map(|(_, task)| task.envelope.lifetime), left);
+    }
+}
+
+#[test]
 fn an_exported_task_keeps_its_own_lifetime() {
     let mut rig = Rig::new("", "", "");
     let task = delivery(Class::Task, 0, 4);
