@@ -297,9 +297,14 @@ impl<B: Batch> Log<B> {
         from: u64,
         vault: &Vault,
     ) -> impl Iterator<Item = (&'a Stored<B>, Range<u64>)> + use<'a, B> {
-        let synced = self.batches.partition_point(|stored| vault.is_synced(stored.written));
-        let end = self.batches.get(synced).map_or(u64::MAX, |stored| stored.index);
+        let end = self.synced_end(vault);
         self.items_from(from).take_while(move |(stored, _)| stored.index < end)
+    }
+
+    /// The index of the first item that is not synced.
+    pub fn synced_end(&self, vault: &Vault) -> u64 {
+        let synced = self.batches.partition_point(|stored| vault.is_synced(stored.written));
+        self.batches.get(synced).map_or(u64::MAX, |stored| stored.index)
     }
 
     /// What is unacknowledged, as far as it is synced. `None` while no position may be handed out.

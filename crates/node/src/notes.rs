@@ -11,7 +11,7 @@ use crate::api::Report;
 use crate::clock::{Calendar, Stamp, Totals};
 use crate::decrees::RevokedKeys;
 use crate::flight_plan::FlightPlan;
-use crate::inbox::{EntryRange, Issuer, Listing, Pack};
+use crate::inbox::{EntryRange, Issuer, Listing, OutOfTurn, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
 use crate::outbox::{Alike, Awaited, Ended, Fold, Holdup, Tasked, Unsent, Unused};
@@ -79,6 +79,7 @@ pub enum Note {
     },
     /// No inbox entry from this index on has been served.
     Served(u64),
+    OutOfTurn(OutOfTurn),
     /// These were served, and lost their entries unacknowledged.
     MayHaveRun {
         flow: FlowId,
@@ -178,6 +179,7 @@ wire_enum!(Note {
     82 => HeldUp { device, holdup },
     83 => Listed(listings),
     84 => Unused(unused),
+    85 => OutOfTurn(entries),
     90 => Ended(ended),
     100 => Fold(fold),
     101 => PackedReports(reports),
@@ -204,6 +206,7 @@ impl Note {
             _ => matches!(
                 self,
                 Self::Served(_)
+                    | Self::OutOfTurn(_)
                     | Self::Pack(_)
                     | Self::MayHaveRun { .. }
                     | Self::Calendar(_)

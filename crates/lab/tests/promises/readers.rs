@@ -1,5 +1,6 @@
 //! A log has one owner. Watchers see everything or are told what they missed, and change nothing.
 
+mod ahead;
 mod positions;
 
 use embermesh_node::api::{Claim, Outcome, Page, Position, Read, Reader, Sighting, Vantage, View, Watch};

@@ -5,6 +5,7 @@
 //! a ledger is ever told to anyone.
 
 mod admit;
+mod ahead;
 mod answers;
 mod blockers;
 mod close;
@@ -41,6 +42,8 @@ use crate::context::Destination;
 use crate::log::{Batch, Kind, Log, Marks};
 use crate::notes::{FORMAT_VERSION, Note};
 use crate::vault::{NoteSlot, Vault};
+use ahead::Ahead;
+pub use ahead::OutOfTurn;
 use blockers::Waits;
 use disclaim::Inherited;
 pub use issuers::Issuer;
@@ -113,6 +116,7 @@ pub struct Inbox {
     /// The note that marks the folder as enrolled, and holds `lost_at`.
     enrolment_slot: NoteSlot,
     served: Served,
+    ahead: Ahead,
     inherited: Option<Inherited>,
     retained: Retained,
     requeued: Requeued,
@@ -137,6 +141,7 @@ impl Inbox {
             lost_at,
             enrolment_slot,
             served: Served::default(),
+            ahead: Ahead::default(),
             inherited: None,
             retained: Retained::default(),
             requeued: Requeued::default(),

@@ -35,6 +35,15 @@ enum EntryState {
 /// A message's length, its hops, and any health that it carries.
 type About = (u64, u8, Option<Box<Health>>);
 
+/// Deals with the open pieces of one flow, and returns whether there was room.
+type Settle<Part> = fn(&mut Part, FlowId, &Ranges) -> bool;
+
+pub(super) fn by_flow(entries: impl Iterator<Item = (FlowId, Range<Seq>)>) -> BTreeMap<FlowId, Ranges> {
+    let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
+    entries.for_each(|(id, pieces)| by_flow.entry(id).or_default().insert(pieces));
+    by_flow
+}
+
 impl Destination<'_> {
     pub fn read_inbox(&mut self, request: RequestId, reader: &Reader, read: &Read) -> Result<(), Refusal> {
         let now = self.now();
@@ -61,6 +70,7 @@ impl Destination<'_> {
             self.inbox.served.handle_page_in_hand(position.page_end, self.vault);
         }
         self.note_inheritance(reader);
+        self.pass_late_among_live(index)?;
         self.pass_entries(index, if is_late { Self::mark_late } else { Self::mark_delivered })?;
         if !was_open {
             for (&id, flow) in self.flows.range_mut(flows_to(self.me)) {
@@ -74,23 +84,6 @@ impl Destination<'_> {
             self.reply_when_synced(displaced.request, Reply::Inbox(Page { continuity, ..self.inbox.log.empty_page() }));
         }
         self.serve_inbox();
-        Ok(())
-    }
-
-    pub fn acknowledge_ahead(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
-        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
-        self.inbox.log.admit(reader, &read, now, self.vault)?;
-        let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
-        for id in messages.iter().filter(|id| id.flow.destination == self.me) {
-            let first = self.flows.get(&id.flow).and_then(|flow| flow.get(id.seq)).filter(|held| held.is_first);
-            first.into_iter().for_each(|first| by_flow.entry(id.flow).or_default().insert(first.onward()));
-        }
-        for (id, pieces) in by_flow {
-            let open = pieces.intersection(&self.ledger_mut(id).queued);
-            if !self.mark_delivered(id, &open) {
-                return Err(self.vault.store().limit().into());
-            }
-        }
         Ok(())
     }
 
@@ -131,8 +124,9 @@ impl Destination<'_> {
             return None;
         }
         let log = &mut self.inbox.log;
-        let is_needed = most > 0 && self.inbox.served.allowed() < log.end().min(first + most);
-        if is_needed && self.inbox.served.allow(first + most, self.vault) {
+        let page_end = self.inbox.ahead.end_of_page(first, most);
+        let is_needed = most > 0 && self.inbox.served.allowed() < log.end().min(page_end);
+        if is_needed && self.inbox.served.allow(page_end, self.vault) {
             log.hold_until_synced(self.vault);
         }
         Some(())
@@ -142,12 +136,13 @@ impl Destination<'_> {
         let most = self.inbox.log.waiter.as_ref()?.max_entries;
         self.allow_next_page();
         let allowed = self.inbox.served.allowed();
-        let entries = self.inbox.log.readable(self.vault)?.flat_map(|(stored, items)| {
-            items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
-        });
+        let end = self.inbox.log.readable(self.vault).map(|_| self.inbox.log.synced_end(self.vault))?;
+        let entries: Vec<_> = self.inbox.waiting().take_while(|&(index, ..)| index < end).take(most).collect();
         let (mut items, mut bytes, mut served_end, mut is_late) = (Vec::new(), 0, 0, false);
-        let mut passed_end = None;
-        for (index, id, pieces) in entries.take(most).collect::<Vec<_>>() {
+        let first = self.inbox.log.acknowledged();
+        let mut passed_end = Some(self.inbox.ahead.end_of_page(first, 1) - 1)
+            .filter(|&passed| most > 0 && passed > first && passed <= end);
+        for (index, id, pieces) in entries.iter().cloned() {
             let skipped = Entry::Skipped(MessageId { flow: id, seq: pieces.start });
             // A position says one thing of all the open entries before it, so late ones get a page of their own.
             let entry = match self.standing(index, id, pieces.clone()) {
@@ -157,8 +152,10 @@ impl Destination<'_> {
                 }
                 EntryState::Late if served_end == 0 => {
                     is_late = true;
+                    self.inbox.ahead.handle_shown_late(index);
                     skipped
                 }
+                EntryState::Late if self.show_late_among_live(&entries) => return None,
                 EntryState::Skipped => skipped,
                 EntryState::Passed => {
                     passed_end = Some(index + 1);
@@ -278,16 +275,24 @@ impl Destination<'_> {
             Some(tally) if !tally.is_closed(seq) => {}
             _ => return EntryState::Skipped,
         }
+        if self.inbox.ahead.is_late(index) {
+            return EntryState::Skipped;
+        }
         let whole = self.flows.get(&id).filter(|flow| flow.held().covers(pieces));
         let Some(&first) = whole.and_then(|flow| flow.get(seq)) else { return EntryState::Damaged };
-        let was_served = index < self.inbox.served.end();
         if first.is_in_time(id.class, self.clock) {
             self.delivery_of(MessageId { flow: id, seq }).map_or(EntryState::Damaged, EntryState::Ready)
-        } else if was_served && self.is_too_late(id, &first) {
+        } else if self.is_late_entry(index, id, seq) {
             EntryState::Late
         } else {
             EntryState::Stale
         }
+    }
+
+    /// Whether an entry has been served, and it is too late to serve it again.
+    pub(super) fn is_late_entry(&mut self, index: u64, id: FlowId, seq: Seq) -> bool {
+        let first = self.flows.get(&id).and_then(|flow| flow.get(seq)).copied();
+        index < self.inbox.served.end() && first.is_some_and(|first| self.is_too_late(id, &first))
     }
 
     /// Whether the lifetime of a message that has been served is over for good.
@@ -315,6 +320,7 @@ impl Destination<'_> {
         let log = &self.inbox.log;
         self.inbox.served.finish_recovery(log.end(), log.awaits_its_reader());
         self.inbox.served.settle(self.vault);
+        self.inbox.ahead.finish_recovery(log.end(), self.inbox.served.end(), self.vault);
         let entries = log.items_from(0).map(|(stored, items)| (stored.batch.flow, stored.batch.pieces(items)));
         for (id, pieces) in entries.collect::<Vec<_>>() {
             let closed = self.ledger_mut(id).tally.closed().intersection(&pieces.into());
@@ -327,18 +333,13 @@ impl Destination<'_> {
     }
 
     /// Takes the entries before `index` out of the log, after `settle` has dealt with their pieces, flow by flow.
-    fn pass_entries(&mut self, index: u64, settle: fn(&mut Self, FlowId, &Ranges) -> bool) -> Result<(), Refusal> {
-        let mut by_flow: BTreeMap<FlowId, Ranges> = BTreeMap::new();
-        self.entries_before(index).for_each(|(id, pieces)| by_flow.entry(id).or_default().insert(pieces));
-        for (&id, pieces) in &by_flow {
-            let open = pieces.intersection(&self.ledger_mut(id).queued);
-            if !settle(self, id, &open) {
-                return Err(self.vault.store().limit().into());
-            }
-        }
+    fn pass_entries(&mut self, index: u64, settle: Settle<Self>) -> Result<(), Refusal> {
+        let by_flow = by_flow(self.entries_before(index));
+        self.settle_entries(&by_flow, settle)?;
         self.vault.room_to_acknowledge()?;
         if index > self.inbox.log.acknowledged() {
             self.inbox.log.acknowledge(index, self.vault);
+            self.inbox.ahead.forget(0..index, self.vault);
             // The reply confirms it, so that a reader which keeps no position is not served these again after a crash.
             self.inbox.log.hold_until_synced(self.vault);
         }
@@ -347,8 +348,22 @@ impl Destination<'_> {
         Ok(())
     }
 
+    pub(super) fn settle_entries(
+        &mut self,
+        by_flow: &BTreeMap<FlowId, Ranges>,
+        settle: Settle<Self>,
+    ) -> Result<(), Refusal> {
+        for (&id, pieces) in by_flow {
+            let open = pieces.intersection(&self.ledger_mut(id).queued);
+            if !settle(self, id, &open) {
+                return Err(self.vault.store().limit().into());
+            }
+        }
+        Ok(())
+    }
+
     /// The application has passed `pieces` as skipped, and may have run them when they were first served.
-    fn mark_late(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub(super) fn mark_late(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         if pieces.is_empty() {
             return true;
         }
@@ -363,7 +378,7 @@ impl Destination<'_> {
         true
     }
 
-    fn mark_delivered(&mut self, id: FlowId, pieces: &Ranges) -> bool {
+    pub(super) fn mark_delivered(&mut self, id: FlowId, pieces: &Ranges) -> bool {
         if pieces.is_empty() {
             return true;
         }

@@ -49,7 +49,8 @@ impl Destination<'_> {
         }
         for (index, run) in runs {
             let (indexes, pieces) = (index..index + run.len(), run.pieces(0..run.len()));
-            self.take_out(run.flow, indexes, pieces);
+            self.take_out(run.flow, indexes.clone(), pieces);
+            self.inbox.ahead.handle_move(indexes, self.inbox.log.end(), self.vault);
             self.inbox.log.append(run, self.vault);
         }
         true

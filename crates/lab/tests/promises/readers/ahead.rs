@@ -1,0 +1,140 @@
+//! An owner lets the head of its inbox wait, and acknowledges what follows by id.
+
+use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
+use embermesh_node::api::Outcome::{Delivered, Expired, InDoubt};
+use embermesh_node::api::Record;
+
+use super::*;
+
+/// The application of device 2, whose first entry is a file from post 1.
+struct Owner {
+    mesh: Harness,
+    position: Position,
+    file: MessageId,
+}
+
+impl Owner {
+    fn new() -> Self {
+        let mut mesh = pair();
+        mesh.act(2, [StopApplication]);
+        mesh.connect(1, 2);
+        let read = Read { from: None, max_entries: 0, wait: Duration::ZERO };
+        let Reply::Inbox(page) = mesh.call(2, Request::ReadInbox(read)) else { panic!() };
+        let file = mesh.send(1, 2, Class::Bulk, &READING, DAY_S).unwrap();
+        mesh.run_for(20.0);
+        Self { mesh, position: page.next, file }
+    }
+
+    fn read(&mut self, max_entries: usize) -> Page<Entry> {
+        self.mesh.run_for(3.0);
+        let read = Read { from: Some(self.position), max_entries, wait: Duration::ZERO };
+        let Reply::Inbox(page) = self.mesh.call(2, Request::ReadInbox(read)) else { panic!() };
+        page
+    }
+
+    /// Each entry of a page, and whether it is skipped.
+    fn entries(&mut self, max_entries: usize) -> Vec<(MessageId, bool)> {
+        let named = |(entry, _)| match entry {
+            Entry::Message(message) => (message.id, false),
+            Entry::Skipped(id) => (id, true),
+        };
+        self.read(max_entries).items.into_iter().map(named).collect()
+    }
+
+    fn acknowledge(&mut self, ids: Vec<MessageId>) {
+        assert!(matches!(self.mesh.call(2, Request::AcknowledgeAhead(Reader::default(), ids)), Reply::Done));
+        self.position = self.read(0).next;
+    }
+
+    /// Acknowledges all but the file, until nothing else is served. Returns what that was.
+    fn work(&mut self) -> Vec<(MessageId, bool)> {
+        let (mut had, file) = (Vec::new(), self.file);
+        for _ in 0..20 {
+            let page = self.entries(5);
+            let others: Vec<_> = page.into_iter().filter(|&(id, _)| id != file).collect();
+            self.acknowledge(others.iter().map(|&(id, _)| id).collect());
+            had.extend(others);
+        }
+        had.sort_unstable();
+        had
+    }
+}
+
+#[test]
+fn each_entry_comes_once_and_hides_nothing_however_many_there_are() {
+    let mut owner = Owner::new();
+    owner.mesh.cut(1, 2);
+    let tasks: Vec<_> = [DAY_S, 2.0].into_iter().cycle().take(21).map(|life_s| owner.mesh.task(1, 2, life_s)).collect();
+    owner.mesh.run_for(10.0);
+    owner.mesh.connect(1, 2);
+    assert_eq!(owner.work(), Vec::from_iter(tasks.into_iter().zip([false, true].into_iter().cycle())));
+    for restarts in [false, true] {
+        owner.mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        let last = owner.mesh.task(1, 2, DAY_S);
+        assert_eq!(owner.work(), [(last, false)]);
+    }
+    for _ in 0..2 {
+        owner.position = owner.read(5).next;
+    }
+    assert_eq!((owner.entries(5), owner.mesh.status(2).inbox_unread), (vec![], 0));
+}
+
+#[test]
+fn an_entry_that_has_ended_as_it_waited_hides_nothing_and_is_not_called_delivered() {
+    for restarts in [false, true] {
+        let mut owner = Owner::new();
+        let second = owner.mesh.send(1, 2, Class::Bulk, &READING, 20.0).unwrap();
+        assert_eq!(owner.entries(5), [(owner.file, false), (second, false)]);
+        owner.mesh.run_for(30.0);
+        let alert = owner.mesh.send(1, 2, Class::Alert, &READING, DAY_S).unwrap();
+        owner.read(5);
+        assert_eq!(owner.entries(5), [(owner.file, false), (second, true), (alert, false)]);
+        owner.position = owner.read(5).next;
+        owner.mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        owner.read(5);
+        owner.mesh.run_for(120.0);
+        let ends = [owner.file, second, alert].map(|id| owner.mesh.outcomes(id).pop());
+        assert_eq!(ends, [Delivered, InDoubt, Delivered].map(Some));
+    }
+}
+
+#[test]
+fn a_late_entry_is_delivered_only_if_it_cannot_have_been_shown_as_skipped() {
+    for (is_shown, restarts, end) in [(false, false, Delivered), (true, false, InDoubt), (true, true, InDoubt)] {
+        let mut owner = Owner::new();
+        owner.position = owner.read(5).next;
+        let task = owner.mesh.task(1, 2, 20.0);
+        assert_eq!(owner.entries(5), [(task, false)]);
+        owner.mesh.run_for(30.0);
+        assert!(!is_shown || owner.entries(5) == [(task, true)]);
+        owner.mesh.act(2, POWER_CUT.into_iter().filter(|_| restarts));
+        owner.acknowledge(vec![task]);
+        owner.position = owner.read(5).next;
+        owner.read(5);
+        owner.mesh.run_for(120.0);
+        assert_eq!(owner.mesh.outcomes(task).pop(), Some(end));
+    }
+}
+
+#[test]
+fn a_disk_from_before_an_acknowledgement_is_known_for_old() {
+    for lifetime_s in [DAY_S, 30.0] {
+        let (mut owner, mut record) = (Owner::new(), Record::default());
+        let task = owner.mesh.task(1, 2, lifetime_s);
+        owner.mesh.run_for(3.0);
+        owner.mesh.act(2, [Snapshot(0)]);
+        owner.mesh.cut(1, 2);
+        record.note(&owner.read(5).items[1].0);
+        owner.acknowledge(vec![task]);
+        owner.mesh.act(2, [Kill, Restore(0)]);
+        owner.mesh.run_for(40.0);
+        owner.mesh.act(2, [Start]);
+        owner.mesh.connect(1, 2);
+        owner.mesh.run_for(20.0);
+        let page = owner.read(5);
+        assert!(page.continuity.wants_record && page.items.is_empty());
+        owner.mesh.call(2, Request::PresentRecord(Box::new(record)));
+        owner.position = page.next;
+        assert!(!owner.work().contains(&(task, false)) && !owner.mesh.outcomes(task).contains(&Expired));
+    }
+}

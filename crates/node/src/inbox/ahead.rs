@@ -1,0 +1,177 @@
+//! An owner may let an entry wait, and acknowledge later ones by id. Their entries stay in the log for watchers, and its
+//! own reads pass over them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use embermesh_bundle::{FlowId, MessageId, Ranges, Seq, Wire, wire_struct};
+
+use super::Inbox;
+use super::serve::by_flow;
+use crate::api::{Read, Reader, Refusal};
+use crate::context::Destination;
+use crate::notes::Note;
+use crate::vault::{NoteSlot, Vault};
+
+/// An entry's index, its flow and its pieces.
+pub(super) type Listed = (u64, FlowId, Range<Seq>);
+
+/// Indexes of entries that are beyond the owner's position.
+#[derive(Clone, Debug, Default)]
+pub struct OutOfTurn {
+    acknowledged: Ranges,
+    /// These were served, and are now shown as skipped among live ones. So any position that passes them leaves them in doubt.
+    late: Ranges,
+}
+wire_struct!(OutOfTurn { acknowledged, late });
+
+#[derive(Debug, Default)]
+pub struct Ahead {
+    entries: OutOfTurn,
+    slot: NoteSlot,
+    /// An entry before this index may have been shown as skipped, if it is late.
+    shown_end: u64,
+    /// The owner's position, when a late entry last cut its page short.
+    cut_short_at: Option<u64>,
+}
+
+impl Ahead {
+    /// Damage can bring an older version back.
+    pub fn recover(&mut self, entries: &OutOfTurn, slot: NoteSlot, vault: &mut Vault) {
+        self.entries.acknowledged.add(&entries.acknowledged);
+        self.entries.late.add(&entries.late);
+        vault.erase(std::mem::replace(&mut self.slot, slot));
+    }
+
+    /// Damage can also shorten the log, whose new entries would then take these indexes.
+    pub fn finish_recovery(&mut self, log_end: u64, served_end: u64, vault: &mut Vault) {
+        self.shown_end = served_end;
+        self.forget(log_end..u64::MAX, vault);
+        if self.slot.is_written() && vault.store().damaged_records() > 0 && !self.save(vault) {
+            vault.erase(std::mem::take(&mut self.slot));
+        }
+    }
+
+    pub fn forget(&mut self, indexes: Range<u64>, vault: &mut Vault) {
+        self.entries.acknowledged.remove(indexes.clone());
+        self.entries.late.remove(indexes);
+        if self.slot.is_written() && self.entries.acknowledged.is_empty() && self.entries.late.is_empty() {
+            vault.erase(std::mem::take(&mut self.slot));
+        }
+    }
+
+    /// These entries have been moved, and now begin at `first`.
+    pub fn handle_move(&mut self, indexes: Range<u64>, first: u64, vault: &mut Vault) {
+        let mut has_changed = false;
+        for set in [&mut self.entries.acknowledged, &mut self.entries.late] {
+            for moved in set.extract(&indexes.clone().into()).iter() {
+                set.insert(moved.start - indexes.start + first..moved.end - indexes.start + first);
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            self.save(vault);
+        }
+    }
+
+    pub fn handle_shown_late(&mut self, index: u64) {
+        self.shown_end = self.shown_end.max(index + 1);
+    }
+
+    pub fn is_late(&self, index: u64) -> bool {
+        self.entries.late.contains(index)
+    }
+
+    /// The index that follows `count` entries from `first`, not counting those that are acknowledged.
+    pub fn end_of_page(&self, first: u64, count: u64) -> u64 {
+        let later = self.entries.acknowledged.iter().filter(|passed| passed.end > first);
+        later.fold(first + count, |end, passed| match passed.start.max(first) {
+            start if start < end => end + (passed.end - start),
+            _ => end,
+        })
+    }
+
+    /// Returns whether there was room.
+    fn save(&mut self, vault: &mut Vault) -> bool {
+        let fits = vault.can_note(self.entries.to_bytes().len());
+        if fits {
+            vault.rewrite(&mut self.slot, &Note::OutOfTurn(self.entries.clone()));
+        }
+        fits
+    }
+}
+
+impl Inbox {
+    /// The entries that the owner has acknowledged in neither way.
+    pub(super) fn waiting(&self) -> impl Iterator<Item = Listed> {
+        let waiting = Ranges::from(self.log.acknowledged()..self.log.end()).without(&self.ahead.entries.acknowledged);
+        waiting.iter().collect::<Vec<_>>().into_iter().flat_map(move |indexes| {
+            let entries = self.log.items_from(indexes.start).flat_map(|(stored, items)| {
+                items.map(|item| (stored.index + item, stored.batch.flow, stored.batch.pieces(item..item + 1)))
+            });
+            entries.take_while(move |&(index, ..)| index < indexes.end)
+        })
+    }
+}
+
+impl Destination<'_> {
+    pub fn acknowledge_ahead(&mut self, reader: &Reader, messages: &[MessageId]) -> Result<(), Refusal> {
+        let (read, now) = (Read { from: None, max_entries: 0, wait: Duration::ZERO }, self.now());
+        self.inbox.log.admit(reader, &read, now, self.vault)?;
+        let named = by_flow(messages.iter().map(|id| (id.flow, id.seq..id.seq.saturating_add(1))));
+        let is_named = |(_, id, pieces): &Listed| named.get(id).is_some_and(|seqs| seqs.contains(pieces.start));
+        let entries: Vec<Listed> = self.inbox.waiting().filter(is_named).collect();
+        if entries.is_empty() {
+            return Ok(());
+        }
+        // An id does not say which serving of its message is meant.
+        let (late, had): (Vec<_>, Vec<_>) = entries.iter().cloned().partition(|(index, id, pieces)| {
+            self.inbox.ahead.is_late(*index)
+                || (*index < self.inbox.ahead.shown_end && self.is_late_entry(*index, *id, pieces.start))
+        });
+        self.settle_entries(&pieces_of(late), Self::mark_late)?;
+        self.settle_entries(&pieces_of(had), Self::mark_delivered)?;
+        self.vault.room_to_acknowledge()?;
+        entries.iter().for_each(|&(index, ..)| self.inbox.ahead.entries.acknowledged.insert_one(index));
+        // With no room, a later start knows most of them by their ledgers.
+        self.inbox.ahead.save(self.vault);
+        // The owner's next position then shows a disk from before this to be old, though it has not moved.
+        self.inbox.log.revise(self.vault);
+        Ok(())
+    }
+
+    /// A late entry has cut a page short. If that has happened before at this position, the owner is letting an entry wait, and
+    /// the late ones among `entries` would hide all that follows them. Returns whether they no longer do.
+    pub(super) fn show_late_among_live(&mut self, entries: &[Listed]) -> bool {
+        let position = self.inbox.log.acknowledged();
+        if self.inbox.ahead.cut_short_at.replace(position) != Some(position) {
+            return false;
+        }
+        let is_late = |(index, id, pieces): &&Listed| self.is_late_entry(*index, *id, pieces.start);
+        let late: Ranges = entries.iter().filter(is_late).map(|&(index, ..)| index).collect();
+        let before = self.inbox.ahead.entries.late.clone();
+        self.inbox.ahead.entries.late.add(&late);
+        let is_saved = self.inbox.ahead.save(self.vault);
+        if is_saved {
+            self.inbox.log.revise(self.vault);
+        } else {
+            self.inbox.ahead.entries.late = before;
+        }
+        is_saved
+    }
+
+    /// The owner's position has passed the entries before `index`.
+    pub(super) fn pass_late_among_live(&mut self, index: u64) -> Result<(), Refusal> {
+        if self.inbox.ahead.entries.late.first().is_none_or(|first| first >= index) {
+            return Ok(());
+        }
+        let passed = self.inbox.waiting().take_while(|&(at, ..)| at < index);
+        let late: Vec<_> = passed.filter(|&(at, ..)| self.inbox.ahead.is_late(at)).collect();
+        self.settle_entries(&pieces_of(late), Self::mark_late)
+    }
+}
+
+fn pieces_of(entries: Vec<Listed>) -> BTreeMap<FlowId, Ranges> {
+    by_flow(entries.into_iter().map(|(_, id, pieces)| (id, pieces)))
+}
