@@ -223,3 +223,29 @@ def test_numbers_with_thousands_separators_are_not_taken_for_more_nodes(rig, pag
     log_in(page, rig)
     send(page, "2,003 2,002", "drop")
     expect(page.locator("#sent")).to_contain_text("could be one node or two")
+
+
+@pytest.mark.parametrize("to, path", [("2", "/v1/messages"), ("2, 3", "/v1/post/orders")])
+def test_a_task_has_the_lifetime_of_the_form_or_the_page_says_which_it_has(rig, page, to, path):
+    post = rig.enrol().start(1, "[post]")
+    log_in(page, rig)
+
+    def send_twice(text):
+        page.select_option("#lifetime", "86400")
+        send(page, to, text)
+        expect(page.locator("#sent")).to_contain_text("No answer")
+        page.select_option("#lifetime", "30")
+        send(page, to, text)
+
+    def lifetimes(text):
+        tasks = post.call("GET", "/v1/post/tasks")["tasks"]
+        return {task["lifetime_s"] for task in tasks if task["body"]["text"] == text}
+
+    page.route(f"**{path}", lambda route: route.abort(), times=1)
+    send_twice("never came")
+    expect(page.locator("#sent")).to_have_class("good")
+    assert lifetimes("never came") == {30}
+    lose_next_reply(page, path)
+    send_twice("got through")
+    expect(page.locator("#sent")).to_contain_text("lifetime of 24 h")
+    assert lifetimes("got through") == {86400}

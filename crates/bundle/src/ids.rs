@@ -209,7 +209,8 @@ impl FromStr for MessageId {
                 class: parts.next()?.parse().ok()?,
                 epoch: parts.next()?.parse().ok()?,
             };
-            Some(Self { flow, seq: parts.next()?.parse().ok()? })
+            // No message is numbered so high, and a range of pieces that began there could not end.
+            Some(Self { flow, seq: parts.next()?.parse().ok().filter(|&seq| seq <= Seq::MAX / 2)? })
         };
         let expected = "a message id, such as 41-1-reading-00c0ffee1234-7";
         parse().ok_or_else(|| BadName { found: text.to_owned(), expected })
@@ -235,5 +236,16 @@ impl TryFrom<String> for MessageId {
 
     fn try_from(text: String) -> Result<Self, BadName> {
         text.parse()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_whose_pieces_could_not_be_numbered_is_no_id() {
+        let parse = |seq: Seq| format!("41-1-reading-00c0ffee1234-{seq}").parse::<MessageId>();
+        assert!(parse(1 << 61).is_ok() && parse(Seq::MAX).is_err());
     }
 }

@@ -43,7 +43,9 @@ fn check(Args { node: args, credentials }: Args) -> anyhow::Result<ExitCode> {
     // The package's unit makes the folder of the usual socket when it starts.
     let socket_folder =
         settings.api.socket.parent().filter(|&folder| Some(folder) != Path::new(DEFAULT_SOCKET).parent());
-    for folder in socket_folder.into_iter().chain([&*settings.data]) {
+    let post_folder = post.as_ref().map(|post| post.folder(&settings));
+    let post_folder = post_folder.iter().flat_map(|folder| folder.ancestors()).find(|folder| folder.exists());
+    for folder in socket_folder.into_iter().chain([&*settings.data]).chain(post_folder) {
         unistd::access(&Path::new(".").join(folder), AccessFlags::W_OK)
             .with_context(|| format!("cannot write in {}", folder.display()))?;
     }

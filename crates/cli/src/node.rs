@@ -39,8 +39,10 @@ impl AllSettings {
         let mut folder_comes = None;
         if let Some(post) = &self.post {
             folder_comes = embermesh_post::await_folder(post, &mut daemon)?;
-            if folder_comes.is_none() {
-                embermesh_post::Post::attach(post, &mut daemon)?;
+            if folder_comes.is_none()
+                && let Err(failure) = embermesh_post::Post::attach(post, &mut daemon)
+            {
+                folder_comes = Some(embermesh_post::await_repair(failure, post, &mut daemon)?);
             }
         }
         embermesh_heap::trim();

@@ -1,7 +1,7 @@
 // Sending a task. It goes to what the To field says and to nothing else, and the button says so too.
 
 import { Refused, call, inWords, isSure } from "./api.js";
-import { ago, byId, count, element, fill, number, who } from "./text.js";
+import { ago, byId, count, duration, element, fill, number, who } from "./text.js";
 
 const ENDED = ["overdue", "expired"];
 /** A try that is older than this may be one that the operator has forgotten. */
@@ -107,8 +107,9 @@ export async function sendTask() {
     }
     const ageS = (Date.now() - attempt.state.at) / 1000;
     const reminder = ageS > RECENT_S ? ` That try was ${ago(ageS)}. If you meant a new task, send it again.` : "";
-    const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${reminder}` : `Accepted for ${words}.`;
-    say(refusals || (isRepeat && reminder) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
+    const kept = attempt.state.lifetime_s === attempt.lifetime_s ? "" : ` It has that try's lifetime of ${duration(attempt.state.lifetime_s)}.`;
+    const news = isRepeat ? `This repeats an earlier try, so it goes only once to ${words}.${kept}${reminder}` : `Accepted for ${words}.`;
+    say(refusals || (isRepeat && (reminder || kept)) ? "bad" : "good", refusals ? `${refusals} ${isRepeat ? news : `It is accepted for any others of ${words}.`}` : news);
     if (byId("text").value === text) byId("text").value = "";
   } catch (error) {
     if (!isSure(error)) return say("bad", "No answer, so it may have been accepted. Sending the same again is safe.");
@@ -129,6 +130,7 @@ function attemptAt(task, lifetime_s) {
   return {
     name,
     task,
+    lifetime_s,
     state,
     wasTried: saved != null,
     save: () => localStorage.setItem(name, JSON.stringify(state)),
@@ -138,16 +140,16 @@ function attemptAt(task, lifetime_s) {
 
 /** Under a booking, a retry is the same task even if the post has lost its disk. */
 async function sendToOne(attempt) {
-  const { task, state } = attempt;
+  const { task, lifetime_s, state } = attempt;
   const first_try = !state.booking;
   if (first_try) {
     const { results: [booked] } = await call("POST", "/v1/bookings", { messages: [{ ...task, class: "task" }] });
     if (booked.refused) throw new Refused(booked.refused);
-    state.booking = booked.booking;
+    Object.assign(state, { booking: booked.booking, lifetime_s });
     attempt.save();
   }
   try {
-    const { id, repeat } = await call("POST", "/v1/messages", { ...task, class: "task", lifetime_s: state.lifetime_s, booking: state.booking, first_try });
+    const { id, repeat } = await call("POST", "/v1/messages", { ...task, class: "task", lifetime_s, booking: state.booking, first_try });
     return { isRepeat: repeat, hasEnded: repeat && ENDED.includes((await call("GET", `/v1/messages/${id}`)).state) };
   } catch (error) {
     if (error.cause !== "booking_lapsed") throw error;
@@ -159,6 +161,8 @@ async function sendToOne(attempt) {
 /** The same for an order, even if the whole post is replaced. */
 async function sendToMany(attempt) {
   const { task, state } = attempt;
+  // An order's key stands for its lifetime too, once the post has it.
+  if (state.lifetime_s !== attempt.lifetime_s && !(await hasOrder(state.key))) state.lifetime_s = attempt.lifetime_s;
   const order = () => ({ ...task, key: state.key, lifetime_s: state.lifetime_s, bookings: state.bookings });
   state.bookings = (await call("POST", "/v1/post/bookings", order())).bookings;
   attempt.save();
@@ -171,6 +175,15 @@ async function sendToMany(attempt) {
   const possible = members.filter((member) => !member.refused || member.refused.retry);
   const isOver = possible.length > 0 && possible.every((member) => ENDED.includes(member.state));
   return { refused, isRepeat: attempt.wasTried, hasEnded: attempt.wasTried && (cancelled || isOver) };
+}
+
+async function hasOrder(key) {
+  try {
+    return Boolean(await call("GET", `/v1/post/orders/${key}`));
+  } catch (error) {
+    if (error.cause === "unknown_order") return false;
+    throw error;
+  }
 }
 
 byId("to").oninput = labelButton;

@@ -1,16 +1,21 @@
-//! While the post's folder is on a disk that is away, the node runs without the post's services.
+//! While the post's folder is on a disk that is away or failing, the node runs without the post's services.
 
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use embermesh_daemon::{Daemon, Fault, Observer};
 use embermesh_node::api::{Reply, Request, RequestId};
 use embermesh_node::status::FaultStatus;
+use embermesh_store::OpenError;
 use futures_util::future::BoxFuture;
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::Settings;
+use crate::shelf::Shelf;
 use crate::troubles::Part;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -21,14 +26,38 @@ pub fn await_folder(settings: &Settings, daemon: &mut Daemon) -> Result<Option<B
     let folder = settings.folder(daemon.settings());
     let mut site = settings.site(daemon.settings())?;
     let Err(away) = site.check() else { return Ok(None) };
-    let mut fault = Fault::new(Part::Folder.to_string());
-    fault.fail(format!("the console and the bridges wait for {}: {away}", folder.display()));
-    daemon.observe(Box::new(Absence(fault)));
+    tell_of(&folder, &away, daemon);
     Ok(Some(Box::pin(async move {
         while site.check().is_err() {
             sleep(LOOK_EVERY).await;
         }
     })))
+}
+
+/// The same, if `failure` says that the folder is there but its disk does not work. Any other failure is returned.
+pub fn await_repair(failure: Error, settings: &Settings, daemon: &mut Daemon) -> Result<BoxFuture<'static, ()>> {
+    let Some(cause) = failure.downcast_ref().filter(|&cause| OpenError::may_pass(cause)) else { return Err(failure) };
+    let (folder, mut site) = (settings.folder(daemon.settings()), settings.site(daemon.settings())?);
+    tell_of(&folder, cause, daemon);
+    Ok(Box::pin(async move {
+        loop {
+            sleep(LOOK_EVERY).await;
+            // Once the disk is away, opening would begin a store under its mount point.
+            if site.look_or_begin().is_err() || opens(folder.clone()).await {
+                return;
+            }
+        }
+    }))
+}
+
+async fn opens(folder: PathBuf) -> bool {
+    spawn_blocking(move || Shelf::open(&folder).is_ok()).await.unwrap_or(false)
+}
+
+fn tell_of(folder: &Path, cause: &dyn Display, daemon: &mut Daemon) {
+    let mut fault = Fault::new(Part::Folder.to_string());
+    fault.fail(format!("the console and the bridges wait for {}: {cause}", folder.display()));
+    daemon.observe(Box::new(Absence(fault)));
 }
 
 struct Absence(Fault);

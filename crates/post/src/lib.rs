@@ -20,7 +20,7 @@ pub mod shelf;
 mod troubles;
 mod watch;
 
-pub use absence::await_folder;
+pub use absence::{await_folder, await_repair};
 pub use post::Post;
 pub use settings::Settings;
 pub use watch::{Calls, Watcher, trace};

@@ -126,7 +126,7 @@ impl Settings {
         Site::new(&self.folder(node), &node.credentials)?.followed_for(&node.api.socket)
     }
 
-    pub(crate) fn folder(&self, node: &NodeSettings) -> PathBuf {
+    pub fn folder(&self, node: &NodeSettings) -> PathBuf {
         self.folder.clone().unwrap_or_else(|| node.data.with_file_name("post"))
     }
 }

@@ -69,7 +69,7 @@ impl Table {
                     let body_offset = rows.position().byte() as usize;
                     let required = (0..columns.len()).filter(|&at| required.contains(&columns[at].as_str())).collect();
                     let decimal_mark = OnceCell::new();
-                    return Ok(Self {
+                    let table = Self {
                         source,
                         separator,
                         decimal_mark,
@@ -78,7 +78,8 @@ impl Table {
                         body_offset,
                         may_leave_out_rows: true,
                         row_test: None,
-                    });
+                    };
+                    return table.check_above(offset).map(|()| table);
                 }
                 if missing.len() < nearest.0.len() {
                     nearest = (missing, offset);
@@ -87,6 +88,31 @@ impl Table {
         }
         let cause = format!("the header lacks `{}`; it should be {}", nearest.0.join("`, `"), required.join(","));
         Err(error_in_row(&source, nearest.1, cause))
+    }
+
+    /// A sheet that is sorted with its header has rows above it. They have numbers just where the first row below has.
+    fn check_above(&self, header_offset: usize) -> Result<(), Error> {
+        let numbers_in = |cells: &StringRecord| -> Option<Vec<bool>> {
+            let cell = |&at: &usize| cells.get(at).map(str::trim).filter(|cell| !cell.is_empty());
+            self.required.iter().map(|at| Some(cell(at)?.parse::<f64>().is_ok())).collect()
+        };
+        let mut below = reader(&self.source.text[self.body_offset..], self.separator).into_records().flatten();
+        let first = below.find_map(|cells| numbers_in(&cells).filter(|numbers| numbers.contains(&true)));
+        let mut above = reader(&self.source.text[..header_offset], self.separator).into_records().flatten();
+        let Some(row) = above.find(|cells| first.is_some() && numbers_in(cells) == first) else { return Ok(()) };
+        let offset = row.position().map_or(0, |position| position.byte() as usize);
+        Err(error_in_row(&self.source, offset, "this row stands above the header; move the header to the top"))
+    }
+
+    /// Fails if a column seems meant as this optional one, and would be passed over.
+    pub fn with_exact_name(self, name: &str) -> Result<Self, Error> {
+        let is_named = self.columns.iter().any(|column| column == name);
+        match self.columns.iter().find(|column| !is_named && column.contains(name)) {
+            Some(column) => {
+                Err(self.source.error_at(self.body_offset - 1, format!("name the column `{column}` just `{name}`")))
+            }
+            None => Ok(self),
+        }
     }
 
     /// For a list in which `#7` may as well be a number as a row that is commented out. Such a row is then an error.

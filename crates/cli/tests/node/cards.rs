@@ -5,8 +5,9 @@ use std::path::Path;
 use embermesh_bundle::Role::{Post, Sensor};
 
 use crate::namespace::{is_inside, sh};
-use crate::rig::{BINARY, Rig};
-use crate::shell::{fails, run};
+use crate::procedures::on_a_machine;
+use crate::rig::{Rig, eventually};
+use crate::shell::{attempt, fails, run};
 
 async fn assert_check_misses_the_store(rig: &Rig, state: &Path, after_the_service: &str) {
     let (home, data) = (rig.path(2, ""), state.join("data").display().to_string());
@@ -58,14 +59,41 @@ async fn adopting_a_post_that_has_run_takes_its_folder_too() {
     }
     let rig = Rig::new(&[Post]);
     drop(rig.start(1, "[post]").await);
-    let packaging = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
-    let script = format!(
-        "ln -s {BINARY} embermesh; export PATH=$PWD:$PATH; cp -R nodes/1/post before
-        mount -t tmpfs etc /etc; mount -t tmpfs lib /var/lib; mkdir /etc/embermesh
-        echo embermesh:x:0:0::/: >/etc/passwd; echo embermesh:x:0: >/etc/group
-        cp {packaging}/node.toml /etc/embermesh; echo '[post]' >>/etc/embermesh/node.toml
-        {packaging}/embermesh-adopt nodes/1
-        diff -r before /var/lib/embermesh/post; [ ! -e nodes/1/post ]"
+    let script = "cp -R nodes/1/post before; echo '[post]' >>/etc/embermesh/node.toml
+        embermesh-adopt nodes/1
+        diff -r before /var/lib/embermesh/post; [ ! -e nodes/1/post ]";
+    on_a_machine(rig.root(), script);
+}
+
+#[tokio::test]
+async fn a_post_whose_folder_has_gone_read_only_runs_without_it_until_it_is_mended() {
+    if !is_inside("cards::a_post_whose_folder_has_gone_read_only_runs_without_it_until_it_is_mended") {
+        return;
+    }
+    let rig = Rig::new(&[Post, Sensor]);
+    let (home, settings) = (rig.path(1, ""), "[post]\nfolder = 'card/post'");
+    sh(&home, "mkdir card; mount -t tmpfs card card");
+    let post = rig.start(1, settings).await;
+    run(&home, "group set wing 2");
+    drop(post);
+    sh(&home, "mount -o remount,ro card");
+    fails(&home, "check --settings node.toml", "cannot write in");
+    let _post = rig.start(1, settings).await;
+    assert!(run(&home, "status").contains("Read-only"));
+    sh(&home, "mount -o remount,rw card");
+    eventually(async || attempt(&home, "group list").status.success()).await;
+    assert!(run(&home, "group list").contains("wing"));
+}
+
+#[tokio::test]
+async fn a_running_nodes_store_is_not_adopted() {
+    if !is_inside("cards::a_running_nodes_store_is_not_adopted") {
+        return;
+    }
+    let rig = Rig::new(&[Post]);
+    let _node = rig.start(1, "").await;
+    on_a_machine(
+        rig.root(),
+        "embermesh-adopt nodes/1 2>&1 | grep 'stop it'; ls nodes/1/data/*.log; [ ! -e /var/lib/embermesh ]",
     );
-    sh(rig.root(), &script);
 }

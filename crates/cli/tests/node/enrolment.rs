@@ -54,6 +54,13 @@ fn a_mistake_in_a_list_is_named_by_line_and_enrols_nobody() {
         fs::write(folder.path().join("more.csv"), format!("node,role,lat,lon\n8,sensor,,\n{row}\n")).unwrap();
         fails(folder.path(), "enrol fleet --list more.csv", cause);
     }
+    for (list, cause) in [
+        ("Fleet,2027\n8,post\nnode,role\n9,sensor\n", "more.csv:2: this row stands above the header"),
+        ("node,role,Issuer (yes/no)\n8,post,no\n", "more.csv:1: name the column"),
+    ] {
+        fs::write(folder.path().join("more.csv"), list).unwrap();
+        fails(folder.path(), "enrol fleet --list more.csv", cause);
+    }
     assert_eq!(members(&folder), before);
     assert!(!folder.path().join("fleet/nodes/8").exists());
 }

@@ -187,7 +187,7 @@ async fn the_status_goes_on_counting_while_the_disk_is_away() {
     assert_eq!(after.radios[0].name, "field");
 }
 
-fn on_a_machine(folder: &Path, script: &str) {
+pub fn on_a_machine(folder: &Path, script: &str) {
     sh(folder, &machine_script(script));
 }
 

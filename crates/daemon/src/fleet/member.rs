@@ -63,7 +63,7 @@ pub fn read_members(path: &Path) -> Result<Vec<Member>, Error> {
 }
 
 fn open(path: &Path) -> Result<Table, Error> {
-    Ok(Table::open(path, &["node", "role"])?.with_no_row_left_out())
+    Table::open(path, &["node", "role"])?.with_no_row_left_out().with_exact_name("issuer")
 }
 
 fn is_role(cell: &str) -> bool {

@@ -1,7 +1,7 @@
 //! A cancellation is as durable as a message.
 
 use embermesh_bundle::Role::{Post, Sensor};
-use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start};
+use embermesh_lab::faults::Action::{Kill, Restore, Snapshot, Start, StopApplication};
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
 
 use crate::*;
@@ -67,6 +67,20 @@ fn an_issuer_can_cancel_a_task_that_it_lost_with_its_disk() {
         assert_eq!((mesh.delivered(2), mesh.was_skipped(lost)), (vec![ran, next], true));
         assert_eq!((mesh.outcomes(ran), mesh.outcomes(lost)), (vec![Delivered, Delivered], vec![]));
     }
+}
+
+#[test]
+fn an_issuer_can_cancel_a_lost_task_though_nothing_has_shown_that_its_disk_is_old() {
+    let mut mesh = Harness::new(&[Post, Sensor, Sensor]);
+    mesh.run_for(1.0);
+    mesh.act(1, [StopApplication, Snapshot(0)]);
+    let lost = mesh.task(1, 2, DAY_S);
+    mesh.meet(1, 3, 40.0);
+    mesh.act(1, [Kill, Restore(0), Start]);
+    assert!(matches!(mesh.call(1, Request::Cancel(lost)), Reply::Done));
+    mesh.meet(1, 2, 30.0);
+    mesh.meet(2, 3, 90.0);
+    assert_eq!(mesh.delivered(2), []);
 }
 
 #[test]

@@ -79,15 +79,10 @@ impl Source<'_> {
         }
     }
 
-    /// Whether `id` can be that of a task that a lost disk had accepted.
+    /// Whether `id` can be that of a task that a lost disk had accepted. A restored one may pass for a restart.
     fn may_have_forgotten(&self, id: MessageId) -> bool {
         let is_possible = id.flow.class == Class::Task && id.seq < MAX_SEQ && id.flow.destination != self.me;
-        let has_lost = self.inbox.lost_at().is_some() || self.outbox.outdated.1.is_written();
-        is_possible
-            && self.keyring.me().issuer
-            && id.flow.epoch != self.epoch
-            && has_lost
-            && !self.outbox.knows_outcome(id)
+        is_possible && self.keyring.me().issuer && id.flow.epoch != self.epoch && !self.outbox.knows_outcome(id)
     }
 
     /// Nothing is known of the task's age, so it may be of any.

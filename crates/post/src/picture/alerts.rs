@@ -1,7 +1,6 @@
 //! The alerts that have come, where each was raised, and whether an operator has acknowledged it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::{MessageId, NodeId};
@@ -13,8 +12,6 @@ use crate::shelf::{Row, Table, Which};
 
 /// More than a fleet has nodes, so each keeps its latest.
 const MOST_ALERTS: usize = 10_000;
-/// Ages are not exact, so a fix that was sent with an alert can seem this much later.
-const SAME_MOMENT: Duration = Duration::from_secs(2);
 
 pub struct Alerts {
     /// Numbered as they were first seen.
@@ -83,13 +80,13 @@ impl Alerts {
     /// An alert overtakes readings, so the fix from just before it can come afterwards.
     pub fn learn_place(&mut self, node: NodeId, place: Place) {
         for number in self.by_node.get(&node).into_iter().flatten() {
-            let Heard { at, place: known, .. } = self.table[number].heard;
-            let is_better = match known {
-                Some(known) => {
-                    known.reported.is_some() && known.reported < place.reported && place.reported <= Some(at)
-                }
-                None => place.reported.is_none_or(|reported| reported.since(at) <= SAME_MOMENT),
+            let Heard { id, at, place: known, .. } = self.table[number].heard;
+            // Neither the alert's own place gives way, nor that of enrolment.
+            let is_borrowed = |known: Place| {
+                known.reported.is_some_and(|when| when != at || known.given_by.is_some_and(|by| by != id))
             };
+            let is_better =
+                place.may_precede(at) && known.is_none_or(|known| is_borrowed(known) && place.is_after(known));
             if let Some(alert) = is_better.then(|| self.table.edit(number)).flatten() {
                 alert.heard.place = Some(place);
             }
@@ -127,6 +124,8 @@ impl Alerts {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use embermesh_bundle::Role;
     use embermesh_node::api::Delivery;
 
@@ -173,6 +172,18 @@ mod tests {
             assert_eq!(after(order).get(0).unwrap().heard.place.unwrap().latitude, 2.0);
         }
         assert_eq!(after([&alert, &far]).get(0).unwrap().heard.place, None);
+    }
+
+    #[test]
+    fn an_alert_is_at_the_fix_that_went_just_before_it_unless_it_gave_its_own() {
+        let at = |latitude| format!(r#"{{"lat": {latitude}, "lon": 5}}"#);
+        let (early, queued) = (message(7, "reading", 1, 20, &at(1)), message(7, "reading", 2, 8, &at(2)));
+        for (body, latitude) in [("fire".to_owned(), 2.0), (at(9), 9.0)] {
+            let alert = message(7, "alert", 0, 10, &body);
+            for order in [[&early, &alert, &queued], [&early, &queued, &alert], [&alert, &queued, &early]] {
+                assert_eq!(after(order).get(0).unwrap().heard.place.unwrap().latitude, latitude);
+            }
+        }
     }
 
     #[test]

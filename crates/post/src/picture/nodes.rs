@@ -1,6 +1,7 @@
 //! What has been heard from each node, and where it is.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use embermesh_bundle::{Class, MessageId, NodeId, Role};
@@ -15,6 +16,8 @@ use crate::shelf::{Row, Table, Which};
 
 /// A carrier's trail is this long, so that an alert which comes late can still be placed.
 const MOST_FIXES: usize = 256;
+/// Ages leave out the wait in a link's queue, so a fix that was sent before an alert can seem this much later.
+const SAME_MOMENT: Duration = Duration::from_secs(3);
 /// A neighbour is alive all the time, which is not worth a write each time.
 const SAVE_ALIVE_EVERY_MS: u64 = 60_000;
 
@@ -24,7 +27,7 @@ pub struct Nodes {
     sightings: Table<NodeId, Sighting>,
     /// The highest generation of keys that each has been announced with.
     announced: BTreeMap<NodeId, u16>,
-    trails: BTreeMap<NodeId, BTreeMap<Moment, Place>>,
+    trails: BTreeMap<NodeId, BTreeMap<(Moment, MessageId), Place>>,
 }
 
 struct Enrolled {
@@ -75,6 +78,8 @@ pub struct Place {
     pub longitude: f64,
     /// When the node reported it. Absent if it was given at enrolment.
     pub reported: Option<Moment>,
+    /// The message that gave it. Releases before 0.4.0 did not keep that.
+    pub given_by: Option<MessageId>,
 }
 
 /// All that is known of one node.
@@ -97,11 +102,25 @@ fn is_after((id, at): (MessageId, Moment), (old_id, old_at): (MessageId, Moment)
     if id.flow == old_id.flow { old_id.seq < id.seq } else { old_at < at }
 }
 
+impl Place {
+    pub fn is_after(self, old: Self) -> bool {
+        match (self.given_by.zip(self.reported), old.given_by.zip(old.reported)) {
+            (Some(new), Some(old)) => is_after(new, old),
+            _ => old.reported < self.reported,
+        }
+    }
+
+    /// Whether the node may have been here by `at`.
+    pub fn may_precede(self, at: Moment) -> bool {
+        self.reported.is_none_or(|reported| reported.since(at) <= SAME_MOMENT)
+    }
+}
+
 impl Heard {
     pub fn of(message: &Delivery, now: Moment) -> Self {
         let (id, at, body) = (message.id, now.minus(message.age), message.body.as_deref());
         let gives_place = matches!(id.flow.class, Class::Reading | Class::Alert);
-        let place = body.filter(|_| gives_place).and_then(|body| place_in(body, at));
+        let place = body.filter(|_| gives_place).and_then(|body| place_in(body, id, at));
         Self {
             id,
             at,
@@ -126,8 +145,12 @@ impl Known<'_> {
 impl Nodes {
     pub fn load(roles: impl Iterator<Item = (NodeId, Role)>, members: &[Member], saved: &[Row]) -> Result<Self> {
         let listed = members.iter().map(|member| {
-            let place =
-                member.position.map(|at| Place { latitude: at.latitude, longitude: at.longitude, reported: None });
+            let place = member.position.map(|at| Place {
+                latitude: at.latitude,
+                longitude: at.longitude,
+                reported: None,
+                given_by: None,
+            });
             (member.node, Enrolled { role: member.role, place, name: member.name.clone() })
         });
         let enrolled =
@@ -166,8 +189,9 @@ impl Nodes {
     /// The last place that a node is known to have been by then.
     pub fn place_at(&self, node: NodeId, at: Moment) -> Option<Place> {
         let known = self.get(node)?;
-        let latest = known.sure_place().filter(|place| !known.moves() || place.reported <= Some(at));
-        latest.or_else(|| Some(*self.trails.get(&node)?.range(..=at).next_back()?.1))
+        let latest = known.sure_place().filter(|place| !known.moves() || place.may_precede(at));
+        let trail = self.trails.get(&node).into_iter().flat_map(BTreeMap::values).filter(|fix| fix.may_precede(at));
+        latest.or_else(|| trail.copied().reduce(|last, fix| if fix.is_after(last) { fix } else { last }))
     }
 
     pub fn all(&self) -> impl Iterator<Item = Known<'_>> {
@@ -213,7 +237,7 @@ impl Nodes {
         let (source, at) = (heard.id.flow.source, heard.at);
         if let Some(fix) = heard.place.filter(|_| self.get(source).is_some_and(|known| known.moves())) {
             let trail = self.trails.entry(source).or_default();
-            trail.insert(at, fix);
+            trail.insert((at, heard.id), fix);
             (trail.len() > MOST_FIXES).then(|| trail.pop_first());
         }
         let sighting = self.sightings.edit_or_default(source);
@@ -222,14 +246,14 @@ impl Nodes {
         if heard.id.flow.class == Class::Reading && sighting.reading.as_ref().is_none_or(is_after) {
             sighting.reading = Some(heard.clone());
         }
-        if heard.place.is_some() && sighting.place.is_none_or(|known| known.reported <= Some(at)) {
+        if heard.place.is_some_and(|place| sighting.place.is_none_or(|known| place.is_after(known))) {
             sighting.place = heard.place;
         }
     }
 }
 
 /// A node reports where it is by sending a JSON object with a latitude and a longitude among its fields.
-fn place_in(body: &[u8], at: Moment) -> Option<Place> {
+fn place_in(body: &[u8], id: MessageId, at: Moment) -> Option<Place> {
     let fields: BTreeMap<String, &RawValue> = serde_json::from_slice(crate::without_byte_order_mark(body)).ok()?;
     let degrees = |names: &[&str]| {
         let mut named = fields.iter().filter(|(field, _)| names.iter().any(|name| field.eq_ignore_ascii_case(name)));
@@ -238,13 +262,11 @@ fn place_in(body: &[u8], at: Moment) -> Option<Place> {
     let (latitude, longitude) = (degrees(&["lat", "latitude"])?, degrees(&["lon", "lng", "long", "longitude"])?);
     // A GPS with no fix says zero for both.
     let is_fix = latitude.abs() <= 90.0 && longitude.abs() <= 180.0 && (latitude, longitude) != (0.0, 0.0);
-    is_fix.then_some(Place { latitude, longitude, reported: Some(at) })
+    is_fix.then_some(Place { latitude, longitude, reported: Some(at), given_by: Some(id) })
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     const NOW: Moment = Moment(1_000_000);
@@ -304,7 +326,24 @@ mod tests {
             let nodes = after(&order.map(Clone::clone));
             let known = nodes.get(DRONE).unwrap();
             assert_eq!(known.reading.unwrap().id, fresh.id);
-            assert_eq!(known.place, Some(Place { latitude: 38.5, longitude: -122.7, reported: Some(Moment(970_000)) }));
+            assert_eq!(
+                known.place,
+                Some(Place {
+                    latitude: 38.5,
+                    longitude: -122.7,
+                    reported: Some(Moment(970_000)),
+                    given_by: Some(placed.id)
+                })
+            );
+        }
+    }
+
+    #[test]
+    fn a_node_is_at_its_last_fix_though_an_earlier_one_seems_younger() {
+        let (earlier, last) =
+            (message("reading", 1, 0, r#"{"lat": 1, "lon": 5}"#), message("reading", 2, 2, r#"{"lat": 2, "lon": 5}"#));
+        for order in [[&earlier, &last], [&last, &earlier]] {
+            assert_eq!(after(&order.map(Clone::clone)).get(DRONE).unwrap().place.unwrap().latitude, 2.0);
         }
     }
 
