@@ -178,7 +178,7 @@ def test_a_late_retry_of_refused_members_does_not_say_that_nothing_was_sent(rig,
         order["members"][0] |= {"refused": {"cause": "store_full", "message": "full", "retry": True}}
         route.fulfill(json=order)
 
-    for reply, said in (refuse_one, "retry only those"), (long_after, "goes only once"):
+    for reply, said in (refuse_one, "it goes to all again"), (long_after, "goes only once"):
         page.route("**/v1/post/orders", reply, times=1)
         send(page, "2, 3", "drop")
         expect(page.locator("#sent")).to_contain_text(said)

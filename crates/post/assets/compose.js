@@ -103,7 +103,7 @@ export async function sendTask() {
     const refusals = refused.length ? `${number(refused.length)} refused: ${(passing ?? refused[0]).refused.message}.` : "";
     if (passing) {
       partlyRefused = attempt;
-      return say("bad", `${refusals} Send again to retry only those.`);
+      return say("bad", `${refusals} Send again now to retry only those. After another task or a reload, it goes to all again.`);
     }
     const ageS = (Date.now() - attempt.state.at) / 1000;
     const reminder = ageS > RECENT_S ? ` That try was ${ago(ageS)}. If you meant a new task, send it again.` : "";

@@ -99,3 +99,11 @@ fn a_later_post_is_added_to_the_credentials_of_every_node() {
     run(folder.path(), "enrol fleet --node 2 --role post --position -33.9,151.2");
     assert!(run(folder.path(), "check --settings fleet/nodes/7/node.toml").contains("posts: 1, 2"));
 }
+
+#[test]
+fn the_announcement_of_a_first_key_can_be_written_again() {
+    let folder = enrolled(LIST);
+    fs::remove_dir_all(folder.path().join("fleet/nodes")).unwrap();
+    run(folder.path(), "enrol fleet --replace 7");
+    assert!(folder.path().join("fleet/decrees/announce-7-0").exists());
+}

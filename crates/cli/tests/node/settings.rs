@@ -1,13 +1,21 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
-use embermesh_bundle::Role::Sensor;
+use embermesh_bundle::Role::{Post, Sensor};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, reading};
 use crate::shell::{fails, run};
 
 const CHECK: &str = "check --settings node.toml";
 const RADIO: &str = "[radios.a]\nrate_bps = 9600\nmtu = 240\nbind = \"127.0.0.1:4556\"\n";
+
+#[tokio::test]
+async fn the_largest_cap_means_no_limit() {
+    let rig = Rig::new(&[Post, Sensor]);
+    let node = rig.start(2, &format!("storage_bytes = {}", i64::MAX)).await;
+    node.client.submit(reading(1, b"kept")).await.unwrap();
+    assert!(node.client.status().await.unwrap().store_free_bytes > 0);
+}
 
 #[test]
 fn a_mistake_is_named_by_file_line_and_cause() {

@@ -130,10 +130,10 @@ impl Fleet {
             false => Changes::default(),
         };
         let member = self.member(node)?;
+        // An earlier try may have saved the list and been cut short, or this folder may be from a backup.
+        let announcement = self.write_decree(Ruling::Announce(self.certify(&member, member.generation)))?;
         if member.generation > 0 {
-            // An earlier try may have saved the list, and been cut short before it could say this.
-            changes.announcements =
-                vec![self.write_decree(Ruling::Announce(self.certify(&member, member.generation)))?];
+            changes.announcements = vec![announcement];
         }
         self.write_identity(&member, &self.register(&self.members)?)?;
         self.write_settings(node)?;

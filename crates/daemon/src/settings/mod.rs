@@ -127,6 +127,7 @@ impl Settings {
 fn storage_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     match u64::deserialize(deserializer)? {
         ..MIN_CAP_BYTES => Err(de::Error::custom(format!("`storage_bytes` must be at least {MIN_CAP_BYTES}"))),
-        bytes => Ok(bytes),
+        // People type the largest number for "no limit". No disk is this large, and shares of it do not overflow.
+        bytes => Ok(bytes.min(1 << 50)),
     }
 }

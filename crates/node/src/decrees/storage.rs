@@ -163,10 +163,13 @@ impl Core {
         true
     }
 
-    /// Whether this node itself checks seals by the decree, and its credentials do not say the same.
+    /// Whether this node itself checks seals by the decree, and its credentials do not say the same. It also keeps those
+    /// about its own keys, so that a post that has lost its disk learns them from it.
     fn is_needed(&self, key: u64) -> bool {
-        matches!(&self.decrees.by_key[&key].ruling, Ruling::Announce(certificate)
-            if [self.role, certificate.role].contains(&Role::Post) && !self.keyring.was_enrolled_with(certificate))
+        let ruling = &self.decrees.by_key[&key].ruling;
+        ruling.node() == self.me
+            || matches!(ruling, Ruling::Announce(certificate)
+                if [self.role, certificate.role].contains(&Role::Post) && !self.keyring.was_enrolled_with(certificate))
     }
 
     fn share_of_decrees(&self) -> u64 {

@@ -5,7 +5,7 @@ use embermesh_bundle::NodeId;
 use embermesh_bundle::Role::{Post, Sensor};
 use embermesh_trust::{Authority, Ruling};
 
-use super::keys::revocation;
+use super::keys::{revocation, rotate};
 use super::mesh::Mesh;
 use crate::api::Outcome::Delivered;
 use crate::api::{Reply, Request};
@@ -46,6 +46,28 @@ fn a_small_store_keeps_the_revocations_of_a_whole_fleet_and_still_works() {
     mesh.start(2);
     assert_eq!(revoked(&mut mesh, 2), FLEET as usize);
     assert_works(&mut mesh);
+}
+
+#[test]
+fn a_post_that_has_lost_its_disk_learns_of_a_rotation_from_the_small_node_itself() {
+    let mut mesh = Mesh::with_caps(&[Post, Sensor], &[(1, 2)], &[(2, SMALL_BYTES)]);
+    let (enrolled, new) = (mesh.roster.clone(), rotate(&mut mesh, 2));
+    let others = rotations(&mesh, 40);
+    for rulings in [&others[..40], &[Ruling::Announce(new), revocation(2)], &others[40..]] {
+        rulings.iter().for_each(|ruling| mesh.publish(1, ruling.clone()));
+        mesh.run_for(30);
+    }
+    mesh.cut(1, 2);
+    mesh.start(2);
+    mesh.roster = enrolled;
+    mesh.burn(1);
+    mesh.start(1);
+    mesh.connect(1, 2);
+    mesh.run_for(30);
+    mesh.send(2, 1, Alert, b"fire");
+    mesh.run_for(60);
+    assert_eq!(mesh.core(1).keyring.revoked_up_to(NodeId(2)), Some(0));
+    assert_eq!(mesh.bodies(1), ["fire"]);
 }
 
 #[test]

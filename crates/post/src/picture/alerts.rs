@@ -78,15 +78,17 @@ impl Alerts {
     }
 
     /// An alert overtakes readings, so the fix from just before it can come afterwards.
-    pub fn learn_place(&mut self, node: NodeId, place: Place) {
+    pub fn learn_place(&mut self, node: NodeId, moves: bool, place: Place) {
         for number in self.by_node.get(&node).into_iter().flatten() {
             let Heard { id, at, place: known, .. } = self.table[number].heard;
             // Neither the alert's own place gives way, nor that of enrolment.
             let is_borrowed = |known: Place| {
                 known.reported.is_some_and(|when| when != at || known.given_by.is_some_and(|by| by != id))
             };
-            let is_better =
-                place.may_precede(at) && known.is_none_or(|known| is_borrowed(known) && place.is_after(known));
+            let is_better = match known {
+                Some(known) => is_borrowed(known) && place.is_after(known) && place.may_precede(at),
+                None => !moves || place.may_precede(at),
+            };
             if let Some(alert) = is_better.then(|| self.table.edit(number)).flatten() {
                 alert.heard.place = Some(place);
             }
@@ -184,6 +186,13 @@ mod tests {
                 assert_eq!(after(order).get(0).unwrap().heard.place.unwrap().latitude, latitude);
             }
         }
+    }
+
+    #[test]
+    fn an_alert_of_a_node_that_does_not_move_takes_its_first_fix_however_late() {
+        let (alert, fix) =
+            (message(2, "alert", 0, 600, "fire"), message(2, "reading", 0, 0, r#"{"lat": 1, "lon": 5}"#));
+        assert_eq!(after([&alert, &fix]).get(0).unwrap().heard.place.unwrap().latitude, 1.0);
     }
 
     #[test]

@@ -68,8 +68,8 @@ impl Picture {
         // 0.2.0 saved an alert's place only if the alert gave one.
         nodes
             .all()
-            .filter_map(|known| Some((known.node, known.sure_place()?)))
-            .for_each(|(node, at)| alerts.learn_place(node, at));
+            .filter_map(|known| Some((known, known.sure_place()?)))
+            .for_each(|(known, at)| alerts.learn_place(known.node, known.moves(), at));
         Ok(Self {
             nodes,
             alerts,
@@ -114,7 +114,8 @@ impl Picture {
         let (source, mut heard) = (message.id.flow.source, Heard::of(message, now));
         self.nodes.hear(&heard);
         message.health.iter().for_each(|health| self.nodes.hear_health(heard.id, heard.at, health));
-        heard.place.inspect(|&fix| self.alerts.learn_place(source, fix));
+        let moves = self.nodes.get(source).is_some_and(|known| known.moves());
+        heard.place.inspect(|&fix| self.alerts.learn_place(source, moves, fix));
         if message.id.flow.class == Class::Alert {
             heard.place = heard.place.or_else(|| self.nodes.place_at(source, heard.at));
             // An alert is small, and its last words may be those that matter.

@@ -24,6 +24,8 @@ pub const SUCCESSOR: &str = "This node succeeds a lost one.\n";
 const PACKAGE_STATE: &str = "/var/lib/embermesh";
 /// How long an empty folder that may be a mount point waits for its disk.
 const LATE_MOUNT: Duration = Duration::from_secs(15);
+/// A tag's time of access, in seconds, on a file system that keeps none.
+const READS_ARE_NOT_NOTED: i64 = 1;
 const TAG_PREFIX: &str = "tag-";
 /// Not empty, since programs copy an empty file without reading it.
 pub(crate) const TAG_CONTENT: &[u8] = b"\n";
@@ -44,6 +46,8 @@ pub enum Away {
     Displaced,
     #[error("it holds no store, and the one that was last used is in {}; move that here, or delete it", .0.display())]
     LeftBehind(PathBuf),
+    #[error("it holds no store, but {} does; name that folder, or move it away", .0.display())]
+    Within(PathBuf),
 }
 
 /// Where a store is kept.
@@ -116,7 +120,9 @@ impl Site {
         let is_given_up = lost_at.is_some() && lost_at >= opened_at;
         let is_successor = || fs::read(folder.join(LOST_NAME)).is_ok_and(|word| word == SUCCESSOR.as_bytes());
         // Whatever lies under the mount point may be a copy of the store and of the record, so neither excuses a mount.
-        let waived = fs::read_to_string(self.waivers()).unwrap_or_default();
+        // If the store has been read since, it may have been copied to a new card, which fstab can name as it did the old.
+        let may_be_copied = self.link().metadata().is_ok_and(|tag| tag.atime() > READS_ARE_NOT_NOTED);
+        let waived = fs::read_to_string(self.waivers()).ok().filter(|_| !may_be_copied).unwrap_or_default();
         let mut missing = missing_mounts(&self.fstab, &folder).into_iter();
         if let Some((_, mount)) = missing.find(|(line, _)| !waived.lines().any(|one| one == line))
             && (!is_given_up || is_successor())
@@ -129,6 +135,11 @@ impl Site {
         let last_used = self.trail.as_ref().filter(|_| !has_store).and_then(|trail| fs::read_link(trail).ok());
         if let Some(other) = last_used.filter(|other| holds_a_store(other)) {
             return Err(Away::LeftBehind(other));
+        }
+        let inner = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        if let Some(inner) = inner.filter(|_| !has_store).find(|path| fs::read_dir(path).is_ok() && holds_a_store(path))
+        {
+            return Err(Away::Within(inner));
         }
         // A disk that holds the record too is evidently there, however it is attached now.
         if let Some(Sighting { mount, .. }) = &self.last_seen
@@ -274,7 +285,7 @@ fn make_tag(path: &Path) -> io::Result<()> {
     if accessed_at(UNIX_EPOCH).is_ok() {
         fs::read(path)?;
         let notes_reads = tag.metadata()?.atime() != 0;
-        accessed_at(if notes_reads { UNIX_EPOCH } else { SystemTime::now() })?;
+        accessed_at(UNIX_EPOCH + Duration::from_secs(if notes_reads { 0 } else { READS_ARE_NOT_NOTED as u64 }))?;
     }
     Ok(())
 }
@@ -359,6 +370,19 @@ mod tests {
         }
         list_card(root, "new", &data);
         assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
+
+        // The next card may have the same name. To copy the store to it is to read the tag.
+        list_card(root, "dead", &data);
+        let tag = File::open(site_in(root).link()).unwrap();
+        tag.set_times(FileTimes::new().set_accessed(SystemTime::now())).unwrap();
+        assert!(matches!(site_in(root).look(), Err(Away::Unmounted { .. })));
+    }
+
+    #[test]
+    fn a_path_that_stops_one_folder_short_of_the_store_is_no_lost_disk() {
+        let root = used_site();
+        let mut site = Site::new(root.path(), &root.path().join("credentials")).unwrap();
+        assert!(matches!(site.check(), Err(Away::Within(_))));
     }
 
     #[test]
