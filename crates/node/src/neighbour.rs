@@ -31,6 +31,8 @@ pub struct LastHello {
     pub monotonic_ms: u64,
     pub wall_ms: i64,
     pub heard_at: Instant,
+    /// About how long it was held up on its way.
+    pub delay: Duration,
 }
 
 impl LastHello {

@@ -1,7 +1,9 @@
 //! Fixed nodes whose links are jammed by turns.
 
 use embermesh_bundle::Role;
+use embermesh_lab::explore::Case;
 use embermesh_lab::faults::Action::{Kill, Start};
+use embermesh_node::Tuning;
 
 use crate::*;
 
@@ -44,6 +46,13 @@ fn messages_lie_still_on_a_cut_chain_whose_sensors_have_restarted() {
     });
     assert_eq!(before, after);
     assert_eq!(after_rounds(&mut mesh, &ids, 1, |mesh| contact(mesh, &[(POST, 2)], 60.0, 10.0)), NOTHING);
+}
+
+/// A hello waits seconds for a slow radio, and so gives a sensor's own news back to it as fresher.
+#[test]
+fn news_that_was_held_up_does_not_make_two_sensors_pass_messages_to_and_fro() {
+    let case = Case::from_script(include_str!("late-news.jsonl"), Tuning::default()).unwrap();
+    assert_eq!(case.symptoms(), []);
 }
 
 #[test]

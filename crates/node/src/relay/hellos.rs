@@ -17,6 +17,8 @@ const TURN_BYTES: u64 = 1000;
 const HELLOS_APART: Duration = Duration::from_secs(2);
 /// A carrier that still meets this many of the sensors that it began among has not moved.
 const LANDMARKS: usize = 12;
+/// Over a longer time, the drift of two clocks would pass for a delay.
+const DELAYS_ADD_UP_FOR: Duration = Duration::from_secs(120);
 const MOST_DOUBLINGS: u8 = 6;
 
 impl Core {
@@ -49,20 +51,27 @@ impl Core {
         }
     }
 
-    pub(super) fn hear_hello(&mut self, from: NodeId, hello: Hello) {
+    pub(super) fn hear_hello(&mut self, from: NodeId, mut hello: Hello) {
         let (now, stands_still) = (self.now(), self.stands_where_it_began());
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
+        let (lateness, delay) =
+            neighbour.last_hello.as_ref().map_or((now - neighbour.opened_at, now - neighbour.met_at), |last| {
+                let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
+                let heard_apart = now - last.heard_at;
+                let carried = if written_apart < DELAYS_ADD_UP_FOR { last.delay } else { Duration::ZERO };
+                (heard_apart.saturating_sub(written_apart), (carried + heard_apart).saturating_sub(written_apart))
+            });
+        // Otherwise this node's own news would come back fresher, and the way of the news would be a loop.
+        let delay_s = u16::try_from(delay.as_secs()).unwrap_or(u16::MAX);
+        hello.card.profile.news.iter_mut().for_each(|(_, age_s)| *age_s = age_s.saturating_add(delay_s));
         let last_hello = LastHello {
             profile: hello.card.profile.clone(),
             monotonic_ms: hello.monotonic_ms,
             wall_ms: hello.time.wall_ms(),
             heard_at: now,
+            delay,
         };
-        // Loss and pauses hold hellos up. The first is no older than the meeting, and a later one dates itself.
-        let lateness = neighbour.last_hello.as_ref().map_or(now - neighbour.opened_at, |last| {
-            let written_apart = Duration::from_millis(hello.monotonic_ms.saturating_sub(last.monotonic_ms));
-            (now - last.heard_at).saturating_sub(written_apart)
-        });
         let is_first = neighbour.last_hello.replace(last_hello).is_none();
         if let Some(encounter) = neighbour.encounter().filter(|_| is_first) {
             // A full channel can hide a sensor's beacons for a long time.
