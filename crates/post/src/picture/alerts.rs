@@ -86,7 +86,7 @@ impl Alerts {
                 known.reported.is_some_and(|when| when != at || known.given_by.is_some_and(|by| by != id))
             };
             let is_better = match known {
-                Some(known) => is_borrowed(known) && place.is_after(known) && place.may_precede(at),
+                Some(known) => is_borrowed(known) && place.suits_better(known, at),
                 None => !moves || place.may_precede(at),
             };
             if let Some(alert) = is_better.then(|| self.table.edit(number)).flatten() {

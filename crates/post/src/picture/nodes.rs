@@ -103,11 +103,19 @@ fn is_after((id, at): (MessageId, Moment), (old_id, old_at): (MessageId, Moment)
 }
 
 impl Place {
-    pub fn is_after(self, old: Self) -> bool {
+    fn is_after(self, old: Self) -> bool {
         match (self.given_by.zip(self.reported), old.given_by.zip(old.reported)) {
             (Some(new), Some(old)) => is_after(new, old),
             _ => old.reported < self.reported,
         }
+    }
+
+    /// Whether it tells better than `old` where the node was at `at`. One from just before beats any that seems later.
+    pub fn suits_better(self, old: Self, at: Moment) -> bool {
+        let is_just_before =
+            |place: Self| place.reported.is_some_and(|when| when <= at && at.since(when) <= SAME_MOMENT);
+        self.may_precede(at)
+            && if is_just_before(self) == is_just_before(old) { self.is_after(old) } else { is_just_before(self) }
     }
 
     /// Whether the node may have been here by `at`.
@@ -189,9 +197,12 @@ impl Nodes {
     /// The last place that a node is known to have been by then.
     pub fn place_at(&self, node: NodeId, at: Moment) -> Option<Place> {
         let known = self.get(node)?;
-        let latest = known.sure_place().filter(|place| !known.moves() || place.may_precede(at));
-        let trail = self.trails.get(&node).into_iter().flat_map(BTreeMap::values).filter(|fix| fix.may_precede(at));
-        latest.or_else(|| trail.copied().reduce(|last, fix| if fix.is_after(last) { fix } else { last }))
+        if !known.moves() {
+            return known.place;
+        }
+        let trail = self.trails.get(&node).into_iter().flat_map(BTreeMap::values).copied();
+        let fixes = trail.chain(known.sure_place()).filter(|fix| fix.may_precede(at));
+        fixes.reduce(|best, fix| if fix.suits_better(best, at) { fix } else { best })
     }
 
     pub fn all(&self) -> impl Iterator<Item = Known<'_>> {
