@@ -153,6 +153,7 @@ impl Core {
         let decode = |(bytes, mut slot): (Vec<u8>, NoteSlot)| {
             let note = survey.note(&bytes, v1::read(&bytes))?;
             slot.fingerprint = note.fingerprint(&bytes);
+            slot.mend(&bytes, &mut *store);
             Some((note, slot))
         };
         let notes: Vec<_> = notes.into_iter().filter_map(decode).collect();

@@ -38,6 +38,14 @@ impl NoteSlot {
         self.records[0].replace(record)
     }
 
+    /// Writes the second copy again, if damage has taken it and a start would still have room.
+    pub fn mend(&mut self, note: &[u8], store: &mut dyn Store) {
+        let is_lone = self.records[1].is_none() && store.damaged_records() > 0;
+        if is_lone && store.free_bytes() >= (note.len() + 2 * STEP_BYTES) as u64 {
+            self.records[1] = store.put(note).ok();
+        }
+    }
+
     pub fn is_written(&self) -> bool {
         self.records[0].is_some()
     }

@@ -1,12 +1,14 @@
 //! A damaged store starts, says so, gets what it lost from the second copy, and delivers nothing twice.
 
+use std::collections::BTreeMap;
+
 use embermesh_bundle::Role::{Drone, Post, Sensor};
 use embermesh_lab::explore::{Case, FIRST_DAMAGE};
 use embermesh_lab::faults::Action::{Kill, Start, StartApplication, StopApplication};
 use embermesh_lab::sim::Harness;
 use embermesh_node::Tuning;
 use embermesh_node::api::Outcome::{Delivered, Expired, Overdue};
-use embermesh_store::Disk;
+use embermesh_store::{Disk, LogStore, Store};
 
 use crate::*;
 
@@ -82,6 +84,26 @@ fn a_bad_sector_or_page_anywhere_on_a_destination_causes_no_doubt_and_no_second_
     for (place, length) in (0..PLACES).flat_map(|place| [(place, 512), (place, PAGE_BYTES)]) {
         assert_eq!(with_a_damaged_destination(place, length).in_doubt(1), [], "{place} {length}");
     }
+}
+
+#[test]
+fn a_note_that_has_lost_one_copy_gets_another() {
+    let lone_records = |mesh: &Harness| {
+        let mut copies = BTreeMap::new();
+        let mut store = LogStore::open(mesh.disk(1).snapshot(), 4_000_000).unwrap();
+        store.scan(&mut |_, record| *copies.entry(record.to_vec()).or_insert(0) += 1);
+        copies.into_values().filter(|&count| count == 1).count()
+    };
+    for place in 0..PLACES {
+        assert_eq!(lone_records(&with_a_damaged_destination(place, 512)), 0, "{place}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "damage counted as a lost disk")]
+fn damage_of_any_length_causes_no_doubt() {
+    let is_doubted = |place| !with_a_damaged_destination(place, 2048).in_doubt(1).is_empty();
+    assert!(!(0..PLACES).any(is_doubted), "damage counted as a lost disk");
 }
 
 #[test]

@@ -40,6 +40,12 @@ macro_rules! cases {
 cases! {
     Timings::Many,
     a_mirror_that_asks_for_pieces_and_never_signals_is_passed_over: [11],
+    spares_of_a_large_task_do_not_keep_a_small_neighbour_from_mirroring_it: [860_000_929],
+    a_source_that_has_lost_its_disk_mirrors_what_its_destination_has_in_doubt: [4_000_701_199],
+    a_large_task_overtakes_doubts_whole_through_a_full_relay: [860_015_889],
+    a_task_that_is_refused_does_not_keep_its_predecessor_from_being_offered: [860_002_286],
+    an_issuer_that_relays_a_stale_copy_says_that_its_task_is_over: [860_000_569],
+    two_bad_bytes_in_a_small_store_do_not_count_as_a_lost_disk: [3_002_001_309],
     a_retry_waits_for_a_task_of_its_own_flow_that_its_issuer_has_lost: [120_016_314],
     a_failed_sync_leaves_no_doubt_about_the_page_that_it_held_back: [120_020_867],
     a_copy_that_comes_back_to_the_start_that_ended_it_is_not_reported_again: [853_003_687],

@@ -83,7 +83,7 @@ impl Outlook<'_> {
         }
         // Only a source has pieces that were never mirrored, and those are in order of age.
         if self.id.source == core.me {
-            let after_ms = MIRROR_AFTER_MS.saturating_sub(self.airtime_ms(&due));
+            let after_ms = MIRROR_AFTER_MS.saturating_sub(self.head_start_ms(&due));
             let wait_ms =
                 |seq| flow.get(seq).map_or(0, |held| after_ms.saturating_sub(core.clock.age(held.stamp).least));
             let (mut young, mut old) = (due.last()? + 1, due.first()?);
@@ -116,11 +116,16 @@ impl Outlook<'_> {
         answered.is_some_and(|one| !self.has_come(one.met_at + ANSWER_WITHIN))
     }
 
-    /// How long a task with no route takes to copy. No receipt can come meanwhile, so it need not wait as long.
-    fn airtime_ms(&self, pieces: &Ranges) -> u64 {
-        let is_stuck = self.id.class == Class::Task && self.next_hop().is_none();
+    /// How much sooner to begin on what has no route, and takes long to copy. No receipt can come meanwhile.
+    fn head_start_ms(&self, pieces: &Ranges) -> u64 {
+        let is_stuck = self.next_hop().is_none();
         let cost = is_stuck.then(|| self.core.neighbours.values().map(|neighbour| neighbour.cost).min()).flatten();
-        cost.map_or(0, |cost| self.flow.bytes_of(pieces) * u64::from(cost) / 1_000_000)
+        let airtime_ms = cost.map_or(0, |cost| self.flow.bytes_of(pieces) * u64::from(cost) / 1_000_000);
+        match self.id.class {
+            Class::Task => airtime_ms,
+            // These come often, so they wait for a route while they could still be copied at half the link's rate.
+            _ => (2 * airtime_ms).saturating_sub(MIRROR_AFTER_MS),
+        }
     }
 
     /// The neighbour that would make the best second disk for the pieces from `first` on.

@@ -131,3 +131,42 @@ fn a_source_with_no_route_takes_all_again_once_a_burst_has_gone() {
     let last = refused.last();
     assert!(last.is_none_or(|turn| turn < 160), "{last:?}");
 }
+
+/// Sensor 2 accepts `count` readings at once, with only sensor 3 in earshot. Returns how many that lacks after 30 s.
+fn left_of_a_batch(count: usize) -> usize {
+    let mut mesh = channel(50_000, 2);
+    (2..=3).for_each(|sensor| mesh.cut(1, sensor));
+    mesh.run_for(120.0);
+    let ids = mesh.readings(2, 1, count);
+    mesh.run_for(30.0);
+    ids.into_iter().filter(|&id| !mesh.holds(3, id)).count()
+}
+
+#[test]
+fn a_batch_that_the_air_can_just_copy_in_time_does_not_wait_for_a_route() {
+    assert_eq!(left_of_a_batch(320), 0);
+}
+
+#[test]
+#[should_panic(expected = "some are on one disk")]
+fn a_batch_of_any_size_is_on_two_disks_in_time() {
+    assert!(left_of_a_batch(2000) == 0, "some are on one disk");
+}
+
+#[test]
+#[should_panic(expected = "some are on one disk")]
+fn the_first_readings_of_an_overload_are_on_two_disks_in_time() {
+    let mut mesh = channel(50_000, 1);
+    let accepted = offer(&mut mesh, &[2], 100.0, 55.0);
+    assert!(longest_on_one_disk_s(&mut mesh, 2, &accepted) < 30.0, "some are on one disk");
+}
+
+#[test]
+#[should_panic(expected = "it is on one disk")]
+fn a_file_is_on_two_disks_in_time_during_an_overload() {
+    let mut mesh = channel(50_000, 1);
+    offer(&mut mesh, &[2], 40.0, 60.0);
+    let file = mesh.send(2, 1, Class::Bulk, &[1; 60_000], DAY_S).unwrap();
+    offer(&mut mesh, &[2], 40.0, 60.0);
+    assert!(mesh.delivered(1).contains(&file), "it is on one disk");
+}
