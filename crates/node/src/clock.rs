@@ -105,6 +105,11 @@ impl Stamp {
         Self { least: self.least.saturating_add(u32::try_from(span.as_millis()).unwrap_or(u32::MAX)), ..self }
     }
 
+    /// Whether it was made as the thing happened, and not from another node's word of its age.
+    pub fn is_first_hand(self) -> bool {
+        (self.least, self.slack) == (0, 0)
+    }
+
     /// Leaves out time off. Steady times are rounded down, so one millisecond between two may not have passed.
     fn age_at(self, at: u64) -> Age {
         let ran_ms = at.saturating_sub(self.at);

@@ -14,7 +14,7 @@ use crate::flight_plan::FlightPlan;
 use crate::inbox::{EntryRange, Issuer, Listing, OutOfTurn, Pack};
 use crate::keys::KeyBatch;
 use crate::log::{History, Kind, Marks, Owner};
-use crate::outbox::{Alike, Awaited, Ended, Fold, Holdup, Tasked, Unsent, Unused};
+use crate::outbox::{Alike, Awaited, Ended, Fold, Guessed, Holdup, Tasked, Unsent, Unused};
 use crate::piece::{Head, Piece};
 use crate::tally::Tally;
 use crate::wire::SharedNotice;
@@ -118,6 +118,7 @@ pub enum Note {
     Unbroken(Vec<Epoch>),
     Unsent(Unsent),
     Unused(Unused),
+    GuessedRetries(Guessed),
     Ended(Ended),
     /// It stands in for its piece if damage takes that.
     Outline(Outline),
@@ -180,6 +181,7 @@ wire_enum!(Note {
     83 => Listed(listings),
     84 => Unused(unused),
     85 => OutOfTurn(entries),
+    86 => GuessedRetries(guessed),
     90 => Ended(ended),
     100 => Fold(fold),
     101 => PackedReports(reports),

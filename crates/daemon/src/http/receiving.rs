@@ -30,6 +30,7 @@ pub async fn inbox(State(node): State<Handle>, Query(read): Query<ReadQuery>) ->
 /// Acknowledge messages before their turn
 ///
 /// For an owner that cannot take the head of its inbox yet. Their sources hear `delivered`, and reads pass over them.
+/// Afterwards, read with `max=0` and store the `next`, so that a disk from before this call shows as old.
 #[utoipa::path(
     post, path = "/v1/inbox/acknowledge", operation_id = "acknowledge_ahead", request_body = Acknowledgement,
     responses((status = 200, body = Done), Failure),

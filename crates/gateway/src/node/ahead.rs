@@ -6,7 +6,7 @@ use embermesh_bundle::{Class, Instant};
 use embermesh_client::{Error, Lookout};
 use embermesh_node::api::{Delivery, Position, Read, Reply, Request};
 
-use super::{Application, PAGE_ENTRIES, owner};
+use super::{Agent, Application, Log, PAGE_ENTRIES, owner};
 
 pub type Lookouts = [Lookout; PASSING.len()];
 
@@ -91,8 +91,20 @@ impl Application<'_> {
                 return Err(Error::Refused(refusal));
             }
             self.gateway.with(|agent| ids.iter().for_each(|&id| agent.handle_acknowledged_ahead(id)));
+            self.renew_position().await?;
         }
         Ok(ids.len() == found)
+    }
+
+    /// Only a position from after an acknowledgement shows a disk from before it to be old.
+    async fn renew_position(&self) -> Result<(), Error> {
+        let read = Read { max_entries: 0, ..self.next_read(Log::Inbox).await };
+        let page = self.recorder.lock().await.read(self.client, read).await?;
+        if page.continuity.wants_record {
+            self.gateway.with(Agent::handle_nodes_lost_disk);
+        }
+        self.gateway.with(|agent| agent.set_position(Log::Inbox, page.next));
+        Ok(())
     }
 
     async fn spool_ahead(&self, message: &Delivery) -> Result<bool, Error> {

@@ -108,3 +108,44 @@ fn a_booking_is_not_dated_by_a_clock_that_was_ahead_as_its_node_started() {
     mesh.meet(1, 2, 60.0);
     assert_eq!(mesh.delivered(2), [id]);
 }
+
+#[test]
+fn a_retry_on_a_clock_that_is_ahead_is_dated_again_however_often_its_source_restarts() {
+    let mut mesh = pair();
+    mesh.meet(1, 2, 10.0);
+    mesh.act(2, WIPE);
+    mesh.run_for(20.0);
+    let message = booked(&mut mesh, Class::Reading, 300, DAY_S);
+    mesh.act(1, [Kill, SetClock { offset_s: 60.0 }, Start]);
+    let id = try_once(&mut mesh, &message);
+    for _ in 0..5 {
+        mesh.act(1, [Kill]);
+        mesh.run_for(10.0);
+        mesh.act(1, [Start]);
+        mesh.run_for(1.0);
+    }
+    mesh.act(1, [SetClock { offset_s: 0.0 }]);
+    mesh.meet(1, 2, 200.0);
+    assert_eq!(mesh.delivered(2), [id]);
+}
+
+#[test]
+fn a_retry_of_what_came_back_raises_no_floor_over_what_another_mirror_has() {
+    for lifetime_s in [DAY_S, 200.0] {
+        let mut mesh = Harness::new(&[Role::Post, Role::Sensor, Role::Sensor, Role::Sensor]);
+        let early = mesh.readings(1, 2, 10);
+        mesh.meet(1, 3, 40.0);
+        leave_gaps(&mut mesh, 100);
+        let message = booked(&mut mesh, Class::Reading, 400_000, lifetime_s);
+        try_once(&mut mesh, &message);
+        mesh.run_for(5.0);
+        mesh.meet(1, 4, 60.0);
+        mesh.act(1, WIPE);
+        mesh.meet(1, 4, 60.0);
+        try_once(&mut mesh, &message);
+        mesh.meet(1, 2, 60.0);
+        mesh.connect(1, 2);
+        mesh.meet(1, 3, 100.0);
+        assert!(early.iter().all(|id| mesh.delivered(2).contains(id)));
+    }
+}

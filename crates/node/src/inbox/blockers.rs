@@ -21,6 +21,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Each is read from the disk. What holds up only those behind is named in its turn.
 const MOST_LOOKED_AT: usize = 256;
 
+/// An issuer of release 0.3.0 signs for none, and they must not crowd out this node's questions.
+const MOST_ON_THEIR_WAY: usize = 8;
+
 /// The issuers that have tasks waiting here, or in doubt.
 pub type Waits = BTreeMap<NodeId, Wait>;
 
@@ -114,7 +117,11 @@ impl Destination<'_> {
             Some(told) if told.holdup == holdup => (now >= told.repeat_at).then_some(told.times + 1)?,
             _ => 1,
         };
-        let message = self.source().send_control(id.source, &Control::HeldUp(holdup.clone())).ok()?;
+        let word = Control::HeldUp(holdup.clone());
+        if self.source().count_on_their_way(id.source, &word) >= MOST_ON_THEIR_WAY {
+            return None;
+        }
+        let message = self.source().send_control(id.source, &word).ok()?;
         Some(Told { holdup, message, times, repeat_at: now + pause_after(times) })
     }
 

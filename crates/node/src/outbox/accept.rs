@@ -158,7 +158,10 @@ impl Source<'_> {
             return Some(Reply::Submitted(results));
         }
         self.outbox.keys.save(self.clock, self.vault);
-        written.iter().for_each(|&(flow, _)| self.save_passed_bookings(flow));
+        for &(flow, _) in &written {
+            self.save_passed_bookings(flow);
+            self.save_guessed_retries(flow);
+        }
         let reply = self.reply_when_synced(request, Reply::Submitted(results));
         written.into_iter().for_each(|(flow, pieces)| self.after_sync(Effect::LiftEmbargo(flow, pieces)));
         reply

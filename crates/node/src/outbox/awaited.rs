@@ -284,6 +284,16 @@ impl Source<'_> {
         flows.flat_map(|(&flow, pieces)| pieces.all().map(move |&held| (MessageId { flow, seq: held.seq }, held)))
     }
 
+    /// How many messages of the same kind as `control` are on their way to `destination`, from any start.
+    pub fn count_on_their_way(&mut self, destination: NodeId, control: &Control) -> usize {
+        let tag = control.to_bytes()[0];
+        let firsts = self.controls_to(destination).filter(|(_, held)| held.is_first && lasts(held, QUESTION_LIFETIME));
+        let records: Vec<_> = firsts.map(|(_, held)| held.record).collect();
+        let is_alike =
+            |&record: &_| self.vault.get_piece(record).is_some_and(|one| one.piece.body().starts_with(&[tag]));
+        records.into_iter().filter(is_alike).count()
+    }
+
     /// The questions to `destination` that are on their way, from any start, and those whose answers may be.
     fn questions_open(&self, destination: NodeId) -> usize {
         let is_a_question = |(_, held): &(_, Held)| lasts(held, QUESTION_LIFETIME) || lasts(held, BRIEF_LIFETIME);

@@ -57,7 +57,9 @@ impl Source<'_> {
 
     fn is_awaited_first_try(&self, flow: FlowId, seq: Seq) -> bool {
         let awaited = self.outbox.awaiting(MessageId { flow, seq });
-        awaited.is_some_and(|one| matches!(one.told, Told::Nothing | Told::Overdue) && !one.retried.is_one())
+        awaited.is_some_and(|one| {
+            matches!(one.told, Told::Nothing | Told::Overdue) && !one.retried.is_one() && one.stamp.is_first_hand()
+        })
     }
 
     /// The long stretches that the floor would pass, if the messages below them were over.
@@ -82,6 +84,9 @@ impl Source<'_> {
 }
 
 /// Below a piece that came back, or a retry, there may be others that a lost disk had and a mirror keeps.
+/// One that came back has the origin of a first try once it has been retried, but keeps its stamp.
 fn is_first_try(held: &Held) -> bool {
-    matches!(held.origin, Origin::Accepted | Origin::AcceptedWithReceipt) && !held.retried.is_one()
+    matches!(held.origin, Origin::Accepted | Origin::AcceptedWithReceipt)
+        && !held.retried.is_one()
+        && held.stamp.is_first_hand()
 }

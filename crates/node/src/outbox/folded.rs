@@ -182,6 +182,7 @@ impl Source<'_> {
             is_crowded
                 && (id.flow.class != Class::Task && one.told == Told::Overdue && !one.retried.is_one())
                 && self.clock.age(one.stamp).least >= one.lifetime_ms.into()
+                && one.stamp.is_first_hand()
         };
         let lone = self.outbox.awaited.extract_if(.., is_foldable);
         let lone = lone.map(|(_, (one, slot))| Joined { fold: Fold::of(&one), parts: vec![(Part::Lone(one), slot)] });

@@ -61,6 +61,7 @@ use lineage::Lineage;
 pub use lineage::{STARTS_NAMED, first_names};
 use numbering::Numbering;
 use posts::AlertLimit;
+pub use retries::Guessed;
 use retries::GuessedRetries;
 pub use safekeeping::Lodged;
 use safekeeping::Safekeeping;
@@ -302,6 +303,7 @@ impl Source<'_> {
         self.outbox.unsent.forget_old(self.clock, self.vault);
         self.outbox.ended.forget_old(self.clock, self.vault);
         self.forget_old_bookings();
+        self.forget_ended_retries();
     }
 
     pub fn forget_gone_watchers(&mut self) {

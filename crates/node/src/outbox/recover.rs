@@ -22,6 +22,7 @@ impl Source<'_> {
                 self.outbox.ended.recover(ended, slot, self.vault);
             }
             Note::Unused(unused) => self.outbox.unused.recover(unused, slot, self.vault),
+            Note::GuessedRetries(guessed) => self.recover_guessed_retries(guessed, slot),
             Note::Tasked(tasked) => self.outbox.devices.recover(tasked, slot, self.vault),
             Note::HeldUp { device, holdup } => self.recover_holdup(device, holdup, slot),
             Note::Keys(batch) => self.outbox.keys.recover(&batch, slot),

@@ -5,38 +5,85 @@
 
 use std::collections::BTreeMap;
 
-use embermesh_bundle::MessageId;
+use embermesh_bundle::{FlowId, MessageId, Ranges, Wire, wire_struct};
 
 use super::Booking;
-use crate::clock::Stamp;
+use crate::clock::{Age, Stamp};
 use crate::context::Source;
+use crate::notes::Note;
 use crate::piece::Retried;
+use crate::vault::NoteSlot;
 
-/// The rest keep the date that they were sealed with.
-const MOST_REDATED: usize = 1024;
+/// Those of further flows keep the date that they were sealed with.
+const STORE_BYTES_A_FLOW: u64 = 8192;
 /// More than a calendar drifts while its date is a guess.
 const DRIFT_MS: i64 = 1000;
 
-/// The date of each one's booking, and the calendar's offset as it was accepted.
-pub type GuessedRetries = BTreeMap<MessageId, (u32, i64)>;
+/// Those of one flow that were accepted on a guessed date.
+#[derive(Clone, Debug)]
+pub struct Guessed {
+    flow: FlowId,
+    pieces: Ranges,
+    /// The date of their earliest booking.
+    booked_s: u32,
+    /// The calendar's offset as they were accepted.
+    offset_ms: i64,
+}
+wire_struct!(Guessed { flow, pieces, booked_s, offset_ms });
+
+pub type GuessedRetries = BTreeMap<FlowId, (Guessed, NoteSlot)>;
 
 impl Source<'_> {
     pub(super) fn note_retry(&mut self, booking: Booking) {
-        if self.clock.is_guessing() && self.outbox.guessed_retries.len() < MOST_REDATED {
-            self.outbox.guessed_retries.insert(booking.id, (booking.booked_s, self.clock.offset_ms()));
+        let (flow, booked_s, offset_ms) = (booking.id.flow, booking.booked_s, self.clock.offset_ms());
+        let most = self.vault.store().capacity_bytes() / STORE_BYTES_A_FLOW;
+        let all = &mut self.outbox.guessed_retries;
+        if self.clock.is_guessing() && (all.contains_key(&flow) || (all.len() as u64) < most) {
+            let none = Guessed { flow, pieces: Ranges::default(), booked_s, offset_ms };
+            let (guessed, _) = all.entry(flow).or_insert((none, NoteSlot::default()));
+            guessed.pieces.insert(booking.pieces());
+            (guessed.booked_s, guessed.offset_ms) = (guessed.booked_s.min(booked_s), guessed.offset_ms.max(offset_ms));
+        }
+    }
+
+    /// It goes into the commit of the retries that the flow has just accepted. With no room, a restart leaves them as sealed.
+    pub(super) fn save_guessed_retries(&mut self, flow: FlowId) {
+        if let Some((guessed, slot)) = self.outbox.guessed_retries.get_mut(&flow).filter(|_| self.clock.is_guessing())
+            && self.vault.can_note(guessed.to_bytes().len())
+        {
+            self.vault.rewrite(slot, &Note::GuessedRetries(guessed.clone()));
+        }
+    }
+
+    /// Damage can bring an older version back, and either is true.
+    pub(super) fn recover_guessed_retries(&mut self, guessed: Guessed, slot: NoteSlot) {
+        let replaced = self.outbox.guessed_retries.insert(guessed.flow, (guessed, slot));
+        replaced.into_iter().for_each(|(_, slot)| self.vault.erase(slot));
+    }
+
+    pub(super) fn forget_ended_retries(&mut self) {
+        let is_open = |flow: FlowId, pieces: &Ranges| {
+            self.flows.get(&flow).is_some_and(|flow| !flow.held().intersection(pieces).is_empty())
+                || self.outbox.lowest_awaited(flow).is_some()
+        };
+        let ended = self.outbox.guessed_retries.iter().filter(|&(&flow, (one, _))| !is_open(flow, &one.pieces));
+        for flow in ended.map(|(&flow, _)| flow).collect::<Vec<_>>() {
+            self.outbox.guessed_retries.remove(&flow).into_iter().for_each(|(_, slot)| self.vault.erase(slot));
         }
     }
 
     /// For one of this node's own messages. It is zero for one that is no retry.
     pub(super) fn first_try_earlier_s(&self, id: MessageId, stamp: Stamp, retried: Retried) -> u32 {
-        let redated = |&(booked_s, offset_ms): &(u32, i64)| {
+        let redated = |&(Guessed { booked_s, offset_ms, .. }, _): &(Guessed, NoteSlot)| {
             // A calendar that has been put back would make the booking look newer than it is.
             let is_sound = !self.clock.is_guessing() && self.clock.offset_ms() >= offset_ms.saturating_sub(DRIFT_MS);
-            let accepted_ms = self.clock.date_ms().end().saturating_sub_unsigned(self.clock.age(stamp).least);
+            let (age, _) = self.clock.ages_together(stamp, self.clock.stamp(Age::default()));
+            let accepted_ms = self.clock.date_ms().end().saturating_sub_unsigned(age.least);
             let earlier_ms = u64::try_from(accepted_ms - i64::from(booked_s) * 1000).ok().filter(|_| is_sound)?;
             u32::try_from((earlier_ms + DRIFT_MS.unsigned_abs()).div_ceil(1000)).ok()
         };
-        let redated_s = self.outbox.guessed_retries.get(&id).and_then(redated);
+        let redated_s =
+            self.outbox.guessed_retries.get(&id.flow).filter(|(one, _)| one.pieces.contains(id.seq)).and_then(redated);
         retried.earlier_s().min(redated_s.unwrap_or(u32::MAX))
     }
 }

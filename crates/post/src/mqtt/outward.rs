@@ -264,7 +264,8 @@ impl Reader {
             _ => None,
         });
         let messages: Vec<_> = messages.collect();
-        if !messages.is_empty() {
+        let passes_any = !messages.is_empty();
+        if passes_any {
             let ids = messages.iter().map(|message| message.id).collect();
             self.record(|recorder| recorder.save_ahead(messages)).await;
             // With the checkpoints on disk, a crash does not have these published again.
@@ -274,14 +275,22 @@ impl Reader {
         }
         early.into_iter().for_each(|item| self.ahead.insert(item));
         if let Some(position) = position {
-            self.record(move |recorder| recorder.save(position)).await;
-            if self.bookmark() != Some(position) {
-                self.post.with(|picture, _| picture.bookmarks.insert(self.log, position));
-                // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
-                let _ = self.post.save().await;
-            }
+            self.keep(position).await;
         }
         self.in_hand = Default::default();
+        // Only a position from after an acknowledgement shows a disk from before it to be old.
+        if passes_any && let Some(Reply::Inbox(page)) = self.read(0, Duration::ZERO).await {
+            self.keep(page.next).await;
+        }
+    }
+
+    async fn keep(&self, position: Position) {
+        self.record(move |recorder| recorder.save(position)).await;
+        if self.bookmark() != Some(position) {
+            self.post.with(|picture, _| picture.bookmarks.insert(self.log, position));
+            // A lost bookmark costs repeats. Waiting for a full disk would stop the one thing that can empty it.
+            let _ = self.post.save().await;
+        }
     }
 
     /// For a round at most. It only takes tasks in hand, since a watch does not show whose turn it is.
