@@ -146,10 +146,10 @@ impl Source<'_> {
             let (question, message) = self.clock.ages_together(asked, held.stamp);
             let earlier_s = self.first_try_earlier_s(MessageId { flow: id, seq: held.seq }, held.stamp, held.retried);
             let first_try = message.plus(u64::from(earlier_s) * 1000);
+            let redated = self.redated_ms_ago(MessageId { flow: id, seq: held.seq }, held.stamp);
+            let mut booked = self.booked_ms_ago(id, held).into_iter().chain(redated);
             question.plus(ago_ms).is_surely_older_than(first_try)
-                || self
-                    .booked_ms_ago(id, held)
-                    .is_some_and(|ms| ms < self.clock.age(asked).least.saturating_add(ago_ms))
+                || booked.any(|ms| ms < self.clock.age(asked).least.saturating_add(ago_ms))
         };
         messages.iter().filter(is_since_loss).map(Held::onward).collect()
     }

@@ -72,18 +72,22 @@ impl Source<'_> {
         }
     }
 
+    /// The most that has passed since a guessed retry was booked, once the date is known.
+    pub(super) fn redated_ms_ago(&self, id: MessageId, stamp: Stamp) -> Option<u64> {
+        let (guessed, _) = self.outbox.guessed_retries.get(&id.flow).filter(|(one, _)| one.pieces.contains(id.seq))?;
+        // A calendar that has been put back would make the booking look newer than it is.
+        let is_sound =
+            !self.clock.is_guessing() && self.clock.offset_ms() >= guessed.offset_ms.saturating_sub(DRIFT_MS);
+        let ago_ms = u64::try_from(self.clock.date_ms().end() - i64::from(guessed.booked_s) * 1000).ok()?;
+        (is_sound && ago_ms >= self.clock.age(stamp).least).then_some(ago_ms + DRIFT_MS.unsigned_abs())
+    }
+
     /// For one of this node's own messages. It is zero for one that is no retry.
     pub(super) fn first_try_earlier_s(&self, id: MessageId, stamp: Stamp, retried: Retried) -> u32 {
-        let redated = |&(Guessed { booked_s, offset_ms, .. }, _): &(Guessed, NoteSlot)| {
-            // A calendar that has been put back would make the booking look newer than it is.
-            let is_sound = !self.clock.is_guessing() && self.clock.offset_ms() >= offset_ms.saturating_sub(DRIFT_MS);
+        let earlier_s = |ago_ms: u64| {
             let (age, _) = self.clock.ages_together(stamp, self.clock.stamp(Age::default()));
-            let accepted_ms = self.clock.date_ms().end().saturating_sub_unsigned(age.least);
-            let earlier_ms = u64::try_from(accepted_ms - i64::from(booked_s) * 1000).ok().filter(|_| is_sound)?;
-            u32::try_from((earlier_ms + DRIFT_MS.unsigned_abs()).div_ceil(1000)).ok()
+            u32::try_from(ago_ms.checked_sub(age.least)?.div_ceil(1000)).ok()
         };
-        let redated_s =
-            self.outbox.guessed_retries.get(&id.flow).filter(|(one, _)| one.pieces.contains(id.seq)).and_then(redated);
-        retried.earlier_s().min(redated_s.unwrap_or(u32::MAX))
+        retried.earlier_s().min(self.redated_ms_ago(id, stamp).and_then(earlier_s).unwrap_or(u32::MAX))
     }
 }
