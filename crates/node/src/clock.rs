@@ -698,14 +698,17 @@ impl Clock {
         self.not_below(self.calendar.starts.confirmed_floor_ms(), total_ms)
     }
 
-    /// Whether the wall clock showed, before this start, a date before the node existed. A long gap is then that clock being set.
-    fn was_unset(&self) -> bool {
-        let wall_ms = self.calendar.offset_ms.saturating_add(self.calendar.wall_lead_ms.max(0));
-        wall_ms < self.enrolled_ms.max(EARLIEST_DATE_MS).saturating_sub_unsigned(CREDIBLE_GAP_MS)
+    /// Whether the wall clock has itself timed this total: from before this start, when it showed a date at which the node
+    /// existed, to the start. If nobody ever agreed with the calendar, any other long gap is more likely a clock being set.
+    fn has_timed(&self, total_ms: i64) -> bool {
+        let Calendar { offset_ms, wall_lead_ms, .. } = self.calendar;
+        let was_set_from_ms = self.enrolled_ms.max(EARLIEST_DATE_MS).saturating_sub_unsigned(CREDIBLE_GAP_MS);
+        let timed_ms = self.total_by(self.first_wall_ms).saturating_sub(wall_lead_ms);
+        offset_ms.saturating_add(wall_lead_ms) >= was_set_from_ms && total_ms.abs_diff(timed_ms) <= CREDIBLE_GAP_MS
     }
 
     fn not_below(&self, floor_ms: u64, total_ms: i64) -> Option<u64> {
-        let is_believed = self.calendar.is_attested || !self.was_unset() || self.is_credible(total_ms);
+        let is_believed = self.calendar.is_attested || self.is_credible(total_ms) || self.has_timed(total_ms);
         let total_ms = u64::try_from(total_ms.saturating_add_unsigned(TOLERANCE_MS)).ok().filter(|_| is_believed)?;
         (total_ms >= floor_ms).then(|| total_ms.saturating_sub(TOLERANCE_MS).max(floor_ms))
     }

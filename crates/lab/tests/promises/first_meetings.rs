@@ -42,6 +42,26 @@ fn a_clock_that_was_set_while_running_counts_the_time_off_that_follows() {
     assert_eq!(mesh.delivered(2), [alive]);
 }
 
+#[test]
+fn a_clock_that_starts_behind_each_time_and_is_then_set_ages_nothing() {
+    for (behind_s, fixes) in
+        [7000.0 * DAY_S, 5.0 * HOUR_S].into_iter().flat_map(|s| [(s, [true, false]), (s, [false, true])])
+    {
+        let mut mesh = pair();
+        mesh.run_for(10.0 * HOUR_S);
+        mesh.act(1, [SetClock { offset_s: -behind_s }]);
+        mesh.act(1, WIPE);
+        let id = mesh.reading(1, 2, HOUR_S);
+        for (has_fix, restarts) in fixes.into_iter().zip([true, false]) {
+            mesh.act(1, has_fix.then_some(SetClock { offset_s: 0.0 }));
+            mesh.run_for(10.0);
+            mesh.act(1, [Kill, SetClock { offset_s: -behind_s - 10.0 }, Start].into_iter().filter(|_| restarts));
+        }
+        mesh.meet(1, 2, 60.0);
+        assert_eq!(mesh.outcomes(id), [Delivered], "{behind_s} {fixes:?}");
+    }
+}
+
 /// Node 1 starts on a new disk with its clock an hour ahead, accepts a reading, and restarts. Its clock then shows a second
 /// more, and is put right. In one history that was a power cut. In the other its clock stood still while the reading was
 /// delivered, node 2 lost its disk, and node 1 went back to a copy.
